@@ -1,0 +1,9 @@
+# benchmarks/<layer>_benchmark.cpp links against that layer.
+file(GLOB sources CONFIGURE_DEPENDS *_benchmark.cpp)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  string(REPLACE "_benchmark" "" layer ${name})
+  add_executable(${name} ${source})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE waybill_${layer} benchmark::benchmark)
+endforeach()

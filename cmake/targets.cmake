@@ -1,0 +1,14 @@
+# Defines the library waybill_<name> from the current directory's sources, except main.cpp.
+# The remaining arguments are its link dependencies.
+function(waybill_add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  if(NOT sources)
+    add_library(waybill_${name} INTERFACE)
+    target_link_libraries(waybill_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(waybill_${name} STATIC ${sources})
+  target_include_directories(waybill_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(waybill_${name} PUBLIC ${ARGN})
+endfunction()

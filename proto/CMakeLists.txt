@@ -1,0 +1,6 @@
+file(GLOB definitions CONFIGURE_DEPENDS *.proto)
+add_library(waybill_proto STATIC ${definitions})
+protobuf_generate(TARGET waybill_proto IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(waybill_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR} ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_options(waybill_proto PRIVATE -w)
+target_link_libraries(waybill_proto PUBLIC protobuf::libprotobuf)

@@ -1,0 +1,28 @@
+#include "common/ids.h"
+
+#include <charconv>
+
+namespace waybill {
+
+std::string FormatPartId(PartId id) {
+  return fmt::format("{:016x}-{:016x}", id.incarnation, id.serial);
+}
+
+std::optional<PartId> ParsePartId(std::string_view text) {
+  if (text.size() != 33 || text[16] != '-') return std::nullopt;
+  const auto incarnation = ParseHex64(text.substr(0, 16));
+  const auto serial = ParseHex64(text.substr(17));
+  if (!incarnation || !serial) return std::nullopt;
+  return PartId{*incarnation, *serial};
+}
+
+std::optional<uint64_t> ParseHex64(std::string_view text) {
+  uint64_t value = 0;
+  const char* end = text.data() + text.size();
+  if (text.size() != 16 || std::from_chars(text.data(), end, value, 16).ptr != end) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+}  // namespace waybill

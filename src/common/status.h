@@ -1,0 +1,83 @@
+// Error values and the macros that propagate them.
+//
+// Status codes have one meaning throughout the project:
+//   kInvalidArgument     bad user input (HTTP 400)
+//   kOutOfRange          input past a stated limit (HTTP 413)
+//   kUnavailable         retryable: a peer, a quorum or a part is not available
+//   kResourceExhausted   retryable: a bounded queue or the disk is full
+//   kDeadlineExceeded    retryable: the outcome is unknown
+//   kDataLoss            proven corruption, and nothing else
+//   kUnimplemented       a format or message version that this binary does not support
+//   kFailedPrecondition  an identity or log history mismatch
+//   kNotFound            the named object does not exist
+//   kCancelled           a ReadMode::kCachedOnly read would block
+//   kInternal            an I/O error
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+#include <fmt/format.h>
+
+#include <string_view>
+#include <utility>
+
+namespace waybill {
+
+using absl::OkStatus;
+using absl::Status;
+using absl::StatusCode;
+using absl::StatusOr;
+
+template <typename... Arguments>
+Status MakeError(StatusCode code, fmt::format_string<Arguments...> format,
+                 Arguments&&... arguments) {
+  return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+inline std::string_view GetMessage(const Status& status) {
+  return {status.message().data(), status.message().size()};
+}
+
+// Returns status with "context: " before its message.
+Status AddContext(const Status& status, std::string_view context);
+
+bool IsRetryable(const Status& status);
+
+inline Status MakeWouldBlockError() { return absl::CancelledError(); }
+inline bool IsWouldBlock(const Status& status) { return status.code() == StatusCode::kCancelled; }
+
+[[noreturn]] void AbortOnFailedCheck(const char* expression, const char* file, int line);
+
+}  // namespace waybill
+
+template <>
+struct fmt::formatter<absl::Status> : fmt::formatter<std::string_view> {
+  auto format(const absl::Status& status, fmt::format_context& context) const {
+    return fmt::formatter<std::string_view>::format(waybill::GetMessage(status), context);
+  }
+};
+
+// Aborts on a programming error, in every build type. Bad input gets a Status instead.
+#define WAYBILL_CHECK(condition) \
+  ((condition) ? void() : ::waybill::AbortOnFailedCheck(#condition, __FILE__, __LINE__))
+
+#define WAYBILL_CONCATENATE_TOKENS(left, right) left##right
+#define WAYBILL_CONCATENATE(left, right) WAYBILL_CONCATENATE_TOKENS(left, right)
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the arguments are a keyword and a declaration.
+#define WAYBILL_PROPAGATE(keyword, expression)                                             \
+  do {                                                                                     \
+    if (::waybill::Status propagated = (expression); !propagated.ok()) keyword propagated; \
+  } while (false)
+#define WAYBILL_ASSIGN(keyword, result, target, expression) \
+  auto result = (expression);                               \
+  if (!result.ok()) keyword std::move(result).status();     \
+  target = *std::move(result)
+// NOLINTEND(bugprone-macro-parentheses)
+
+#define RETURN_IF_ERROR(...) WAYBILL_PROPAGATE(return, (__VA_ARGS__))
+#define CO_RETURN_IF_ERROR(...) WAYBILL_PROPAGATE(co_return, (__VA_ARGS__))
+#define ASSIGN_OR_RETURN(target, ...) \
+  WAYBILL_ASSIGN(return, WAYBILL_CONCATENATE(result_, __LINE__), target, (__VA_ARGS__))
+#define CO_ASSIGN_OR_RETURN(target, ...) \
+  WAYBILL_ASSIGN(co_return, WAYBILL_CONCATENATE(result_, __LINE__), target, (__VA_ARGS__))

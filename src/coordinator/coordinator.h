@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coordinator/coordination_log.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+struct CoordinatorOptions {
+  std::string name;
+  std::string rack;
+  std::string listen_address;
+  std::string advertised_address;
+  ProbeOptions probe;
+  // A checkpoint round starts after this many records.
+  uint64_t checkpoint_interval_records = 2000;
+  // A replica that is further behind than this receives a snapshot.
+  size_t retained_edits_per_shard = 8192;
+};
+
+// One coordinator process. Destroying it at any moment is equivalent to a crash.
+class Coordinator {
+ public:
+  // on_fatal_error is called at most once, if the process must exit. It must not destroy this.
+  Coordinator(Runtime& runtime, CoordinationLog& log, CoordinatorOptions options,
+              std::function<void(Status)> on_fatal_error);
+  ~Coordinator();
+
+  // Listens, then loads the log and registers in the background.
+  Status Start();
+};
+
+}  // namespace waybill

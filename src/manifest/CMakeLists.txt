@@ -1,0 +1,1 @@
+waybill_add_layer(manifest waybill_part waybill_proto)

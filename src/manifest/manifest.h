@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/status.h"
+#include "manifest/proto_conversion.h"
+#include "part/part_info.h"
+
+namespace waybill {
+
+// proto/manifest.proto describes the fields.
+struct ManifestEntry {
+  PartInfo part;
+  HashRange visible_range;
+  uint32_t level = 0;
+  VersionRange insert_versions{0, 0};
+
+  bool operator==(const ManifestEntry&) const = default;
+};
+
+ManifestEntry FromProto(const proto::ManifestEntry& entry);
+void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output);
+
+// One shard's part list at one version. Performs no I/O.
+class Manifest {
+ public:
+  using EntryMap = absl::btree_map<PartId, ManifestEntry>;
+
+  // Version 0: nothing is known about the shard.
+  Manifest() = default;
+  explicit Manifest(const proto::ManifestSnapshot& snapshot);
+
+  // Changes nothing and fails unless edit follows this version and its removed parts are live.
+  Status ApplyEdit(const proto::ShardEdit& edit);
+  proto::ManifestSnapshot MakeSnapshot() const;
+
+  LogIndex GetVersion() const { return version_; }
+  // The id of the last inserted part, whose creator is the shard's current writer. Never reused.
+  PartId GetHead() const { return head_; }
+  LogIndex GetHeadVersion() const { return head_version_; }
+  const EntryMap& GetEntries() const { return entries_; }
+  // The pointer is valid until the next edit.
+  const ManifestEntry* FindEntry(PartId id) const;
+
+ private:
+  LogIndex version_ = 0;
+  PartId head_;
+  LogIndex head_version_ = 0;
+  EntryMap entries_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "common/version.h"
+#include "manifest/proto_conversion.h"
+#include "proto/topology.pb.h"
+
+namespace waybill {
+
+// An immutable, indexed proto::Topology. Each Find method returns null if there is no match.
+class Topology {
+ public:
+  explicit Topology(proto::Topology message);
+
+  const proto::Topology& GetMessage() const { return message_; }
+  ClusterId GetClusterId() const { return message_.cluster_id(); }
+  LogIndex GetVersion() const { return message_.version(); }
+  FormatVersions GetFormats() const { return GetFormatVersions(message_.cluster_version()); }
+
+  const proto::Process* FindProcess(NodeId id) const;
+  const proto::Process* FindProcessByName(std::string_view name) const;
+  const proto::Shard* FindShard(ShardId id) const;
+  // Returns an index into GetMessage().shards().
+  size_t GetShardIndex(uint64_t hash) const;
+
+ private:
+  proto::Topology message_;
+};
+
+// The newest topology that a node has received; null until the node has registered. A coroutine
+// copies the pointer to keep its version alive across a suspension.
+using SharedTopology = std::shared_ptr<const Topology>;
+
+}  // namespace waybill

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/router.h"
+#include "replica/replica_options.h"
+#include "storage/part_store.h"
+
+namespace waybill {
+
+struct NodeOptions {
+  std::string name;
+  std::string rack;
+  std::string data_directory;
+  std::string rpc_listen_address;
+  std::string rpc_advertised_address;
+  std::string http_listen_address;  // Empty: no HTTP server.
+  std::string http_url;
+  std::vector<std::string> coordinator_addresses;
+  ProbeOptions probe;
+  PartStoreOptions store;
+  ReplicaOptions replica;
+};
+
+// One storage node process: a gateway and the replicas that the topology assigns to it. Destroying
+// it at any moment is equivalent to a crash.
+class Node {
+ public:
+  // on_fatal_error is called at most once, if the process must exit. It must not destroy this.
+  Node(Runtime& runtime, NodeOptions options, std::function<void(Status)> on_fatal_error);
+  ~Node();
+
+  // Listens, then opens the data directory, registers and catches up in the background.
+  Status Start();
+
+  // True once the node is registered and each of its replicas has caught up.
+  bool IsReady() const;
+  Router& GetRouter();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace waybill

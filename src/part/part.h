@@ -1,0 +1,81 @@
+// Reads an immutable part. Every loaded byte is verified against PartInfo::checksum; a mismatch is
+// kDataLoss, and a format that this binary does not know is kUnimplemented.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "event/row.h"
+#include "part/part_cache.h"
+#include "part/part_info.h"
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+struct PartDescription {
+  ClusterId cluster_id = 0;
+  PartInfo info;
+};
+
+struct ShipmentScan {
+  std::string_view shipment_id;
+  uint64_t hash = 0;
+  TimeRange time_range;
+  bool is_descending = false;
+};
+
+// Receives rows that are valid only during the call. Returns false to end the scan.
+using RowVisitor = absl::FunctionRef<bool(RowView)>;
+
+// Thread-safe. A memory-backed part never blocks.
+class Part {
+ public:
+  // Verifies every checksum in bytes. The caller compares GetInfo() with what it expected.
+  static StatusOr<std::shared_ptr<const Part>> OpenFromMemory(std::string bytes);
+  // Performs no I/O: the file is opened, and compared with info, at the first read.
+  static std::shared_ptr<const Part> OpenFromFile(FileSystem& file_system,
+                                                  std::shared_ptr<PartCache> cache,
+                                                  std::string path, ClusterId cluster_id,
+                                                  const PartInfo& info);
+  // Reads the identity of a file that no manifest describes. Blocks.
+  static StatusOr<PartDescription> DescribeFile(FileSystem& file_system, const std::string& path);
+
+  ClusterId GetClusterId() const;
+  const PartInfo& GetInfo() const;
+  // The encoded part if it is memory-backed, otherwise empty.
+  std::string_view GetMemoryBytes() const;
+
+  // Visits the shipment's rows within scan.time_range, in row order or its reverse.
+  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
+
+  // Appends to indexes the index of each element of rows that this part contains. rows must be in
+  // row order, and digests[i] must be rows[i].ComputeDigest().
+  Status FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests, ReadMode mode,
+                  std::vector<uint32_t>& indexes) const;
+
+  // The remaining methods block.
+
+  StatusOr<uint64_t> CountRows(HashRange hash_range, TimeRange time_range) const;
+  // Uses the stored summary if hash_range covers the part, and otherwise decodes the rows.
+  StatusOr<RowSummary> SummarizeRows(HashRange hash_range) const;
+  // Unverified bytes for a transfer. The result is shorter than size at the end of the part.
+  StatusOr<std::string> ReadEncodedBytes(uint64_t offset, size_t size) const;
+
+  // Reads every byte from the backing store, ignoring cached copies, and checks every checksum.
+  Status VerifyChecksums() const;
+  // As VerifyChecksums, and decodes every row to check the order, the ranges, the index, the
+  // filters, the row count and the digest.
+  Status VerifyRows() const;
+};
+
+// A part as one manifest version shows it. Holding it keeps the part's file from being deleted.
+struct VisiblePart {
+  std::shared_ptr<const Part> part;
+  HashRange visible_range;
+};
+
+}  // namespace waybill

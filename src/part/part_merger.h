@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "part/part.h"
+
+namespace waybill {
+
+// Visits the visible rows of parts within hash_range, in row order. If after is set, the scan
+// starts with the first greater row. Blocks. If reading a part fails, failed_part is set to its id.
+Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
+                 std::optional<RowView> after, RowVisitor visitor, PartId& failed_part);
+
+struct MergeOutputFile {
+  PartId id;
+  std::unique_ptr<File> file;
+};
+
+struct MergeOptions {
+  ClusterId cluster_id = 0;
+  uint16_t format_version = 0;
+  // Outputs are cut at multiples of a power of two of the hash, to stay below about this size.
+  uint64_t target_part_bytes = 128 * kMiB;
+  // A UTC day with at least this many rows gets outputs of its own. The others share outputs.
+  uint64_t min_day_row_count = 4096;
+  // Creates an empty file for the next output.
+  std::function<StatusOr<MergeOutputFile>()> create_output;
+};
+
+// Writes and syncs outputs that together hold exactly the visible rows of inputs. Blocks, and uses
+// bounded memory. If reading an input fails, failed_part is set to its id.
+StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
+                                           const MergeOptions& options, PartId& failed_part);
+
+}  // namespace waybill

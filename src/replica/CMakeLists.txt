@@ -1,0 +1,1 @@
+waybill_add_layer(replica waybill_storage waybill_coordinator)

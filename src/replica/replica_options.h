@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/bytes.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+struct WriteOptions {
+  // The least time between the starts of two group commits of one shard. It caps the sync rate.
+  Duration group_interval = 8ms;
+  // A group takes no more requests once it has this many bytes of rows.
+  size_t max_group_bytes = 4 * kMiB;
+  // Requests beyond this many waiting bytes are refused.
+  size_t max_queued_bytes = 32 * kMiB;
+  // Writes are refused while this many insert parts wait for their first merge.
+  size_t max_unmerged_parts = 4000;
+  // Work on more rows than this moves from the event loop to a worker.
+  size_t max_inline_rows = 2000;
+};
+
+struct MergePolicy {
+  // Insert parts are merged when the oldest has this age, or when they reach either limit.
+  Duration insert_merge_delay = 1s;
+  size_t max_insert_merge_parts = 256;
+  uint64_t max_insert_merge_bytes = 16 * kMiB;
+  // This many parts of one day, slice and size tier are merged.
+  size_t fan_in = 8;
+  // Two parts of one day, slice and tier are merged once that day has been unchanged for this long.
+  Duration idle_merge_delay = 10min;
+  uint64_t target_part_bytes = 128 * kMiB;
+  uint64_t min_day_row_count = 4096;
+};
+
+struct ReplicaOptions {
+  WriteOptions write;
+  MergePolicy merge;
+  size_t fetch_chunk_bytes = 1 * kMiB;
+};
+
+}  // namespace waybill

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "part/part.h"
+#include "proto/node.pb.h"
+#include "runtime/task.h"
+
+namespace waybill {
+
+// What the query layer needs from a node's replicas. Only the event loop thread may call it.
+class SnapshotProvider {
+ public:
+  virtual ~SnapshotProvider() = default;
+
+  // Waits until the replica for hash_range is as fresh as options require. Fails with kUnavailable
+  // if another replica should answer, and with kInvalidArgument for a token that was never issued.
+  virtual Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) = 0;
+
+  // Pins the parts of the newest known manifest version that overlap both ranges. Calls with no
+  // suspension between them see the same version. Fails with kUnavailable if a part is missing.
+  virtual StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
+                                                         TimeRange time_range) = 0;
+
+  // Reports that reading the part failed with error, so that a corrupt copy is replaced.
+  virtual void ReportReadError(PartId id, const Status& error) = 0;
+};
+
+}  // namespace waybill

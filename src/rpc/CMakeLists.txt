@@ -1,0 +1,1 @@
+waybill_add_layer(rpc waybill_runtime waybill_proto)

@@ -1,0 +1,42 @@
+// The table of remote procedures. An id is never reused.
+#pragma once
+
+#include <cstdint>
+
+#include "proto/coordinator.pb.h"
+#include "proto/node.pb.h"
+#include "proto/replica.pb.h"
+
+namespace waybill {
+
+template <typename RequestMessage, typename ResponseMessage>
+struct Method {
+  using Request = RequestMessage;
+  using Response = ResponseMessage;
+  uint16_t id;
+};
+
+// Served by coordinators.
+inline constexpr Method<proto::InitRequest, proto::InitResponse> kInitMethod{1};
+inline constexpr Method<proto::RegisterRequest, proto::RegisterResponse> kRegisterMethod{2};
+inline constexpr Method<proto::CommitRequest, proto::CommitResponse> kCommitMethod{3};
+inline constexpr Method<proto::SyncRequest, proto::SyncResponse> kSyncMethod{4};
+inline constexpr Method<proto::ClusterStatusRequest, proto::ClusterStatusResponse>
+    kClusterStatusMethod{5};
+
+// Served by nodes, for gateways.
+inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};
+inline constexpr Method<proto::TimelineRequest, proto::TimelineResponse> kTimelineMethod{101};
+inline constexpr Method<proto::LatestRequest, proto::LatestResponse> kLatestMethod{102};
+inline constexpr Method<proto::CountRequest, proto::CountResponse> kCountMethod{103};
+inline constexpr Method<proto::ExportRequest, proto::ExportResponse> kExportMethod{104};
+inline constexpr Method<proto::ListPartsRequest, proto::ListPartsResponse> kListPartsMethod{105};
+
+// Served by nodes, for the other replicas of a shard.
+inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeatMethod{200};
+inline constexpr Method<proto::ReplicateRequest, proto::HoldResponse> kReplicateMethod{201};
+inline constexpr Method<proto::ConfirmRowsRequest, proto::HoldResponse> kConfirmRowsMethod{202};
+inline constexpr Method<proto::AdoptMergeRequest, proto::HoldResponse> kAdoptMergeMethod{203};
+inline constexpr Method<proto::FetchPartRequest, proto::FetchPartResponse> kFetchPartMethod{204};
+
+}  // namespace waybill

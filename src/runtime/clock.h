@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+
+namespace waybill {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+// A reading of one process's monotonic clock. It is meaningless to other processes.
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using Callback = absl::AnyInvocable<void()>;
+
+struct TimerId {
+  TimePoint deadline;
+  uint64_t sequence = 0;  // Zero: no timer.
+  auto operator<=>(const TimerId&) const = default;
+};
+
+// Time and timers. Only the event loop thread may call these methods.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  // Monotonic, and keeps running while the process or machine is suspended (CLOCK_BOOTTIME).
+  virtual TimePoint GetTime() const = 0;
+  // Microseconds since the Unix epoch. No safety property may depend on it.
+  virtual int64_t GetWallTimeUs() const = 0;
+
+  // Runs callback on the event loop at or after deadline, never from within this call.
+  virtual TimerId StartTimer(TimePoint deadline, Callback callback) = 0;
+  // Has no effect on a timer that has fired.
+  virtual void CancelTimer(TimerId timer) = 0;
+};
+
+}  // namespace waybill

@@ -1,0 +1,77 @@
+// Blocking, thread-safe file access. Call it from a WorkerPool job, except for kCachedOnly reads.
+//
+// Errors name the path. A missing file is kNotFound, a full disk or descriptor table is
+// kResourceExhausted, and any other failed system call is kInternal.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace waybill {
+
+inline constexpr size_t kDiskBlockSize = 4096;
+
+enum class ReadMode : uint8_t {
+  kBlocking,
+  kCachedOnly,  // Fails with MakeWouldBlockError() instead of waiting for the disk.
+};
+
+enum class OpenMode : uint8_t {
+  kRead,
+  kWrite,        // Reads and writes. Creates the file if it does not exist.
+  kTruncate,     // As kWrite, and empties an existing file.
+  kWriteDirect,  // As kWrite, bypassing the page cache. Offsets and sizes are whole disk blocks.
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills output completely. Fails with kDataLoss if the file ends first.
+  virtual Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const = 0;
+  virtual Status WriteAt(uint64_t offset, std::string_view bytes) = 0;
+  // Makes the contents and the size durable, but not the directory entry.
+  virtual Status SyncData() = 0;
+  virtual StatusOr<uint64_t> GetSize() const = 0;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t size = 0;
+  bool is_directory = false;
+};
+
+// Destruction releases the lock.
+class DirectoryLock {
+ public:
+  virtual ~DirectoryLock() = default;
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) = 0;
+  // Replaces target_path atomically if it exists.
+  virtual Status RenameFile(const std::string& source_path, const std::string& target_path) = 0;
+  // Open handles remain usable.
+  virtual Status RemoveFile(const std::string& path) = 0;
+
+  // Creates path and its missing parents durably. An existing directory is not an error.
+  virtual Status CreateDirectories(const std::string& path) = 0;
+  // Sorted by name.
+  virtual StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) = 0;
+  // Makes the creations, renames and removals in path durable.
+  virtual Status SyncDirectory(const std::string& path) = 0;
+  // Changes no file. Fails with kFailedPrecondition while another process holds the lock.
+  virtual StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) = 0;
+  virtual StatusOr<uint64_t> GetAvailableBytes(const std::string& path) = 0;
+};
+
+}  // namespace waybill

@@ -1,0 +1,62 @@
+// Ordered byte streams. Only the event loop thread may call these methods.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace waybill {
+
+// Callbacks run on the event loop, never from within a Connection or Network method, and may
+// destroy the connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // bytes is valid only during the call.
+  virtual void HandleData(std::string_view bytes) = 0;
+  // The last callback: connecting failed, the peer closed the stream, or the stream broke.
+  virtual void HandleClose(const Status& cause) = 0;
+  // The send queue became empty after a write that the socket could not take at once.
+  virtual void HandleDrain() {}
+};
+
+// Destruction closes the stream after one last non-blocking write, and stops the callbacks.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Must be called before control returns to the event loop. handler must outlive the connection.
+  virtual void SetHandler(ConnectionHandler* handler) = 0;
+  // Copies bytes to the send queue, which is written once the current event has been handled.
+  virtual void SendBytes(std::string_view bytes) = 0;
+  // Callers use it to bound the send queue.
+  virtual size_t GetQueuedByteCount() const = 0;
+  // While disabled, neither HandleData nor an end of stream is delivered.
+  virtual void SetReadingEnabled(bool is_enabled) = 0;
+};
+
+// Destruction stops accepting.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// An address is "HOST:PORT".
+class Network {
+ public:
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // Returns at once. Bytes sent before the stream is established are queued.
+  virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  virtual StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                     AcceptCallback on_accept) = 0;
+};
+
+}  // namespace waybill

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "runtime/signal.h"
+
+namespace waybill {
+
+// Each lane has its own threads and queue, so that slow work never delays an acknowledgement.
+// Callers bound the number of jobs that they submit. Jobs of one lane may run in any order.
+enum class Lane : uint8_t {
+  kSync,        // Writes and syncs that an acknowledgement waits for.
+  kCompute,     // Parsing and encoding of large requests.
+  kRead,        // Lookups and duplicate checks that miss the caches.
+  kMetadata,    // Journals, deletions and directory operations.
+  kBackground,  // Merges, transfers, verification and scans, at a low CPU priority.
+};
+
+class WorkerPool {
+ public:
+  virtual ~WorkerPool() = default;
+
+  // Runs work on a thread of lane, then on_done on the event loop. Both are destroyed on the event
+  // loop. Only the event loop thread may call it.
+  virtual void SubmitJob(Lane lane, Callback work, Callback on_done) = 0;
+};
+
+// Submits work at once and returns a task for its result, which must not be void. The job outlives
+// a cancelled task, so work must own or share everything that it uses, apart from the Runtime.
+template <typename Work>
+Task<std::invoke_result_t<Work&>> RunOnWorker(WorkerPool& workers, Lane lane, Work work) {
+  using Result = std::invoke_result_t<Work&>;
+  const Future<Result> future;
+  auto result = std::make_unique<std::optional<Result>>();
+  auto* const destination = result.get();
+  workers.SubmitJob(
+      lane, [work = std::move(work), destination]() mutable { destination->emplace(work()); },
+      [future, result = std::move(result)] { future.SetValue(std::move(**result)); });
+  return future.TakeValue();
+}
+
+}  // namespace waybill

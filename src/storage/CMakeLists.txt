@@ -1,0 +1,1 @@
+waybill_add_layer(storage waybill_manifest)

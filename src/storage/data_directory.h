@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/ids.h"
+#include "common/version.h"
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+struct NodeIdentity {
+  ClusterId cluster_id = 0;
+  NodeId node_id = 0;
+  std::string node_name;
+};
+
+// A node's locked data directory. All methods block.
+class DataDirectory {
+ public:
+  // Creates path if it does not exist, locks it and reads its identity. Changes no existing file.
+  // Fails with kFailedPrecondition if it holds data but no readable identity.
+  static StatusOr<std::shared_ptr<DataDirectory>> Open(FileSystem& file_system, std::string path);
+
+  const std::string& GetPath() const;
+  // Empty for a new directory.
+  const std::optional<NodeIdentity>& GetIdentity() const;
+  // Durably writes the identity of a new directory, before any other file.
+  Status WriteIdentity(const NodeIdentity& identity, FormatVersions formats);
+};
+
+}  // namespace waybill

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/version.h"
+#include "manifest/manifest.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+struct JournalIdentity {
+  ClusterId cluster_id = 0;
+  ShardId shard_id = 0;
+  ReplicaId replica_id = 0;
+};
+
+struct RecoveredJournal {
+  JournalIdentity identity;
+  Manifest manifest;
+  proto::LogPosition position;
+  // Parts that the replica was done with: those given to Rewrite, and those removed by later edits.
+  std::vector<PartId> retired_parts;
+};
+
+// Reads every journal in a data directory and changes nothing. Blocks. A journal is only a cache of
+// the coordinator's manifest: a damaged tail is ignored, and so is a file with a damaged snapshot.
+StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_system,
+                                                             const std::string& data_directory);
+
+// A replica's local copy of its manifest: a snapshot followed by edits, written in the background.
+// A crash loses a suffix. After a write error it stops appending and asks for a rewrite.
+class ManifestJournal {
+ public:
+  ManifestJournal(Runtime& runtime, const std::string& data_directory, JournalIdentity identity,
+                  FormatVersions formats);
+  ~ManifestJournal();
+
+  // True until the first Rewrite, after a write error, and when the edits outgrow the snapshot.
+  bool NeedsRewrite() const;
+  // Atomically replaces the file. Later edits follow this snapshot.
+  void Rewrite(const Manifest& manifest, const proto::LogPosition& position,
+               const std::vector<PartId>& retired_parts);
+  // position is at or before the log position through which the manifest is known after edit.
+  void AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position);
+};
+
+}  // namespace waybill
