@@ -1,0 +1,80 @@
+// An HTTP/1.1 client for the nodes of one cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;  // The path and query, percent-encoded.
+  std::string content_type;
+  std::string content_encoding;
+  std::string body;
+  // If set, receives the body of a 200 response piece by piece, instead of HttpResponse::body. An
+  // error that it returns ends the call. Once it has been called the request is not retried, so a
+  // broken stream fails the call with kUnavailable.
+  std::function<Status(std::string_view)> on_body;
+};
+
+struct HttpResponse {
+  unsigned status_code = 0;
+  std::string body;
+};
+
+struct HttpClientOptions {
+  // Each is "http://HOST:PORT" or "HOST:PORT". Requests rotate over them.
+  std::vector<std::string> endpoints;
+  // An attempt fails when its connection has delivered nothing for this long.
+  Duration attempt_timeout = 10s;
+  // No attempt starts later than this after the call began. Zero allows a single attempt.
+  Duration total_timeout = 30s;
+  // Called with the cause before each retry.
+  std::function<void(const Status&)> on_retry;
+};
+
+// Keeps connections alive, and uses one for each concurrent request. Callers bound the concurrency.
+class HttpClient {
+ public:
+  // Fails with kInvalidArgument if options.endpoints is empty or has a malformed element.
+  static StatusOr<std::unique_ptr<HttpClient>> Create(Runtime& runtime, HttpClientOptions options);
+  ~HttpClient();
+
+  // Retries on the next endpoint after a connection error, a timeout, a 503 or a 429, so request
+  // must be idempotent. Returns the response of the last attempt, whatever its status code, or
+  // kUnavailable or kDeadlineExceeded if that attempt got none. The client must outlive the task.
+  Task<StatusOr<HttpResponse>> SendRequest(HttpRequest request);
+
+  // As SendRequest, but returns the body of a 200 response and ConvertToStatus of any other.
+  Task<StatusOr<std::string>> FetchBody(HttpRequest request);
+
+ private:
+  struct Endpoint;
+
+  HttpClient(Runtime& runtime, HttpClientOptions options, std::vector<Endpoint> endpoints);
+
+  Endpoint& SelectEndpoint();
+  Task<StatusOr<HttpResponse>> SendAttempt(Endpoint& endpoint, const HttpRequest& request,
+                                           bool& has_streamed);
+
+  Runtime& runtime_;
+  HttpClientOptions options_;
+  std::vector<Endpoint> endpoints_;
+  size_t next_endpoint_index_;
+};
+
+// OK for a 200 response. Otherwise the message of the API error in its body, with the code that
+// common/status.h gives for its status code.
+Status ConvertToStatus(const HttpResponse& response);
+
+// Percent-encodes text for use as one path segment or query value.
+std::string EncodeUrlComponent(std::string_view text);
+
+}  // namespace waybill
