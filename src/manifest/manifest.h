@@ -32,6 +32,10 @@ class Manifest {
 
   // Changes nothing and fails unless edit follows this version and its removed parts are live.
   Status ApplyEdit(const proto::ShardEdit& edit);
+  // Returns the error that ApplyEdit would return.
+  Status CheckEdit(const proto::ShardEdit& edit) const;
+  // Sets and deletes by key, without checks: the manifest may already reflect edit or later edits.
+  void ReplayEdit(const proto::ShardEdit& edit);
   proto::ManifestSnapshot MakeSnapshot() const;
 
   LogIndex GetVersion() const { return version_; }

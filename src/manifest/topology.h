@@ -1,7 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/version.h"
 #include "manifest/proto_conversion.h"
@@ -27,6 +31,10 @@ class Topology {
 
  private:
   proto::Topology message_;
+  absl::flat_hash_map<NodeId, int> process_index_by_id_;
+  absl::flat_hash_map<std::string, int> process_index_by_name_;
+  absl::flat_hash_map<ShardId, int> shard_index_by_id_;
+  std::vector<uint64_t> last_hashes_;
 };
 
 // The newest topology that a node has received; null until the node has registered. A coroutine

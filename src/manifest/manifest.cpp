@@ -1,0 +1,104 @@
+#include "manifest/manifest.h"
+
+#include <limits>
+
+namespace waybill {
+
+ManifestEntry FromProto(const proto::ManifestEntry& entry) {
+  // Saturates, so that an oversized value never aliases a supported format.
+  const auto format_version =
+      uint16_t(std::min<uint32_t>(entry.format_version(), std::numeric_limits<uint16_t>::max()));
+  return {
+      .part = {.id = FromProto(entry.id()),
+               .hash_range = FromProto(entry.hash_range()),
+               .time_range = FromProto(entry.time_range()),
+               .row_count = entry.row_count(),
+               .byte_count = entry.byte_count(),
+               .checksum = entry.checksum(),
+               .row_digest = entry.row_digest(),
+               .format_version = format_version},
+      .visible_range =
+          FromProto(entry.has_visible_range() ? entry.visible_range() : entry.hash_range()),
+      .level = entry.level(),
+      .insert_versions = {entry.first_insert_version(), entry.last_insert_version()},
+  };
+}
+
+void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
+  ToProto(entry.part.id, output->mutable_id());
+  ToProto(entry.part.hash_range, output->mutable_hash_range());
+  if (entry.visible_range == entry.part.hash_range) {
+    output->clear_visible_range();
+  } else {
+    ToProto(entry.visible_range, output->mutable_visible_range());
+  }
+  ToProto(entry.part.time_range, output->mutable_time_range());
+  output->set_row_count(entry.part.row_count);
+  output->set_byte_count(entry.part.byte_count);
+  output->set_checksum(entry.part.checksum);
+  output->set_row_digest(entry.part.row_digest);
+  output->set_format_version(entry.part.format_version);
+  output->set_level(entry.level);
+  output->set_first_insert_version(entry.insert_versions.first);
+  output->set_last_insert_version(entry.insert_versions.last);
+}
+
+Manifest::Manifest(const proto::ManifestSnapshot& snapshot)
+    : version_(snapshot.version()),
+      head_(FromProto(snapshot.head())),
+      head_version_(snapshot.head_version()) {
+  for (const proto::ManifestEntry& entry : snapshot.entries()) {
+    entries_.emplace_hint(entries_.end(), FromProto(entry.id()), FromProto(entry));
+  }
+}
+
+Status Manifest::CheckEdit(const proto::ShardEdit& edit) const {
+  if (edit.previous_version() != version_ || edit.version() <= version_) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "edit {} follows version {}, but the manifest has version {}", edit.version(),
+                     edit.previous_version(), version_);
+  }
+  for (const proto::PartId& id : edit.removed()) {
+    if (!entries_.contains(FromProto(id))) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "edit {} removes part {}, which is not in version {}", edit.version(),
+                       FromProto(id), version_);
+    }
+  }
+  return OkStatus();
+}
+
+Status Manifest::ApplyEdit(const proto::ShardEdit& edit) {
+  RETURN_IF_ERROR(CheckEdit(edit));
+  ReplayEdit(edit);
+  return OkStatus();
+}
+
+void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
+  for (const proto::PartId& id : edit.removed()) entries_.erase(FromProto(id));
+  for (const proto::ManifestEntry& entry : edit.added()) {
+    entries_.insert_or_assign(FromProto(entry.id()), FromProto(entry));
+  }
+  version_ = edit.version();
+  if (edit.has_head()) {
+    head_ = FromProto(edit.head());
+    head_version_ = edit.version();
+  }
+}
+
+proto::ManifestSnapshot Manifest::MakeSnapshot() const {
+  proto::ManifestSnapshot snapshot;
+  snapshot.set_version(version_);
+  ToProto(head_, snapshot.mutable_head());
+  snapshot.set_head_version(head_version_);
+  snapshot.mutable_entries()->Reserve(int(entries_.size()));
+  for (const auto& [id, entry] : entries_) ToProto(entry, snapshot.add_entries());
+  return snapshot;
+}
+
+const ManifestEntry* Manifest::FindEntry(PartId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+}  // namespace waybill

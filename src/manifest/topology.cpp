@@ -1,0 +1,48 @@
+#include "manifest/topology.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+template <typename Message, typename Index, typename Key>
+const Message* FindMessage(const google::protobuf::RepeatedPtrField<Message>& messages,
+                           const Index& index, const Key& key) {
+  const auto found = index.find(key);
+  return found == index.end() ? nullptr : &messages[found->second];
+}
+
+}  // namespace
+
+Topology::Topology(proto::Topology message) : message_(std::move(message)) {
+  for (int index = 0; index < message_.processes_size(); ++index) {
+    process_index_by_id_.emplace(message_.processes(index).id(), index);
+    process_index_by_name_.emplace(message_.processes(index).name(), index);
+  }
+  for (int index = 0; index < message_.shards_size(); ++index) {
+    shard_index_by_id_.emplace(message_.shards(index).id(), index);
+    // The last shard is omitted, so that every hash maps to a valid index.
+    if (index + 1 < message_.shards_size()) {
+      last_hashes_.push_back(message_.shards(index).hash_range().last());
+    }
+  }
+}
+
+const proto::Process* Topology::FindProcess(NodeId id) const {
+  return FindMessage(message_.processes(), process_index_by_id_, id);
+}
+
+const proto::Process* Topology::FindProcessByName(std::string_view name) const {
+  return FindMessage(message_.processes(), process_index_by_name_,
+                     absl::string_view(name.data(), name.size()));
+}
+
+const proto::Shard* Topology::FindShard(ShardId id) const {
+  return FindMessage(message_.shards(), shard_index_by_id_, id);
+}
+
+size_t Topology::GetShardIndex(uint64_t hash) const {
+  return std::ranges::lower_bound(last_hashes_, hash) - last_hashes_.begin();
+}
+
+}  // namespace waybill
