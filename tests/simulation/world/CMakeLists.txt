@@ -1,2 +1,2 @@
 waybill_add_layer(simulated_world waybill_runtime)
-target_include_directories(waybill_simulated_world INTERFACE ${PROJECT_SOURCE_DIR}/tests)
+target_include_directories(waybill_simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)

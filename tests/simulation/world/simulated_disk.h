@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "common/bytes.h"
+#include "runtime/file_system.h"
+#include "simulation/world/scheduler.h"
+
+namespace waybill {
+
+struct DiskOptions {
+  uint64_t capacity_bytes = 1024 * 1024 * kMiB;
+  // For each ReadMode::kCachedOnly read.
+  double would_block_probability = 0;
+  // For each blocking read, and for each mutation. The error is kInternal.
+  double io_error_probability = 0;
+};
+
+// What a power loss does to unsynced data and directory entries.
+enum class UnsyncedData : uint8_t {
+  kRandom,  // Each file is dropped, kept or torn by sector; each entry change is lost or kept.
+  kDropped,
+  kKept,
+};
+
+struct DiskSnapshot {
+  std::set<std::string> directories;
+  std::map<std::string, std::string> files;
+
+  bool operator==(const DiskSnapshot&) const = default;
+};
+
+// A machine's file system, with its page cache. Tests may call it directly, outside any job.
+//
+// A mutation is an OpenFile that creates or truncates, WriteAt, SyncData, RenameFile, RemoveFile,
+// CreateDirectories or SyncDirectory. Unaligned direct I/O aborts.
+class SimulatedDisk final : public FileSystem {
+ public:
+  SimulatedDisk(Scheduler& scheduler, const EventOwner& owner);
+
+  StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
+  Status RenameFile(const std::string& source_path, const std::string& target_path) override;
+  Status RemoveFile(const std::string& path) override;
+  Status CreateDirectories(const std::string& path) override;
+  StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
+  Status SyncDirectory(const std::string& path) override;
+  StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;
+  StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override;
+
+  DiskOptions& GetOptions() { return options_; }
+  uint64_t GetMutationCount() const { return mutation_count_; }
+  uint64_t GetSyncCount() const { return sync_count_; }
+  uint64_t GetUsedBytes() const;
+
+  // Lets skipped_count mutations pass, then fails one with error. A failed SyncData forgets that
+  // the data is unsynced, as Linux does.
+  void FailMutation(uint64_t skipped_count, Status error);
+  // Lets skipped_count mutations pass, then calls hook before the next one. Null removes the hook.
+  void SetMutationHook(uint64_t skipped_count, std::function<void()> hook);
+  // Inverts one byte, in the page cache and on the disk.
+  void CorruptByte(const std::string& path, uint64_t offset);
+
+  // The contents that a running process sees.
+  DiskSnapshot TakeSnapshot() const;
+  // Replaces all contents, durably.
+  void RestoreSnapshot(const DiskSnapshot& snapshot);
+  void Wipe() { RestoreSnapshot({}); }
+
+  // The synced contents of each file that has a name whatever a power loss does now. The views are
+  // valid until the next mutation.
+  std::map<std::string, std::string_view> GetDurableFiles() const;
+
+  // For SimulatedProcess.
+  void InvalidateHandles();
+  void LosePower(UnsyncedData unsynced_data);
+
+ private:
+  class Handle;
+  class Lock;
+  struct Inode;
+  using FileTable = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // A creation, a removal or, with both paths, a rename.
+  struct EntryChange {
+    std::string removed_path;
+    std::string added_path;
+    std::shared_ptr<Inode> inode;
+
+    void Apply(FileTable& files) const;
+  };
+
+  Status BeginAccess(const std::string& path) const;
+  Status BeginMutation(const std::string& path);
+  Status DrawIoError(const std::string& path);
+  Status CheckDirectory(const std::string& path) const;
+  void ChangeEntry(EntryChange change);
+  // Also persists the earlier changes to the same paths.
+  void PersistEntryChanges(const std::function<bool(const EntryChange&)>& is_selected);
+  void TearUnsyncedData(Inode& inode);
+
+  Scheduler& scheduler_;
+  const EventOwner& owner_;
+  DiskOptions options_;
+  std::set<std::string> directories_;
+  FileTable files_;
+  FileTable durable_files_;
+  std::vector<EntryChange> unsynced_changes_;
+  std::set<std::string> locked_paths_;
+  uint64_t handle_generation_ = 0;
+  uint64_t mutation_count_ = 0;
+  uint64_t sync_count_ = 0;
+  std::map<uint64_t, Status> injected_errors_;  // By mutation index.
+  uint64_t hook_mutation_index_ = 0;
+  std::function<void()> mutation_hook_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "common/bytes.h"
+#include "runtime/network.h"
+#include "simulation/world/scheduler.h"
+
+namespace waybill {
+
+struct NetworkOptions {
+  DurationRange latency = {20us, 200us};
+  // For each packet. A delayed packet also delays the later ones of its stream.
+  double long_latency_probability = 0;
+  DurationRange long_latency = {5ms, 300ms};
+  // The chance that a write is cut at a random offset, which then applies to the remainder.
+  double fragmentation_probability = 0.1;
+  // For each packet.
+  double reset_probability = 0;
+  // The bytes that a stream takes in each direction before the receiver reads them.
+  size_t socket_buffer_bytes = 256 * kKiB;
+};
+
+class SimulatedNetwork;
+class SimulatedStream;
+
+// One machine's Network. Connect must name the exact address that was given to Listen.
+class NetworkHost final : public Network {
+ public:
+  NetworkHost(SimulatedNetwork& network, EventOwner& owner) : network_(network), owner_(owner) {}
+
+  std::unique_ptr<Connection> Connect(const std::string& address) override;
+  StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                             AcceptCallback on_accept) override;
+
+  // Ends the listeners and streams. The peers see an end of stream.
+  void CloseSockets();
+  // Ends the listeners and streams silently. The machine answers nothing until its next Listen or
+  // Connect; after that, data on an old stream gets a reset.
+  void LosePower();
+  // Breaks every stream at both ends.
+  void ResetConnections();
+
+ private:
+  friend class SimulatedNetwork;
+  friend class SimulatedStream;
+
+  SimulatedNetwork& network_;
+  EventOwner& owner_;
+  bool has_power_ = true;
+  std::set<const NetworkHost*> cut_destinations_;
+  std::vector<std::weak_ptr<SimulatedStream>> streams_;
+};
+
+// The links between hosts, and their listening addresses.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  NetworkOptions& GetOptions() { return options_; }
+
+  // A cut link delays packets from source to destination until it heals, as TCP retransmission
+  // does. Establishing a stream needs both directions.
+  static void SetLinkCut(NetworkHost& source, const NetworkHost& destination, bool is_cut);
+
+ private:
+  friend class NetworkHost;
+  friend class SimulatedStream;
+
+  struct Binding {
+    NetworkHost* host = nullptr;  // The last one to listen.
+    std::weak_ptr<Network::AcceptCallback> on_accept;
+  };
+
+  Scheduler& scheduler_;
+  NetworkOptions options_;
+  std::map<std::string, Binding> bindings_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,108 @@
+#include "simulation/world/simulated_process.h"
+
+#include <utility>
+
+namespace waybill {
+namespace {
+
+// The monotonic clock's reading at the start of the simulation.
+constexpr DurationRange kUptime = {1min, 1000h};
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(Scheduler& scheduler, SimulatedNetwork& network,
+                                   std::string name)
+    : scheduler_(scheduler),
+      owner_{.name = std::move(name)},
+      disk_(scheduler, owner_),
+      host_(network, owner_),
+      random_(scheduler.GetRandom().DrawBits()),
+      runtime_{*this, host_, disk_, *this, random_},
+      clock_origin_(scheduler.GetRandom().DrawDuration(kUptime)) {}
+
+void SimulatedProcess::PostEvent(Callback callback, Duration delay) {
+  scheduler_.ScheduleAfter(delay, std::move(callback), &owner_);
+}
+
+void SimulatedProcess::Pause() { owner_.is_paused = true; }
+
+void SimulatedProcess::Resume() {
+  owner_.is_paused = false;
+  scheduler_.ReleaseHeldEvents();
+}
+
+void SimulatedProcess::Crash() { Terminate(std::nullopt); }
+
+void SimulatedProcess::LosePower(UnsyncedData unsynced_data) { Terminate(unsynced_data); }
+
+void SimulatedProcess::ArmCrash(uint64_t skipped_count, CrashKind kind) {
+  disk_.SetMutationHook(skipped_count, [this, kind] {
+    owner_.is_halted = true;
+    scheduler_.IncrementCounter("process.crash_inside_job");
+    scheduler_.ScheduleAfter({}, [this, kind, crash_count = crash_count_] {
+      if (crash_count != crash_count_) return;
+      kind == CrashKind::kPowerLoss ? LosePower() : Crash();
+    });
+  });
+}
+
+TimePoint SimulatedProcess::GetTime() const { return clock_origin_ + scheduler_.GetElapsedTime(); }
+
+int64_t SimulatedProcess::GetWallTimeUs() const {
+  return kSimulatedEpochUs + (scheduler_.GetElapsedTime() + wall_clock_error_) / 1us;
+}
+
+TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
+  const EventId id = scheduler_.ScheduleAt(std::max(deadline, clock_origin_) - clock_origin_,
+                                           std::move(callback), &owner_);
+  return {clock_origin_ + id.time, id.sequence};
+}
+
+void SimulatedProcess::CancelTimer(TimerId timer) {
+  scheduler_.CancelEvent({timer.deadline - clock_origin_, timer.sequence});
+}
+
+void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
+  auto run_job = [this, lane, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    const uint64_t initial_sync_count = disk_.GetSyncCount();
+    work();
+    Duration delay = DrawJobDelay(lane);
+    for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
+      delay += scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay);
+    }
+    PostEvent([work = std::move(work), on_done = std::move(on_done)]() mutable { on_done(); },
+              delay);
+  };
+  PostEvent(std::move(run_job), DrawJobDelay(lane));
+}
+
+Duration SimulatedProcess::DrawJobDelay(Lane lane) {
+  Random& random = scheduler_.GetRandom();
+  Duration delay = random.DrawDuration(worker_options_.job_delay);
+  if (random.DrawBool(worker_options_.long_job_delay_probability)) {
+    scheduler_.IncrementCounter("process.long_job_delay");
+    delay += random.DrawDuration(worker_options_.long_job_delay);
+  }
+  if (lane != Lane::kCompute) delay += random.DrawDuration(worker_options_.disk_delay);
+  return delay;
+}
+
+void SimulatedProcess::Terminate(std::optional<UnsyncedData> power_loss) {
+  WAYBILL_CHECK(scheduler_.GetRunningOwner() != &owner_);
+  ++crash_count_;
+  owner_.is_halted = true;
+  DisarmCrash();
+  disk_.InvalidateHandles();
+  if (power_loss) {
+    disk_.LosePower(*power_loss);
+    host_.LosePower();
+  } else {
+    host_.CloseSockets();
+  }
+  if (crash_handler_) crash_handler_();
+  scheduler_.DropEvents(owner_);
+  owner_.is_halted = false;
+  owner_.is_paused = false;
+}
+
+}  // namespace waybill

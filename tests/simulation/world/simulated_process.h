@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "runtime/runtime.h"
+#include "simulation/world/scheduler.h"
+#include "simulation/world/simulated_disk.h"
+#include "simulation/world/simulated_network.h"
+
+namespace waybill {
+
+// A job runs atomically after one delay, and completes after another.
+struct WorkerOptions {
+  DurationRange job_delay = {5us, 200us};
+  double long_job_delay_probability = 0;
+  DurationRange long_job_delay = {5ms, 500ms};
+  // Added to a job's completion for each sync that it made.
+  DurationRange sync_delay = {100us, 1ms};
+  // Added to both delays of each job outside Lane::kCompute. It models a slow disk.
+  DurationRange disk_delay = {};
+};
+
+enum class CrashKind : uint8_t {
+  kProcess,    // The page cache survives, and the peers see their connections close.
+  kPowerLoss,  // Unsynced data is at risk, and the peers see nothing.
+};
+
+// A process on a machine of its own. It is usable again at once after a crash: construct new
+// objects on the same Runtime.
+class SimulatedProcess final : private Clock, private WorkerPool {
+ public:
+  SimulatedProcess(Scheduler& scheduler, SimulatedNetwork& network, std::string name);
+
+  const std::string& GetName() const { return owner_.name; }
+  Runtime& GetRuntime() { return runtime_; }
+  SimulatedDisk& GetDisk() { return disk_; }
+  NetworkHost& GetNetworkHost() { return host_; }
+  WorkerOptions& GetWorkerOptions() { return worker_options_; }
+
+  // The wall clock reads kSimulatedEpochUs plus the elapsed time plus this error, initially zero.
+  void SetWallClockError(Duration error) { wall_clock_error_ = error; }
+
+  // Runs callback as an event of this process.
+  void PostEvent(Callback callback, Duration delay = {});
+
+  // Holds back all events of the process. Its clock keeps running and its sockets keep receiving.
+  void Pause();
+  void Resume();
+  bool IsPaused() const { return owner_.is_paused; }
+
+  // Each crash calls handler, which destroys the process's objects; their destructors have no
+  // outside effect. Without a handler, destroy the objects before or right after the crash.
+  void SetCrashHandler(std::function<void()> handler) { crash_handler_ = std::move(handler); }
+  // Drops the timers and jobs, and ends the sockets, file handles and locks. Do not call these
+  // from an event of this process.
+  void Crash();
+  void LosePower(UnsyncedData unsynced_data = UnsyncedData::kRandom);
+  // Lets skipped_count disk mutations pass and halts the process at the next: the rest of that job
+  // fails without effect, and the crash follows as the next event. Any crash disarms it.
+  void ArmCrash(uint64_t skipped_count, CrashKind kind);
+  void DisarmCrash() { disk_.SetMutationHook(0, nullptr); }
+  // True from the instant that an armed crash strikes until the crash is carried out.
+  bool IsHalted() const { return owner_.is_halted; }
+  uint64_t GetCrashCount() const { return crash_count_; }
+
+ private:
+  friend class World;
+
+  TimePoint GetTime() const override;
+  int64_t GetWallTimeUs() const override;
+  TimerId StartTimer(TimePoint deadline, Callback callback) override;
+  void CancelTimer(TimerId timer) override;
+  void SubmitJob(Lane lane, Callback work, Callback on_done) override;
+
+  Duration DrawJobDelay(Lane lane);
+  void Terminate(std::optional<UnsyncedData> power_loss);
+
+  Scheduler& scheduler_;
+  EventOwner owner_;
+  SimulatedDisk disk_;
+  NetworkHost host_;
+  std::mt19937_64 random_;
+  Runtime runtime_;
+  WorkerOptions worker_options_;
+  TimePoint clock_origin_;
+  Duration wall_clock_error_{};
+  uint64_t crash_count_ = 0;
+  std::function<void()> crash_handler_;
+};
+
+// 2025-06-15T12:00:00Z.
+inline constexpr int64_t kSimulatedEpochUs = 1'749'988'800'000'000;
+
+}  // namespace waybill
