@@ -1,0 +1,138 @@
+#include "event/event_parser.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "event/event_limits.h"
+#include "event/json_number.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kShipmentIdIndex = 0;
+constexpr size_t kEventTimeIndex = 1;
+constexpr size_t kFirstStringIndex = 2;
+constexpr size_t kFirstNumberIndex = kFirstStringIndex + kStringFieldNames.size();
+
+constexpr auto kFieldNames = [] {
+  std::array<std::string_view, kFirstNumberIndex + kNumberFieldNames.size()> names = {"shipment_id",
+                                                                                      "event_time"};
+  std::ranges::copy(kStringFieldNames, names.begin() + kFirstStringIndex);
+  std::ranges::copy(kNumberFieldNames, names.begin() + kFirstNumberIndex);
+  return names;
+}();
+
+// Returns kFieldNames.size() for an extra field.
+size_t FindFieldIndex(std::string_view key, size_t expected_index) {
+  if (expected_index < kFieldNames.size() && kFieldNames[expected_index] == key) {
+    return expected_index;
+  }
+  return std::ranges::find(kFieldNames, key) - kFieldNames.begin();
+}
+
+// simdjson 3.0's get_double misreads numbers below 1 that have more than 19 digits.
+Status ReadDouble(const JsonValue& value, double& number) {
+  const std::string_view token = value.token;
+  if (!ParseJsonNumber(token)) return MakeTypeError("a number", value);
+  if (std::from_chars(token.data(), token.data() + token.size(), number).ec != std::errc()) {
+    return MakeTypeError("a number within the range of a double", value);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status ValidateShipmentId(std::string_view shipment_id) {
+  if (!shipment_id.empty() && shipment_id.size() <= kMaxShipmentIdSize) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "a shipment id has 1 to {} bytes, but {} has {}",
+                   kMaxShipmentIdSize, QuoteText(shipment_id), shipment_id.size());
+}
+
+Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& shipment_id) {
+  if (value.IsString()) {
+    RETURN_IF_ERROR(reader.ReadString(value, shipment_id));
+    return ValidateShipmentId(shipment_id);
+  }
+  // An exponent usually means that the sender rounded the id to a double.
+  const auto number = ParseJsonNumber(value.token);
+  if (!number || number->exponent ||
+      number->fraction_digits.find_first_not_of('0') != std::string_view::npos) {
+    return MakeTypeError("a string or an integer without an exponent", value);
+  }
+  shipment_id = value.token.substr(0, value.token.find('.'));
+  if (shipment_id == "-0") shipment_id.remove_prefix(1);
+  return ValidateShipmentId(shipment_id);
+}
+
+Status EventParser::ParseEvent(std::string_view text, std::string& rows, size_t readable_size) {
+  fields_.shipment_id = {};
+  fields_.presence_mask = 0;
+  has_time_ = false;
+  seen_field_mask_ = 0;
+  expected_field_index_ = 0;
+  extra_fields_.Clear();
+  invalid_field_.reset();
+  RETURN_IF_ERROR(
+      reader_.ReadDocument(text, readable_size, [this](std::string_view key, JsonValue& value) {
+        const Status status = ReadField(key, value);
+        return status.ok() ? OkStatus() : AttributeError(key, status);
+      }));
+  return FinishRow(rows);
+}
+
+Status EventParser::ReadField(std::string_view key, JsonValue& value) {
+  const size_t index = FindFieldIndex(key, expected_field_index_);
+  if (index == kFieldNames.size()) return extra_fields_.AddField(key, value);
+  expected_field_index_ = index + 1;
+  if (seen_field_mask_ & (1U << index)) return absl::InvalidArgumentError("duplicate key");
+  seen_field_mask_ |= 1U << index;
+  return value.IsNull() ? OkStatus() : ReadKnownField(index, value);
+}
+
+Status EventParser::ReadKnownField(size_t field_index, JsonValue& value) {
+  if (field_index == kShipmentIdIndex) return ReadShipmentId(reader_, value, fields_.shipment_id);
+  if (field_index == kEventTimeIndex) return ReadEventTime(value);
+  if (field_index < kFirstNumberIndex) {
+    fields_.presence_mask |= GetStringFieldBit(field_index - kFirstStringIndex);
+    return reader_.ReadString(value, fields_.strings[field_index - kFirstStringIndex]);
+  }
+  fields_.presence_mask |= GetNumberFieldBit(field_index - kFirstNumberIndex);
+  return ReadDouble(value, fields_.numbers[field_index - kFirstNumberIndex]);
+}
+
+Status EventParser::ReadEventTime(JsonValue& value) {
+  std::string_view text = value.token;
+  if (value.IsString()) {
+    RETURN_IF_ERROR(reader_.ReadString(value, text));
+  } else if (!ParseJsonNumber(text)) {
+    return MakeTypeError("an RFC 3339 string or epoch milliseconds", value);
+  }
+  ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_));
+  has_time_ = true;
+  return OkStatus();
+}
+
+Status EventParser::FinishRow(std::string& rows) {
+  if (fields_.shipment_id.empty() || !has_time_) {
+    const size_t index = fields_.shipment_id.empty() ? kShipmentIdIndex : kEventTimeIndex;
+    return AttributeError(kFieldNames[index],
+                          absl::InvalidArgumentError("required, but missing or null"));
+  }
+  ASSIGN_OR_RETURN(fields_.extra_fields, extra_fields_.FinishFields());
+  if (!fields_.extra_fields.empty()) fields_.presence_mask |= kExtraFieldsBit;
+  const size_t offset = rows.size();
+  AppendRow(fields_, rows);
+  const size_t row_size = rows.size() - offset;
+  if (row_size <= kMaxEventSize) return OkStatus();
+  rows.resize(offset);
+  return MakeError(StatusCode::kOutOfRange,
+                   "the event has {} bytes with its numbers in canonical form; the limit is {}",
+                   row_size, kMaxEventSize);
+}
+
+Status EventParser::AttributeError(std::string_view key, const Status& status) {
+  invalid_field_ = TruncateText(key);
+  return AddContext(status, "field " + QuoteText(key));
+}
+
+}  // namespace waybill

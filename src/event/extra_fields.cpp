@@ -1,0 +1,118 @@
+#include "event/extra_fields.h"
+
+#include <algorithm>
+#include <span>
+
+#include "event/event_limits.h"
+#include "event/json_number.h"
+
+namespace waybill {
+
+void ExtraFieldsBuilder::Clear() {
+  text_.clear();
+  members_.clear();
+}
+
+Status ExtraFieldsBuilder::AddField(std::string_view key, JsonValue& value) {
+  RETURN_IF_ERROR(AppendMember(key, value, 1));
+  if (value.IsNull()) members_.back().size = 0;
+  return OkStatus();
+}
+
+StatusOr<std::string_view> ExtraFieldsBuilder::FinishFields() {
+  RETURN_IF_ERROR(SortMembers(0));
+  return std::string_view(text_);
+}
+
+Status ExtraFieldsBuilder::AppendMember(std::string_view key, JsonValue& value, int depth) {
+  Member member{.offset = text_.size()};
+  AppendJsonString(key, text_);
+  member.key_size = text_.size() - member.offset;
+  text_ += ':';
+  RETURN_IF_ERROR(AppendJsonValue(value, depth));
+  text_ += ',';
+  member.size = text_.size() - member.offset;
+  members_.push_back(member);
+  return OkStatus();
+}
+
+Status ExtraFieldsBuilder::AppendJsonValue(JsonValue& value, int depth) {
+  if (value.IsString()) {
+    std::string_view text;
+    RETURN_IF_ERROR(reader_.ReadString(value, text));
+    AppendJsonString(text, text_);
+    return OkStatus();
+  }
+  if (!value.IsObject() && !value.IsArray()) return AppendLiteral(value);
+  if (depth == kMaxNestingDepth) {
+    return MakeError(StatusCode::kOutOfRange, "nesting exceeds the limit of {} levels",
+                     kMaxNestingDepth);
+  }
+  return value.IsObject() ? AppendObject(value, depth + 1) : AppendArray(value, depth + 1);
+}
+
+Status ExtraFieldsBuilder::AppendObject(JsonValue& value, int depth) {
+  const size_t first_index = members_.size();
+  text_ += '{';
+  RETURN_IF_ERROR(reader_.ReadMembers(value, [&](std::string_view key, JsonValue& member) {
+    return AppendMember(key, member, depth);
+  }));
+  RETURN_IF_ERROR(SortMembers(first_index));
+  text_ += '}';
+  return OkStatus();
+}
+
+Status ExtraFieldsBuilder::AppendArray(JsonValue& value, int depth) {
+  text_ += '[';
+  RETURN_IF_ERROR(reader_.ReadElements(value, [&](JsonValue& element) {
+    Status status = AppendJsonValue(element, depth);
+    text_ += ',';
+    return status;
+  }));
+  RemoveTrailingComma();
+  text_ += ']';
+  return OkStatus();
+}
+
+Status ExtraFieldsBuilder::AppendLiteral(const JsonValue& value) {
+  if (value.IsNull() || value.token == "true" || value.token == "false") {
+    text_ += value.token;
+    return OkStatus();
+  }
+  const auto number = ParseJsonNumber(value.token);
+  if (!number) return MakeTypeError("a JSON value", value);
+  if (!AppendDecimal(NormalizeNumber(*number), text_)) {
+    return MakeError(StatusCode::kInvalidArgument, "the exponent of {} exceeds {} in magnitude",
+                     TruncateText(value.token), kMaxDecimalExponent);
+  }
+  return OkStatus();
+}
+
+Status ExtraFieldsBuilder::SortMembers(size_t first_index) {
+  const auto members = std::span(members_).subspan(first_index);
+  if (members.empty()) return OkStatus();
+  const size_t start_offset = members.front().offset;
+  const auto get_key = [this](const Member& member) {
+    return std::string_view(text_).substr(member.offset, member.key_size);
+  };
+  std::ranges::sort(members, {}, get_key);
+  if (const auto duplicate = std::ranges::adjacent_find(members, {}, get_key);
+      duplicate != members.end()) {
+    return MakeError(StatusCode::kInvalidArgument, "duplicate key {}",
+                     TruncateText(get_key(*duplicate)));
+  }
+  unsorted_text_.assign(text_, start_offset);
+  text_.resize(start_offset);
+  for (const Member& member : members) {
+    text_.append(unsorted_text_, member.offset - start_offset, member.size);
+  }
+  RemoveTrailingComma();
+  members_.resize(first_index);
+  return OkStatus();
+}
+
+void ExtraFieldsBuilder::RemoveTrailingComma() {
+  if (text_.ends_with(',')) text_.pop_back();
+}
+
+}  // namespace waybill

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "event/json_reader.h"
+
+namespace waybill {
+
+// Builds RowFields::extra_fields: JSON members in which equal values have equal bytes. There is no
+// white space, members are sorted by the bytes of their quoted keys at every level, and strings
+// and numbers have their canonical spelling. Rows store it, so it never changes between versions.
+class ExtraFieldsBuilder {
+ public:
+  explicit ExtraFieldsBuilder(JsonReader& reader) : reader_(reader) {}
+
+  void Clear();
+  // Adds a top-level member. A null one is dropped, but still counts as a use of its key.
+  Status AddField(std::string_view key, JsonValue& value);
+  // Fails on a duplicate key. The view is valid until Clear.
+  StatusOr<std::string_view> FinishFields();
+
+ private:
+  // A range of text_ that holds `"key":value,`.
+  struct Member {
+    size_t offset = 0;
+    size_t key_size = 0;
+    size_t size = 0;  // 0 for a dropped member.
+  };
+
+  // depth is the nesting level of the object or array that contains value.
+  Status AppendMember(std::string_view key, JsonValue& value, int depth);
+  Status AppendJsonValue(JsonValue& value, int depth);
+  Status AppendObject(JsonValue& value, int depth);
+  Status AppendArray(JsonValue& value, int depth);
+  Status AppendLiteral(const JsonValue& value);
+  // Rewrites the members from first_index on in key order, and removes them from members_.
+  Status SortMembers(size_t first_index);
+  void RemoveTrailingComma();
+
+  JsonReader& reader_;
+  std::string text_;
+  std::string unsorted_text_;
+  std::vector<Member> members_;  // Of the objects that are open, outermost first.
+};
+
+}  // namespace waybill

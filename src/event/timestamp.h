@@ -1,0 +1,29 @@
+// Times in text. In memory a time is a count of microseconds since the Unix epoch.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace waybill {
+
+inline constexpr size_t kTimestampSize = 27;
+
+// Loads a zone of the system's IANA database, such as "Europe/Berlin".
+StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name);
+
+// Parses RFC 3339, or epoch milliseconds within the years 2000 to 2200, and truncates to
+// microseconds. A time without an offset is read in time_zone, and must be unique there.
+StatusOr<int64_t> ParseTimestamp(std::string_view text,
+                                 const std::optional<absl::TimeZone>& time_zone = std::nullopt);
+
+// Stores kTimestampSize bytes, such as 2026-03-05T13:18:00.000000Z. Returns the address after them.
+char* StoreTimestamp(char* destination, int64_t time_us);
+std::string FormatTimestamp(int64_t time_us);
+
+}  // namespace waybill

@@ -1,0 +1,121 @@
+#include "gateway/cursor.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "event/event_parser.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kHexWordSize = 16;
+
+// A cursor starts with its kind and its format version.
+constexpr std::string_view kExportPrefix = "e1";
+std::string_view GetTimelinePrefix(bool is_descending) { return is_descending ? "d1" : "a1"; }
+
+// Removes prefix and kCount hexadecimal words from the start of text.
+template <size_t kCount>
+std::optional<std::array<uint64_t, kCount>> ConsumeHexWords(std::string_view& text,
+                                                            std::string_view prefix) {
+  if (!text.starts_with(prefix)) return std::nullopt;
+  text.remove_prefix(prefix.size());
+  std::array<uint64_t, kCount> words{};
+  for (uint64_t& word : words) {
+    const auto value = ParseHex64(text.substr(0, kHexWordSize));
+    if (!value) return std::nullopt;
+    word = *value;
+    text.remove_prefix(kHexWordSize);
+  }
+  return words;
+}
+
+std::string FormatTimeAndTieBreaker(RowView row) {
+  const Fingerprint tie_breaker = row.ComputeTieBreaker();
+  return fmt::format("{:016x}{:016x}{:016x}", uint64_t(row.GetTime()), tie_breaker.high,
+                     tie_breaker.low);
+}
+
+}  // namespace
+
+std::string FormatToken(ClusterId cluster_id, LogIndex index) {
+  return fmt::format("{:016x}{:016x}", cluster_id, index);
+}
+
+StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id) {
+  std::string_view remaining = token;
+  const auto words = ConsumeHexWords<2>(remaining, "");
+  if (!words || !remaining.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "token {} is malformed; expected the token of a POST /v1/events response",
+                     QuoteText(token));
+  }
+  const auto [token_cluster_id, index] = *words;
+  if (token_cluster_id != cluster_id) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "token {} belongs to cluster {:016x}, but this is cluster {:016x}",
+                     QuoteText(token), token_cluster_id, cluster_id);
+  }
+  return index;
+}
+
+std::string FormatTimelineCursor(RowView last_row, bool is_descending) {
+  return fmt::format("{}{:016x}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
+                     FormatTimeAndTieBreaker(last_row));
+}
+
+StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
+                                                 std::string_view shipment_id, bool is_descending) {
+  std::string_view remaining = cursor;
+  const auto words = ConsumeHexWords<4>(remaining, GetTimelinePrefix(is_descending));
+  if (!words || !remaining.empty() || (*words)[0] != HashShipmentId(shipment_id)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cursor {} is not a next_cursor of shipment {} with order={}",
+                     QuoteText(cursor), QuoteText(shipment_id), is_descending ? "desc" : "asc");
+  }
+  proto::TimelineKey key;
+  key.set_time_us(int64_t((*words)[1]));
+  key.set_tie_breaker_high((*words)[2]);
+  key.set_tie_breaker_low((*words)[3]);
+  return key;
+}
+
+bool ExportPosition::Precedes(RowView row) const {
+  return std::tuple(HashShipmentId(shipment_id), std::string_view(shipment_id), time_us,
+                    tie_breaker) <
+         std::tuple(row.GetHash(), row.GetShipmentId(), row.GetTime(), row.ComputeTieBreaker());
+}
+
+std::string ExportPosition::MakePrecedingRow() const {
+  std::string row;
+  AppendRow({.shipment_id = shipment_id, .time_us = std::max(time_us, INT64_MIN + 1) - 1}, row);
+  return row;
+}
+
+StatusOr<std::string> ComputeExportCursor(std::string_view event_json) {
+  std::string row_bytes;
+  RETURN_IF_ERROR(EventParser().ParseEvent(event_json, row_bytes));
+  const RowView row(row_bytes.data());
+  return fmt::format("{}{}{}", kExportPrefix, FormatTimeAndTieBreaker(row),
+                     absl::BytesToHexString(std::string(row.GetShipmentId())));
+}
+
+StatusOr<ExportPosition> ParseExportCursor(std::string_view cursor) {
+  std::string_view hex_id = cursor;
+  const auto words = ConsumeHexWords<3>(hex_id, kExportPrefix);
+  if (!words || hex_id.empty() || hex_id.size() % 2 != 0 ||
+      hex_id.size() > 2 * kMaxShipmentIdSize ||
+      !std::ranges::all_of(hex_id, absl::ascii_isxdigit)) {
+    return MakeError(StatusCode::kInvalidArgument, "cursor {} is not an export cursor",
+                     QuoteText(cursor));
+  }
+  return ExportPosition{.shipment_id = absl::HexStringToBytes(std::string(hex_id)),
+                        .time_us = int64_t((*words)[0]),
+                        .tie_breaker = {(*words)[1], (*words)[2]}};
+}
+
+}  // namespace waybill

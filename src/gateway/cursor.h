@@ -1,0 +1,40 @@
+// Write tokens and cursors: the URL-safe positions that clients send back.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "event/row.h"
+#include "proto/node.pb.h"
+
+namespace waybill {
+
+// Tokens of one cluster sort as strings in the order of their log indexes.
+std::string FormatToken(ClusterId cluster_id, LogIndex index);
+// Fails if another cluster issued token.
+StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id);
+
+// Returns the cursor for the rows that follow last_row in its shipment's timeline.
+std::string FormatTimelineCursor(RowView last_row, bool is_descending);
+// Fails if cursor belongs to another shipment or order.
+StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
+                                                 std::string_view shipment_id, bool is_descending);
+
+// A position in row order.
+struct ExportPosition {
+  std::string shipment_id;
+  int64_t time_us = 0;
+  Fingerprint tie_breaker;
+
+  // Whether row follows this position.
+  bool Precedes(RowView row) const;
+  // Returns a row that sorts shortly before this position, for ExportRequest::after_row.
+  std::string MakePrecedingRow() const;
+};
+
+// Returns the cursor that resumes an export after event_json, the last complete line received.
+StatusOr<std::string> ComputeExportCursor(std::string_view event_json);
+StatusOr<ExportPosition> ParseExportCursor(std::string_view cursor);
+
+}  // namespace waybill
