@@ -20,7 +20,8 @@ struct NodeIdentity {
 class DataDirectory {
  public:
   // Creates path if it does not exist, locks it and reads its identity. Changes no existing file.
-  // Fails with kFailedPrecondition if it holds data but no readable identity.
+  // Fails with kFailedPrecondition if it holds data but no readable identity, and with
+  // kUnimplemented if the identity has an unknown format.
   static StatusOr<std::shared_ptr<DataDirectory>> Open(FileSystem& file_system, std::string path);
 
   const std::string& GetPath() const;
@@ -28,6 +29,15 @@ class DataDirectory {
   const std::optional<NodeIdentity>& GetIdentity() const;
   // Durably writes the identity of a new directory, before any other file.
   Status WriteIdentity(const NodeIdentity& identity, FormatVersions formats);
+
+ private:
+  DataDirectory(FileSystem& file_system, std::string path, std::unique_ptr<DirectoryLock> lock,
+                std::optional<NodeIdentity> identity);
+
+  FileSystem& file_system_;
+  std::string path_;
+  std::unique_ptr<DirectoryLock> lock_;
+  std::optional<NodeIdentity> identity_;
 };
 
 }  // namespace waybill

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@ struct JournalIdentity {
   ClusterId cluster_id = 0;
   ShardId shard_id = 0;
   ReplicaId replica_id = 0;
+
+  bool operator==(const JournalIdentity&) const = default;
 };
 
 struct RecoveredJournal {
@@ -25,6 +28,7 @@ struct RecoveredJournal {
 
 // Reads every journal in a data directory and changes nothing. Blocks. A journal is only a cache of
 // the coordinator's manifest: a damaged tail is ignored, and so is a file with a damaged snapshot.
+// An unknown format is kUnimplemented.
 StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_system,
                                                              const std::string& data_directory);
 
@@ -43,6 +47,32 @@ class ManifestJournal {
                const std::vector<PartId>& retired_parts);
   // position is at or before the log position through which the manifest is known after edit.
   void AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position);
+
+ private:
+  struct Snapshot {
+    Manifest manifest;
+    proto::LogPosition position;
+    std::vector<PartId> retired_parts;
+  };
+  class JournalFile;
+
+  Task<> RunWriteLoop();
+  Task<Status> WriteSnapshot();
+  Task<Status> WriteEdits();
+  void StopAppending();
+
+  Runtime& runtime_;
+  const JournalIdentity identity_;
+  const uint16_t format_version_;
+  const std::shared_ptr<JournalFile> file_;  // Used by one worker job at a time.
+
+  bool is_appending_ = false;
+  std::unique_ptr<Snapshot> pending_snapshot_;
+  std::string pending_edits_;  // Encoded records that follow the latest snapshot.
+  uint64_t snapshot_bytes_ = 0;
+  uint64_t edit_bytes_ = 0;  // Since the latest snapshot.
+  Signal work_available_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <memory>
 #include <string>
@@ -9,6 +12,7 @@
 #include "part/part.h"
 #include "runtime/runtime.h"
 #include "storage/quarantine.h"
+#include "storage/staging_area.h"
 
 namespace waybill {
 
@@ -33,16 +37,10 @@ struct StoredPart {
   std::string path;  // Empty until the part has a file of its own.
 };
 
-// Creates files for parts that are still being written. Copyable, thread-safe and blocking.
-class StagingArea {
- public:
-  std::string GetPath(PartId id) const;
-  StatusOr<std::unique_ptr<File>> CreateFile(PartId id) const;
-  // For a staged file that will not be published. A missing file is not an error.
-  void DiscardFile(PartId id) const;
-  // A reader for a complete staged file, to verify it before it is published.
-  std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
-};
+class PartFiles;
+class SegmentLog;
+struct RecoveredSegment;
+struct RecoveredStore;
 
 // All parts on a node, in segments and in files. It knows nothing about manifests. Only the event
 // loop thread may call it. Operations on one id take effect in the order of the calls, and continue
@@ -56,6 +54,11 @@ class PartStore {
       Runtime& runtime, std::string data_directory, ClusterId cluster_id, FormatVersions formats,
       PartStoreOptions options, std::function<void(Status)> on_sync_failure);
   ~PartStore();
+
+  // Starts the background work: preallocating and removing segments, spilling, and quarantining the
+  // damage that Open found. Call it once a coordinator has answered. AddPart, PublishParts,
+  // DeletePart and QuarantinePart also start it; until then the store changes no file.
+  void StartMaintenance();
 
   // In id order.
   std::vector<PartId> ListParts() const;
@@ -74,7 +77,8 @@ class PartStore {
 
   StagingArea GetStagingArea() const;
   // Moves staged files, which the caller has synced, into the store durably. A file whose id is
-  // already stored is discarded.
+  // already stored is discarded, and the stored part is awaited as by FindPart and
+  // WaitUntilDurable. The staged files are also discarded on failure.
   Task<Status> PublishParts(std::vector<PartInfo> parts);
 
   // Forgets the part at once. Its file is removed when no reader holds the Part any more.
@@ -85,6 +89,64 @@ class PartStore {
   // Deleted parts that a restart could find again, such as those in a segment that is still in use.
   std::vector<PartId> ListResidualParts() const;
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
+
+ private:
+  struct PartState;
+  struct MemoryCopy;
+
+  struct Entry {
+    std::shared_ptr<PartState> state;
+    std::shared_ptr<MemoryCopy> memory_copy;  // Null once the part has a durable file.
+    // Earlier Part objects of this id, whose holders also delay the removal of the file.
+    std::vector<std::weak_ptr<const Part>> replaced_parts;
+    uint64_t file_size = 0;      // Of a recovered file, whose state has no Part until FindPart.
+    bool may_have_file = false;  // A file exists, or an operation that creates it has started.
+    bool is_readable = true;     // False while a staged file is being moved.
+  };
+
+  PartStore(Runtime& runtime, const std::string& data_directory, ClusterId cluster_id,
+            FormatVersions formats, PartStoreOptions options,
+            std::function<void(Status)> on_sync_failure, RecoveredStore recovered);
+  void AdoptSegment(RecoveredSegment segment);
+
+  const Entry* FindReadableEntry(PartId id) const;
+  // Null if state has been removed, even if its id has been stored again.
+  Entry* FindCurrentEntry(const PartState& state);
+  Entry& CreateEntry(PartId id);
+  void EraseEntry(Entry& entry);
+  void AttachMemoryCopy(Entry& entry, std::shared_ptr<const Part> part);
+  void ClaimFile(Entry& entry);
+  void SwitchToFile(Entry& entry);
+  // Compares entry with expected, and creates the Part of a recovered file.
+  Status BindPartInfo(const Entry& entry, const PartInfo& expected);
+
+  Task<> WriteToSegment(std::shared_ptr<PartState> state, std::shared_ptr<MemoryCopy> copy);
+  Task<> WriteToFile(std::shared_ptr<PartState> state, std::shared_ptr<MemoryCopy> copy);
+  Task<> RunPublication(std::vector<PartInfo> parts, Future<Status> result);
+  // Returns the entry if the part is now durable.
+  Entry* CompleteWrite(PartState& state, Status status);
+
+  Task<> RunSpillLoop();
+  std::vector<std::shared_ptr<PartState>> SelectSpillBatch() const;
+  Task<Status> SpillParts(std::vector<std::shared_ptr<PartState>> states);
+  void HandleSyncFailure(const Status& status);
+
+  Runtime& runtime_;
+  const ClusterId cluster_id_;
+  const PartStoreOptions options_;
+  const std::function<void(Status)> on_sync_failure_;
+  Status sync_failure_;
+  bool is_maintenance_started_ = false;
+  size_t memory_bytes_ = 0;
+
+  // A MemoryCopy refers to memory_bytes_ and segments_, so its owners are declared after them.
+  std::unique_ptr<SegmentLog> segments_;
+  std::unique_ptr<PartFiles> files_;
+  absl::btree_map<PartId, Entry> entries_;
+  // The entries that have a memory copy, with the time at which they were added.
+  absl::btree_set<std::pair<TimePoint, PartId>> spill_queue_;
+  Signal spill_queue_changed_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

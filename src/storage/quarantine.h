@@ -2,17 +2,64 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "common/ids.h"
+#include "common/version.h"
+#include "runtime/file_system.h"
 
 namespace waybill {
 
 enum class QuarantineReason : uint8_t { kCorrupt, kUnknown, kUncommitted, kForeign };
 
+std::string_view GetQuarantineReasonName(QuarantineReason reason);
+
 struct QuarantineCause {
   ShardId shard_id = 0;  // 0 if no local shard owns the part.
   QuarantineReason reason = QuarantineReason::kUnknown;
   std::string detail;
+};
+
+struct QuarantineRecord {
+  PartId part_id;  // Zero for a file whose name is not a part id.
+  QuarantineCause cause;
+  int64_t time_us = 0;  // Since the Unix epoch.
+};
+
+struct QuarantineEntry {
+  std::string id;    // Derived from the part id and the bytes.
+  std::string path;  // The file that holds the exact bytes.
+  uint64_t byte_count = 0;
+  QuarantineRecord record;
+};
+
+// A data directory's quarantine, which must exist. Copyable and blocking; callers add one entry at
+// a time. Adding is durable, and adding the same part id and bytes again keeps the first record.
+class Quarantine {
+ public:
+  Quarantine(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
+             FormatVersions formats);
+
+  StatusOr<QuarantineEntry> AddBytes(std::string_view bytes, const QuarantineRecord& record) const;
+  // Moves the file name out of directory. Fails with kNotFound if it does not exist.
+  StatusOr<QuarantineEntry> AddFile(const std::string& directory, const std::string& name,
+                                    const QuarantineRecord& record) const;
+
+  // In id order. An entry whose record is missing or damaged has the reason kUnknown.
+  StatusOr<std::vector<QuarantineEntry>> ListEntries() const;
+
+ private:
+  std::string GetPath(std::string_view entry_id, std::string_view suffix) const;
+  StatusOr<QuarantineRecord> ReadRecord(std::string_view entry_id) const;
+  // Makes the entry's record durable, which precedes the creation of its data file.
+  StatusOr<QuarantineEntry> PrepareEntry(uint64_t content_hash, uint64_t byte_count,
+                                         const QuarantineRecord& record) const;
+
+  FileSystem* file_system_;
+  std::string directory_;
+  ClusterId cluster_id_;
+  uint16_t format_version_;
 };
 
 }  // namespace waybill

@@ -1,0 +1,62 @@
+#include "storage/file_operations.h"
+
+#include <absl/strings/cord.h>
+
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+constexpr absl::string_view kSyncFailurePayload = "waybill/sync_failure";
+
+}  // namespace
+
+Status MarkSyncResult(Status status) {
+  if (!status.ok()) status.SetPayload(kSyncFailurePayload, absl::Cord());
+  return status;
+}
+
+bool IsSyncFailure(const Status& status) {
+  return status.GetPayload(kSyncFailurePayload).has_value();
+}
+
+StatusOr<std::string> ReadFileContents(const File& file) {
+  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  std::string bytes(size, '\0');
+  RETURN_IF_ERROR(file.ReadAt(0, bytes, ReadMode::kBlocking));
+  return bytes;
+}
+
+StatusOr<std::string> ReadFileContents(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
+  return ReadFileContents(*file);
+}
+
+Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kTruncate));
+  RETURN_IF_ERROR(file->WriteAt(0, bytes));
+  return MarkSyncResult(file->SyncData());
+}
+
+Status WriteAndRenameFile(FileSystem& file_system, const std::string& temporary_path,
+                          const std::string& path, std::string_view bytes) {
+  Status status = WriteAndSyncFile(file_system, temporary_path, bytes);
+  if (status.ok()) status = file_system.RenameFile(temporary_path, path);
+  if (!status.ok()) file_system.RemoveFile(temporary_path).IgnoreError();
+  return status;
+}
+
+Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
+                          std::string_view name, std::string_view bytes) {
+  const std::string path = JoinPath(directory, name);
+  RETURN_IF_ERROR(
+      WriteAndRenameFile(file_system, path + std::string(kTemporarySuffix), path, bytes));
+  return MarkSyncResult(file_system.SyncDirectory(directory));
+}
+
+Status RemoveFileIfPresent(FileSystem& file_system, const std::string& path) {
+  const Status status = file_system.RemoveFile(path);
+  return absl::IsNotFound(status) ? OkStatus() : status;
+}
+
+}  // namespace waybill

@@ -1,0 +1,36 @@
+// Blocking file operations that the storage classes share.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "runtime/clock.h"
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+// The delay before a failed background operation is retried.
+inline constexpr Duration kStorageRetryDelay = 1s;
+
+// Marks the result of a sync, so that callers can distinguish its failure from a failed write.
+Status MarkSyncResult(Status status);
+bool IsSyncFailure(const Status& status);
+
+StatusOr<std::string> ReadFileContents(const File& file);
+StatusOr<std::string> ReadFileContents(FileSystem& file_system, const std::string& path);
+
+// Replaces the contents of path and syncs the file, but not its directory.
+Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::string_view bytes);
+
+// Writes and syncs temporary_path, and renames it to path. Removes temporary_path on failure. The
+// caller syncs the directory.
+Status WriteAndRenameFile(FileSystem& file_system, const std::string& temporary_path,
+                          const std::string& path, std::string_view bytes);
+
+// Creates or replaces the file name in directory, atomically and durably.
+Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
+                          std::string_view name, std::string_view bytes);
+
+Status RemoveFileIfPresent(FileSystem& file_system, const std::string& path);
+
+}  // namespace waybill

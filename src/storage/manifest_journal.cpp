@@ -1,0 +1,159 @@
+#include "storage/manifest_journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "storage/file_operations.h"
+#include "storage/journal_format.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kFlushDelay = 200ms;
+constexpr uint64_t kMinRewriteBytes = 1 * kMiB;
+constexpr size_t kMaxPendingEditBytes = 4 * kMiB;
+
+bool IsJournalFile(const DirectoryEntry& entry) {
+  return !entry.is_directory && entry.name.find_first_not_of("0123456789") == std::string::npos;
+}
+
+}  // namespace
+
+StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_system,
+                                                             const std::string& data_directory) {
+  const std::string directory = JoinPath(data_directory, kManifestsDirectoryName);
+  std::vector<RecoveredJournal> journals;
+  const auto entries = file_system.ListDirectory(directory);
+  if (absl::IsNotFound(entries.status())) return journals;
+  RETURN_IF_ERROR(entries.status());
+
+  for (const DirectoryEntry& entry : *entries) {
+    if (!IsJournalFile(entry)) continue;
+    const std::string path = JoinPath(directory, entry.name);
+    ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(file_system, path));
+    StatusOr<RecoveredJournal> journal = DecodeJournal(bytes);
+    if (absl::IsDataLoss(journal.status())) {
+      spdlog::warn("ignoring manifest journal {}: {}", path, journal.status());
+      continue;
+    }
+    RETURN_IF_ERROR(AddContext(journal.status(), path));
+    journals.push_back(*std::move(journal));
+  }
+  return journals;
+}
+
+// All methods block.
+class ManifestJournal::JournalFile {
+ public:
+  JournalFile(FileSystem& file_system, std::string directory, std::string name)
+      : file_system_(file_system), directory_(std::move(directory)), name_(std::move(name)) {}
+
+  Status ReplaceContents(std::string_view bytes) {
+    RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+    file_.reset();
+    RETURN_IF_ERROR(ReplaceFileDurably(file_system_, directory_, name_, bytes));
+    ASSIGN_OR_RETURN(file_, file_system_.OpenFile(JoinPath(directory_, name_), OpenMode::kWrite));
+    size_ = bytes.size();
+    return OkStatus();
+  }
+
+  // The last ReplaceContents must have succeeded.
+  Status AppendBytes(std::string_view bytes) {
+    RETURN_IF_ERROR(file_->WriteAt(size_, bytes));
+    size_ += bytes.size();
+    return OkStatus();
+  }
+
+ private:
+  FileSystem& file_system_;
+  const std::string directory_;
+  const std::string name_;
+  std::unique_ptr<File> file_;
+  uint64_t size_ = 0;
+};
+
+ManifestJournal::ManifestJournal(Runtime& runtime, const std::string& data_directory,
+                                 JournalIdentity identity, FormatVersions formats)
+    : runtime_(runtime),
+      identity_(identity),
+      format_version_(formats.metadata),
+      file_(std::make_shared<JournalFile>(runtime.file_system,
+                                          JoinPath(data_directory, kManifestsDirectoryName),
+                                          std::to_string(identity.replica_id))) {
+  tasks_.Spawn(RunWriteLoop());
+}
+
+ManifestJournal::~ManifestJournal() = default;
+
+bool ManifestJournal::NeedsRewrite() const {
+  return !is_appending_ || edit_bytes_ > std::max(kMinRewriteBytes, snapshot_bytes_);
+}
+
+void ManifestJournal::Rewrite(const Manifest& manifest, const proto::LogPosition& position,
+                              const std::vector<PartId>& retired_parts) {
+  // Only this copy happens on the event loop; a worker serializes it.
+  pending_snapshot_ = std::make_unique<Snapshot>(Snapshot{manifest, position, retired_parts});
+  pending_edits_.clear();
+  edit_bytes_ = 0;
+  is_appending_ = true;
+  work_available_.NotifyAll();
+}
+
+void ManifestJournal::AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position) {
+  if (!is_appending_) return;
+  if (pending_edits_.size() > kMaxPendingEditBytes) {
+    StopAppending();
+    return;
+  }
+  if (pending_edits_.empty()) work_available_.NotifyAll();
+  const std::string record = EncodeJournalEdit(identity_, format_version_, edit, position);
+  pending_edits_.append(record);
+  edit_bytes_ += record.size();
+}
+
+void ManifestJournal::StopAppending() {
+  is_appending_ = false;
+  pending_edits_ = {};
+}
+
+Task<> ManifestJournal::RunWriteLoop() {
+  Clock& clock = runtime_.clock;
+  while (true) {
+    while (!pending_snapshot_ && pending_edits_.empty()) co_await work_available_.Wait();
+    co_await work_available_.WaitUntil(clock, clock.GetTime() + kFlushDelay,
+                                       [this] { return pending_snapshot_ != nullptr; });
+    const Status status = co_await (pending_snapshot_ ? WriteSnapshot() : WriteEdits());
+    if (status.ok()) continue;
+    spdlog::warn("cannot write the manifest journal of replica {}: {}", identity_.replica_id,
+                 status);
+    // The pending edits follow the pending snapshot, if there is one, and not the failed write.
+    if (!pending_snapshot_) StopAppending();
+    co_await SleepFor(clock, kStorageRetryDelay);
+  }
+}
+
+Task<Status> ManifestJournal::WriteSnapshot() {
+  auto write_snapshot = [file = file_, identity = identity_, format_version = format_version_,
+                         snapshot = std::move(pending_snapshot_)]() mutable -> StatusOr<uint64_t> {
+    const std::string bytes = EncodeJournalSnapshot(identity, format_version, snapshot->manifest,
+                                                    snapshot->position, snapshot->retired_parts);
+    snapshot.reset();  // Otherwise the event loop would free it.
+    RETURN_IF_ERROR(file->ReplaceContents(bytes));
+    return bytes.size();
+  };
+  CO_ASSIGN_OR_RETURN(snapshot_bytes_, co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                                                            std::move(write_snapshot)));
+  co_return OkStatus();
+}
+
+Task<Status> ManifestJournal::WriteEdits() {
+  return RunOnWorker(runtime_.workers, Lane::kMetadata,
+                     [file = file_, bytes = std::exchange(pending_edits_, {})] {
+                       return file->AppendBytes(bytes);
+                     });
+}
+
+}  // namespace waybill

@@ -1,0 +1,26 @@
+// Checksummed, length-prefixed Protobuf messages. See docs/formats/storage.md.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <string>
+
+#include "common/bytes.h"
+#include "common/status.h"
+
+namespace waybill {
+
+enum class MetadataMagic : uint32_t {
+  kJournal = 0x4e4a4257,     // "WBJN"
+  kQuarantine = 0x52514257,  // "WBQR"
+};
+
+void AppendMetadataRecord(MetadataMagic magic, uint16_t format_version,
+                          const google::protobuf::MessageLite& message, std::string& output);
+
+// Fails with kDataLoss for a damaged or truncated record, and with kUnimplemented for an intact
+// record of an unknown format.
+Status ReadMetadataRecord(MetadataMagic magic, ByteReader& reader,
+                          google::protobuf::MessageLite& message);
+
+}  // namespace waybill

@@ -1,0 +1,216 @@
+#include "storage/part_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+// Readers may release a Part on any thread, so removals poll for them.
+constexpr Duration kRemovalInterval = 200ms;
+constexpr size_t kMaxRemovalBatchSize = 64;
+
+bool HaveExpired(const PartFiles::Readers& readers) {
+  return std::ranges::all_of(readers, [](const auto& reader) { return reader.expired(); });
+}
+
+Status MoveStagedFiles(FileSystem& file_system, const StagingArea& staging,
+                       const std::string& directory, const std::vector<PartId>& ids) {
+  if (ids.empty()) return OkStatus();
+  for (const PartId id : ids) {
+    RETURN_IF_ERROR(
+        file_system.RenameFile(staging.GetPath(id), JoinPath(directory, FormatPartFileName(id))));
+  }
+  return MarkSyncResult(file_system.SyncDirectory(directory));
+}
+
+}  // namespace
+
+PartFiles::PartFiles(Runtime& runtime, JobRunner jobs, const std::string& data_directory,
+                     ClusterId cluster_id, FormatVersions formats, PartCacheLimits cache_limits,
+                     const std::vector<QuarantineEntry>& quarantine_entries)
+    : runtime_(runtime),
+      jobs_(std::move(jobs)),
+      directory_(JoinPath(data_directory, kPartsDirectoryName)),
+      cluster_id_(cluster_id),
+      cache_(std::make_shared<PartCache>(cache_limits)),
+      staging_(runtime.file_system, cache_, JoinPath(data_directory, kStagingDirectoryName),
+               cluster_id),
+      quarantine_(runtime.file_system, data_directory, cluster_id, formats) {
+  for (const QuarantineEntry& entry : quarantine_entries) {
+    quarantine_shards_[entry.id] = entry.record.cause.shard_id;
+  }
+}
+
+std::string PartFiles::GetPath(PartId id) const {
+  return JoinPath(directory_, FormatPartFileName(id));
+}
+
+std::shared_ptr<const Part> PartFiles::OpenPart(const PartInfo& info) const {
+  return Part::OpenFromFile(runtime_.file_system, cache_, GetPath(info.id), cluster_id_, info);
+}
+
+void PartFiles::StartMaintenance() {
+  is_maintenance_started_ = true;
+  maintenance_started_.NotifyAll();
+  tasks_.Spawn(RunRemovalLoop());
+}
+
+Task<Status> PartFiles::WriteFiles(Lane lane, std::vector<std::shared_ptr<const Part>> parts) {
+  std::vector<PartId> ids;
+  ids.reserve(parts.size());
+  for (const auto& part : parts) ids.push_back(part->GetInfo().id);
+  const OperationSequencer::Ticket ticket(sequencer_, std::move(ids));
+  co_await ticket.WaitForPredecessors();
+
+  auto write_files = [&file_system = runtime_.file_system, staging = staging_,
+                      directory = directory_, parts = std::move(parts)] {
+    for (const auto& part : parts) {
+      const PartId id = part->GetInfo().id;
+      // The suffix avoids the staged file of a concurrent fetch of the same part.
+      RETURN_IF_ERROR(WriteAndRenameFile(file_system, staging.GetPath(id).append(kTemporarySuffix),
+                                         JoinPath(directory, FormatPartFileName(id)),
+                                         part->GetMemoryBytes()));
+    }
+    return MarkSyncResult(file_system.SyncDirectory(directory));
+  };
+  co_return co_await jobs_.RunJob(lane, std::move(write_files));
+}
+
+Task<Status> PartFiles::PublishFiles(std::vector<PartId> moved_ids,
+                                     std::vector<PartId> discarded_ids) {
+  std::vector<PartId> all_ids = moved_ids;
+  all_ids.insert(all_ids.end(), discarded_ids.begin(), discarded_ids.end());
+  const OperationSequencer::Ticket ticket(sequencer_, all_ids);
+  co_await ticket.WaitForPredecessors();
+
+  auto publish_files = [&file_system = runtime_.file_system, staging = staging_,
+                        directory = directory_, moved_ids, discarded_ids, all_ids] {
+    Status status = MoveStagedFiles(file_system, staging, directory, moved_ids);
+    for (const PartId id : status.ok() ? discarded_ids : all_ids) staging.DiscardFile(id);
+    return status;
+  };
+  co_return co_await jobs_.RunJob(Lane::kMetadata, std::move(publish_files));
+}
+
+void PartFiles::ScheduleRemoval(PartId id, Readers readers) {
+  removals_[id] = {.readers = std::move(readers)};
+  removal_scheduled_.NotifyAll();
+}
+
+PartFiles::Readers PartFiles::CancelRemoval(PartId id) {
+  auto node = removals_.extract(id);
+  return node.empty() ? Readers() : std::move(node.mapped().readers);
+}
+
+std::vector<PartId> PartFiles::ListScheduledRemovals() const {
+  std::vector<PartId> ids;
+  ids.reserve(removals_.size());
+  for (const auto& [id, removal] : removals_) ids.push_back(id);
+  return ids;
+}
+
+Task<> PartFiles::RunRemovalLoop() {
+  while (true) {
+    while (removals_.empty()) co_await removal_scheduled_.Wait();
+    co_await SleepFor(runtime_.clock, kRemovalInterval);
+    for (auto ids = SelectRemovalBatch(); !ids.empty(); ids = SelectRemovalBatch()) {
+      const Status status = co_await RemoveFiles(std::move(ids));
+      if (status.ok()) continue;
+      spdlog::warn("removing part files failed and will be retried: {}", status);
+      co_await SleepFor(runtime_.clock, kStorageRetryDelay);
+    }
+  }
+}
+
+std::vector<PartId> PartFiles::SelectRemovalBatch() {
+  std::vector<PartId> ids;
+  for (auto& [id, removal] : removals_) {
+    // An id with another operation is skipped, so that a stalled one delays no other removal.
+    if (sequencer_.HasOperation(id) || !HaveExpired(removal.readers)) continue;
+    removal.is_running = true;
+    ids.push_back(id);
+    if (ids.size() == kMaxRemovalBatchSize) break;
+  }
+  return ids;
+}
+
+Task<Status> PartFiles::RemoveFiles(std::vector<PartId> ids) {
+  const OperationSequencer::Ticket ticket(sequencer_, ids);
+  auto remove_files = [&file_system = runtime_.file_system, directory = directory_,
+                       ids]() -> StatusOr<std::vector<Status>> {
+    std::vector<Status> results;
+    results.reserve(ids.size());
+    for (const PartId id : ids) {
+      results.push_back(
+          RemoveFileIfPresent(file_system, JoinPath(directory, FormatPartFileName(id))));
+    }
+    RETURN_IF_ERROR(MarkSyncResult(file_system.SyncDirectory(directory)));
+    return results;
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<Status> results,
+                      co_await jobs_.RunJob(Lane::kMetadata, std::move(remove_files)));
+
+  Status first_error;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    first_error.Update(results[index]);
+    // A removal that is not running was scheduled during the job, for a later file of the id.
+    const auto found = removals_.find(ids[index]);
+    if (results[index].ok() && found != removals_.end() && found->second.is_running) {
+      removals_.erase(found);
+    }
+  }
+  co_return first_error;
+}
+
+void PartFiles::ScheduleQuarantine(QuarantineRequest request) {
+  tasks_.Spawn(RunQuarantineRequest(std::move(request)));
+}
+
+uint64_t PartFiles::CountQuarantineEntries(ShardId shard_id) const {
+  return std::ranges::count_if(quarantine_shards_,
+                               [&](const auto& entry) { return entry.second == shard_id; });
+}
+
+Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
+  // Only moving a file conflicts with the other operations on the id.
+  std::vector<PartId> ids;
+  if (!request.bytes && request.part_id != PartId{}) ids.push_back(request.part_id);
+  const OperationSequencer::Ticket ticket(sequencer_, std::move(ids));
+  co_await ticket.WaitForPredecessors();
+  while (!is_maintenance_started_) co_await maintenance_started_.Wait();
+
+  while (true) {
+    const OperationSequencer::Ticket queue_ticket(quarantine_queue_, {PartId{}});
+    co_await queue_ticket.WaitForPredecessors();
+    const Status status = co_await AddQuarantineEntry(request);
+    if (status.ok()) break;
+    if (absl::IsNotFound(status)) {
+      spdlog::warn("part {} has no file to quarantine: {}", request.part_id, status);
+      break;
+    }
+    spdlog::warn("quarantining part {} failed and will be retried: {}", request.part_id, status);
+    // Holding queue_ticket limits the total retry rate, however many requests are waiting.
+    co_await SleepFor(runtime_.clock, kStorageRetryDelay);
+  }
+}
+
+Task<Status> PartFiles::AddQuarantineEntry(const QuarantineRequest& request) {
+  const QuarantineRecord record{request.part_id, request.cause, runtime_.clock.GetWallTimeUs()};
+  auto add_entry = [quarantine = quarantine_, record, bytes = request.bytes,
+                    directory = request.directory, file_name = request.file_name] {
+    return bytes ? quarantine.AddBytes(*bytes, record)
+                 : quarantine.AddFile(directory, file_name, record);
+  };
+  CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
+                      co_await jobs_.RunJob(Lane::kBackground, std::move(add_entry)));
+  quarantine_shards_[entry.id] = entry.record.cause.shard_id;
+  spdlog::warn("quarantined {} bytes as {} in {}: {:?}", entry.byte_count,
+               GetQuarantineReasonName(request.cause.reason), entry.path, request.cause.detail);
+  co_return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "storage/job_runner.h"
+#include "storage/operation_sequencer.h"
+#include "storage/quarantine.h"
+#include "storage/staging_area.h"
+
+namespace waybill {
+
+// Bytes to be moved to the quarantine: a file, or a copy in memory.
+struct QuarantineRequest {
+  PartId part_id;
+  QuarantineCause cause;
+  std::string directory;  // With file_name.
+  std::string file_name;
+  std::shared_ptr<const std::string> bytes;  // Null for a file.
+  // Released on the event loop when the entry is durable.
+  std::shared_ptr<const void> retained_source;
+};
+
+// Every change to the parts directory and the quarantine. The operations on one id run in the order
+// in which they start. Only the event loop thread may call it.
+class PartFiles {
+ public:
+  using Readers = std::vector<std::weak_ptr<const Part>>;
+
+  PartFiles(Runtime& runtime, JobRunner jobs, const std::string& data_directory,
+            ClusterId cluster_id, FormatVersions formats, PartCacheLimits cache_limits,
+            const std::vector<QuarantineEntry>& quarantine_entries);
+
+  const std::string& GetDirectory() const { return directory_; }
+  const StagingArea& GetStagingArea() const { return staging_; }
+  std::string GetPath(PartId id) const;
+  // Performs no I/O.
+  std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
+  bool HasOperation(PartId id) const { return sequencer_.HasOperation(id); }
+
+  // Durably writes a file for each memory-backed part.
+  Task<Status> WriteFiles(Lane lane, std::vector<std::shared_ptr<const Part>> parts);
+  // Durably moves the staged files of moved_ids, and discards those of discarded_ids.
+  Task<Status> PublishFiles(std::vector<PartId> moved_ids, std::vector<PartId> discarded_ids);
+
+  // Removes the file in the background, once all readers have expired.
+  void ScheduleRemoval(PartId id, Readers readers);
+  // Must precede each operation that creates the file. Returns the readers of the earlier file.
+  Readers CancelRemoval(PartId id);
+  // The files whose removal is not durable yet, in id order.
+  std::vector<PartId> ListScheduledRemovals() const;
+
+  // Runs in the background, and retries until it succeeds.
+  void ScheduleQuarantine(QuarantineRequest request);
+  uint64_t CountQuarantineEntries(ShardId shard_id) const;
+
+  // Until this call, scheduled quarantine requests only wait.
+  void StartMaintenance();
+
+ private:
+  struct Removal {
+    Readers readers;
+    bool is_running = false;
+  };
+
+  Task<> RunRemovalLoop();
+  std::vector<PartId> SelectRemovalBatch();
+  Task<Status> RemoveFiles(std::vector<PartId> ids);
+  Task<> RunQuarantineRequest(QuarantineRequest request);
+  Task<Status> AddQuarantineEntry(const QuarantineRequest& request);
+
+  Runtime& runtime_;
+  const JobRunner jobs_;
+  const std::string directory_;
+  const ClusterId cluster_id_;
+  const std::shared_ptr<PartCache> cache_;
+  const StagingArea staging_;
+  const Quarantine quarantine_;
+
+  bool is_maintenance_started_ = false;
+  Signal maintenance_started_;
+  OperationSequencer sequencer_;
+  OperationSequencer quarantine_queue_;  // With a single id: a first-in, first-out mutex.
+  absl::btree_map<PartId, Removal> removals_;
+  Signal removal_scheduled_;
+  absl::btree_map<std::string, ShardId> quarantine_shards_;  // By entry id.
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,110 @@
+#include "storage/segment_format.h"
+
+#include <optional>
+
+#include "common/bytes.h"
+#include "common/hash.h"
+#include "common/version.h"
+
+namespace waybill {
+namespace {
+
+constexpr uint32_t kFileMagic = 0x47534257;    // "WBSG"
+constexpr uint32_t kRecordMagic = 0x52534257;  // "WBSR"
+
+// Both headers are the same in every format version, so that a reader can tell a newer format from
+// damage. Each is followed by its checksum.
+struct FileHeader {
+  uint32_t magic;
+  uint32_t format_version;
+  ClusterId cluster_id;
+};
+
+struct RecordHeader {
+  uint32_t magic;
+  uint32_t format_version;
+  ClusterId cluster_id;
+  uint64_t generation;
+  PartId part_id;
+  uint64_t payload_size;
+  uint64_t payload_checksum;
+};
+
+static_assert(std::has_unique_object_representations_v<FileHeader> &&
+              std::has_unique_object_representations_v<RecordHeader>);
+static_assert(sizeof(RecordHeader) + sizeof(uint64_t) == kSegmentRecordHeaderBytes);
+
+// The checksum is seeded with the file offset, so a header is valid only where it was written.
+template <typename Header>
+void AppendHeader(const Header& header, uint64_t offset, std::string& output) {
+  AppendValue(output, header);
+  AppendValue(output, ComputeChecksum(GetValueBytes(header), offset));
+}
+
+template <typename Header>
+std::optional<Header> ReadHeader(std::string_view bytes, uint64_t offset, uint32_t magic) {
+  ByteReader reader(bytes.substr(offset));
+  const auto header = reader.ReadValue<Header>();
+  const auto checksum = reader.ReadValue<uint64_t>();
+  if (reader.HasFailed() || header.magic != magic ||
+      checksum != ComputeChecksum(GetValueBytes(header), offset)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+Status CheckFormatVersion(uint32_t format_version, uint64_t offset) {
+  if (format_version <= kMaxReadableFormats.segment) return OkStatus();
+  return MakeError(StatusCode::kUnimplemented,
+                   "the header at offset {} has segment format {}; this binary reads up to {}",
+                   offset, format_version, kMaxReadableFormats.segment);
+}
+
+}  // namespace
+
+std::string EncodeSegmentHeader(const SegmentIdentity& identity) {
+  std::string bytes;
+  AppendHeader(FileHeader{kFileMagic, identity.format_version, identity.cluster_id}, 0, bytes);
+  bytes.resize(kSegmentHeaderBytes);
+  return bytes;
+}
+
+void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
+                         uint64_t output_offset, std::string& output) {
+  const size_t start = output.size();
+  const RecordHeader header{.magic = kRecordMagic,
+                            .format_version = identity.format_version,
+                            .cluster_id = identity.cluster_id,
+                            .generation = identity.generation,
+                            .part_id = part_id,
+                            .payload_size = payload.size(),
+                            .payload_checksum = ComputeChecksum(payload)};
+  AppendHeader(header, output_offset + start, output);
+  output.append(payload);
+  output.resize(start + GetSegmentRecordSize(payload.size()));
+}
+
+StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation) {
+  // Records describe themselves, so a damaged file header loses none of them.
+  if (const auto header = ReadHeader<FileHeader>(bytes, 0, kFileMagic)) {
+    RETURN_IF_ERROR(CheckFormatVersion(header->format_version, 0));
+  }
+  std::vector<SegmentRecord> records;
+  uint64_t offset = kSegmentHeaderBytes;
+  while (offset < bytes.size()) {
+    const auto header = ReadHeader<RecordHeader>(bytes, offset, kRecordMagic);
+    if (!header || header->generation != generation) {
+      offset += kDiskBlockSize;
+      continue;
+    }
+    RETURN_IF_ERROR(CheckFormatVersion(header->format_version, offset));
+    const auto payload = bytes.substr(offset + kSegmentRecordHeaderBytes, header->payload_size);
+    const bool is_intact = payload.size() == header->payload_size &&
+                           ComputeChecksum(payload) == header->payload_checksum;
+    records.push_back({header->cluster_id, header->part_id, payload, is_intact});
+    offset += GetSegmentRecordSize(payload.size());
+  }
+  return records;
+}
+
+}  // namespace waybill

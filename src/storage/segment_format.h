@@ -1,0 +1,52 @@
+// The contents of a segment file. Performs no I/O. See docs/formats/storage.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+inline constexpr size_t kSegmentHeaderBytes = kDiskBlockSize;
+inline constexpr size_t kSegmentRecordHeaderBytes = 64;
+
+struct SegmentIdentity {
+  ClusterId cluster_id = 0;
+  uint16_t format_version = 0;
+  // Random, and replaced when the segment is recycled. The file's name is the authoritative copy.
+  uint64_t generation = 0;
+};
+
+struct SegmentRecord {
+  ClusterId cluster_id = 0;
+  PartId part_id;
+  std::string_view payload;
+  bool is_intact = false;  // False if the payload is truncated or fails its checksum.
+};
+
+constexpr uint64_t RoundUpToBlock(uint64_t size) {
+  return (size + kDiskBlockSize - 1) / kDiskBlockSize * kDiskBlockSize;
+}
+
+// Includes the header and the padding.
+constexpr uint64_t GetSegmentRecordSize(uint64_t payload_size) {
+  return RoundUpToBlock(kSegmentRecordHeaderBytes + payload_size);
+}
+
+// The first block of the file. It omits the generation, so recycling never rewrites it.
+std::string EncodeSegmentHeader(const SegmentIdentity& identity);
+
+// output holds the bytes that will be written at the file offset output_offset.
+void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
+                         uint64_t output_offset, std::string& output);
+
+// Returns each record of generation whose header is valid, in file order; the payloads point into
+// bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.
+StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
+
+}  // namespace waybill

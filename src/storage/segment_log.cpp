@@ -1,0 +1,219 @@
+#include "storage/segment_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// With two, the steady state rotates three files and neither creates nor removes one.
+constexpr size_t kMaxSpareCount = 2;
+
+uint64_t GetRecordSize(const Part& part) {
+  return GetSegmentRecordSize(part.GetMemoryBytes().size());
+}
+
+}  // namespace
+
+class SegmentLog::Pin {
+ public:
+  explicit Pin(Signal& released) : released_(released) {}
+  Pin(const Pin&) = delete;
+  Pin& operator=(const Pin&) = delete;
+  ~Pin() { released_.NotifyAll(); }
+
+ private:
+  Signal& released_;
+};
+
+SegmentLog::SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory,
+                       ClusterId cluster_id, uint16_t format_version, uint64_t segment_bytes)
+    : runtime_(runtime),
+      jobs_(std::move(jobs)),
+      directory_(std::move(directory)),
+      cluster_id_(cluster_id),
+      format_version_(format_version),
+      segment_bytes_(RoundUpToBlock(segment_bytes)) {
+  tasks_.Spawn(RunAppendLoop());
+}
+
+std::shared_ptr<SegmentLog::Pin> SegmentLog::AddRecoveredSegment(uint64_t generation, uint64_t size,
+                                                                 std::vector<PartId> part_ids) {
+  Segment& segment = sealed_.emplace_back(MakeSegment(generation));
+  for (const PartId id : part_ids) ++records_[id].record_count;
+  segment.end_offset = size;
+  segment.part_ids = std::move(part_ids);
+  return CreatePin(segment);
+}
+
+void SegmentLog::StartMaintenance() { tasks_.Spawn(RunMaintenanceLoop()); }
+
+Task<StatusOr<std::shared_ptr<SegmentLog::Pin>>> SegmentLog::AppendPart(
+    std::shared_ptr<const Part> part) {
+  PartRecords& records = records_[part->GetInfo().id];
+  ++records.record_count;
+  records.is_deleted = false;
+  queue_.push_back({.part = std::move(part)});
+  queue_changed_.NotifyAll();
+  return queue_.back().result.TakeValue();
+}
+
+void SegmentLog::MarkPartDeleted(PartId id) {
+  if (const auto found = records_.find(id); found != records_.end()) {
+    found->second.is_deleted = true;
+  }
+}
+
+std::vector<PartId> SegmentLog::ListDeletedParts() const {
+  std::vector<PartId> ids;
+  for (const auto& [id, records] : records_) {
+    if (records.is_deleted) ids.push_back(id);
+  }
+  return ids;
+}
+
+uint64_t SegmentLog::GetPinnedBytes() const {
+  uint64_t byte_count = 0;
+  for (const Segment& segment : sealed_) {
+    if (!segment.pin.expired()) byte_count += segment.end_offset;
+  }
+  return byte_count;
+}
+
+SegmentLog::Segment SegmentLog::MakeSegment(uint64_t generation) const {
+  const SegmentIdentity identity{cluster_id_, format_version_, generation};
+  return {.file = std::make_shared<SegmentFile>(runtime_.file_system, directory_, identity)};
+}
+
+std::shared_ptr<SegmentLog::Pin> SegmentLog::CreatePin(Segment& segment) {
+  auto pin = std::make_shared<Pin>(maintenance_needed_);
+  segment.pin = pin;
+  return pin;
+}
+
+void SegmentLog::ForgetRecord(PartId id) {
+  const auto found = records_.find(id);
+  if (--found->second.record_count == 0) records_.erase(found);
+}
+
+Task<> SegmentLog::RunAppendLoop() {
+  while (true) {
+    while (queue_.empty()) co_await queue_changed_.Wait();
+    SelectActiveSegment();
+    co_await WriteBatch();
+  }
+}
+
+void SegmentLog::SelectActiveSegment() {
+  if (active_) {
+    uint64_t end_offset = active_->end_offset;
+    for (const QueuedPart& queued : queue_) end_offset += GetRecordSize(*queued.part);
+    const bool is_full = end_offset > segment_bytes_ && !active_->part_ids.empty();
+    // Extending a file makes each sync commit metadata, so a spare replaces such a file at once.
+    const bool prefers_spare = !active_->is_preallocated && !spares_.empty();
+    if (!is_full && !prefers_spare) return;
+    SealActiveSegment();
+  }
+  if (spares_.empty()) {
+    active_ = MakeSegment(runtime_.random());
+  } else {
+    active_ = std::move(spares_.front());
+    spares_.pop_front();
+    maintenance_needed_.NotifyAll();
+  }
+  active_pin_ = CreatePin(*active_);
+}
+
+void SegmentLog::SealActiveSegment() {
+  sealed_.push_back(*std::exchange(active_, std::nullopt));
+  active_pin_.reset();
+}
+
+Task<> SegmentLog::WriteBatch() {
+  std::vector<std::shared_ptr<const Part>> parts;
+  uint64_t end_offset = active_->end_offset;
+  for (const QueuedPart& queued : queue_) {
+    if (!parts.empty() && end_offset + GetRecordSize(*queued.part) > segment_bytes_) break;
+    end_offset += GetRecordSize(*queued.part);
+    parts.push_back(queued.part);
+  }
+  const size_t part_count = parts.size();
+  const Status status = co_await jobs_.RunJob(
+      Lane::kSync, [file = active_->file, offset = active_->end_offset, parts = std::move(parts)] {
+        return file->WriteRecords(offset, parts);
+      });
+
+  for (size_t index = 0; index < part_count; ++index, queue_.pop_front()) {
+    const QueuedPart& queued = queue_.front();
+    if (status.ok()) {
+      active_->part_ids.push_back(queued.part->GetInfo().id);
+      queued.result.SetValue(active_pin_);
+    } else {
+      ForgetRecord(queued.part->GetInfo().id);
+      queued.result.SetValue(status);
+    }
+  }
+  if (status.ok()) {
+    active_->end_offset = end_offset;
+  } else if (active_->is_preallocated || !active_->part_ids.empty()) {
+    // The blocks may be bad, so the file is neither written again nor recycled. A new file that has
+    // no records is retried instead, or a failing disk would collect one file per attempt.
+    spdlog::warn("closing a segment after a failed write: {}", status);
+    active_->is_preallocated = false;
+    SealActiveSegment();
+  }
+}
+
+Task<> SegmentLog::RunMaintenanceLoop() {
+  while (true) {
+    while (!NeedsMaintenance()) co_await maintenance_needed_.Wait();
+    Status status = co_await ReclaimSegments();
+    if (spares_.empty()) status.Update(co_await CreateSpare());
+    if (status.ok()) continue;
+    spdlog::warn("segment maintenance failed and will be retried: {}", status);
+    co_await SleepFor(runtime_.clock, kStorageRetryDelay);
+  }
+}
+
+bool SegmentLog::NeedsMaintenance() const {
+  return spares_.empty() ||
+         std::ranges::any_of(sealed_, [](const Segment& segment) { return segment.pin.expired(); });
+}
+
+Task<Status> SegmentLog::ReclaimSegments() {
+  Status first_error;
+  // The iterator stays valid across suspensions, because only this function erases from sealed_.
+  for (auto next = sealed_.begin(); next != sealed_.end();) {
+    const auto segment = next++;
+    if (!segment->pin.expired()) continue;
+    const bool is_recycled = segment->is_preallocated && spares_.size() < kMaxSpareCount;
+    const Status status = co_await jobs_.RunJob(
+        Lane::kMetadata, [file = segment->file, is_recycled, generation = runtime_.random()] {
+          return is_recycled ? file->ChangeGeneration(generation) : file->RemoveFile();
+        });
+    if (!status.ok()) {
+      segment->is_preallocated = false;
+      first_error.Update(status);
+      continue;
+    }
+    for (const PartId id : segment->part_ids) ForgetRecord(id);
+    if (is_recycled) spares_.push_back({.file = std::move(segment->file), .is_preallocated = true});
+    sealed_.erase(segment);
+  }
+  co_return first_error;
+}
+
+Task<Status> SegmentLog::CreateSpare() {
+  if (!incomplete_spare_) incomplete_spare_ = MakeSegment(runtime_.random()).file;
+  auto preallocate = [file = incomplete_spare_, size = segment_bytes_] {
+    Status status = file->Preallocate(size);
+    if (!status.ok()) file->RemoveFile().IgnoreError();  // Appends may need the space.
+    return status;
+  };
+  CO_RETURN_IF_ERROR(co_await jobs_.RunJob(Lane::kMetadata, std::move(preallocate)));
+  spares_.push_back({.file = std::move(incomplete_spare_), .is_preallocated = true});
+  co_return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "storage/job_runner.h"
+#include "storage/segment_file.h"
+
+namespace waybill {
+
+// Appends memory-backed parts to segment files with group commit, and preallocates, recycles and
+// removes those files in the background. Only the event loop thread may call it.
+class SegmentLog {
+ public:
+  // Keeps a segment's records on disk while it exists. It must not outlive the log.
+  class Pin;
+
+  SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory, ClusterId cluster_id,
+             uint16_t format_version, uint64_t segment_bytes);
+
+  // The segment is never written, and is removed after its pin is released.
+  std::shared_ptr<Pin> AddRecoveredSegment(uint64_t generation, uint64_t size,
+                                           std::vector<PartId> part_ids);
+  // Until this call, no file is preallocated, recycled or removed.
+  void StartMaintenance();
+
+  // Queues part at once. The task completes when the record is durable.
+  Task<StatusOr<std::shared_ptr<Pin>>> AppendPart(std::shared_ptr<const Part> part);
+
+  // Has no effect unless a segment or the queue holds a record of id.
+  void MarkPartDeleted(PartId id);
+  // The marked parts that still have a record, in id order.
+  std::vector<PartId> ListDeletedParts() const;
+  // The size of the segments that are no longer written, but are still pinned.
+  uint64_t GetPinnedBytes() const;
+
+ private:
+  struct Segment {
+    std::shared_ptr<SegmentFile> file;
+    bool is_preallocated = false;  // Only such a segment is recycled.
+    uint64_t end_offset = kSegmentHeaderBytes;
+    std::vector<PartId> part_ids;
+    std::weak_ptr<Pin> pin;
+  };
+  struct QueuedPart {
+    std::shared_ptr<const Part> part;
+    Future<StatusOr<std::shared_ptr<Pin>>> result;
+  };
+  struct PartRecords {
+    uint32_t record_count = 0;
+    bool is_deleted = false;
+  };
+
+  Segment MakeSegment(uint64_t generation) const;
+  std::shared_ptr<Pin> CreatePin(Segment& segment);
+  void ForgetRecord(PartId id);
+
+  Task<> RunAppendLoop();
+  void SelectActiveSegment();
+  void SealActiveSegment();
+  Task<> WriteBatch();
+
+  Task<> RunMaintenanceLoop();
+  bool NeedsMaintenance() const;
+  Task<Status> ReclaimSegments();
+  Task<Status> CreateSpare();
+
+  Runtime& runtime_;
+  const JobRunner jobs_;
+  const std::string directory_;
+  const ClusterId cluster_id_;
+  const uint16_t format_version_;
+  const uint64_t segment_bytes_;
+
+  Signal maintenance_needed_;  // A Pin refers to it, so it is declared before their owners.
+  Signal queue_changed_;
+  std::deque<QueuedPart> queue_;
+  std::optional<Segment> active_;
+  std::shared_ptr<Pin> active_pin_;
+  std::list<Segment> sealed_;
+  std::deque<Segment> spares_;
+  std::shared_ptr<SegmentFile> incomplete_spare_;  // Reused by retries, so failures add no files.
+  absl::btree_map<PartId, PartRecords> records_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,35 @@
+#include "storage/staging_area.h"
+
+#include <spdlog/spdlog.h>
+
+#include "storage/file_operations.h"
+#include "storage/layout.h"
+
+namespace waybill {
+
+StagingArea::StagingArea(FileSystem& file_system, std::shared_ptr<PartCache> cache,
+                         std::string directory, ClusterId cluster_id)
+    : file_system_(&file_system),
+      cache_(std::move(cache)),
+      directory_(std::move(directory)),
+      cluster_id_(cluster_id) {}
+
+std::string StagingArea::GetPath(PartId id) const {
+  return JoinPath(directory_, FormatPartFileName(id));
+}
+
+StatusOr<std::unique_ptr<File>> StagingArea::CreateFile(PartId id) const {
+  return file_system_->OpenFile(GetPath(id), OpenMode::kTruncate);
+}
+
+void StagingArea::DiscardFile(PartId id) const {
+  if (const Status status = RemoveFileIfPresent(*file_system_, GetPath(id)); !status.ok()) {
+    spdlog::warn("the staged file of part {} remains until the next start: {}", id, status);
+  }
+}
+
+std::shared_ptr<const Part> StagingArea::OpenPart(const PartInfo& info) const {
+  return Part::OpenFromFile(*file_system_, cache_, GetPath(info.id), cluster_id_, info);
+}
+
+}  // namespace waybill

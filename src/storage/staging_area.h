@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "part/part.h"
+
+namespace waybill {
+
+// Creates files for parts that are still being written. Copyable, thread-safe and blocking.
+class StagingArea {
+ public:
+  StagingArea(FileSystem& file_system, std::shared_ptr<PartCache> cache, std::string directory,
+              ClusterId cluster_id);
+
+  std::string GetPath(PartId id) const;
+  StatusOr<std::unique_ptr<File>> CreateFile(PartId id) const;
+  // For a staged file that will not be published. A missing file is not an error.
+  void DiscardFile(PartId id) const;
+  // A reader for a complete staged file, to verify it before it is published.
+  std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
+
+ private:
+  FileSystem* file_system_;
+  std::shared_ptr<PartCache> cache_;
+  std::string directory_;
+  ClusterId cluster_id_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,38 @@
+// Reads a data directory's parts at start-up.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/part_files.h"
+
+namespace waybill {
+
+struct RecoveredSegment {
+  uint64_t generation = 0;
+  uint64_t size = 0;
+  // The id of every intact record, including the duplicates of other records and of files.
+  std::vector<PartId> part_ids;
+  // The parts of which this segment has the copy to use.
+  std::vector<std::shared_ptr<const Part>> parts;
+  // The segment must be kept until these are complete.
+  std::vector<QuarantineRequest> rejected_records;
+};
+
+// Each part id appears once, in file_sizes or in the parts of one segment.
+struct RecoveredStore {
+  absl::btree_map<PartId, uint64_t> file_sizes;
+  std::vector<RecoveredSegment> segments;
+  std::vector<QuarantineRequest> rejected_files;
+  std::vector<QuarantineEntry> quarantine_entries;
+};
+
+// Creates missing directories, syncs what it finds and removes staged files; it changes nothing
+// else. Opens a part file only if a segment has a record of the same id. Blocks.
+StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
+                                      ClusterId cluster_id, FormatVersions formats);
+
+}  // namespace waybill
