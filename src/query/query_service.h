@@ -1,5 +1,7 @@
 #pragma once
 
+#include "query/lookup.h"
+#include "query/scan.h"
 #include "replica/snapshot_provider.h"
 #include "rpc/rpc_server.h"
 
@@ -8,9 +10,46 @@ namespace waybill {
 // Serves the timeline, latest, count and export procedures from a node's replicas.
 class QueryService {
  public:
+  // Queued and running worker jobs. Further requests that need one get kResourceExhausted.
+  static constexpr size_t kMaxLookupJobCount = 256;
+  static constexpr size_t kMaxScanJobCount = 16;
+
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
 
   void AddMethods(RpcServer& server);
+
+  // The procedures. The service must outlive their tasks.
+  Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request);
+  Task<StatusOr<proto::LatestResponse>> HandleLatest(proto::LatestRequest request);
+  Task<StatusOr<proto::CountResponse>> HandleCount(proto::CountRequest request);
+  Task<StatusOr<proto::ExportResponse>> HandleExport(proto::ExportRequest request);
+
+ private:
+  struct JobQueue {
+    Lane lane;
+    size_t max_job_count;
+    size_t job_count = 0;
+  };
+
+  // A Query is callable with a ReadContext&, returns a StatusOr, and owns what it reads.
+  template <typename Query>
+  using QueryTask = Task<std::invoke_result_t<Query&, ReadContext&>>;
+
+  // Runs query on the event loop, and again on a worker if it would block.
+  template <typename Query>
+  QueryTask<Query> RunLookup(Query query);
+  template <typename Query>
+  QueryTask<Query> RunJob(JobQueue& queue, Query query);
+
+  // Selects the parts of a prefix of hash_range.
+  StatusOr<RangeScan> SelectExportWindow(HashRange hash_range, TimeRange time_range);
+  // Reports error, and returns the retryable error that sends the caller to another replica.
+  Status HandleReadError(PartId part_id, const Status& error);
+
+  Runtime& runtime_;
+  SnapshotProvider& snapshots_;
+  JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
+  JobQueue scan_jobs_{Lane::kBackground, kMaxScanJobCount};
 };
 
 }  // namespace waybill

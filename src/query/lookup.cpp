@@ -1,0 +1,148 @@
+#include "query/lookup.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+TimelineKey GetKey(RowView row) { return {row.GetTime(), row.ComputeTieBreaker()}; }
+
+// Keeps the rows of one shipment that come first in a lookup's direction, within a row count and
+// kMaxLookupResponseBytes. The kept rows are always a gapless prefix of all the rows offered.
+class TimelineCollector {
+ public:
+  TimelineCollector(const ShipmentLookup& lookup, size_t max_row_count)
+      : order_{lookup.is_descending},
+        after_(lookup.after),
+        max_row_count_(max_row_count),
+        time_range_(lookup.time_range) {
+    if (!after_) return;
+    time_range_ = time_range_.Intersect(order_.is_descending ? TimeRange{.last = after_->time_us}
+                                                             : TimeRange{.first = after_->time_us});
+  }
+
+  // The times at which a row could still be kept.
+  TimeRange GetTimeRange() const { return time_range_; }
+  // Whether the size limit excluded a row.
+  bool IsTruncated() const { return is_truncated_; }
+
+  // Returns false if no row that follows this one can be kept.
+  bool OfferRow(RowView row) {
+    const TimelineKey key = GetKey(row);
+    if (after_ && !order_(*after_, key)) return true;
+    if (bound_ && !order_(key, *bound_)) return false;
+
+    heap_.push_back({key, std::string(row.GetBytes())});
+    std::ranges::push_heap(heap_, order_, &Entry::key);
+    byte_count_ += row.GetBytes().size();
+    if (heap_.size() > max_row_count_) RemoveLastRow();
+    while (byte_count_ > kMaxLookupResponseBytes && heap_.size() > 1) {
+      is_truncated_ = true;
+      SetBound(heap_.front().key);
+      RemoveLastRow();
+    }
+    if (heap_.size() == max_row_count_) SetBound(heap_.front().key);
+    return !bound_ || order_(key, *bound_);
+  }
+
+  size_t GetRowCount() const { return heap_.size(); }
+  size_t GetByteCount() const { return byte_count_; }
+
+  void RemoveLastRow() {
+    std::ranges::pop_heap(heap_, order_, &Entry::key);
+    byte_count_ -= heap_.back().row.size();
+    heap_.pop_back();
+  }
+
+  // Appends the rows in order. No row may be offered afterwards.
+  void AppendRows(std::string& output) {
+    std::ranges::sort_heap(heap_, order_, &Entry::key);
+    output.reserve(output.size() + byte_count_);
+    for (const Entry& entry : heap_) output += entry.row;
+  }
+
+ private:
+  struct Order {
+    bool is_descending;
+    bool operator()(const TimelineKey& left, const TimelineKey& right) const {
+      return is_descending ? right < left : left < right;
+    }
+  };
+  struct Entry {
+    TimelineKey key;
+    std::string row;
+  };
+
+  void SetBound(const TimelineKey& key) {
+    bound_ = key;
+    (order_.is_descending ? time_range_.first : time_range_.last) = key.time_us;
+  }
+
+  Order order_;
+  std::optional<TimelineKey> after_;
+  size_t max_row_count_;
+  TimeRange time_range_;
+  std::vector<Entry> heap_;  // Its top is the last kept row.
+  size_t byte_count_ = 0;
+  std::optional<TimelineKey> bound_;  // Rows from this key onward cannot be added.
+  bool is_truncated_ = false;
+};
+
+Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
+  // In this order the collector fills early, and its time range then excludes the other parts.
+  std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
+    const TimeRange left_times = left.part->GetInfo().time_range;
+    const TimeRange right_times = right.part->GetInfo().time_range;
+    return lookup.is_descending ? left_times.last > right_times.last
+                                : left_times.first < right_times.first;
+  });
+  for (const auto& [part, visible_range] : lookup.parts) {
+    const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
+                            lookup.is_descending};
+    if (!visible_range.Contains(lookup.hash)) continue;
+    if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
+    if (!context.ChargePart()) return MakeWouldBlockError();
+
+    Status status = part->ScanShipment(scan, context.GetMode(), [&](RowView row) {
+      return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row);
+    });
+    if (!status.ok()) {
+      context.failed_part = part->GetInfo().id;
+      return status;
+    }
+    if (context.IsExhausted()) return MakeWouldBlockError();
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t limit,
+                                               ReadContext& context) {
+  // The extra row shows whether more remain.
+  TimelineCollector collector(lookup, size_t{limit} + 1);
+  RETURN_IF_ERROR(CollectRows(lookup, context, collector));
+  const bool has_extra_row = collector.GetRowCount() > limit;
+  if (has_extra_row) collector.RemoveLastRow();
+
+  proto::TimelineResponse response;
+  response.set_has_more(has_extra_row || collector.IsTruncated());
+  collector.AppendRows(*response.mutable_rows());
+  return response;
+}
+
+StatusOr<proto::LatestResponse> ReadFirstRows(std::span<ShipmentLookup> lookups,
+                                              ReadContext& context) {
+  proto::LatestResponse response;
+  std::string& rows = *response.mutable_rows();
+  for (ShipmentLookup& lookup : lookups) {
+    TimelineCollector collector(lookup, 1);
+    RETURN_IF_ERROR(CollectRows(lookup, context, collector));
+    if (!rows.empty() && rows.size() + collector.GetByteCount() > kMaxLookupResponseBytes) break;
+    collector.AppendRows(rows);
+    response.set_answered_count(response.answered_count() + 1);
+  }
+  return response;
+}
+
+}  // namespace waybill

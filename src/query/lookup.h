@@ -1,0 +1,40 @@
+// Reads of single shipments. They use only their arguments, so any thread may run them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "part/part.h"
+#include "proto/node.pb.h"
+#include "query/read_context.h"
+
+namespace waybill {
+
+// A response holds at most this many bytes of rows, or else a single row.
+inline constexpr size_t kMaxLookupResponseBytes = 4 * kMiB;
+
+struct TimelineKey {
+  int64_t time_us = 0;
+  Fingerprint tie_breaker;
+  auto operator<=>(const TimelineKey&) const = default;
+};
+
+struct ShipmentLookup {
+  std::string shipment_id;
+  uint64_t hash = 0;
+  TimeRange time_range;
+  bool is_descending = false;
+  std::optional<TimelineKey> after;  // Exclusive, in the direction of the lookup.
+  std::vector<VisiblePart> parts;    // Execution reorders them.
+};
+
+// Returns the first rows of the lookup, at most limit of them.
+StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t limit,
+                                               ReadContext& context);
+
+// Returns the first row of each lookup, for as many lookups as fit in a response.
+StatusOr<proto::LatestResponse> ReadFirstRows(std::span<ShipmentLookup> lookups,
+                                              ReadContext& context);
+
+}  // namespace waybill

@@ -1,0 +1,208 @@
+#include "query/query_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <functional>
+
+#include "manifest/proto_conversion.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kMaxLatestShipmentCount = 1000;
+// A latest request is answered in part once it has pinned this many parts, which bounds its memory
+// and its time on the event loop.
+constexpr size_t kMaxLatestPartCount = 4096;
+
+StatusOr<TimeRange> ParseReadOptions(const proto::ReadOptions& options) {
+  if (!proto::Consistency_IsValid(options.consistency())) {
+    return MakeError(StatusCode::kInvalidArgument, "unknown consistency {}",
+                     int(options.consistency()));
+  }
+  return options.has_time_range() ? FromProto(options.time_range()) : TimeRange{};
+}
+
+template <typename Request>
+StatusOr<HashRange> ParseHashRange(const Request& request) {
+  const HashRange range = FromProto(request.hash_range());
+  if (!request.has_hash_range() || range.IsEmpty()) {
+    return MakeError(StatusCode::kInvalidArgument, "hash_range is absent or empty");
+  }
+  return range;
+}
+
+StatusOr<ShipmentLookup> MakeLookup(std::string shipment_id, TimeRange time_range,
+                                    bool is_descending) {
+  if (shipment_id.empty() || shipment_id.size() > kMaxShipmentIdSize) {
+    return MakeError(StatusCode::kInvalidArgument, "shipment_id has {} bytes, expected 1 to {}",
+                     shipment_id.size(), kMaxShipmentIdSize);
+  }
+  const uint64_t hash = HashShipmentId(shipment_id);
+  return ShipmentLookup{std::move(shipment_id), hash, time_range, is_descending};
+}
+
+StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestRequest& request) {
+  if (request.shipment_ids_size() > kMaxLatestShipmentCount) {
+    return MakeError(StatusCode::kOutOfRange, "shipment_ids has {} elements, the limit is {}",
+                     request.shipment_ids_size(), kMaxLatestShipmentCount);
+  }
+  ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
+  std::vector<ShipmentLookup> lookups(request.shipment_ids_size());
+  for (int index = 0; index < request.shipment_ids_size(); ++index) {
+    ASSIGN_OR_RETURN(lookups[index],
+                     MakeLookup(request.shipment_ids(index), time_range, /*is_descending=*/true));
+  }
+  return lookups;
+}
+
+// Returns the part of the request's hash range that can hold rows after its after_row.
+StatusOr<HashRange> GetRemainingRange(const proto::ExportRequest& request) {
+  ASSIGN_OR_RETURN(HashRange range, ParseHashRange(request));
+  const StatusOr<std::vector<RowView>> rows = ParseRows(request.after_row());
+  if (!rows.ok() || rows->size() > 1) {
+    return MakeError(StatusCode::kInvalidArgument, "after_row is not one well-formed row");
+  }
+  if (!rows->empty()) range.first = std::max(range.first, rows->front().GetHash());
+  return range;
+}
+
+}  // namespace
+
+QueryService::QueryService(Runtime& runtime, SnapshotProvider& snapshots)
+    : runtime_(runtime), snapshots_(snapshots) {}
+
+void QueryService::AddMethods(RpcServer& server) {
+  server.AddMethod(kTimelineMethod, std::bind_front(&QueryService::HandleTimeline, this));
+  server.AddMethod(kLatestMethod, std::bind_front(&QueryService::HandleLatest, this));
+  server.AddMethod(kCountMethod, std::bind_front(&QueryService::HandleCount, this));
+  server.AddMethod(kExportMethod, std::bind_front(&QueryService::HandleExport, this));
+}
+
+template <typename Query>
+QueryService::QueryTask<Query> QueryService::RunLookup(Query query) {
+  ReadContext context = ReadContext::ForEventLoop();
+  auto result = query(context);
+  if (result.ok()) co_return result;
+  if (IsWouldBlock(result.status())) co_return co_await RunJob(lookup_jobs_, std::move(query));
+  co_return HandleReadError(context.failed_part, result.status());
+}
+
+template <typename Query>
+QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Query query) {
+  if (queue.job_count >= queue.max_job_count) {
+    co_return MakeError(StatusCode::kResourceExhausted, "{} reads are already waiting for a worker",
+                        queue.job_count);
+  }
+  ++queue.job_count;
+  const absl::Cleanup release_slot = [&queue] { --queue.job_count; };
+  auto [result, failed_part] =
+      co_await RunOnWorker(runtime_.workers, queue.lane, [query = std::move(query)]() mutable {
+        ReadContext context = ReadContext::ForWorker();
+        auto query_result = query(context);
+        return std::pair(std::move(query_result), context.failed_part);
+      });
+  if (!result.ok()) co_return HandleReadError(failed_part, result.status());
+  co_return std::move(result);
+}
+
+Status QueryService::HandleReadError(PartId part_id, const Status& error) {
+  snapshots_.ReportReadError(part_id, error);
+  return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", part_id, error);
+}
+
+Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
+    proto::TimelineRequest request) {
+  if (request.limit() == 0) {
+    co_return MakeError(StatusCode::kInvalidArgument, "limit is 0, expected at least 1");
+  }
+  CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
+  CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
+                                                        time_range, request.is_descending()));
+  if (request.has_after()) {
+    const proto::TimelineKey& after = request.after();
+    lookup.after = {after.time_us(), {after.tie_breaker_high(), after.tie_breaker_low()}};
+  }
+
+  const HashRange hash_range{lookup.hash, lookup.hash};
+  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
+  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectParts(hash_range, time_range));
+  co_return co_await RunLookup(
+      [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
+        return ReadTimeline(lookup, limit, context);
+      });
+}
+
+Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRequest request) {
+  CO_ASSIGN_OR_RETURN(std::vector<ShipmentLookup> lookups, MakeLatestLookups(request));
+  if (lookups.empty()) co_return proto::LatestResponse();
+  HashRange hash_range = HashRange::MakeEmpty();
+  for (const ShipmentLookup& lookup : lookups) hash_range.Include(lookup.hash);
+  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
+
+  size_t selected_count = 0;
+  for (size_t part_count = 0;
+       selected_count < lookups.size() && part_count < kMaxLatestPartCount;) {
+    ShipmentLookup& lookup = lookups[selected_count++];
+    CO_ASSIGN_OR_RETURN(lookup.parts,
+                        snapshots_.SelectParts({lookup.hash, lookup.hash}, lookup.time_range));
+    part_count += lookup.parts.size();
+  }
+  lookups.resize(selected_count);
+  co_return co_await RunLookup([lookups = std::move(lookups)](ReadContext& context) mutable {
+    return ReadFirstRows(lookups, context);
+  });
+}
+
+Task<StatusOr<proto::CountResponse>> QueryService::HandleCount(proto::CountRequest request) {
+  RangeScan scan;
+  CO_ASSIGN_OR_RETURN(scan.time_range, ParseReadOptions(request.options()));
+  CO_ASSIGN_OR_RETURN(scan.hash_range, ParseHashRange(request));
+  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(scan.hash_range, request.options()));
+  CO_ASSIGN_OR_RETURN(scan.parts, snapshots_.SelectParts(scan.hash_range, scan.time_range));
+
+  auto query = [scan = std::move(scan)](ReadContext& context) { return CountRows(scan, context); };
+  CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await RunJob(scan_jobs_, std::move(query)));
+  proto::CountResponse response;
+  response.set_row_count(row_count);
+  co_return response;
+}
+
+StatusOr<RangeScan> QueryService::SelectExportWindow(HashRange hash_range, TimeRange time_range) {
+  // Ending with the narrowest slice at the first hash avoids pinning the whole manifest.
+  ASSIGN_OR_RETURN(const std::vector<VisiblePart> first_parts,
+                   snapshots_.SelectParts({hash_range.first, hash_range.first}, time_range));
+  RangeScan scan{hash_range, time_range};
+  for (const VisiblePart& part : first_parts) {
+    if (!part.visible_range.Contains(hash_range.first)) continue;
+    scan.hash_range.last = std::min(scan.hash_range.last, part.visible_range.last);
+  }
+  ASSIGN_OR_RETURN(scan.parts, snapshots_.SelectParts(scan.hash_range, time_range));
+  NarrowWindow(scan);
+  return scan;
+}
+
+Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRequest request) {
+  CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
+  CO_ASSIGN_OR_RETURN(HashRange remaining_range, GetRemainingRange(request));
+  proto::ExportResponse response;
+  if (remaining_range.IsEmpty()) co_return response;
+  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(remaining_range, request.options()));
+  CO_ASSIGN_OR_RETURN(RangeScan scan, SelectExportWindow(remaining_range, time_range));
+
+  const uint64_t window_last = scan.hash_range.last;
+  auto query = [scan = std::move(scan), after_row = request.after_row()](ReadContext& context) {
+    return ReadExportPage(scan, after_row, context);
+  };
+  CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, std::move(query)));
+  response.set_rows(std::move(page.rows));
+  if (page.resume_row.empty() && window_last == remaining_range.last) co_return response;
+
+  remaining_range.first =
+      page.resume_row.empty() ? window_last + 1 : RowView(page.resume_row.data()).GetHash();
+  ToProto(remaining_range, request.mutable_hash_range());
+  request.set_after_row(std::move(page.resume_row));
+  *response.mutable_next() = std::move(request);
+  co_return response;
+}
+
+}  // namespace waybill
