@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "gateway/routing.h"
+#include "gateway/routing_batch.h"
+
+namespace waybill {
+
+struct WriteResult {
+  uint64_t inserted_count = 0;
+  uint64_t duplicate_count = 0;
+  LogIndex token_index = 0;  // Covers every row that is not in unsaved_indexes.
+  // The rows that were not confirmed, ascending. They may or may not be stored.
+  std::vector<uint32_t> unsaved_indexes;
+  Status error;  // Not OK exactly when unsaved_indexes is not empty.
+};
+
+// Sends each shard's rows to the replica that last committed for it. Shards are independent: one
+// that fails or is slow does not delay the rows of another.
+class WriteRouter {
+ public:
+  // For one batch and shard. It keeps a large batch well within the writer's queue.
+  static constexpr size_t kMaxPiecesInFlight = 4;
+
+  WriteRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology);
+
+  Task<WriteResult> WriteRows(std::string rows);
+
+ private:
+  struct ShardWrite;
+  struct BatchWrite;
+
+  // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
+  Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
+  Task<StatusOr<proto::WriteResponse>> SendPiece(const PartitionedBatch& rows,
+                                                 const PartitionedBatch::Piece& piece,
+                                                 const ShardWrite& shard);
+  size_t GetWriterIndex(const proto::Shard& shard) const;
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  const SharedTopology& topology_;
+  absl::flat_hash_map<ShardId, NodeId> writers_;
+  // Shared by all calls, since RpcClient::Call serializes it before it returns.
+  proto::WriteRequest request_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,39 @@
+// What the write and read routers share: replica lists, error classes and retry pacing.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "manifest/topology.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+// The addresses borrow from a Topology.
+using RecipientList = absl::InlinedVector<Recipient, 4>;
+
+const proto::Shard& GetShardForHash(const Topology& topology, uint64_t hash);
+
+// Returns the shard's reachable replicas in assignment order, rotated to start at first_index.
+RecipientList ListReachableReplicas(const Topology& topology, const proto::Shard& shard,
+                                    size_t first_index, const RpcClient& rpc);
+
+// Fails with kUnavailable until the node has received a topology with shards.
+Status CheckTopology(const SharedTopology& topology);
+
+// Whether the request itself is at fault, so that every replica would refuse it.
+bool IsRequestError(const Status& status);
+
+// The retryable error for a shard whose replicas all failed. last_error is OK if none was called.
+Status MakeShardError(ShardId shard_id, const Status& last_error);
+
+// The delays between rounds of attempts. They start short, because most failovers are, and grow,
+// so that a longer outage does not flood the remaining replicas.
+class RoundBackoff {
+ public:
+  Duration GetNextDelay(std::mt19937_64& random);
+
+ private:
+  Duration max_delay_ = 4ms;
+};
+
+}  // namespace waybill

@@ -1,0 +1,44 @@
+#include "gateway/routing_batch.h"
+
+namespace waybill {
+
+PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
+    : bytes_(std::move(rows)),
+      rows_(SplitRows(bytes_)),
+      next_row_indexes_(rows_.size()),
+      pieces_(topology.GetMessage().shards_size()) {
+  for (uint32_t index = 0; index < rows_.size(); ++index) {
+    const size_t row_size = rows_[index].GetBytes().size();
+    auto& pieces = pieces_[topology.GetShardIndex(rows_[index].GetHash())];
+    if (pieces.empty() || pieces.back().byte_count + row_size > kMaxPieceBytes) {
+      pieces.push_back({.first_row_index = index});
+    } else {
+      next_row_indexes_[pieces.back().last_row_index] = index;
+    }
+    Piece& piece = pieces.back();
+    piece.last_row_index = index;
+    ++piece.row_count;
+    piece.byte_count += row_size;
+  }
+}
+
+template <typename Visitor>
+void PartitionedBatch::VisitRowIndexes(const Piece& piece, Visitor visitor) const {
+  uint32_t index = piece.first_row_index;
+  for (uint32_t visited_count = 0; visited_count < piece.row_count; ++visited_count) {
+    visitor(index);
+    index = next_row_indexes_[index];
+  }
+}
+
+void PartitionedBatch::CopyRows(const Piece& piece, std::string& output) const {
+  output.clear();
+  output.reserve(piece.byte_count);
+  VisitRowIndexes(piece, [&](uint32_t index) { output += rows_[index].GetBytes(); });
+}
+
+void PartitionedBatch::AppendRowIndexes(const Piece& piece, std::vector<uint32_t>& indexes) const {
+  VisitRowIndexes(piece, [&](uint32_t index) { indexes.push_back(index); });
+}
+
+}  // namespace waybill

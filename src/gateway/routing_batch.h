@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "event/row.h"
+#include "manifest/topology.h"
+
+namespace waybill {
+
+// A batch of rows, grouped by shard into pieces. The rows stay where they are and are linked by
+// index, so grouping copies nothing and a batch is held in memory once.
+class PartitionedBatch {
+ public:
+  // A piece exceeds this size only if it is a single row.
+  static constexpr size_t kMaxPieceBytes = kMiB;
+
+  struct Piece {
+    uint32_t first_row_index = 0;
+    uint32_t last_row_index = 0;
+    uint32_t row_count = 0;
+    uint32_t byte_count = 0;
+  };
+
+  // rows is a concatenation of well-formed rows.
+  PartitionedBatch(std::string rows, const Topology& topology);
+  PartitionedBatch(const PartitionedBatch&) = delete;
+  PartitionedBatch& operator=(const PartitionedBatch&) = delete;
+
+  // shard_index is an index into the topology's shards.
+  std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
+  // Replaces output with the piece's rows.
+  void CopyRows(const Piece& piece, std::string& output) const;
+  // Appends the indexes, within the batch, of the piece's rows.
+  void AppendRowIndexes(const Piece& piece, std::vector<uint32_t>& indexes) const;
+
+ private:
+  template <typename Visitor>
+  void VisitRowIndexes(const Piece& piece, Visitor visitor) const;
+
+  std::string bytes_;
+  std::vector<RowView> rows_;
+  std::vector<uint32_t> next_row_indexes_;  // For each row, the next one of its piece.
+  std::vector<absl::InlinedVector<Piece, 1>> pieces_;
+};
+
+}  // namespace waybill

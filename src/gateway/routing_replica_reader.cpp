@@ -1,0 +1,27 @@
+#include "gateway/routing_replica_reader.h"
+
+#include <algorithm>
+
+namespace waybill {
+
+RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto::Shard& shard) {
+  RecipientList replicas = ListReachableReplicas(topology, shard, 0, rpc_);
+  if (replicas.empty()) return replicas;
+  // Rotating after the unreachable replicas are removed spreads their load evenly.
+  std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
+  auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
+  if (local != replicas.end()) std::swap(*local, replicas.front());
+  return replicas;
+}
+
+void ReplicaReader::AddHedgeCredit() {
+  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeBurst * kReadsPerHedge);
+}
+
+bool ReplicaReader::TakeHedgeCredit() {
+  if (hedge_credit_ < kReadsPerHedge) return false;
+  hedge_credit_ -= kReadsPerHedge;
+  return true;
+}
+
+}  // namespace waybill

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <optional>
+
+#include "gateway/routing.h"
+
+namespace waybill {
+
+struct ReadPolicy {
+  Duration call_timeout;
+  bool should_hedge;
+};
+inline constexpr ReadPolicy kPointReadPolicy{2s, true};
+inline constexpr ReadPolicy kScanPolicy{30s, false};
+
+// Gets the answer to one read from any replica of a shard, with failover, hedging and retries.
+class ReplicaReader {
+ public:
+  // A point read that has no answer after this long also goes to a second replica.
+  static constexpr Duration kHedgeDelay = 15ms;
+  // Apart from a burst of kMaxHedgeBurst, one in kReadsPerHedge reads may be hedged, so that
+  // hedging does not amplify overload.
+  static constexpr size_t kReadsPerHedge = 10;
+  static constexpr size_t kMaxHedgeBurst = 32;
+  // No new round of attempts starts this long after the read began.
+  static constexpr Duration kRetryWindow = 1s;
+
+  ReplicaReader(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology)
+      : runtime_(runtime), rpc_(rpc), topology_(topology) {}
+
+  void SetLocalNodeId(NodeId node_id) { local_node_id_ = node_id; }
+
+  // Asks the shard that holds hash. An error is retryable unless the request is at fault.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> ReadShard(Method<Request, Response> method, uint64_t hash,
+                                     Request request, ReadPolicy policy);
+
+ private:
+  // The calls of one pass over the replicas. Destroying it abandons those that are pending.
+  template <typename Response>
+  struct Round {
+    std::optional<StatusOr<Response>> result;
+    Status last_error;
+    bool is_overloaded = false;
+    size_t pending_count = 0;
+    Signal call_finished;
+    TaskScope calls;
+  };
+
+  template <typename Response>
+  static Task<> RecordOutcome(Task<StatusOr<Response>> call, Round<Response>& round);
+
+  // The local replica first, then the others from a random one on.
+  RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard);
+  void AddHedgeCredit();
+  bool TakeHedgeCredit();
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  const SharedTopology& topology_;
+  NodeId local_node_id_ = 0;
+  size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
+};
+
+template <typename Response>
+Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, Round<Response>& round) {
+  ++round.pending_count;
+  StatusOr<Response> response = co_await call;
+  --round.pending_count;
+  if (response.ok() || IsRequestError(response.status())) {
+    if (!round.result) round.result = std::move(response);
+  } else if (!round.is_overloaded) {
+    round.last_error = response.status();
+    round.is_overloaded = round.last_error.code() == StatusCode::kResourceExhausted;
+  }
+  round.call_finished.NotifyAll();
+}
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> method, uint64_t hash,
+                                                  Request request, ReadPolicy policy) {
+  CO_RETURN_IF_ERROR(CheckTopology(topology_));
+  Clock& clock = runtime_.clock;
+  const TimePoint start_time = clock.GetTime();
+  if (policy.should_hedge) AddHedgeCredit();
+  bool can_hedge = policy.should_hedge;
+  Status last_error;
+
+  for (RoundBackoff backoff;;) {
+    const SharedTopology topology = topology_;
+    const proto::Shard& shard = GetShardForHash(*topology, hash);
+    const RecipientList replicas = OrderReplicas(*topology, shard);
+    Round<Response> round;
+    size_t called_count = 0;
+    size_t max_pending_count = 1;
+    while (!round.result && (called_count < replicas.size() || round.pending_count > 0)) {
+      const bool has_next_replica = called_count < replicas.size();
+      if (has_next_replica && round.pending_count < max_pending_count) {
+        round.calls.Spawn(RecordOutcome(
+            rpc_.Call(method, replicas[called_count++], request, policy.call_timeout), round));
+      } else if (has_next_replica && can_hedge) {
+        co_await round.call_finished.WaitUntil(clock, clock.GetTime() + kHedgeDelay);
+        if (round.pending_count == 0) continue;
+        can_hedge = false;
+        if (TakeHedgeCredit()) ++max_pending_count;
+      } else {
+        co_await round.call_finished.Wait();
+      }
+    }
+    if (round.result) co_return std::move(*round.result);
+
+    if (!round.last_error.ok()) last_error = round.last_error;
+    const TimePoint retry_time = clock.GetTime() + backoff.GetNextDelay(runtime_.random);
+    if (round.is_overloaded || retry_time - start_time > kRetryWindow) {
+      co_return MakeShardError(shard.id(), last_error);
+    }
+    co_await SleepUntil(clock, retry_time);
+  }
+}
+
+}  // namespace waybill
