@@ -20,7 +20,7 @@ struct HttpRequest {
   std::string body;
   // If set, receives the body of a 200 response piece by piece, instead of HttpResponse::body. An
   // error that it returns ends the call. Once it has been called the request is not retried, so a
-  // broken stream fails the call with kUnavailable.
+  // broken or stalled stream fails the call with a retryable error.
   std::function<Status(std::string_view)> on_body;
 };
 
@@ -60,7 +60,9 @@ class HttpClient {
 
   HttpClient(Runtime& runtime, HttpClientOptions options, std::vector<Endpoint> endpoints);
 
-  Endpoint& SelectEndpoint();
+  // Returns the next endpoint in rotation that is not previous and has not just failed. If there is
+  // none, returns the one that failed least recently.
+  Endpoint& SelectEndpoint(const Endpoint* previous);
   Task<StatusOr<HttpResponse>> SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                            bool& has_streamed);
 

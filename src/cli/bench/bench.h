@@ -26,13 +26,14 @@ struct BenchOptions {
   std::optional<double> events_per_second;
   std::optional<double> lookups_per_second;
   uint32_t batch_size = 1000;
-  // Written as fast as the cluster accepts them, before the timed phase.
+  // Written as fast as the cluster accepts them, before the timed phase. Rounded up to whole
+  // batches.
   uint64_t preload_event_count = 0;
   uint32_t late_percent = 2;    // Of the events.
   uint32_t token_percent = 20;  // Of the lookups.
   // Absent: random. Runs on one cluster must not share a seed.
   std::optional<uint64_t> seed;
-  // 0: chosen from the rates.
+  // 0: chosen from the rates. Writes and lookups each get at least one thread.
   uint32_t thread_count = 0;
 
   Duration attempt_timeout = 2s;
@@ -48,7 +49,7 @@ struct BenchOptions {
   const std::atomic<bool>* stop_flag = nullptr;
 };
 
-// Latencies run from the scheduled send time to the successful response, retries included.
+// Latencies run from the scheduled send time to the response or the failure, retries included.
 struct RequestSummary {
   uint64_t success_count = 0;
   uint64_t retry_count = 0;
