@@ -1,0 +1,52 @@
+#include "cli/addresses.h"
+
+#include <arpa/inet.h>
+
+#include <charconv>
+
+namespace waybill {
+namespace {
+
+std::string_view GetHost(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
+bool IsWildcardAddress(std::string_view address) {
+  const std::string host(GetHost(address));
+  if (host.starts_with('[')) {
+    in6_addr parsed{};
+    return inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), &parsed) == 1 &&
+           IN6_IS_ADDR_UNSPECIFIED(&parsed);
+  }
+  in_addr parsed{};
+  return inet_aton(host.c_str(), &parsed) != 0 && parsed.s_addr == INADDR_ANY;
+}
+
+}  // namespace
+
+Status ValidateAddress(std::string_view flag, std::string_view address) {
+  const std::string_view host = GetHost(address);
+  const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
+  if (!host.empty() && host.size() < address.size() &&
+      (is_bracketed || host.find_first_of(":/ ") == std::string_view::npos)) {
+    const char* const end = address.data() + address.size();
+    uint16_t port = 0;
+    const auto parsed = std::from_chars(address.data() + host.size() + 1, end, port);
+    if (parsed.ptr == end && port != 0) return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} must be HOST:PORT with a port from 1 to 65535, got '{}'", flag, address);
+}
+
+StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,
+                                               const std::string& listen_address,
+                                               std::string_view advertise_flag,
+                                               const std::string& advertised_address) {
+  RETURN_IF_ERROR(ValidateAddress(listen_flag, listen_address));
+  const std::string& address = advertised_address.empty() ? listen_address : advertised_address;
+  RETURN_IF_ERROR(ValidateAddress(advertise_flag, address));
+  if (!IsWildcardAddress(address)) return address;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is a wildcard address; set {} to an address that other machines can reach",
+                   address, advertise_flag);
+}
+
+}  // namespace waybill

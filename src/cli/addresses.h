@@ -1,0 +1,21 @@
+// Validation of the addresses in a server's configuration.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace waybill {
+
+// Fails unless address is "HOST:PORT" with a port from 1 to 65535. Errors name flag.
+Status ValidateAddress(std::string_view flag, std::string_view address);
+
+// Returns the address that other machines use for a listener: advertised_address, or else
+// listen_address. Fails if the result is a wildcard address.
+StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,
+                                               const std::string& listen_address,
+                                               std::string_view advertise_flag,
+                                               const std::string& advertised_address);
+
+}  // namespace waybill

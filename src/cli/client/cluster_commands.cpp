@@ -1,0 +1,91 @@
+#include "cli/client/cluster_commands.h"
+
+#include <nlohmann/json.hpp>
+
+namespace waybill {
+namespace {
+
+// The Format functions throw Json::exception if a documented member is missing or mistyped.
+
+std::string FormatReplica(const Json& replica) {
+  std::string text = FormatCell(replica, "node") + ":" + FormatCell(replica, "state");
+  for (const char* key : {"missing_parts", "quarantined_parts"}) {
+    const uint64_t count = replica.at(key);
+    if (count > 0) text += fmt::format(",{}={}", key, count);
+  }
+  return text;
+}
+
+std::string FormatShards(const Json& shards) {
+  std::vector<TableRow> rows = {{"SHARD", "WRITABLE", "PARTS", "ROWS", "SIZE", "REPLICAS"}};
+  for (const Json& shard : shards) {
+    std::vector<std::string> replicas;
+    for (const Json& replica : shard.at("replicas")) replicas.push_back(FormatReplica(replica));
+    rows.push_back({FormatCell(shard, "id"), shard.at("writable").get<bool>() ? "yes" : "no",
+                    FormatCell(shard, "part_count"), FormatCell(shard, "row_count"),
+                    FormatByteCount(shard.at("bytes")), fmt::to_string(fmt::join(replicas, " "))});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatNodes(const Json& nodes) {
+  std::vector<TableRow> rows = {{"NODE", "RACK", "STATE", "VERSION", "URL"}};
+  for (const Json& node : nodes) {
+    TableRow& row = rows.emplace_back();
+    for (const char* key : {"name", "rack", "state", "binary_version", "http_url"}) {
+      row.push_back(FormatCell(node, key));
+    }
+    if (node.contains("halt_reason")) row.push_back(FormatCell(node, "halt_reason"));
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatClusterStatus(const Json& status) {
+  std::string text = fmt::format("{}\n{}\nThe cluster is {}, at cluster version {}.\n",
+                                 FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
+                                 status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
+                                 status.at("cluster_version").get<uint64_t>());
+  if (status.contains("freeze_reason")) {
+    text += "Commits are frozen: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
+  }
+  return text;
+}
+
+std::string FormatParts(const Json& response) {
+  std::vector<TableRow> rows = {{"PART", "ROWS", "SIZE", "FORMAT", "CHECKSUM", "PATH"}};
+  for (const Json& part : response.at("parts")) {
+    rows.push_back({FormatCell(part, "id"), FormatCell(part, "rows"),
+                    FormatByteCount(part.at("bytes")), FormatCell(part, "format_version"),
+                    FormatCell(part, "checksum"), FormatCell(part, "path")});
+  }
+  return FormatTable(rows);
+}
+
+Status FetchAndPrint(const ConnectionOptions& connection, const std::string& target,
+                     OutputFormat format, std::string (*format_text)(const Json&)) {
+  ASSIGN_OR_RETURN(const Json response, FetchJsonObject(connection, target));
+  if (format == OutputFormat::kJson) {
+    PrintJson(response);
+    return OkStatus();
+  }
+  try {
+    PrintText(format_text(response));
+    return OkStatus();
+  } catch (const Json::exception& error) {
+    return MakeMalformedResponseError(target, error.what());
+  }
+}
+
+}  // namespace
+
+Status RunStatus(const StatusOptions& options, OutputFormat format) {
+  return FetchAndPrint(options.connection, "/v1/cluster", format, FormatClusterStatus);
+}
+
+Status RunParts(const PartsOptions& options, OutputFormat format) {
+  const std::string target = AddQueryParameters(
+      "/v1/parts", {{"shard", fmt::to_string(options.shard_id)}, {"node", options.node_name}});
+  return FetchAndPrint(options.connection, target, format, FormatParts);
+}
+
+}  // namespace waybill

@@ -1,0 +1,85 @@
+#include "cli/client/connection.h"
+
+#include <absl/strings/str_split.h>
+
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+
+#include "cli/local/local_cluster.h"
+#include "cli/run_task.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kRetryReportInterval = 1s;
+
+Task<StatusOr<std::string>> FetchBody(Runtime& runtime, const ConnectionOptions& options,
+                                      const std::string& target) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options));
+  co_return co_await client->FetchBody({.target = target});
+}
+
+}  // namespace
+
+StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& options) {
+  if (!options.endpoints.empty()) return options.endpoints;
+  if (!options.directory.empty()) {
+    ASSIGN_OR_RETURN(const LocalCluster cluster,
+                     LocalCluster::Open(options.directory, LocalCluster::Access::kRead));
+    return cluster.ListEndpoints();
+  }
+  const char* const variable = std::getenv("WAYBILL_ENDPOINT");
+  std::vector<std::string> endpoints =
+      absl::StrSplit(variable != nullptr ? variable : "", absl::ByAnyChar(", "), absl::SkipEmpty());
+  if (!endpoints.empty()) return endpoints;
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "no cluster is named; pass --endpoint URL or --dir DIR, or set WAYBILL_ENDPOINT");
+}
+
+StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
+                                                   const ConnectionOptions& options) {
+  ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
+  auto report_retry = [&clock = runtime.clock,
+                       next_time = TimePoint()](const Status& cause) mutable {
+    if (clock.GetTime() < next_time) return;
+    next_time = clock.GetTime() + kRetryReportInterval;
+    PrintDiagnostic("retrying: " + EscapeText(GetMessage(cause)));
+  };
+  return HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
+                                      .attempt_timeout = options.attempt_timeout,
+                                      .total_timeout = options.total_timeout,
+                                      .on_retry = report_retry});
+}
+
+StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target) {
+  ASSIGN_OR_RETURN(const std::string body, RunTask(FetchBody, options, target));
+  Json object = Json::parse(body, nullptr, false);
+  if (!object.is_object()) return MakeMalformedResponseError(target, "it is not a JSON object");
+  return object;
+}
+
+std::string AddQueryParameters(
+    std::string target,
+    std::initializer_list<std::pair<std::string_view, std::string_view>> parameters) {
+  for (const auto& [name, value] : parameters) {
+    if (value.empty()) continue;
+    const char separator = target.find('?') == std::string::npos ? '?' : '&';
+    target += fmt::format("{}{}={}", separator, name, EncodeUrlComponent(value));
+  }
+  return target;
+}
+
+std::string AddReadParameters(std::string target, const ReadParameters& parameters) {
+  return AddQueryParameters(std::move(target), {{"from", parameters.from},
+                                                {"to", parameters.to},
+                                                {"timezone", parameters.timezone},
+                                                {"token", parameters.token},
+                                                {"consistency", parameters.consistency}});
+}
+
+Status MakeMalformedResponseError(std::string_view target, std::string_view cause) {
+  return MakeError(StatusCode::kInternal, "the response to {} is malformed: {}", target, cause);
+}
+
+}  // namespace waybill

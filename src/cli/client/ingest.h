@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cli/client/connection.h"
+
+namespace waybill {
+
+struct IngestOptions {
+  ConnectionOptions connection;
+  std::vector<std::string> paths;  // "-" is standard input.
+  std::string format_name;         // Empty: "json" for a .json file, and otherwise "ndjson".
+  std::string timezone;
+  std::string on_invalid = "reject";
+  size_t batch_size = 5000;
+  size_t concurrency = 8;
+};
+
+// Sends the inputs in concurrent batches. After a failure or a SIGINT it sends no more, waits for
+// the requests in flight, and reports how much was saved.
+Status RunIngest(const IngestOptions& options, OutputFormat format);
+
+}  // namespace waybill

@@ -1,0 +1,141 @@
+// The flags of the commands that call the HTTP API.
+#include "cli/client/bench_command.h"
+#include "cli/client/cluster_commands.h"
+#include "cli/client/export.h"
+#include "cli/client/get.h"
+#include "cli/client/ingest.h"
+#include "cli/flags/command_set.h"
+#include "event/event_limits.h"
+
+namespace waybill {
+namespace {
+
+constexpr int64_t kMaxBenchBatchSize = 1'000'000;
+constexpr int64_t kMaxConcurrency = 256;
+constexpr int64_t kMaxRate = 1'000'000'000;
+constexpr int64_t kMaxEventCount = int64_t{1} << 50;
+
+// Adds a command that runs run(options, format). Options has a ConnectionOptions member.
+template <typename Options>
+CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
+                           const std::string& description, Options& options,
+                           Status (*run)(const Options&, OutputFormat)) {
+  CLI::App& command =
+      commands.AddCommand(commands.GetRoot(), name, description,
+                          [&options, run](OutputFormat format) { return run(options, format); });
+  ConnectionOptions& connection = options.connection;
+  CLI::Option* const endpoint = AddListFlag(command, "--endpoint", connection.endpoints,
+                                            "Node URLs; by default, those in WAYBILL_ENDPOINT");
+  command.add_option("--dir", connection.directory, "Directory of a local cluster")
+      ->excludes(endpoint);
+  AddDurationFlag(command, "--timeout", connection.total_timeout, 1s, 0,
+                  "Seconds to keep retrying a request");
+  AddDurationFlag(command, "--attempt-timeout-ms", connection.attempt_timeout, 1ms, 1,
+                  "Turn to another node after this long without data");
+  return command;
+}
+
+void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
+  command.add_option("--from", parameters.from, "Earliest event_time, inclusive");
+  command.add_option("--to", parameters.to, "Latest event_time, exclusive");
+  command.add_option("--timezone", parameters.timezone, "IANA zone for times without an offset");
+  command.add_option("--token", parameters.token, "Write token that the read must cover");
+  command.add_option("--consistency", parameters.consistency, "Freshness; by default, bounded")
+      ->check(CLI::IsMember({"bounded", "strong", "stale"}));
+}
+
+void AddClusterCommands(CommandSet& commands) {
+  AddClientCommand(commands, "status", "Show the shards and their replicas",
+                   commands.CreateOptions<StatusOptions>(), RunStatus);
+  auto& options = commands.CreateOptions<PartsOptions>();
+  CLI::App& parts = AddClientCommand(commands, "parts", "List a shard's parts", options, RunParts);
+  parts.add_option("--shard", options.shard_id, "Shard id")->required();
+  parts.add_option("--node", options.node_name, "Show the file paths on this node");
+}
+
+void AddIngestCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<IngestOptions>();
+  CLI::App& command =
+      AddClientCommand(commands, "ingest", "Save the events in files", options, RunIngest);
+  command.add_option("files", options.paths, "Input files; - is standard input")->required();
+  command.add_option("--format", options.format_name, "By default, from the file name extension")
+      ->check(CLI::IsMember({"ndjson", "json"}));
+  command.add_option("--timezone", options.timezone, "IANA zone for times without an offset");
+  command
+      .add_option("--on-invalid", options.on_invalid,
+                  "reject stops at an invalid event; report lists it and continues")
+      ->check(CLI::IsMember({"reject", "report"}))
+      ->capture_default_str();
+  command.add_option("--batch-size", options.batch_size, "Most lines in one request")
+      ->check(MakeRangeValidator(1, kMaxRejectedEvents))  // So that each can be reported.
+      ->capture_default_str();
+  command.add_option("--concurrency", options.concurrency, "Most requests in flight")
+      ->check(MakeRangeValidator(1, kMaxConcurrency))
+      ->capture_default_str();
+}
+
+void AddReadCommands(CommandSet& commands) {
+  auto& get_options = commands.CreateOptions<GetOptions>();
+  CLI::App& get =
+      AddClientCommand(commands, "get", "Show a shipment's events", get_options, RunGet);
+  get.add_option("shipment_id", get_options.shipment_id, "Shipment id")->required();
+  get.add_option("--order", get_options.order, "Order by event_time; by default, asc")
+      ->check(CLI::IsMember({"asc", "desc"}));
+  get.add_option("--limit", get_options.limit, "Most events to show; by default, all")
+      ->check(MakeRangeValidator(1, kMaxEventCount));
+  AddReadFlags(get, get_options.read);
+
+  auto& export_options = commands.CreateOptions<ExportOptions>();
+  AddReadFlags(AddClientCommand(commands, "export", "Write every event as NDJSON", export_options,
+                                RunExport),
+               export_options.read);
+}
+
+void AddBenchCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<BenchCommandOptions>();
+  CLI::App& command = AddClientCommand(
+      commands, "bench", "Run an open-loop load, and check every answer", options, RunBenchCommand);
+  BenchOptions& bench = options.bench;
+  AddDurationFlag(command, "--duration", bench.duration, 1s, 1, "Seconds of load");
+  command
+      .add_option("--events-per-second", bench.events_per_second,
+                  "By default, 10417 for each shard")
+      ->check(MakeRangeValidator(1, kMaxRate));
+  command
+      .add_option("--lookups-per-second", bench.lookups_per_second,
+                  "By default, 625 for each shard")
+      ->check(MakeRangeValidator(0, kMaxRate));
+  command.add_option("--batch-size", bench.batch_size, "Events in one request")
+      ->check(MakeRangeValidator(1, kMaxBenchBatchSize))
+      ->capture_default_str();
+  command
+      .add_option("--preload", bench.preload_event_count, "Events to write before the timed load")
+      ->check(MakeRangeValidator(0, kMaxEventCount));
+  command.add_option("--late-percent", bench.late_percent, "Events that are up to three days late")
+      ->check(MakeRangeValidator(0, 100))
+      ->capture_default_str();
+  command.add_option("--token-percent", bench.token_percent, "Lookups that carry the newest token")
+      ->check(MakeRangeValidator(0, 100))
+      ->capture_default_str();
+  command.add_option("--seed", bench.seed, "Must be new to the cluster; by default, random");
+  command.add_option("--threads", bench.thread_count, "By default, chosen from the rates")
+      ->check(MakeRangeValidator(1, kMaxConcurrency));
+  command.add_flag("--verify", bench.should_verify,
+                   "Check afterwards that each acknowledged event is stored once");
+  command.add_flag_callback(
+      "--no-discover", [&] { bench.should_discover_endpoints = false; },
+      "Send the load only to the given endpoints");
+  command.add_flag_callback(
+      "--quiet", [&] { bench.should_print_progress = false; }, "Print no progress");
+}
+
+}  // namespace
+
+void AddClientCommands(CommandSet& commands) {
+  AddIngestCommand(commands);
+  AddReadCommands(commands);
+  AddClusterCommands(commands);
+  AddBenchCommand(commands);
+}
+
+}  // namespace waybill

@@ -1,0 +1,126 @@
+#include "cli/flags/command_set.h"
+
+#include <algorithm>
+
+#include "cli/flags/command_line.h"
+#include "cli/flags/config_file.h"
+#include "common/version.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+void ApplyConfigFile(CLI::App& command, const std::string& path) {
+  const StatusOr<std::vector<ConfigEntry>> entries = ReadConfigFile(path);
+  if (!entries.ok()) throw CLI::ConfigError(std::string(GetMessage(entries.status())));
+  for (const ConfigEntry& entry : *entries) {
+    const std::string location = fmt::format("{}:{}", path, entry.line_number);
+    std::string flag = "--" + entry.key;
+    std::ranges::replace(flag, '_', '-');
+    CLI::Option* const option = command.get_option_no_throw(flag);
+    if (option == nullptr || !option->get_configurable()) {
+      throw CLI::ConfigError(fmt::format("{}: unknown key '{}'", location, entry.key));
+    }
+    if (option->count() > 0 || entry.values.empty()) continue;
+    try {
+      option->add_result(entry.values)->run_callback();
+    } catch (const CLI::ParseError& error) {
+      throw CLI::ConfigError(fmt::format("{}: {}", location, error.what()));
+    }
+  }
+}
+
+}  // namespace
+
+CommandSet::CommandSet()
+    : root_("Waybill: a sharded, replicated store for shipment tracking events.", "waybill") {
+  root_.set_version_flag("--version", fmt::format("waybill {}", GetBinaryVersion()));
+  root_.require_subcommand(0, 1);
+}
+
+CLI::App& CommandSet::AddCommand(CLI::App& parent, const std::string& name,
+                                 const std::string& description, Action action) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_flag("--json", is_json_, "Print the result as JSON")->configurable(false);
+  commands_[&command].action = std::move(action);
+  return command;
+}
+
+void CommandSet::AddConfigFlag(CLI::App& command, std::vector<std::string> required_flags) {
+  Command& entry = commands_.at(&command);
+  command.add_option("--config", entry.config_path, "TOML file with a key for each omitted flag")
+      ->configurable(false);
+  command.footer(fmt::format("Required, as flags or keys: {}", fmt::join(required_flags, ", ")));
+  entry.required_flags = std::move(required_flags);
+}
+
+const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
+                                                      const char* const* arguments) {
+  root_.parse(argument_count, arguments);
+  CLI::App* selected = &root_;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  const auto entry = commands_.find(selected);
+  if (entry == commands_.end()) throw CLI::RequiredError("a command");
+  const Command& command = entry->second;
+  if (!command.config_path.empty()) ApplyConfigFile(*selected, command.config_path);
+  for (const std::string& flag : command.required_flags) {
+    const std::vector<std::string>& values = selected->get_option(flag)->results();
+    if (values.empty() || values.front().empty()) throw CLI::RequiredError(flag);
+  }
+  return command;
+}
+
+int CommandSet::Run(int argument_count, const char* const* arguments) {
+  const Command* command = nullptr;
+  try {
+    command = &ParseArguments(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() == 0) return root_.exit(error);  // --help or --version.
+    PrintError(MakeError(StatusCode::kInvalidArgument, "{}; see --help", error.what()));
+    return kUsageExitCode;
+  }
+  Status status = command->action(is_json_ ? OutputFormat::kJson : OutputFormat::kText);
+  status.Update(FlushOutput());
+  if (status.ok()) return EXIT_SUCCESS;
+  PrintError(status);
+  return EXIT_FAILURE;
+}
+
+CLI::Validator MakeRangeValidator(int64_t minimum, int64_t maximum) {
+  const auto check = [minimum, maximum](const std::string& text) {
+    double value = 0;
+    const bool is_valid =
+        CLI::detail::lexical_cast(text, value) && value >= minimum && value <= maximum;
+    return is_valid
+               ? std::string()
+               : fmt::format("expected a number from {} to {}, got '{}'", minimum, maximum, text);
+  };
+  return {check, ""};
+}
+
+CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duration& value,
+                             Duration unit, int64_t minimum, const std::string& description) {
+  const auto store = [&value, unit](double count) {
+    value = std::chrono::duration_cast<Duration>(count * unit);
+  };
+  return command.add_option_function<double>(name, store, description)
+      ->check(MakeRangeValidator(minimum, 24h / unit))
+      ->default_str(fmt::to_string(value / (1.0 * unit)));
+}
+
+CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
+                         std::vector<std::string>& values, const std::string& description) {
+  // Without allow_extra_args(false), the flag would consume the positional arguments after it.
+  return command.add_option(name, values, description)->delimiter(',')->allow_extra_args(false);
+}
+
+int RunCommandLine(int argument_count, const char* const* arguments) {
+  CommandSet commands;
+  AddLocalCommands(commands);
+  AddClientCommands(commands);
+  AddServerCommands(commands);
+  return commands.Run(argument_count, arguments);
+}
+
+}  // namespace waybill

@@ -1,0 +1,73 @@
+// Connects CLI11 to the commands. CLI11 is slow to compile, so only this directory includes it.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/output.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+class CommandSet {
+ public:
+  using Action = std::function<Status(OutputFormat)>;
+
+  CommandSet();
+
+  CLI::App& GetRoot() { return root_; }
+
+  // Returns the storage for one command's flags, which lives as long as this object.
+  template <typename Options>
+  Options& CreateOptions() {
+    auto options = std::make_shared<Options>();
+    options_.push_back(options);
+    return *options;
+  }
+
+  // Adds a subcommand that takes --json.
+  CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                       Action action);
+  // Adds --config, a TOML file that supplies the flags which the command line omits. Each of
+  // required_flags must be set in one of the two.
+  void AddConfigFlag(CLI::App& command, std::vector<std::string> required_flags);
+
+  // Returns the exit code.
+  int Run(int argument_count, const char* const* arguments);
+
+ private:
+  struct Command {
+    Action action;
+    std::string config_path;
+    std::vector<std::string> required_flags;
+  };
+
+  // Returns the selected subcommand. Throws CLI::ParseError.
+  const Command& ParseArguments(int argument_count, const char* const* arguments);
+
+  CLI::App root_;
+  bool is_json_ = false;
+  std::map<const CLI::App*, Command> commands_;
+  std::vector<std::shared_ptr<void>> options_;
+};
+
+// Accepts the numbers from minimum to maximum.
+CLI::Validator MakeRangeValidator(int64_t minimum, int64_t maximum);
+
+// Adds a flag whose value is a decimal number of units, from minimum to one day.
+CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duration& value,
+                             Duration unit, int64_t minimum, const std::string& description);
+
+// Adds a flag that can be repeated, and that takes a comma-separated list.
+CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
+                         std::vector<std::string>& values, const std::string& description);
+
+void AddServerCommands(CommandSet& commands);
+void AddLocalCommands(CommandSet& commands);
+void AddClientCommands(CommandSet& commands);
+
+}  // namespace waybill

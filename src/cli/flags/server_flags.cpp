@@ -1,0 +1,92 @@
+// The flags of node, coordinator and init.
+#include "cli/flags/command_set.h"
+#include "cli/init.h"
+#include "cli/servers.h"
+
+namespace waybill {
+namespace {
+
+constexpr int64_t kMaxCacheMib = 1 << 20;
+constexpr int64_t kMaxShardCount = 1 << 16;
+
+void AddSharedServerFlags(CLI::App& command, ProbeOptions& probe, std::string& log_level) {
+  AddDurationFlag(command, "--probe-delay-ms", probe.probe_delay, 1ms, 1,
+                  "Probe a peer that has left a request unanswered for this long");
+  AddDurationFlag(command, "--probe-timeout-ms", probe.probe_timeout, 1ms, 1,
+                  "Fail over from a peer that has left a probe unanswered for this long");
+  command.add_option("--log-level", log_level, "Least severity that is logged")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+}
+
+void AddNodeCommand(CommandSet& commands) {
+  auto& config = commands.CreateOptions<NodeConfig>();
+  NodeOptions& options = config.options;
+  CLI::App& command = commands.AddCommand(commands.GetRoot(), "node", "Run a storage node",
+                                          [&](OutputFormat) { return RunNode(config); });
+  commands.AddConfigFlag(command, {"--name", "--rack", "--data-dir", "--coordinators"});
+  command.add_option("--name", options.name, "Name that is unique in the cluster");
+  command.add_option("--rack", options.rack, "Failure domain");
+  command.add_option("--data-dir", options.data_directory, "Data directory");
+  AddListFlag(command, "--coordinators", options.coordinator_addresses,
+              "HOST:PORT of each coordinator");
+  command.add_option("--listen", options.rpc_listen_address, "HOST:PORT for internal traffic")
+      ->capture_default_str();
+  command.add_option("--advertise", options.rpc_advertised_address,
+                     "HOST:PORT at which peers reach --listen");
+  command.add_option("--http-listen", options.http_listen_address, "HOST:PORT for the HTTP API")
+      ->capture_default_str();
+  command.add_option("--http-advertise", config.http_advertised_address,
+                     "HOST:PORT at which clients reach --http-listen");
+  AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
+                  "Least time between two group commits of a shard");
+  size_t& cache_bytes = options.store.cache.byte_count;
+  command
+      .add_option_function<size_t>(
+          "--cache-mib", [&](size_t size_mib) { cache_bytes = size_mib * kMiB; },
+          "Memory for part indexes and filters")
+      ->check(MakeRangeValidator(1, kMaxCacheMib))
+      ->default_str(fmt::to_string(cache_bytes / kMiB));
+  AddSharedServerFlags(command, options.probe, config.log_level);
+}
+
+void AddCoordinatorCommand(CommandSet& commands) {
+  auto& config = commands.CreateOptions<CoordinatorConfig>();
+  CoordinatorOptions& options = config.options;
+  CLI::App& command = commands.AddCommand(commands.GetRoot(), "coordinator", "Run a coordinator",
+                                          [&](OutputFormat) { return RunCoordinator(config); });
+  commands.AddConfigFlag(command, {"--name", "--rack", "--etcd"});
+  command.add_option("--name", options.name, "Name that is unique in the cluster");
+  command.add_option("--rack", options.rack, "Failure domain");
+  AddListFlag(command, "--etcd", config.etcd_endpoints,
+              "Client URL of each etcd member, the co-located one first");
+  command.add_option("--listen", options.listen_address, "HOST:PORT for internal traffic")
+      ->capture_default_str();
+  command.add_option("--advertise", options.advertised_address,
+                     "HOST:PORT at which peers reach --listen");
+  AddSharedServerFlags(command, options.probe, config.log_level);
+}
+
+void AddInitCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<InitOptions>();
+  CLI::App& command =
+      commands.AddCommand(commands.GetRoot(), "init", "Create the shards of a new cluster",
+                          [&](OutputFormat format) { return RunInit(options, format); });
+  commands.AddConfigFlag(command, {"--coordinators", "--shards", "--nodes"});
+  AddListFlag(command, "--coordinators", options.coordinator_addresses,
+              "HOST:PORT of each coordinator");
+  command.add_option("--shards", options.shard_count, "Number of shards")
+      ->check(MakeRangeValidator(1, kMaxShardCount));
+  AddListFlag(command, "--nodes", options.nodes, "NAME:RACK of each node that receives replicas");
+  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to keep retrying");
+}
+
+}  // namespace
+
+void AddServerCommands(CommandSet& commands) {
+  AddNodeCommand(commands);
+  AddCoordinatorCommand(commands);
+  AddInitCommand(commands);
+}
+
+}  // namespace waybill

@@ -1,0 +1,72 @@
+// The processes of a local cluster, as recorded in its directory.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+
+namespace waybill {
+
+inline constexpr uint32_t kDefaultBasePort = 20000;
+inline constexpr uint32_t kDefaultRackCount = 3;
+
+enum class ProcessRole : uint8_t { kNode, kCoordinator, kEtcd };
+
+std::string_view GetRoleName(ProcessRole role);
+
+struct LocalProcess {
+  std::string name;
+  ProcessRole role = ProcessRole::kNode;
+  std::string rack;
+  uint16_t http_port = 0;  // For etcd, the client port. A coordinator does not use it.
+  uint16_t rpc_port = 0;   // For etcd, the peer port.
+  // The executable of the last start that named one. Empty: the executable of the current command.
+  std::string binary_path;
+
+  std::string GetHttpAddress() const;
+  std::string GetHttpUrl() const { return "http://" + GetHttpAddress(); }
+  std::string GetRpcAddress() const;
+};
+
+// The flags of `local up` that are fixed once the cluster exists.
+struct ClusterShape {
+  std::optional<uint32_t> shard_count;
+  std::optional<uint32_t> rack_count;
+  std::optional<uint32_t> spare_node_count;
+  std::optional<uint32_t> base_port;
+};
+
+struct ClusterLayout {
+  ClusterId cluster_id = 0;
+  uint32_t shard_count = 0;
+  uint32_t rack_count = 0;
+  uint32_t spare_node_count = 0;
+  uint32_t base_port = 0;
+  bool is_initialized = false;
+  std::vector<LocalProcess> processes;
+
+  // Null if there is no such process.
+  const LocalProcess* FindProcess(std::string_view name) const;
+  // The nodes that receive replicas at the initialization, each as "NAME:RACK".
+  std::vector<std::string> ListInitialNodes() const;
+};
+
+// Assigns names, racks and consecutive ports. The first node's HTTP port is the base port.
+StatusOr<ClusterLayout> PlanLayout(const ClusterShape& shape, ClusterId cluster_id);
+
+// Fails if a value that shape sets differs from the layout's.
+Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape);
+
+std::string EncodeLayout(const ClusterLayout& layout);
+StatusOr<ClusterLayout> DecodeLayout(std::string_view text);
+
+// Fails if a port that one of processes listens on is in use.
+Status CheckPortsAreFree(std::span<const LocalProcess> processes);
+
+}  // namespace waybill

@@ -1,0 +1,319 @@
+#include "cli/local/local_cluster.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <iterator>
+
+#include "cli/etcd_command.h"
+#include "cli/init.h"
+#include "cli/local/readiness.h"
+#include "common/bytes.h"
+
+namespace waybill {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kServerGracePeriod = 10s;
+// An etcd leader without a reachable follower would wait 5 s for its leadership transfer.
+constexpr Duration kEtcdGracePeriod = 500ms;
+constexpr Duration kExitTimeout = 30s;
+constexpr size_t kLogTailBytes = 8 * kKiB;
+constexpr size_t kLogTailLineCount = 10;
+
+Status CreateDirectories(const std::string& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (!error) return OkStatus();
+  return MakeError(StatusCode::kInternal, "cannot create {}: {}", path, error.message());
+}
+
+StatusOr<std::string> GetAbsolutePath(const std::string& path) {
+  std::error_code error;
+  fs::path absolute_path = fs::absolute(path, error);
+  if (!error) absolute_path = fs::weakly_canonical(absolute_path, error);
+  if (error) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot resolve '{}': {}", path,
+                     error.message());
+  }
+  return (absolute_path.has_filename() ? absolute_path : absolute_path.parent_path()).string();
+}
+
+StatusOr<std::string> FindEtcd() {
+  if (auto path = FindExecutable("etcd")) return *path;
+  return MakeError(StatusCode::kNotFound,
+                   "etcd is not in PATH; install it with `apt-get install etcd-server`");
+}
+
+// An empty binary_path names the current executable.
+StatusOr<std::string> FindWaybill(const std::string& binary_path) {
+  ASSIGN_OR_RETURN(std::string path,
+                   GetAbsolutePath(binary_path.empty() ? "/proc/self/exe" : binary_path));
+  if (FindExecutable(path)) return path;
+  return MakeError(StatusCode::kNotFound, "the binary {} is not an executable file", path);
+}
+
+EtcdMember DescribeEtcdMember(const LocalProcess& process) {
+  return {process.name, process.GetHttpUrl(), "http://" + process.GetRpcAddress()};
+}
+
+std::vector<std::string> ListRpcAddresses(const LocalCluster::ProcessList& processes) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(processes, std::back_inserter(addresses), &LocalProcess::GetRpcAddress);
+  return addresses;
+}
+
+std::string FormatLogTail(const std::string& path) {
+  const std::string text = ReadFileTail(path, kLogTailBytes).value_or("");
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  std::string tail;
+  for (const std::string& line : std::span(lines).last(std::min(lines.size(), kLogTailLineCount))) {
+    tail += line + '\n';
+  }
+  return tail;
+}
+
+}  // namespace
+
+StatusOr<LocalCluster> LocalCluster::Open(const std::string& directory, Access access) {
+  ASSIGN_OR_RETURN(std::string absolute_directory, GetAbsolutePath(directory));
+  LocalCluster cluster(std::move(absolute_directory));
+  Status status = access == Access::kExclusive ? cluster.AcquireLock() : OkStatus();
+  if (status.ok()) status = cluster.LoadLayout();
+  if (absl::IsNotFound(status)) {
+    return MakeError(StatusCode::kNotFound,
+                     "{} holds no local cluster; create one with `waybill local up`",
+                     cluster.directory_);
+  }
+  RETURN_IF_ERROR(status);
+  return cluster;
+}
+
+StatusOr<LocalCluster> LocalCluster::BringUp(const UpOptions& options) {
+  RETURN_IF_ERROR(FindEtcd().status());
+  RETURN_IF_ERROR(FindWaybill(options.binary_path).status());
+  ASSIGN_OR_RETURN(std::string absolute_directory, GetAbsolutePath(options.directory));
+  LocalCluster cluster(std::move(absolute_directory));
+  cluster.should_exit_with_parent_ = options.should_exit_with_parent;
+  RETURN_IF_ERROR(CreateDirectories(cluster.directory_));
+  RETURN_IF_ERROR(cluster.AcquireLock());
+  RETURN_IF_ERROR(cluster.LoadOrCreateLayout(options.shape));
+  if (!cluster.layout_.is_initialized) RETURN_IF_ERROR(cluster.Initialize(options));
+
+  // etcd comes first, because its election takes longest.
+  const ProcessList processes(cluster.layout_.processes.rbegin(), cluster.layout_.processes.rend());
+  RETURN_IF_ERROR(cluster.StartProcesses(processes, options.binary_path));
+  const auto check_progress = cluster.MakeProgressCheck(processes, options.stop_flag);
+  cluster.lock_ = FileDescriptor();
+  RETURN_IF_ERROR(WaitUntilReady(cluster.layout_, options.timeout, check_progress));
+  return cluster;
+}
+
+std::string LocalCluster::GetProcessDirectory(const LocalProcess& process) const {
+  return directory_ + "/" + process.name;
+}
+
+std::string LocalCluster::GetDataDirectory(const LocalProcess& process) const {
+  return GetProcessDirectory(process) + "/data";
+}
+
+std::string LocalCluster::GetLogPath(const LocalProcess& process) const {
+  return GetProcessDirectory(process) + "/log";
+}
+
+std::string LocalCluster::GetPidPath(const LocalProcess& process) const {
+  return GetProcessDirectory(process) + "/pid";
+}
+
+std::string LocalCluster::GetLayoutPath() const { return directory_ + "/cluster.json"; }
+
+ProcessHandle LocalCluster::GetHandle(const LocalProcess& process) const {
+  return ReadPidFile(GetPidPath(process));
+}
+
+LocalCluster::ProcessList LocalCluster::SelectByRole(ProcessRole role) const {
+  ProcessList processes = layout_.processes;
+  std::erase_if(processes, [role](const LocalProcess& process) { return process.role != role; });
+  return processes;
+}
+
+StatusOr<LocalCluster::ProcessList> LocalCluster::SelectByName(
+    const std::vector<std::string>& names) const {
+  ProcessList processes;
+  for (const std::string& name : names) {
+    const LocalProcess* const process = layout_.FindProcess(name);
+    if (process == nullptr) {
+      return MakeError(StatusCode::kNotFound,
+                       "{} has no process named '{}'; see `waybill local list`", directory_, name);
+    }
+    if (std::ranges::count(processes, name, &LocalProcess::name) == 0) {
+      processes.push_back(*process);
+    }
+  }
+  return processes;
+}
+
+StatusOr<std::vector<std::string>> LocalCluster::ListEndpoints() const {
+  std::vector<std::string> endpoints;
+  for (const LocalProcess& node : SelectByRole(ProcessRole::kNode)) {
+    if (GetHandle(node).GetState() == ProcessState::kRunning) {
+      endpoints.push_back(node.GetHttpUrl());
+    }
+  }
+  if (!endpoints.empty()) return endpoints;
+  return MakeError(StatusCode::kUnavailable,
+                   "no node of {} is running; start them with `waybill local up`", directory_);
+}
+
+Status LocalCluster::StartProcesses(const ProcessList& processes, const std::string& binary_path) {
+  // Everything is checked before anything starts.
+  std::vector<SpawnOptions> spawns;
+  for (const LocalProcess& selected : processes) {
+    LocalProcess& process =
+        *std::ranges::find(layout_.processes, selected.name, &LocalProcess::name);
+    const ProcessHandle handle = GetHandle(process);
+    if (handle.GetState() == ProcessState::kExiting) WaitUntilStopped({&handle, 1}, kExitTimeout);
+    if (!handle.IsStopped()) continue;
+    if (!binary_path.empty() && process.role != ProcessRole::kEtcd) {
+      ASSIGN_OR_RETURN(process.binary_path, FindWaybill(binary_path));
+    }
+    RETURN_IF_ERROR(CheckPortsAreFree({&process, 1}));
+    ASSIGN_OR_RETURN(spawns.emplace_back(), BuildSpawnOptions(process));
+    RETURN_IF_ERROR(CreateDirectories(GetDataDirectory(process)));
+  }
+  if (!binary_path.empty()) RETURN_IF_ERROR(SaveLayout());
+  for (const SpawnOptions& spawn : spawns) RETURN_IF_ERROR(SpawnProcess(spawn).status());
+  return OkStatus();
+}
+
+Status LocalCluster::StopProcesses(const ProcessList& processes) const {
+  std::vector<ProcessHandle> servers;
+  std::vector<ProcessHandle> etcd_members;
+  for (const LocalProcess& process : processes) {
+    (process.role == ProcessRole::kEtcd ? etcd_members : servers).push_back(GetHandle(process));
+  }
+  Status status = waybill::StopProcesses(servers, kServerGracePeriod);
+  // One at a time, so that a leader does not transfer its leadership to a member that is exiting.
+  for (const ProcessHandle& member : etcd_members) {
+    status.Update(waybill::StopProcesses({&member, 1}, kEtcdGracePeriod));
+  }
+  return status;
+}
+
+Status LocalCluster::AcquireLock() {
+  ASSIGN_OR_RETURN(lock_, FileDescriptor::Open(directory_, O_RDONLY | O_DIRECTORY));
+  if (TEMP_FAILURE_RETRY(flock(lock_.Get(), LOCK_EX)) == 0) return OkStatus();
+  return MakeSystemError("lock", directory_);
+}
+
+Status LocalCluster::LoadLayout() {
+  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(GetLayoutPath()));
+  StatusOr<ClusterLayout> layout = DecodeLayout(text);
+  if (!layout.ok()) return AddContext(layout.status(), GetLayoutPath());
+  layout_ = *std::move(layout);
+  return OkStatus();
+}
+
+Status LocalCluster::SaveLayout() const {
+  return ReplaceFile(GetLayoutPath(), EncodeLayout(layout_), Durability::kSynced);
+}
+
+Status LocalCluster::LoadOrCreateLayout(const ClusterShape& shape) {
+  const Status status = LoadLayout();
+  if (!absl::IsNotFound(status)) return status.ok() ? CheckShapeMatches(layout_, shape) : status;
+  ASSIGN_OR_RETURN(layout_, PlanLayout(shape, GenerateClusterId()));
+  // Once the layout is saved, the base port is fixed.
+  if (const Status port_status = CheckPortsAreFree(layout_.processes); !port_status.ok()) {
+    return MakeError(port_status.code(), "{}; choose another --base-port", port_status);
+  }
+  return SaveLayout();
+}
+
+Status LocalCluster::Initialize(const UpOptions& options) {
+  const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
+  ProcessList processes = SelectByRole(ProcessRole::kEtcd);
+  processes.insert(processes.end(), coordinators.begin(), coordinators.end());
+  RETURN_IF_ERROR(StartProcesses(processes, options.binary_path));
+  const InitOptions init_options{.coordinator_addresses = ListRpcAddresses(coordinators),
+                                 .cluster_id = layout_.cluster_id,
+                                 .shard_count = layout_.shard_count,
+                                 .nodes = layout_.ListInitialNodes(),
+                                 .timeout = options.timeout,
+                                 .check_progress = MakeProgressCheck(processes, options.stop_flag)};
+  RETURN_IF_ERROR(InitializeCluster(init_options).status());
+  layout_.is_initialized = true;
+  return SaveLayout();
+}
+
+StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& process) const {
+  const bool is_etcd = process.role == ProcessRole::kEtcd;
+  ASSIGN_OR_RETURN(std::string executable_path,
+                   is_etcd ? FindEtcd() : FindWaybill(process.binary_path));
+  return SpawnOptions{
+      .executable_path = std::move(executable_path),
+      .arguments = BuildArguments(process),
+      .environment = is_etcd ? BuildEtcdEnvironment(GetEnvironment()) : GetEnvironment(),
+      .working_directory = GetProcessDirectory(process),
+      .log_path = GetLogPath(process),
+      .pid_path = GetPidPath(process),
+      .should_exit_with_parent = should_exit_with_parent_};
+}
+
+std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& process) const {
+  const ProcessList etcd_members = SelectByRole(ProcessRole::kEtcd);
+  if (process.role == ProcessRole::kEtcd) {
+    EtcdConfig config{.member = DescribeEtcdMember(process),
+                      .data_directory = GetDataDirectory(process),
+                      .cluster_token = fmt::format("waybill-{:016x}", layout_.cluster_id)};
+    std::ranges::transform(etcd_members, std::back_inserter(config.initial_members),
+                           DescribeEtcdMember);
+    return BuildEtcdArguments(config);
+  }
+
+  const std::string role(GetRoleName(process.role));
+  const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
+  std::vector<std::string> arguments = {role, "--name=" + process.name, "--rack=" + process.rack,
+                                        "--listen=" + process.GetRpcAddress()};
+  if (process.role == ProcessRole::kNode) {
+    arguments.push_back("--http-listen=" + process.GetHttpAddress());
+    arguments.push_back("--data-dir=" + GetDataDirectory(process));
+    arguments.push_back(
+        fmt::format("--coordinators={}", fmt::join(ListRpcAddresses(coordinators), ",")));
+  } else {
+    // coordinator-N prefers etcd-N, as if they shared a machine.
+    const size_t first_index =
+        std::ranges::find(coordinators, process.name, &LocalProcess::name) - coordinators.begin();
+    std::vector<std::string> urls(etcd_members.size());
+    for (size_t index = 0; index < urls.size(); ++index) {
+      urls[index] = etcd_members[(first_index + index) % urls.size()].GetHttpUrl();
+    }
+    arguments.push_back(fmt::format("--etcd={}", fmt::join(urls, ",")));
+  }
+  const std::string config_path = fmt::format("{}/{}.toml", directory_, role);
+  if (access(config_path.c_str(), F_OK) == 0) arguments.push_back("--config=" + config_path);
+  return arguments;
+}
+
+std::function<Status()> LocalCluster::MakeProgressCheck(const ProcessList& processes,
+                                                        const std::atomic<bool>* stop_flag) const {
+  std::vector<ProcessHandle> handles;
+  handles.reserve(processes.size());
+  for (const LocalProcess& process : processes) handles.push_back(GetHandle(process));
+  return [this, processes, handles, stop_flag] {
+    if (stop_flag != nullptr && *stop_flag) return MakeError(StatusCode::kAborted, "interrupted");
+    const auto stopped = std::ranges::find_if(handles, &ProcessHandle::IsStopped);
+    if (stopped == handles.end()) return OkStatus();
+    const LocalProcess& process = processes[stopped - handles.begin()];
+    Status error =
+        MakeError(StatusCode::kAborted, "{} exited during start-up; the end of {}:", process.name,
+                  GetLogPath(process));
+    return AttachDetail(std::move(error), FormatLogTail(GetLogPath(process)));
+  };
+}
+
+}  // namespace waybill

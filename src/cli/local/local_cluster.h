@@ -1,0 +1,82 @@
+// A cluster of detached processes on loopback. All of its state is in one directory.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/local/layout.h"
+#include "cli/local/process.h"
+#include "cli/system.h"
+
+namespace waybill {
+
+struct UpOptions {
+  std::string directory;
+  ClusterShape shape;
+  std::string binary_path;  // Empty: each process keeps its executable.
+  Duration timeout = 120s;
+  // Whether the kernel kills the started processes when the calling thread exits.
+  bool should_exit_with_parent = false;
+  // If it is not null, setting it makes BringUp fail promptly.
+  const std::atomic<bool>* stop_flag = nullptr;
+};
+
+class LocalCluster {
+ public:
+  using ProcessList = std::vector<LocalProcess>;
+
+  enum class Access : uint8_t {
+    kRead,
+    kExclusive,  // Waits for other commands that start or stop processes, and excludes them.
+  };
+
+  static StatusOr<LocalCluster> Open(const std::string& directory, Access access);
+
+  // Creates the cluster if the directory has none, starts the processes that are not running, and
+  // waits until the cluster is healthy. A failure leaves the started processes running.
+  static StatusOr<LocalCluster> BringUp(const UpOptions& options);
+
+  const std::string& GetDirectory() const { return directory_; }
+  const ClusterLayout& GetLayout() const { return layout_; }
+  std::string GetDataDirectory(const LocalProcess& process) const;
+  std::string GetLogPath(const LocalProcess& process) const;
+  ProcessHandle GetHandle(const LocalProcess& process) const;
+
+  ProcessList SelectByRole(ProcessRole role) const;
+  // Fails if a name is unknown.
+  StatusOr<ProcessList> SelectByName(const std::vector<std::string>& names) const;
+  // The URLs of the nodes that are running and not paused. Fails if there is none.
+  StatusOr<std::vector<std::string>> ListEndpoints() const;
+
+  // These two need Access::kExclusive, and skip the processes that are already in the requested
+  // state. A binary_path that is not empty also applies to later starts.
+  Status StartProcesses(const ProcessList& processes, const std::string& binary_path);
+  Status StopProcesses(const ProcessList& processes) const;
+
+ private:
+  explicit LocalCluster(std::string directory) : directory_(std::move(directory)) {}
+
+  std::string GetProcessDirectory(const LocalProcess& process) const;
+  std::string GetPidPath(const LocalProcess& process) const;
+  std::string GetLayoutPath() const;
+
+  Status AcquireLock();
+  Status LoadLayout();
+  Status SaveLayout() const;
+  Status LoadOrCreateLayout(const ClusterShape& shape);
+  Status Initialize(const UpOptions& options);
+  StatusOr<SpawnOptions> BuildSpawnOptions(const LocalProcess& process) const;
+  std::vector<std::string> BuildArguments(const LocalProcess& process) const;
+  // The check fails once stop_flag is set or one of processes has exited.
+  std::function<Status()> MakeProgressCheck(const ProcessList& processes,
+                                            const std::atomic<bool>* stop_flag) const;
+
+  std::string directory_;  // Absolute.
+  ClusterLayout layout_;
+  FileDescriptor lock_;
+  bool should_exit_with_parent_ = false;
+};
+
+}  // namespace waybill

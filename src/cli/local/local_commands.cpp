@@ -1,0 +1,94 @@
+#include "cli/local/local_commands.h"
+
+#include <nlohmann/json.hpp>
+
+namespace waybill {
+namespace {
+
+using Access = LocalCluster::Access;
+
+Json DescribeProcess(const LocalCluster& cluster, const LocalProcess& process) {
+  const ProcessHandle handle = cluster.GetHandle(process);
+  const ProcessState state = handle.GetState();
+  constexpr std::array kStateNames = {"running", "paused", "exiting", "stopped"};
+  const bool has_http = process.role != ProcessRole::kCoordinator;
+  return {{"name", process.name},
+          {"role", GetRoleName(process.role)},
+          {"pid", state == ProcessState::kStopped ? Json() : Json(handle.pid)},
+          {"state", kStateNames.at(size_t(state))},
+          {"rack", process.rack},
+          {"data_dir", cluster.GetDataDirectory(process)},
+          {"log_file", cluster.GetLogPath(process)},
+          {"http_url", has_http ? Json(process.GetHttpUrl()) : Json()},
+          {"rpc_address", process.GetRpcAddress()}};
+}
+
+std::string FormatProcessTable(const LocalCluster& cluster,
+                               const LocalCluster::ProcessList& processes) {
+  std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "RACK", "URL", "LOG"}};
+  for (const LocalProcess& process : processes) {
+    const Json description = DescribeProcess(cluster, process);
+    TableRow& row = rows.emplace_back();
+    for (const char* key : {"name", "state", "pid", "rack", "http_url", "log_file"}) {
+      row.push_back(FormatCell(description, key));
+    }
+  }
+  return FormatTable(rows);
+}
+
+Status PrintResult(const LocalCluster& cluster, OutputFormat format, std::string_view text) {
+  if (format == OutputFormat::kText) {
+    PrintText(text);
+    return OkStatus();
+  }
+  Json processes = Json::array();
+  for (const LocalProcess& process : cluster.GetLayout().processes) {
+    processes.push_back(DescribeProcess(cluster, process));
+  }
+  PrintJson({{"processes", processes}});
+  return OkStatus();
+}
+
+}  // namespace
+
+Status RunLocalUp(const UpOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::BringUp(options));
+  const LocalCluster::ProcessList nodes = cluster.SelectByRole(ProcessRole::kNode);
+  return PrintResult(
+      cluster, format,
+      fmt::format("The cluster in {} is ready: {} shard(s) on {} nodes.\n"
+                  "Endpoint: {}\n",
+                  EscapeText(cluster.GetDirectory()), cluster.GetLayout().shard_count, nodes.size(),
+                  nodes.at(0).GetHttpUrl()));
+}
+
+Status RunLocalDown(const std::string& directory, OutputFormat format) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
+  RETURN_IF_ERROR(cluster.StopProcesses(cluster.GetLayout().processes));
+  return PrintResult(cluster, format,
+                     fmt::format("The cluster is stopped. Its data remains in {}.\n",
+                                 EscapeText(cluster.GetDirectory())));
+}
+
+Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
+                     const std::string& binary_path, OutputFormat format) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
+  ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
+  RETURN_IF_ERROR(cluster.StartProcesses(processes, binary_path));
+  return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
+}
+
+Status RunLocalStop(const std::string& directory, const std::vector<std::string>& names,
+                    OutputFormat format) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
+  ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
+  RETURN_IF_ERROR(cluster.StopProcesses(processes));
+  return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
+}
+
+Status RunLocalList(const std::string& directory, OutputFormat format) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::Open(directory, Access::kRead));
+  return PrintResult(cluster, format, FormatProcessTable(cluster, cluster.GetLayout().processes));
+}
+
+}  // namespace waybill

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/local/layout.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+// Waits until every node is ready, every etcd member is healthy, and /v1/cluster is healthy. Ends
+// early if check_progress, which is called periodically, returns an error.
+Status WaitUntilReady(const ClusterLayout& layout, Duration timeout,
+                      const std::function<Status()>& check_progress);
+
+}  // namespace waybill

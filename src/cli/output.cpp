@@ -1,0 +1,116 @@
+#include "cli/output.h"
+
+#include <absl/strings/cord.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/locale/utf.hpp>
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+namespace waybill {
+namespace {
+
+constexpr size_t kColumnGap = 2;
+constexpr const char* kDetailPayloadKey = "waybill/detail";
+
+bool IsControlCharacter(uint32_t code_point) {
+  return code_point < 0x20 || (code_point >= 0x7f && code_point <= 0x9f) ||
+         (code_point >= 0x2028 && code_point <= 0x202e) ||
+         (code_point >= 0x2066 && code_point <= 0x2069);
+}
+
+size_t CountCodePoints(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+}  // namespace
+
+std::string EscapeText(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  std::string escaped;
+  while (!text.empty()) {
+    const char* next = text.data();
+    const utf::code_point code_point = utf::utf_traits<char>::decode(next, next + text.size());
+    size_t size = next - text.data();
+    if (code_point == utf::illegal || code_point == utf::incomplete) {
+      size = 1;
+      escaped += fmt::format("\\x{:02x}", uint8_t(text[0]));
+    } else if (IsControlCharacter(code_point)) {
+      escaped += fmt::format("\\u{:04x}", code_point);
+    } else {
+      escaped += text.substr(0, size);
+    }
+    text.remove_prefix(size);
+  }
+  return escaped;
+}
+
+std::string FormatTable(const std::vector<TableRow>& rows) {
+  std::vector<size_t> widths;
+  for (const TableRow& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], CountCodePoints(EscapeText(row[column])));
+    }
+  }
+  std::string table;
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      const std::string cell = EscapeText(row[column]);
+      table += cell;
+      if (column + 1 < row.size()) {
+        table.append(widths[column] - CountCodePoints(cell) + kColumnGap, ' ');
+      }
+    }
+    table += '\n';
+  }
+  return table;
+}
+
+std::string FormatCell(const Json& object, const std::string& key) {
+  const auto member = object.find(key);
+  if (member == object.end() || member->is_null()) return "-";
+  return member->is_string() ? member->get<std::string>() : member->dump();
+}
+
+std::string FormatByteCount(uint64_t byte_count) {
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  auto value = double(byte_count);
+  size_t unit_index = 0;
+  for (; value >= 1024; value /= 1024) ++unit_index;
+  return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
+}
+
+void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
+
+void PrintJson(const Json& value) {
+  PrintText(value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+}
+
+Status FlushOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return OkStatus();
+  return MakeError(StatusCode::kInternal, "cannot write the output: {}", std::strerror(errno));
+}
+
+void PrintDiagnostic(std::string_view text) {
+  const std::string line = std::string(text) + '\n';
+  std::fwrite(line.data(), 1, line.size(), stderr);
+}
+
+Status AttachDetail(Status error, const std::string& lines) {
+  error.SetPayload(kDetailPayloadKey, absl::Cord(lines));
+  return error;
+}
+
+void PrintError(const Status& error) {
+  PrintDiagnostic("waybill: " + EscapeText(GetMessage(error)));
+  const std::string detail(error.GetPayload(kDetailPayloadKey).value_or(absl::Cord()));
+  const std::vector<std::string> lines = absl::StrSplit(detail, '\n', absl::SkipEmpty());
+  for (const std::string& line : lines) PrintDiagnostic("  " + EscapeText(line));
+}
+
+}  // namespace waybill

@@ -1,0 +1,46 @@
+// Terminal output.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace waybill {
+
+using Json = nlohmann::ordered_json;
+using TableRow = std::vector<std::string>;
+
+enum class OutputFormat : uint8_t { kText, kJson };
+
+// Replaces control characters, bidirectional overrides and invalid UTF-8 with escape sequences, so
+// that text cannot alter a terminal's state or forge a line.
+std::string EscapeText(std::string_view text);
+
+// Escapes the cells and aligns the columns. The first row is the header.
+std::string FormatTable(const std::vector<TableRow>& rows);
+
+// Returns the member key of object as a table cell: a string without quotes, "-" for null or an
+// absent member, and JSON for any other value.
+std::string FormatCell(const Json& object, const std::string& key);
+
+// For example "1.5 MiB".
+std::string FormatByteCount(uint64_t byte_count);
+
+// These write to standard output. FlushOutput reports the failure of any earlier write.
+void PrintText(std::string_view text);
+void PrintJson(const Json& value);
+Status FlushOutput();
+
+// Writes text and a newline to standard error.
+void PrintDiagnostic(std::string_view text);
+
+// Returns error with lines of text that PrintError shows below its message.
+Status AttachDetail(Status error, const std::string& lines);
+// Writes the escaped message and detail of error to standard error.
+void PrintError(const Status& error);
+
+}  // namespace waybill

@@ -1,0 +1,89 @@
+#include "cli/servers.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "cli/addresses.h"
+#include "cli/system.h"
+#include "common/version.h"
+#include "coordinator/etcd_log.h"
+#include "runtime/event_loop.h"
+
+namespace waybill {
+namespace {
+
+Status PrepareProcess(const std::string& log_level) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("waybill"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(log_level));
+  return RaiseDescriptorLimit();
+}
+
+// After a failed sync or a lost incarnation, no further event may be handled.
+[[noreturn]] void ExitOnFatalError(const Status& error) {
+  spdlog::critical("{}", error);
+  std::_Exit(EXIT_FAILURE);
+}
+
+template <typename Server>
+Status ServeUntilTerminated(EventLoop& loop, Server& server) {
+  loop.SetTerminationHandler([&loop] {
+    spdlog::info("stopping on a signal");
+    loop.RequestStop();
+  });
+  RETURN_IF_ERROR(server.Start());
+  loop.Run();
+  return OkStatus();
+}
+
+}  // namespace
+
+Status RunNode(NodeConfig config) {
+  NodeOptions& options = config.options;
+  ASSIGN_OR_RETURN(options.rpc_advertised_address,
+                   ResolveAdvertisedAddress("--listen", options.rpc_listen_address, "--advertise",
+                                            options.rpc_advertised_address));
+  ASSIGN_OR_RETURN(const std::string http_address,
+                   ResolveAdvertisedAddress("--http-listen", options.http_listen_address,
+                                            "--http-advertise", config.http_advertised_address));
+  options.http_url = "http://" + http_address;
+  for (const std::string& address : options.coordinator_addresses) {
+    RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
+  }
+  RETURN_IF_ERROR(PrepareProcess(config.log_level));
+  spdlog::info("starting node {}: version={} pid={} rack={} rpc={} http={} data_dir={}",
+               options.name, GetBinaryVersion(), getpid(), options.rack,
+               options.rpc_advertised_address, options.http_url, options.data_directory);
+
+  EventLoop loop;
+  Node node(loop.GetRuntime(), std::move(options), ExitOnFatalError);
+  return ServeUntilTerminated(loop, node);
+}
+
+Status RunCoordinator(CoordinatorConfig config) {
+  CoordinatorOptions& options = config.options;
+  ASSIGN_OR_RETURN(options.advertised_address,
+                   ResolveAdvertisedAddress("--listen", options.listen_address, "--advertise",
+                                            options.advertised_address));
+  for (std::string_view endpoint : config.etcd_endpoints) {
+    constexpr std::string_view kScheme = "http://";
+    if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
+    RETURN_IF_ERROR(ValidateAddress("--etcd", endpoint));
+  }
+  RETURN_IF_ERROR(PrepareProcess(config.log_level));
+  spdlog::info("starting coordinator {}: version={} pid={} rpc={} etcd={}", options.name,
+               GetBinaryVersion(), getpid(), options.advertised_address,
+               fmt::join(config.etcd_endpoints, ","));
+
+  EventLoop loop;
+  EtcdLog log(loop.GetRuntime(), std::move(config.etcd_endpoints));
+  Coordinator coordinator(loop.GetRuntime(), log, std::move(options), ExitOnFatalError);
+  return ServeUntilTerminated(loop, coordinator);
+}
+
+}  // namespace waybill

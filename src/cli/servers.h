@@ -1,0 +1,32 @@
+// The node and coordinator processes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "node/node.h"
+
+namespace waybill {
+
+struct NodeConfig {
+  // An empty rpc_advertised_address is derived from the listen address. http_url is ignored.
+  NodeOptions options{.rpc_listen_address = "127.0.0.1:7401",
+                      .http_listen_address = "127.0.0.1:7400"};
+  std::string http_advertised_address;
+  std::string log_level = "info";
+};
+
+struct CoordinatorConfig {
+  // An empty advertised_address is derived from the listen address.
+  CoordinatorOptions options{.listen_address = "127.0.0.1:7402"};
+  std::vector<std::string> etcd_endpoints;
+  std::string log_level = "info";
+};
+
+// These return OK at SIGTERM or SIGINT, and an error if the server cannot start. A later fatal
+// error is logged, and ends the process with exit code 1.
+Status RunNode(NodeConfig config);
+Status RunCoordinator(CoordinatorConfig config);
+
+}  // namespace waybill

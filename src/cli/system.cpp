@@ -1,0 +1,101 @@
+#include "cli/system.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+
+#include "common/bytes.h"
+
+namespace waybill {
+
+Status MakeSystemError(std::string_view operation, std::string_view object) {
+  const int error = errno;
+  return MakeError(error == ENOENT ? StatusCode::kNotFound : StatusCode::kInternal,
+                   "cannot {} {}: {}", operation, object, std::strerror(error));
+}
+
+FileDescriptor::~FileDescriptor() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+StatusOr<FileDescriptor> FileDescriptor::Open(const std::string& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
+  if (descriptor < 0) return MakeSystemError("open", path);
+  return FileDescriptor(descriptor);
+}
+
+StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view name, size_t max_size,
+                                std::string& output) {
+  const size_t old_size = output.size();
+  output.resize(old_size + max_size);
+  const ssize_t size = TEMP_FAILURE_RETRY(read(file.Get(), output.data() + old_size, max_size));
+  output.resize(old_size + std::max<ssize_t>(size, 0));
+  if (size < 0) return MakeSystemError("read", name);
+  return size_t(size);
+}
+
+StatusOr<std::string> ReadWholeFile(const std::string& path) {
+  constexpr size_t kMaxSize = 16 * kMiB;
+  ASSIGN_OR_RETURN(const FileDescriptor file, FileDescriptor::Open(path, O_RDONLY));
+  std::string contents;
+  while (contents.size() <= kMaxSize) {
+    ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file, path, 16 * kKiB, contents));
+    if (size == 0) return contents;
+  }
+  return MakeError(StatusCode::kOutOfRange, "{} is larger than {} bytes", path, kMaxSize);
+}
+
+StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, FileDescriptor::Open(path, O_RDONLY));
+  lseek(file.Get(), -off_t(max_size), SEEK_END);  // Fails, and stays at 0, in a shorter file.
+  std::string contents;
+  RETURN_IF_ERROR(AppendFromFile(file, path, max_size, contents).status());
+  return contents;
+}
+
+Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability) {
+  const std::string temporary_path = path + ".tmp";
+  ASSIGN_OR_RETURN(const FileDescriptor file,
+                   FileDescriptor::Open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  while (!contents.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(write(file.Get(), contents.data(), contents.size()));
+    if (size < 0) return MakeSystemError("write", temporary_path);
+    contents.remove_prefix(size);
+  }
+  const bool should_sync = durability == Durability::kSynced;
+  if (should_sync && fsync(file.Get()) != 0) return MakeSystemError("sync", temporary_path);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
+  if (!should_sync) return OkStatus();
+  const std::string parent_path = std::filesystem::path(path).parent_path();
+  ASSIGN_OR_RETURN(const FileDescriptor parent, FileDescriptor::Open(parent_path, O_RDONLY));
+  return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", parent_path);
+}
+
+Status RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("read", "RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("raise", "RLIMIT_NOFILE");
+  return OkStatus();
+}
+
+const std::atomic<bool>& InstallStopFlag() {
+  static std::atomic<bool> is_stop_requested;
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal_number*/) { is_stop_requested = true; };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction inherited{};
+    sigaction(signal_number, nullptr, &inherited);
+    const bool is_under_nohup = signal_number == SIGHUP && inherited.sa_handler == SIG_IGN;
+    if (!is_under_nohup) sigaction(signal_number, &action, nullptr);
+  }
+  return is_stop_requested;
+}
+
+}  // namespace waybill

@@ -1,0 +1,58 @@
+// The POSIX calls that the commands share.
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "common/status.h"
+
+namespace waybill {
+
+// Describes errno. It is kNotFound for a missing file, and otherwise kInternal.
+Status MakeSystemError(std::string_view operation, std::string_view object);
+
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  // flags are those of open(2). O_CLOEXEC is added.
+  static StatusOr<FileDescriptor> Open(const std::string& path, int flags);
+
+  int Get() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+};
+
+// Appends the result of one read(2) of up to max_size bytes to output. Returns its size, which is
+// 0 at the end of the file. name appears in errors.
+StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view name, size_t max_size,
+                                std::string& output);
+
+// For state and configuration files. Fails with kOutOfRange above 16 MiB.
+StatusOr<std::string> ReadWholeFile(const std::string& path);
+
+// Returns the result of one read of the last max_size bytes of the regular file at path.
+StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size);
+
+enum class Durability : uint8_t { kPageCache, kSynced };
+
+// Readers see either the old or the new contents.
+Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability);
+
+// Raises the soft limit on open descriptors to the hard limit.
+Status RaiseDescriptorLimit();
+
+// Returns a flag that the next SIGINT, SIGTERM or SIGHUP sets. A repeated signal ends the process.
+const std::atomic<bool>& InstallStopFlag();
+
+}  // namespace waybill
