@@ -1,0 +1,213 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/gateway.h"
+#include "query/query_service.h"
+#include "replica/replica_set.h"
+#include "storage/data_directory.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kMinRegistrationDelay = 20ms;
+constexpr Duration kMaxRegistrationDelay = 400ms;
+
+struct RecoveredDirectory {
+  std::shared_ptr<DataDirectory> directory;
+  std::vector<RecoveredJournal> journals;
+};
+
+StatusOr<RecoveredDirectory> ReadDirectory(FileSystem& file_system, const std::string& path) {
+  RecoveredDirectory recovered;
+  ASSIGN_OR_RETURN(recovered.directory, DataDirectory::Open(file_system, path));
+  ASSIGN_OR_RETURN(recovered.journals, ReadManifestJournals(file_system, path));
+  return recovered;
+}
+
+proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
+                                           const RecoveredDirectory& recovered, uint64_t nonce) {
+  proto::RegisterRequest request;
+  proto::Process& process = *request.mutable_process();
+  process.set_name(options.name);
+  process.set_role(proto::ROLE_NODE);
+  process.set_rack(options.rack);
+  process.set_rpc_address(options.rpc_advertised_address);
+  process.set_http_url(options.http_url);
+  process.set_registration_nonce(nonce);
+  process.set_min_cluster_version(kMinClusterVersion);
+  process.set_max_cluster_version(kMaxClusterVersion);
+  process.mutable_binary_version()->assign(GetBinaryVersion());
+  const std::optional<NodeIdentity>& identity = recovered.directory->GetIdentity();
+  if (!identity) return request;
+  process.set_id(identity->node_id);
+  request.set_cluster_id(identity->cluster_id);
+  for (const RecoveredJournal& journal : recovered.journals) {
+    // Another cluster's position would look like a fork of this cluster's log.
+    if (journal.identity.cluster_id != identity->cluster_id) continue;
+    proto::ShardCursor& cursor = *request.add_cursors();
+    cursor.set_shard_id(journal.identity.shard_id);
+    cursor.set_version(journal.manifest.GetVersion());
+    *cursor.mutable_position() = journal.position;
+  }
+  return request;
+}
+
+}  // namespace
+
+class Node::Implementation {
+ public:
+  Implementation(Runtime& runtime, NodeOptions options, std::function<void(Status)> on_fatal_error)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        on_fatal_error_(std::move(on_fatal_error)),
+        rpc_(runtime, options_.probe),
+        coordinators_(runtime, rpc_, options_.coordinator_addresses),
+        router_(runtime, rpc_, coordinators_, topology_),
+        queries_(runtime, replicas_),
+        server_(runtime) {}
+
+  Status Start() {
+    replicas_.AddMethods(server_);
+    queries_.AddMethods(server_);
+    RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
+    if (!options_.http_listen_address.empty()) {
+      gateway_.emplace(runtime_, router_, topology_, [this] { return IsReady(); });
+      RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
+    }
+    tasks_.Spawn(RunStartUp());
+    return OkStatus();
+  }
+
+  bool IsReady() const { return replicas_.IsReady(); }
+  Router& GetRouter() { return router_; }
+
+ private:
+  Task<> RunStartUp() {
+    const Status status = co_await JoinCluster();
+    if (status.ok()) co_return;
+    ReportFatalError(AddContext(status, fmt::format("data directory {}", options_.data_directory)));
+  }
+
+  // Changes no file until the coordinator has accepted the directory's identity.
+  Task<Status> JoinCluster() {
+    CO_ASSIGN_OR_RETURN(
+        RecoveredDirectory recovered,
+        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                             [&file_system = runtime_.file_system, path = options_.data_directory] {
+                               return ReadDirectory(file_system, path);
+                             }));
+    directory_ = recovered.directory;
+    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await RegisterProcess(MakeRegisterRequest(
+                                                     options_, recovered, runtime_.random() | 1)));
+    const Topology topology(message);
+    const proto::Process& process = *topology.FindProcessByName(options_.name);
+    node_id_ = process.id();
+    incarnation_ = process.incarnation();
+    CO_RETURN_IF_ERROR(CheckJournalOwners(recovered.journals, topology, node_id_));
+    spdlog::info("registered as node {} of cluster {:016x}, incarnation {:#x}", node_id_,
+                 topology.GetClusterId(), incarnation_);
+    server_.SetIdentity(topology.GetClusterId(), node_id_);
+    router_.SetLocalNodeId(node_id_);
+    SetTopology(std::move(message));
+
+    if (!directory_->GetIdentity()) {
+      CO_RETURN_IF_ERROR(co_await RunOnWorker(
+          runtime_.workers, Lane::kMetadata,
+          [directory = directory_, formats = topology.GetFormats(),
+           identity = NodeIdentity{topology.GetClusterId(), node_id_, options_.name}] {
+            return directory->WriteIdentity(identity, formats);
+          }));
+    }
+    const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };
+    CO_ASSIGN_OR_RETURN(store_, co_await PartStore::Open(
+                                    runtime_, options_.data_directory, topology.GetClusterId(),
+                                    topology.GetFormats(), options_.store, report_fatal_error));
+    context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
+                                 options_.data_directory, node_id_, incarnation_});
+    co_await replicas_.Start(
+        *context_, coordinators_,
+        {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
+        std::move(recovered.journals));
+    co_return OkStatus();
+  }
+
+  // Returns a topology in which this run is the registered one.
+  Task<StatusOr<proto::Topology>> RegisterProcess(proto::RegisterRequest request) {
+    Status last_error;
+    for (Duration delay = kMinRegistrationDelay;;
+         delay = std::min(2 * delay, kMaxRegistrationDelay)) {
+      auto response = co_await coordinators_.Call(kRegisterMethod, request);
+      if (response.ok()) {
+        const Topology topology(response->topology());
+        const proto::Process* process = topology.FindProcessByName(options_.name);
+        if (process != nullptr &&
+            process->registration_nonce() == request.process().registration_nonce()) {
+          co_return std::move(*response->mutable_topology());
+        }
+        const LogIndex incarnation = process == nullptr ? 0 : process->incarnation();
+        if (incarnation != request.process().incarnation()) {
+          request.mutable_process()->set_incarnation(incarnation);
+          continue;
+        }
+      } else if (!IsRetryable(response.status())) {
+        co_return response.status();
+      } else if (std::exchange(last_error, response.status()) != response.status()) {
+        spdlog::info("waiting to register: {}", response.status());
+      }
+      co_await SleepFor(runtime_.clock, delay / 2 + Duration(runtime_.random() % delay.count()));
+    }
+  }
+
+  void SetTopology(proto::Topology message) {
+    auto topology = std::make_shared<const Topology>(std::move(message));
+    const proto::Process* process = topology->FindProcess(node_id_);
+    if (process == nullptr || process->incarnation() != incarnation_) {
+      ReportFatalError(MakeError(StatusCode::kFailedPrecondition,
+                                 "incarnation {:#x} is superseded by another process named '{}'",
+                                 incarnation_, options_.name));
+      return;
+    }
+    rpc_.SetCluster(topology->GetClusterId(), topology->GetMessage().cluster_version());
+    coordinators_.UpdateAddresses(topology->GetMessage());
+    topology_ = std::move(topology);
+  }
+
+  void ReportFatalError(const Status& error) {
+    if (const auto callback = std::exchange(on_fatal_error_, nullptr)) callback(error);
+  }
+
+  Runtime& runtime_;
+  const NodeOptions options_;
+  std::function<void(Status)> on_fatal_error_;
+  NodeId node_id_ = 0;
+  LogIndex incarnation_ = 0;
+  SharedTopology topology_;
+
+  // Each member may use those above it.
+  RpcClient rpc_;
+  CoordinatorClient coordinators_;
+  std::shared_ptr<DataDirectory> directory_;
+  std::unique_ptr<PartStore> store_;
+  std::optional<NodeContext> context_;
+  ReplicaSet replicas_;
+  Router router_;
+  QueryService queries_;
+  RpcServer server_;
+  std::optional<Gateway> gateway_;
+  TaskScope tasks_;
+};
+
+Node::Node(Runtime& runtime, NodeOptions options, std::function<void(Status)> on_fatal_error)
+    : implementation_(std::make_unique<Implementation>(runtime, std::move(options),
+                                                       std::move(on_fatal_error))) {}
+
+Node::~Node() = default;
+
+Status Node::Start() { return implementation_->Start(); }
+
+bool Node::IsReady() const { return implementation_->IsReady(); }
+
+Router& Node::GetRouter() { return implementation_->GetRouter(); }
+
+}  // namespace waybill

@@ -1,0 +1,136 @@
+#include "replica/coordinator_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// Leaves a bounded read 750 ms of its second for a coordinator or etcd failover.
+constexpr Duration kSyncInterval = 200ms;
+constexpr Duration kMinRetryDelay = 20ms;
+
+}  // namespace
+
+CoordinatorSession::CoordinatorSession(NodeContext& context, CoordinatorClient& client,
+                                       Callbacks callbacks)
+    : context_(context), client_(client), callbacks_(std::move(callbacks)) {}
+
+void CoordinatorSession::Start(std::vector<ShardState*> shards) {
+  shards_ = std::move(shards);
+  tasks_.Spawn(RunPeriodicSyncs());
+  tasks_.Spawn(RunImmediateSyncs());
+  tasks_.Spawn(RunIndexSyncs());
+}
+
+void CoordinatorSession::RequestCurrentTime(TimePoint time) {
+  requested_time_ = std::max(requested_time_, time);
+  requested_.NotifyAll();
+}
+
+void CoordinatorSession::RequestIndex(LogIndex index) {
+  requested_index_ = std::max(requested_index_, index);
+  requested_.NotifyAll();
+}
+
+Task<> CoordinatorSession::RunPeriodicSyncs() {
+  while (true) {
+    const TimePoint start_time = context_.GetTime();
+    co_await SyncShards(proto::SYNC_MODE_PERIODIC, 0);
+    if (last_error_.ok()) co_await SleepUntil(context_.runtime.clock, start_time + kSyncInterval);
+  }
+}
+
+Task<> CoordinatorSession::RunImmediateSyncs() {
+  while (true) {
+    const TimePoint time = std::exchange(requested_time_, TimePoint::min());
+    if (time > current_time_) {
+      co_await SyncShards(proto::SYNC_MODE_IMMEDIATE, 0);
+    } else {
+      co_await requested_.Wait();
+    }
+  }
+}
+
+Task<> CoordinatorSession::RunIndexSyncs() {
+  while (true) {
+    const LogIndex index = std::exchange(requested_index_, 0);
+    if (std::ranges::any_of(shards_, [&](auto* shard) { return shard->GetKnownIndex() < index; })) {
+      co_await SyncShards(proto::SYNC_MODE_REACH_INDEX, index);
+    } else {
+      co_await requested_.Wait();
+    }
+  }
+}
+
+Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) {
+  proto::SyncRequest request;
+  FillSender(request.mutable_sender());
+  request.set_mode(mode);
+  request.set_min_index(min_index);
+  request.set_topology_version(context_.topology->GetVersion());
+  for (const ShardState* shard : shards_) {
+    shard->FillCursor(request.add_cursors());
+    if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
+  }
+  const TimePoint send_time = context_.GetTime();
+  auto response = co_await client_.Call(kSyncMethod, std::move(request));
+  RecordResult(response.status());
+  if (!response.ok()) {
+    const Duration jitter(context_.runtime.random() % (2 * kMinRetryDelay.count()));
+    co_await SleepFor(context_.runtime.clock, kMinRetryDelay + jitter);
+    // Waiters repeat their request when they wake.
+    for (ShardState* shard : shards_) shard->GetChangeSignal().NotifyAll();
+    co_return;
+  }
+  if (response->topology().version() > context_.topology->GetVersion()) {
+    callbacks_.on_topology(std::move(*response->mutable_topology()));
+  }
+  bool is_current = response->is_current() && size_t(response->updates_size()) == shards_.size();
+  for (size_t index = 0; index < std::min<size_t>(shards_.size(), response->updates_size());
+       ++index) {
+    const proto::ManifestUpdate& update = response->updates(int(index));
+    ShardState& shard = *shards_[index];
+    shard.ApplyUpdate(update);
+    if (update.version() == 0 || shard.GetVersion() < update.version()) {
+      is_current = false;
+    } else if (response->is_current()) {
+      shard.MarkCurrent(send_time);
+    }
+  }
+  if (is_current) current_time_ = std::max(current_time_, send_time);
+}
+
+Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& shard,
+                                                                    proto::CommitRequest request) {
+  FillSender(request.mutable_sender());
+  shard.FillCursor(request.mutable_cursor());
+  const auto response = co_await client_.Call(kCommitMethod, std::move(request));
+  RecordResult(response.status());
+  if (!response.ok()) co_return response.status();
+  if (response->outcome() == proto::COMMIT_OUTCOME_SUPERSEDED) {
+    callbacks_.on_fatal_error(MakeError(StatusCode::kFailedPrecondition,
+                                        "incarnation {:#x} is superseded by another process",
+                                        context_.incarnation));
+  }
+  shard.ApplyUpdate(response->update());
+  if (shard.GetVersion() < response->update().version()) {
+    co_return MakeError(StatusCode::kUnavailable, "the commit reply lacks the edits after {:#x}",
+                        shard.GetVersion());
+  }
+  co_return response->outcome();
+}
+
+void CoordinatorSession::FillSender(proto::Incarnation* sender) const {
+  sender->set_node_id(context_.node_id);
+  sender->set_incarnation(context_.incarnation);
+}
+
+void CoordinatorSession::RecordResult(const Status& status) {
+  if (last_error_.ok() && !status.ok()) spdlog::warn("no coordinator is available: {}", status);
+  if (!last_error_.ok() && status.ok()) spdlog::info("a coordinator is available again");
+  last_error_ = status;
+}
+
+}  // namespace waybill

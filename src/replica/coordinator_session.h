@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "coordinator/coordinator_client.h"
+#include "replica/shard_state.h"
+
+namespace waybill {
+
+// A registered node's exchange with the coordinators: it keeps the topology and the local
+// manifests up to date, reports liveness, and sends commits. One request serves all local shards
+// and all waiting reads.
+class CoordinatorSession {
+ public:
+  struct Callbacks {
+    std::function<void(proto::Topology)> on_topology;
+    std::function<void(Status)> on_fatal_error;
+  };
+
+  CoordinatorSession(NodeContext& context, CoordinatorClient& client, Callbacks callbacks);
+
+  // shards must outlive the session's tasks.
+  void Start(std::vector<ShardState*> shards);
+  void Stop() { tasks_.CancelTasks(); }
+
+  // Asks for every shard's ShardState::GetCurrentTime to reach time.
+  void RequestCurrentTime(TimePoint time);
+  // Asks for every shard's ShardState::GetKnownIndex to reach index. If no record has that index,
+  // ShardState::GetCurrentTime advances instead.
+  void RequestIndex(LogIndex index);
+
+  // Fills in the sender and the cursor, and applies the reply's edits to shard. After an error the
+  // outcome is unknown.
+  Task<StatusOr<proto::CommitOutcome>> SendCommit(ShardState& shard, proto::CommitRequest request);
+
+  // Why the last request failed at every coordinator, or OK if it did not.
+  const Status& GetLastError() const { return last_error_; }
+
+ private:
+  Task<> RunPeriodicSyncs();
+  Task<> RunImmediateSyncs();
+  Task<> RunIndexSyncs();
+  // Sleeps briefly after a failure.
+  Task<> SyncShards(proto::SyncMode mode, LogIndex min_index);
+  void FillSender(proto::Incarnation* sender) const;
+  void RecordResult(const Status& status);
+
+  NodeContext& context_;
+  CoordinatorClient& client_;
+  Callbacks callbacks_;
+  std::vector<ShardState*> shards_;
+
+  TimePoint current_time_ = TimePoint::min();
+  TimePoint requested_time_ = TimePoint::min();
+  LogIndex requested_index_ = 0;
+  Status last_error_;
+
+  Signal requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

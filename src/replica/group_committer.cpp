@@ -1,0 +1,190 @@
+#include "replica/group_committer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace waybill {
+namespace {
+
+constexpr Duration kReplicateTimeout = 2s;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+// A writer that has not heard from a coordinator for this long may have been paused and replaced.
+constexpr Duration kMaxManifestAge = 500ms;
+constexpr Duration kSyncTimeout = 1s;
+
+}  // namespace
+
+GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
+                               PeerGroup& peers, DuplicateChecker& checker)
+    : context_(context), state_(state), session_(session), peers_(peers), checker_(checker) {}
+
+void GroupCommitter::Start() { tasks_.Spawn(RunCommitChain()); }
+
+Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
+                                                     LogIndex& checked_version,
+                                                     TimePoint deadline) {
+  const auto submission = std::make_shared<Submission>(std::move(batch), checked_version);
+  queue_.push_back(submission);
+  submitted_.NotifyAll();
+  if (!co_await submission->result.WaitUntil(context_.runtime.clock, deadline)) {
+    std::erase(queue_, submission);
+    submission->result.SetValue(MakeError(StatusCode::kUnavailable,
+                                          "shard {} did not commit in time", state_.GetShardId()));
+  }
+  checked_version = submission->checked_version;
+  co_return co_await submission->result.TakeValue();
+}
+
+Task<> GroupCommitter::RunCommitChain() {
+  TimePoint next_start_time = context_.GetTime();
+  while (true) {
+    while (queue_.empty()) co_await submitted_.Wait();
+    if (context_.GetTime() < next_start_time) {
+      co_await SleepUntil(context_.runtime.clock, next_start_time);
+    }
+    if (const Status status = co_await PrepareToCommit(); !status.ok()) {
+      FailSubmissions(status);
+      continue;
+    }
+    TakeGroup();
+    if (group_.empty()) continue;
+    // A full group leaves a backlog, which should not wait for the interval.
+    next_start_time = context_.GetTime();
+    if (queue_.empty()) next_start_time += context_.options.write.group_interval;
+    co_await CommitGroup();
+  }
+}
+
+// A part built on a stale head is safe, but costs a round and ends in quarantine.
+Task<Status> GroupCommitter::PrepareToCommit() {
+  const PartId head = state_.GetManifest().GetHead();
+  const bool is_takeover =
+      head.GetCreator() != context_.node_id || head.incarnation != context_.incarnation;
+  const TimePoint now = context_.GetTime();
+  if (is_takeover || state_.GetFreshTime() < now - kMaxManifestAge) {
+    const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
+        context_.runtime.clock, now + kSyncTimeout, [&] {
+          if (state_.GetCurrentTime() >= now || !peers_.CheckCanCommit().ok()) return true;
+          session_.RequestCurrentTime(now);
+          return false;
+        });
+    if (!is_current) co_return MakeError(StatusCode::kUnavailable, "no coordinator answered");
+  }
+  CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
+  if (const NodeId writer = peers_.ChooseWriter(); writer != context_.node_id) {
+    co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
+                        state_.GetShardId());
+  }
+  if (is_takeover) spdlog::info("shard {}: taking over as the writer", state_.GetShardId());
+  co_return OkStatus();
+}
+
+void GroupCommitter::TakeGroup() {
+  for (size_t byte_count = 0;
+       !queue_.empty() && byte_count < context_.options.write.max_group_bytes; queue_.pop_front()) {
+    Submission& submission = *queue_.front();
+    if (submission.result.IsReady()) continue;
+    if (!checker_.RecheckBatch(*submission.batch, submission.checked_version)) {
+      submission.result.SetValue(MakeWouldBlockError());
+    } else if (submission.batch->GetRows().empty()) {
+      submission.result.SetValue(0);
+    } else {
+      byte_count += submission.batch->GetByteCount();
+      group_.push_back(queue_.front());
+    }
+  }
+}
+
+Task<> GroupCommitter::CommitGroup() {
+  // Read before the first suspension: this is the head that TakeGroup checked against.
+  const PartId head = state_.GetManifest().GetHead();
+  const LogIndex head_version = state_.GetManifest().GetHeadVersion();
+  const PartIdentity identity{context_.topology->GetClusterId(),
+                              context_.part_ids.GenerateId(PartOrigin::kInsert),
+                              state_.GetHashRange(), context_.topology->GetFormats().part};
+  std::vector<std::shared_ptr<RowBatch>> batches;
+  size_t row_count = 0;
+  for (const auto& submission : group_) {
+    batches.push_back(submission->batch);
+    row_count += submission->batch->GetRows().size();
+  }
+  auto build = [identity, batches = std::move(batches)] {
+    return BuildGroupPart(identity, batches);
+  };
+  const StatusOr<GroupPart> built =
+      row_count <= context_.options.write.max_inline_rows
+          ? build()
+          : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(build));
+  WAYBILL_CHECK(built.ok());
+
+  if (co_await CommitPart(built->part, head, head_version)) {
+    for (size_t index = 0; index < group_.size(); ++index) {
+      group_[index]->result.SetValue(built->inserted_counts[index]);
+    }
+  } else {
+    queue_.insert(queue_.begin(), group_.begin(), group_.end());
+  }
+  group_.clear();
+}
+
+// Keeps to one part until its outcome is known, so that an outage leaves one undecided part on each
+// replica, not one for each attempt.
+Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId expected_head,
+                                      LogIndex expected_head_version) {
+  for (Duration delay = kMinRetryDelay; state_.GetManifest().GetHead() == expected_head;
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Status status = co_await TryCommit(part, expected_head, expected_head_version);
+    if (status.ok()) co_return true;
+    if (state_.GetManifest().GetHead() != expected_head) break;
+    spdlog::debug("shard {}: part {}: {}", state_.GetShardId(), part->GetInfo().id, status);
+    if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
+    co_await SleepFor(context_.runtime.clock, delay);
+  }
+  co_return state_.GetManifest().GetHead() == part->GetInfo().id;
+}
+
+Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
+                                       LogIndex expected_head_version) {
+  HolderPoll poll(context_.runtime.clock, tasks_);
+  poll.AddVote(peers_.MakeOwnVote(StorePart(part, expected_head_version)));
+  for (Peer& peer : peers_.GetPeers()) {
+    if (!peers_.IsReachable(peer)) continue;
+    proto::ReplicateRequest request;
+    request.mutable_part()->assign(part->GetMemoryBytes());
+    request.set_expected_head_version(expected_head_version);
+    poll.AddVote(peers_.RequestVote(kReplicateMethod, peer, std::move(request), kReplicateTimeout));
+  }
+  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
+    co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
+  }
+
+  proto::CommitRequest request;
+  const PartInfo& info = part->GetInfo();
+  ToProto(ManifestEntry{.part = info, .visible_range = info.hash_range}, request.add_added());
+  ToProto(expected_head, request.mutable_expected_head());
+  poll.FillHolders(request);
+  CO_ASSIGN_OR_RETURN(const auto outcome, co_await session_.SendCommit(state_, std::move(request)));
+  if (outcome == proto::COMMIT_OUTCOME_COMMITTED) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable, "the coordinator answered {}",
+                      proto::CommitOutcome_Name(outcome));
+}
+
+Task<Status> GroupCommitter::StorePart(std::shared_ptr<const Part> part,
+                                       LogIndex expected_head_version) {
+  const auto stored = state_.AddInsertPart(std::move(part), expected_head_version);
+  const Status status =
+      stored.ok() ? co_await context_.store.WaitUntilDurable(*stored) : stored.status();
+  // The peers can commit this part, but a writer that lacks it cannot check the next one.
+  if (status.code() == StatusCode::kResourceExhausted || status.code() == StatusCode::kInternal) {
+    peers_.SuspendCommits(status);
+  }
+  co_return status;
+}
+
+void GroupCommitter::FailSubmissions(const Status& error) {
+  for (const auto& submission : group_) submission->result.SetValue(error);
+  for (const auto& submission : queue_) submission->result.SetValue(error);
+  queue_.clear();
+}
+
+}  // namespace waybill

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "replica/duplicate_checker.h"
+
+namespace waybill {
+
+// A shard's commit chain: it turns the waiting batches into one part at a time, replicates the part
+// and commits it on top of the head that the batches were checked against.
+class GroupCommitter {
+ public:
+  GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
+                 PeerGroup& peers, DuplicateChecker& checker);
+
+  void Start();
+
+  // Resolves to the number of rows that the batch inserted. IsWouldBlock means that the batch needs
+  // another DuplicateChecker::CheckBatch. After any other error its rows may still commit.
+  Task<StatusOr<uint64_t>> CommitBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
+                                       TimePoint deadline);
+
+ private:
+  struct Submission {
+    std::shared_ptr<RowBatch> batch;
+    LogIndex checked_version = 0;
+    Future<StatusOr<uint64_t>> result;
+  };
+  using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;
+
+  Task<> RunCommitChain();
+  Task<Status> PrepareToCommit();
+  void TakeGroup();
+  Task<> CommitGroup();
+  // Returns true once part has committed, and false once the head has moved without it.
+  Task<bool> CommitPart(std::shared_ptr<const Part> part, PartId expected_head,
+                        LogIndex expected_head_version);
+  Task<Status> TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
+                         LogIndex expected_head_version);
+  Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex expected_head_version);
+  void FailSubmissions(const Status& error);
+
+  NodeContext& context_;
+  ShardState& state_;
+  CoordinatorSession& session_;
+  PeerGroup& peers_;
+  DuplicateChecker& checker_;
+
+  SubmissionQueue queue_;
+  SubmissionQueue group_;
+  Signal submitted_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

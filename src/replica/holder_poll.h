@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "proto/coordinator.pb.h"
+#include "runtime/signal.h"
+
+namespace waybill {
+
+// Resolves to the replica if it is a holder.
+using HolderVote = Task<std::optional<proto::Holder>>;
+
+// Collects concurrent votes. The votes run in scope, so that a slow one outlives the poll.
+class HolderPoll {
+ public:
+  HolderPoll(Clock& clock, TaskScope& scope) : clock_(clock), scope_(scope) {}
+
+  void AddVote(HolderVote vote);
+
+  // Returns false if all votes end, or deadline passes, without a write quorum.
+  Task<bool> WaitForQuorum(TimePoint deadline);
+  Task<bool> WaitForAllVotes(TimePoint deadline);
+
+  void FillHolders(proto::CommitRequest& request) const;
+
+ private:
+  struct Tally {
+    std::vector<proto::Holder> holders;
+    size_t pending_count = 0;
+    Signal changed;
+  };
+
+  static Task<> CountVote(std::shared_ptr<Tally> tally, HolderVote vote);
+
+  Clock& clock_;
+  TaskScope& scope_;
+  std::shared_ptr<Tally> tally_ = std::make_shared<Tally>();
+};
+
+}  // namespace waybill

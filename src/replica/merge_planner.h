@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "replica/part_index.h"
+#include "replica/replica_options.h"
+
+namespace waybill {
+
+// One merge of each class runs at a time, so that a large merge never holds up the small ones that
+// keep the part count down.
+enum class MergeClass : uint8_t { kInsert, kSmall, kLarge };
+
+// Chooses what to merge. Performs no I/O.
+class MergePlanner {
+ public:
+  explicit MergePlanner(const MergePolicy& policy) : policy_(policy) {}
+
+  // Returns the inputs of the most useful merge of merge_class, or nothing. Missing parts and
+  // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
+  PartIndex::PartList PlanMerge(MergeClass merge_class, const PartIndex& index,
+                                const std::set<PartId>& busy_parts, TimePoint now);
+
+ private:
+  struct DayStamp {
+    uint64_t revision = 0;
+    bool is_idle = false;
+    bool operator==(const DayStamp&) const = default;
+  };
+
+  PartIndex::PartList PlanInsertMerge(const PartIndex& index, TimePoint now) const;
+  std::vector<PartIndex::PartList> ListTierMerges(const PartIndex::Day& day, bool is_idle,
+                                                  const std::set<PartId>& busy_parts) const;
+
+  const MergePolicy& policy_;
+  std::map<int64_t, DayStamp> settled_days_;
+};
+
+}  // namespace waybill

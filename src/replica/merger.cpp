@@ -1,0 +1,275 @@
+#include "replica/merger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "part/part_merger.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPlanInterval = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+constexpr Duration kCommitRetryDelay = 50ms;
+// The replica of rank N in the order of preference takes over after N times this without progress.
+constexpr Duration kTakeoverDelay = 5s;
+
+// How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.
+Duration ComputeTransferTimeout(Duration fixed_time, uint64_t byte_count, uint64_t mib_per_second) {
+  return fixed_time + 1ms * (byte_count * 1000 / (mib_per_second * kMiB));
+}
+
+}  // namespace
+
+Merger::Merger(NodeContext& context, ShardState& state, CoordinatorSession& session,
+               PeerGroup& peers, PartFetcher& fetcher, Reconciler& reconciler)
+    : context_(context),
+      state_(state),
+      session_(session),
+      peers_(peers),
+      fetcher_(fetcher),
+      reconciler_(reconciler),
+      planner_(context.options.merge) {}
+
+void Merger::Start() {
+  for (const MergeClass merge_class :
+       {MergeClass::kInsert, MergeClass::kSmall, MergeClass::kLarge}) {
+    tasks_.Spawn(RunMerges(merge_class));
+  }
+}
+
+bool Merger::ShouldMerge(MergeClass merge_class) {
+  const auto& insert_parts = state_.GetIndex().GetInsertParts();
+  const auto oldest = std::ranges::find_if(
+      insert_parts, [](const auto& element) { return element.second->stored != nullptr; });
+  const PartId oldest_id = oldest == insert_parts.end() ? PartId() : oldest->second->entry.part.id;
+  if (std::exchange(oldest_insert_part_, oldest_id) != oldest_id || insert_parts.size() < 2) {
+    oldest_insert_change_time_ = context_.GetTime();
+  }
+
+  // The writer's CPU and disk are the ones that acknowledgements wait for, so it comes last.
+  const NodeId writer = peers_.ChooseWriter();
+  std::vector<NodeId> node_ids = peers_.ListCommitters(state_.GetLastMerger());
+  std::ranges::stable_partition(node_ids, [&](NodeId node_id) { return node_id != writer; });
+  const auto own_position = std::ranges::find(node_ids, context_.node_id);
+  if (own_position == node_ids.end()) return false;
+  const auto rank = own_position - node_ids.begin();
+  return rank == 0 || (merge_class == MergeClass::kInsert &&
+                       context_.GetTime() - oldest_insert_change_time_ > rank * kTakeoverDelay);
+}
+
+Task<> Merger::RunMerges(MergeClass merge_class) {
+  Clock& clock = context_.runtime.clock;
+  Duration retry_delay = kPlanInterval;
+  while (true) {
+    PartIndex::PartList inputs;
+    if (ShouldMerge(merge_class)) {
+      inputs = planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, clock.GetTime());
+    }
+    if (inputs.empty()) {
+      // Aligned, so that the three loops share one wake-up.
+      const TimePoint now = clock.GetTime();
+      const Duration phase = now.time_since_epoch() + 1ms * context_.node_id * 7;
+      co_await SleepUntil(clock, now + kPlanInterval - phase % kPlanInterval);
+      continue;
+    }
+    const Status status = co_await RunMerge(merge_class, std::move(inputs));
+    if (status.ok()) {
+      retry_delay = kPlanInterval;
+      continue;
+    }
+    spdlog::warn("shard {}: merge failed: {}", state_.GetShardId(), status);
+    co_await SleepFor(clock, retry_delay);
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+}
+
+Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
+  Merge merge;
+  std::vector<VisiblePart> pinned_inputs;
+  for (const LivePart* input : inputs) {
+    merge.inputs.push_back(input->entry);
+    pinned_inputs.push_back(input->Pin());
+    busy_parts_.insert(input->entry.part.id);
+  }
+  auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs));
+  Status status = outputs.status();
+  if (status.ok()) {
+    merge.outputs = *std::move(outputs);
+    status = co_await context_.store.PublishParts(merge.outputs);
+    // Also after a failure, which may have published some of the outputs.
+    state_.AddPendingMerge(merge.inputs, merge.outputs);
+    if (status.ok()) status = co_await CommitMerge(merge);
+    if (!status.ok()) state_.AbandonMerge(merge.outputs);
+  }
+  for (const ManifestEntry& input : merge.inputs) busy_parts_.erase(input.part.id);
+  co_return status;
+}
+
+Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_class,
+                                                           std::vector<VisiblePart> inputs) {
+  const MergePolicy& policy = context_.options.merge;
+  // Insert merges run every second, and a file for each late day would multiply their syncs.
+  MergeOptions options{.cluster_id = context_.topology->GetClusterId(),
+                       .format_version = context_.topology->GetFormats().part,
+                       .target_part_bytes = policy.target_part_bytes,
+                       .min_day_row_count = merge_class == MergeClass::kInsert
+                                                ? std::numeric_limits<uint64_t>::max()
+                                                : policy.min_day_row_count};
+  auto [outputs, failed_part] = co_await RunOnWorker(
+      context_.runtime.workers, Lane::kBackground,
+      [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
+       part_ids = context_.part_ids]() mutable {
+        std::vector<PartId> created_ids;
+        options.create_output = [&]() -> StatusOr<MergeOutputFile> {
+          const PartId id = created_ids.emplace_back(part_ids.GenerateId(PartOrigin::kMerge));
+          ASSIGN_OR_RETURN(auto file, staging.CreateFile(id));
+          return MergeOutputFile{id, std::move(file)};
+        };
+        PartId unreadable_input;
+        auto result = MergeParts(inputs, options, unreadable_input);
+        if (!result.ok()) {
+          for (const PartId id : created_ids) staging.DiscardFile(id);
+        }
+        return std::pair(std::move(result), unreadable_input);
+      });
+  if (!outputs.ok()) reconciler_.ReportReadError(failed_part, outputs.status());
+  co_return std::move(outputs);
+}
+
+Task<Status> Merger::CommitMerge(const Merge& merge) {
+  proto::AdoptMergeRequest request;
+  uint64_t byte_count = 0;
+  for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
+  for (const PartInfo& output : merge.outputs) {
+    ToProto(ManifestEntry{.part = output, .visible_range = output.hash_range},
+            request.add_outputs());
+    byte_count += output.byte_count;
+  }
+  const Duration timeout = ComputeTransferTimeout(10s, byte_count, 2);
+
+  // One peer checks the rows: the other follower if it can, and otherwise the writer.
+  std::vector<Peer*> checkers;
+  for (Peer& peer : peers_.GetPeers()) {
+    if (peers_.IsUsable(peer)) checkers.push_back(&peer);
+  }
+  std::ranges::stable_partition(
+      checkers, [writer = peers_.ChooseWriter()](Peer* peer) { return peer->node_id != writer; });
+  HolderPoll copies(context_.runtime.clock, tasks_);
+  for (Peer& peer : peers_.GetPeers()) {
+    if (peers_.IsReachable(peer) && !checkers.empty() && &peer != checkers.front()) {
+      copies.AddVote(peers_.RequestVote(kAdoptMergeMethod, peer, request, timeout));
+    }
+  }
+  HolderPoll poll(context_.runtime.clock, tasks_);
+  poll.AddVote(peers_.MakeOwnVote(CheckOutputsStored(merge.outputs)));
+  request.set_should_check_rows(true);
+  bool has_quorum = co_await poll.WaitForQuorum(context_.GetTime());
+  for (size_t index = 0; index < checkers.size() && !has_quorum; ++index) {
+    poll.AddVote(peers_.RequestVote(kAdoptMergeMethod, *checkers[index], request, timeout));
+    has_quorum = co_await poll.WaitForQuorum(context_.GetTime() + timeout);
+  }
+  if (!has_quorum) co_return MakeError(StatusCode::kUnavailable, "no peer confirmed the outputs");
+  // A replica that lacks a committed output cannot answer reads until it has fetched it.
+  co_await copies.WaitForAllVotes(context_.GetTime() +
+                                  ComputeTransferTimeout(200ms, byte_count, 50));
+
+  proto::CommitRequest commit;
+  commit.mutable_inputs()->Swap(request.mutable_inputs());
+  commit.mutable_added()->Swap(request.mutable_outputs());
+  poll.FillHolders(commit);
+  while (true) {
+    const auto outcome = co_await session_.SendCommit(state_, commit);
+    if (outcome.ok()) {
+      if (*outcome == proto::COMMIT_OUTCOME_COMMITTED) co_return OkStatus();
+      co_return MakeError(StatusCode::kUnavailable, "the coordinator answered {}",
+                          proto::CommitOutcome_Name(*outcome));
+    }
+    if (outcome.status().code() == StatusCode::kInvalidArgument) co_return outcome.status();
+    co_await SleepFor(context_.runtime.clock, kCommitRetryDelay);
+  }
+}
+
+Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
+  Merge merge;
+  for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
+  for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
+  if (merge.inputs.empty() || merge.outputs.empty()) {
+    co_return MakeError(StatusCode::kInvalidArgument, "the merge has {} inputs and {} outputs",
+                        merge.inputs.size(), merge.outputs.size());
+  }
+  co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + 500ms,
+      [&] { return state_.GetVersion() >= request.state().update().version(); });
+  for (const ManifestEntry& input : merge.inputs) {
+    const ManifestEntry* entry = state_.GetManifest().FindEntry(input.part.id);
+    if (entry == nullptr || *entry != input) {
+      co_return MakeError(StatusCode::kUnavailable, "input {} is not live", input.part.id);
+    }
+  }
+  state_.AddPendingMerge(merge.inputs, merge.outputs);
+  for (const PartInfo& output : merge.outputs) {
+    CO_RETURN_IF_ERROR(co_await fetcher_.FetchPart(output));
+  }
+  if (!request.should_check_rows()) {
+    co_return MakeError(StatusCode::kUnavailable, "the rows were not checked");
+  }
+  if (const Status status = co_await CheckOutputRows(merge); !status.ok()) {
+    spdlog::warn("shard {}: refusing the merge output {}: {}", state_.GetShardId(),
+                 merge.outputs.front().id, status);
+    co_return status;
+  }
+  co_return co_await CheckOutputsStored(merge.outputs);
+}
+
+Task<Status> Merger::CheckOutputsStored(std::vector<PartInfo> outputs) {
+  for (const PartInfo& output : outputs) {
+    const auto stored = state_.FindStoredPart(output.id);
+    if (!stored || !stored->is_durable) {
+      co_return MakeError(StatusCode::kUnavailable, "output {} is not stored", output.id);
+    }
+  }
+  co_return OkStatus();
+}
+
+// Keeps one faulty machine or release from replacing all three copies of the inputs.
+Task<Status> Merger::CheckOutputRows(const Merge& merge) {
+  // The entry's summary describes a wholly visible input, whose checksum covers that summary.
+  RowSummary expected;
+  std::vector<VisiblePart> narrowed_inputs;
+  std::vector<std::shared_ptr<const Part>> outputs;
+  for (const ManifestEntry& input : merge.inputs) {
+    if (input.visible_range == input.part.hash_range) {
+      expected += {input.part.row_count, input.part.row_digest};
+    } else if (const auto stored = state_.FindStoredPart(input.part.id)) {
+      narrowed_inputs.push_back({stored->part, input.visible_range});
+    } else {
+      co_return MakeError(StatusCode::kUnavailable, "input {} is missing", input.part.id);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await CheckOutputsStored(merge.outputs));
+  for (const PartInfo& output : merge.outputs) {
+    outputs.push_back(state_.FindStoredPart(output.id)->part);
+  }
+  co_return co_await RunOnWorker(
+      context_.runtime.workers, Lane::kBackground, [=]() mutable -> Status {
+        for (const VisiblePart& input : narrowed_inputs) {
+          ASSIGN_OR_RETURN(const RowSummary summary,
+                           input.part->SummarizeRows(input.visible_range));
+          expected += summary;
+        }
+        RowSummary actual;
+        for (const auto& output : outputs) {
+          RETURN_IF_ERROR(output->VerifyRows());
+          actual += {output->GetInfo().row_count, output->GetInfo().row_digest};
+        }
+        if (actual == expected) return OkStatus();
+        return MakeError(StatusCode::kDataLoss,
+                         "the outputs have {} rows with digest {:#x}, expected {} with {:#x}",
+                         actual.row_count, actual.row_digest, expected.row_count,
+                         expected.row_digest);
+      });
+}
+
+}  // namespace waybill

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "replica/merge_planner.h"
+#include "replica/reconciler.h"
+
+namespace waybill {
+
+// Runs the shard's merges while this replica is the preferred one, and adopts those of its peers.
+// The preference only avoids wasted work: a merge commits only if its inputs are still live.
+class Merger {
+ public:
+  Merger(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
+         PartFetcher& fetcher, Reconciler& reconciler);
+
+  void Start();
+
+  // Succeeds if this replica has synced the outputs and has checked their rows.
+  Task<Status> AdoptMerge(proto::AdoptMergeRequest request);
+
+ private:
+  struct Merge {
+    std::vector<ManifestEntry> inputs;
+    std::vector<PartInfo> outputs;
+  };
+
+  bool ShouldMerge(MergeClass merge_class);
+  Task<> RunMerges(MergeClass merge_class);
+  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
+  Task<StatusOr<std::vector<PartInfo>>> WriteOutputs(MergeClass merge_class,
+                                                     std::vector<VisiblePart> inputs);
+  // Returns only when the outcome is known.
+  Task<Status> CommitMerge(const Merge& merge);
+  Task<Status> CheckOutputsStored(std::vector<PartInfo> outputs);
+  Task<Status> CheckOutputRows(const Merge& merge);
+
+  NodeContext& context_;
+  ShardState& state_;
+  CoordinatorSession& session_;
+  PeerGroup& peers_;
+  PartFetcher& fetcher_;
+  Reconciler& reconciler_;
+
+  MergePlanner planner_;
+  std::set<PartId> busy_parts_;
+  PartId oldest_insert_part_;
+  TimePoint oldest_insert_change_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "manifest/topology.h"
+#include "replica/replica_options.h"
+#include "rpc/rpc_client.h"
+#include "storage/part_store.h"
+
+namespace waybill {
+
+// Issues the part ids of one incarnation. Thread-safe; copies share one sequence.
+class PartIdGenerator {
+ public:
+  PartIdGenerator(NodeId node_id, LogIndex incarnation)
+      : node_id_(node_id), incarnation_(incarnation) {}
+
+  PartId GenerateId(PartOrigin origin) const {
+    return PartId::Make(node_id_, incarnation_, ++*sequence_, origin);
+  }
+
+ private:
+  NodeId node_id_;
+  LogIndex incarnation_;
+  std::shared_ptr<std::atomic<uint64_t>> sequence_ = std::make_shared<std::atomic<uint64_t>>(0);
+};
+
+// What the replicas of one registered node share.
+struct NodeContext {
+  Runtime& runtime;
+  RpcClient& rpc;
+  PartStore& store;
+  const SharedTopology& topology;
+  const ReplicaOptions& options;
+  std::string data_directory;
+  NodeId node_id = 0;
+  LogIndex incarnation = 0;
+  PartIdGenerator part_ids{node_id, incarnation};
+
+  TimePoint GetTime() const { return runtime.clock.GetTime(); }
+};
+
+}  // namespace waybill

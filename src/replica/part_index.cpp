@@ -1,0 +1,71 @@
+#include "replica/part_index.h"
+
+namespace waybill {
+namespace {
+
+int64_t GetDayKey(const ManifestEntry& entry) {
+  const int64_t day = GetDay(entry.part.time_range.first);
+  return day == GetDay(entry.part.time_range.last) ? day : PartIndex::kMixedDays;
+}
+
+}  // namespace
+
+LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
+  const auto [iterator, is_new] = parts_.try_emplace(entry.part.id, LivePart{entry, now});
+  WAYBILL_CHECK(is_new);
+  LivePart& part = iterator->second;
+  slices_[entry.visible_range].push_back(&part);
+  Day& day = days_[GetDayKey(entry)];
+  day.parts.push_back(&part);
+  day.revision = ++revision_;
+  if (entry.insert_versions.last > day.last_insert_version) {
+    day.last_insert_version = entry.insert_versions.last;
+    day.last_insert_time = now;
+  }
+  if (entry.level == 0) {
+    insert_parts_.emplace(entry.insert_versions.last, &part);
+    insert_part_bytes_ += entry.part.byte_count;
+  }
+  return part;
+}
+
+void PartIndex::ErasePart(PartId id) {
+  const LivePart& part = parts_.at(id);
+  const ManifestEntry& entry = part.entry;
+  const auto slice = slices_.find(entry.visible_range);
+  std::erase(slice->second, &part);
+  if (slice->second.empty()) slices_.erase(slice);
+  const auto day = days_.find(GetDayKey(entry));
+  std::erase(day->second.parts, &part);
+  day->second.revision = ++revision_;
+  if (day->second.parts.empty()) days_.erase(day);
+  if (entry.level == 0) {
+    insert_parts_.erase(entry.insert_versions.last);
+    insert_part_bytes_ -= entry.part.byte_count;
+  }
+  parts_.erase(id);
+}
+
+LivePart* PartIndex::FindPart(PartId id) {
+  const auto iterator = parts_.find(id);
+  return iterator == parts_.end() ? nullptr : &iterator->second;
+}
+
+const LivePart* PartIndex::FindPart(PartId id) const {
+  return const_cast<PartIndex*>(this)->FindPart(id);
+}
+
+PartIndex::PartList PartIndex::SelectParts(HashRange hash_range, TimeRange time_range) const {
+  PartList selected;
+  for (const auto& [slice, parts] : slices_) {
+    if (slice.first > hash_range.last) break;
+    if (slice.last < hash_range.first) continue;
+    selected.reserve(selected.size() + parts.size());
+    for (const LivePart* part : parts) {
+      if (part->entry.part.time_range.Overlaps(time_range)) selected.push_back(part);
+    }
+  }
+  return selected;
+}
+
+}  // namespace waybill

@@ -1,0 +1,174 @@
+#include "replica/peer_group.h"
+
+#include <algorithm>
+
+#include "manifest/quorum.h"
+
+namespace waybill {
+namespace {
+
+// With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
+constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kMinHeartbeatInterval = 2ms;
+constexpr Duration kHeartbeatTimeout = 1s;
+constexpr Duration kSuspensionDuration = 500ms;
+
+}  // namespace
+
+PeerGroup::PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession& session)
+    : context_(context), state_(state), session_(session) {
+  for (const auto& replica : context.topology->FindShard(state.GetShardId())->replicas()) {
+    assignment_order_.push_back(replica.node_id());
+    if (replica.node_id() != context.node_id) {
+      peers_.push_back({.replica_id = replica.replica_id(), .node_id = replica.node_id()});
+    }
+  }
+}
+
+void PeerGroup::Start() { tasks_.Spawn(RunHeartbeats()); }
+
+Peer* PeerGroup::FindPeer(NodeId node_id) {
+  const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
+  return peer == peers_.end() ? nullptr : &*peer;
+}
+
+Recipient PeerGroup::GetRecipient(const Peer& peer) const {
+  return {context_.topology->FindProcess(peer.node_id)->rpc_address(), peer.node_id};
+}
+
+bool PeerGroup::IsReachable(const Peer& peer) const {
+  return peer.is_responding && context_.rpc.IsReachable(GetRecipient(peer).address);
+}
+
+bool PeerGroup::IsUsable(const Peer& peer) const { return peer.is_caught_up && IsReachable(peer); }
+
+Status PeerGroup::CheckCanCommit() const {
+  const ShardId shard_id = state_.GetShardId();
+  if (!state_.IsCaughtUp()) {
+    return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up", shard_id);
+  }
+  const size_t replica_count =
+      1 + std::ranges::count_if(peers_, [this](const Peer& peer) { return IsUsable(peer); });
+  if (!HasWriteQuorum(replica_count)) {
+    return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
+                     shard_id, replica_count, assignment_order_.size());
+  }
+  const Status& cause =
+      context_.GetTime() < suspension_end_ ? suspension_cause_ : session_.GetLastError();
+  if (cause.ok()) return cause;
+  return MakeError(StatusCode::kUnavailable, "shard {} cannot commit: {}", shard_id, cause);
+}
+
+void PeerGroup::SuspendCommits(Status cause) {
+  suspension_cause_ = std::move(cause);
+  suspension_end_ = context_.GetTime() + kSuspensionDuration;
+  RequestAgreement();
+}
+
+std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
+  std::vector<NodeId> node_ids = assignment_order_;
+  // Rotating to the end, for a node that is not a replica, changes nothing.
+  std::rotate(node_ids.begin(), std::ranges::find(node_ids, first_node_id), node_ids.end());
+  std::erase_if(node_ids, [this](NodeId node_id) {
+    const Peer* peer = FindPeer(node_id);
+    return peer == nullptr ? !CheckCanCommit().ok() : !IsUsable(*peer) || !peer->can_commit;
+  });
+  return node_ids;
+}
+
+NodeId PeerGroup::ChooseWriter() {
+  const std::vector<NodeId> node_ids = ListCommitters(state_.GetManifest().GetHead().GetCreator());
+  return node_ids.empty() ? 0 : node_ids.front();
+}
+
+void PeerGroup::RequestAgreement() {
+  is_agreement_requested_ = true;
+  heartbeat_changed_.NotifyAll();
+}
+
+LogIndex PeerGroup::GetHighestIncarnation(const Peer& peer) const {
+  return std::max(peer.incarnation, context_.topology->FindProcess(peer.node_id)->incarnation());
+}
+
+StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
+  const auto peer = std::ranges::find(peers_, state.replica_id(), &Peer::replica_id);
+  if (peer == peers_.end() || state.incarnation() < GetHighestIncarnation(*peer)) {
+    return MakeError(StatusCode::kUnavailable,
+                     "replica {} at incarnation {:#x} is not a current replica of shard {}",
+                     state.replica_id(), state.incarnation(), state_.GetShardId());
+  }
+  // A peer that has just come up should not wait a heartbeat interval to be counted.
+  if (!peer->is_responding) RequestAgreement();
+  peer->incarnation = state.incarnation();
+  peer->version = state.update().version();
+  peer->is_caught_up = state.is_caught_up();
+  peer->can_commit = state.can_commit();
+  state_.ApplyUpdate(state.update());
+  if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
+  return &*peer;
+}
+
+void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) const {
+  state->set_shard_id(state_.GetShardId());
+  state->set_replica_id(state_.GetReplicaId());
+  state->set_incarnation(context_.incarnation);
+  state->set_is_caught_up(state_.IsCaughtUp());
+  state->set_can_commit(CheckCanCommit().ok());
+  state_.FillUpdate(recipient.version, state->mutable_update());
+}
+
+uint64_t PeerGroup::ComputeMembershipDigest() const {
+  uint64_t digest = ComputeChecksum(GetValueBytes(context_.incarnation), state_.GetReplicaId());
+  for (const Peer& peer : peers_) {
+    digest += ComputeChecksum(GetValueBytes(GetHighestIncarnation(peer)), peer.replica_id);
+  }
+  return digest;
+}
+
+proto::Holder PeerGroup::MakeHolder(ReplicaId replica_id, LogIndex incarnation) {
+  proto::Holder holder;
+  holder.set_replica_id(replica_id);
+  holder.set_incarnation(incarnation);
+  return holder;
+}
+
+HolderVote PeerGroup::MakeOwnVote(Task<Status> is_holder) const {
+  if (!(co_await is_holder).ok() || !state_.IsCaughtUp()) co_return std::nullopt;
+  co_return MakeHolder(state_.GetReplicaId(), context_.incarnation);
+}
+
+// Whichever replica acknowledged a write has that version, or caught up past it after a restart.
+// So a round in which all replicas answer, and none is ahead, covers every earlier acknowledgement.
+Task<> PeerGroup::RunHeartbeats() {
+  Clock& clock = context_.runtime.clock;
+  while (true) {
+    const TimePoint start_time = clock.GetTime();
+    const bool was_caught_up = state_.IsCaughtUp();
+    is_agreement_requested_ = false;
+    size_t pending_count = peers_.size();
+    size_t agreeing_count = 0;
+    TaskScope calls;
+    for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, pending_count, agreeing_count));
+    while (pending_count > 0) co_await heartbeat_changed_.Wait();
+    const bool is_agreed = was_caught_up && agreeing_count == peers_.size();
+    if (is_agreed) state_.MarkAgreed(start_time);
+    // Two replicas that keep failing each other's heartbeats must not trigger each other at once.
+    co_await SleepUntil(clock, start_time + (is_agreed ? 1 : 10) * kMinHeartbeatInterval);
+    co_await heartbeat_changed_.WaitUntil(clock, start_time + kHeartbeatInterval,
+                                          [this] { return is_agreement_requested_; });
+  }
+}
+
+Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& pending_count, size_t& agreeing_count) {
+  const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
+  peer.is_responding = response.ok();
+  if (response.ok() && response->state().is_caught_up() &&
+      response->membership_digest() == ComputeMembershipDigest() &&
+      response->state().update().version() <= state_.GetVersion()) {
+    ++agreeing_count;
+  }
+  --pending_count;
+  heartbeat_changed_.NotifyAll();
+}
+
+}  // namespace waybill

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <vector>
+
+#include "replica/coordinator_session.h"
+#include "replica/holder_poll.h"
+
+namespace waybill {
+
+// Another replica of the shard, as its last message described it.
+struct Peer {
+  ReplicaId replica_id = 0;
+  NodeId node_id = 0;
+  LogIndex incarnation = 0;
+  LogIndex version = 0;
+  bool is_responding = false;  // Whether the last heartbeat to it succeeded.
+  bool is_caught_up = false;
+  bool can_commit = false;
+};
+
+// A replica's view of its peers. Every message between replicas carries the sender's standing and
+// its newest edits; heartbeats fill the gaps.
+class PeerGroup {
+ public:
+  PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession& session);
+
+  void Start();
+
+  // The elements never move.
+  std::vector<Peer>& GetPeers() { return peers_; }
+  Peer* FindPeer(NodeId node_id);
+  // The returned view is valid until the topology changes.
+  Recipient GetRecipient(const Peer& peer) const;
+  bool IsReachable(const Peer& peer) const;
+  // Whether the peer can be expected to become a holder.
+  bool IsUsable(const Peer& peer) const;
+
+  // Why this replica cannot commit now, or OK.
+  Status CheckCanCommit() const;
+  // Makes CheckCanCommit fail for a while, so that another replica takes over.
+  void SuspendCommits(Status cause);
+  // The nodes whose replica can commit, in assignment order starting at first_node_id.
+  std::vector<NodeId> ListCommitters(NodeId first_node_id);
+  // The replica that should commit inserts, or 0 if none can.
+  NodeId ChooseWriter();
+
+  // Starts a heartbeat round soon, which may advance ShardState::GetFreshTime.
+  void RequestAgreement();
+
+  // Returns the sender, or an error if it is not a current replica of the shard.
+  StatusOr<Peer*> AcceptState(const proto::PeerState& state);
+  void FillState(const Peer& recipient, proto::PeerState* state) const;
+  uint64_t ComputeMembershipDigest() const;
+
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> Call(Method<Request, Response> method, Peer& peer, Request request,
+                                Duration timeout) {
+    const Recipient recipient = GetRecipient(peer);
+    if (recipient.address.empty()) {
+      co_return MakeError(StatusCode::kUnavailable, "node {} has not registered", peer.node_id);
+    }
+    FillState(peer, request.mutable_state());
+    auto response = co_await context_.rpc.Call(method, recipient, request, timeout);
+    if (response.ok()) CO_RETURN_IF_ERROR(AcceptState(response->state()).status());
+    co_return response;
+  }
+
+  template <typename Request>
+  HolderVote RequestVote(Method<Request, proto::HoldResponse> method, Peer& peer, Request request,
+                         Duration timeout) {
+    const auto response = co_await Call(method, peer, std::move(request), timeout);
+    if (!response.ok() || !response->is_holder()) co_return std::nullopt;
+    co_return MakeHolder(peer.replica_id, response->state().incarnation());
+  }
+
+  // This replica's vote, which is positive if is_holder resolves to OK.
+  HolderVote MakeOwnVote(Task<Status> is_holder) const;
+
+ private:
+  static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
+  LogIndex GetHighestIncarnation(const Peer& peer) const;
+  Task<> RunHeartbeats();
+  Task<> SendHeartbeat(Peer& peer, size_t& pending_count, size_t& agreeing_count);
+
+  NodeContext& context_;
+  ShardState& state_;
+  CoordinatorSession& session_;
+  std::vector<NodeId> assignment_order_;
+  std::vector<Peer> peers_;
+
+  Status suspension_cause_;
+  TimePoint suspension_end_ = TimePoint::min();
+  bool is_agreement_requested_ = false;
+
+  Signal heartbeat_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,54 @@
+#include "replica/reconciliation_plan.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+bool CanStillCommit(const UnlistedPart& part, const ShardState& state, const Topology& topology) {
+  if (part.state == UnlistedPart::State::kRetired) return false;
+  // Only its creator commits a part, and only until that node registers again.
+  const PartId id = part.entry.part.id;
+  const proto::Process* creator = topology.FindProcess(id.GetCreator());
+  if (creator != nullptr && creator->incarnation() > id.incarnation &&
+      creator->incarnation() <= state.GetKnownIndex()) {
+    return false;
+  }
+  if (part.state == UnlistedPart::State::kPendingInsert) {
+    return state.GetManifest().GetHeadVersion() <= part.expected_head_version;
+  }
+  return std::ranges::all_of(
+      part.inputs, [&](PartId input) { return state.GetManifest().FindEntry(input) != nullptr; });
+}
+
+}  // namespace
+
+ReconciliationPlan PlanReconciliation(const ShardState& state, const Topology& topology,
+                                      LogIndex incarnation) {
+  ReconciliationPlan plan;
+  plan.is_caught_up = state.GetKnownIndex() >= incarnation;
+  for (const PartId id : state.GetIncompleteParts()) {
+    const LivePart* part = state.GetIndex().FindPart(id);
+    if (!part->stored) plan.parts_to_fetch.push_back(part);
+    if (!part->is_unavailable && part->entry.insert_versions.first <= incarnation) {
+      plan.is_caught_up = false;
+    }
+  }
+  std::ranges::stable_sort(plan.parts_to_fetch, std::greater(),
+                           [](const LivePart* part) { return part->entry.level; });
+
+  for (const auto& [id, part] : state.GetUnlistedParts()) {
+    if (CanStillCommit(part, state, topology)) continue;
+    const ManifestEntry& entry = part.entry;
+    if (part.state == UnlistedPart::State::kPendingInsert) {
+      plan.parts_to_quarantine.emplace_back(id, part.has_seen_all_edits
+                                                    ? QuarantineReason::kUncommitted
+                                                    : QuarantineReason::kUnknown);
+    } else if (state.HoldsRows(entry.insert_versions, entry.visible_range, entry.part.time_range)) {
+      plan.parts_to_delete.push_back(id);
+    }
+  }
+  return plan;
+}
+
+}  // namespace waybill

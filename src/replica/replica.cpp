@@ -1,0 +1,159 @@
+#include "replica/replica.h"
+
+namespace waybill {
+namespace {
+
+// The promised second, less a margin for clocks that run at different rates.
+constexpr Duration kMaxStaleness = 990ms;
+// A coordinator usually answers sooner. After this the replicas are asked as well.
+constexpr Duration kAgreementDelay = 20ms;
+constexpr Duration kFreshnessTimeout = 700ms;
+
+}  // namespace
+
+Replica::Replica(NodeContext& context, CoordinatorSession& session, const proto::Shard& shard,
+                 ReplicaId replica_id, std::optional<RecoveredJournal> journal)
+    : context_(context),
+      session_(session),
+      state_(context, shard, replica_id, std::move(journal)),
+      peers_(context, state_, session),
+      fetcher_(context, state_, peers_),
+      reconciler_(context, state_, fetcher_),
+      writer_(context, state_, session, peers_, reconciler_),
+      merger_(context, state_, session, peers_, fetcher_, reconciler_) {}
+
+void Replica::Start() {
+  state_.StartJournal();
+  reconciler_.Start();
+  peers_.Start();
+  writer_.Start();
+  merger_.Start();
+}
+
+Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
+  if (!state_.IsCaughtUp()) {
+    co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up",
+                        state_.GetShardId());
+  }
+  const proto::Consistency consistency = options.consistency();
+  const LogIndex token_index = options.token_index();
+  const TimePoint arrival_time = context_.GetTime();
+  const TimePoint deadline = arrival_time + kFreshnessTimeout;
+  while (true) {
+    const bool is_current = state_.GetCurrentTime() >= arrival_time;
+    if (is_current && state_.GetKnownIndex() < token_index) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "the token was not issued by this cluster: its version {:#x} is above "
+                          "the newest one, {:#x}",
+                          token_index, state_.GetKnownIndex());
+    }
+    const bool covers_token =
+        state_.GetKnownIndex() >= token_index || state_.GetFreshTime() >= arrival_time;
+    const bool is_fresh = consistency == proto::CONSISTENCY_STRONG
+                              ? is_current
+                              : consistency == proto::CONSISTENCY_STALE ||
+                                    state_.GetFreshTime() >= arrival_time - kMaxStaleness;
+    if (covers_token && is_fresh) co_return OkStatus();
+
+    const TimePoint now = context_.GetTime();
+    if (now >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "the replica of shard {} cannot confirm that it is up to date: {}",
+                          state_.GetShardId(),
+                          session_.GetLastError().ok() ? "no coordinator answered"
+                                                       : GetMessage(session_.GetLastError()));
+    }
+    if (is_fresh) {
+      session_.RequestIndex(token_index);
+    } else {
+      session_.RequestCurrentTime(arrival_time);
+    }
+    if (consistency != proto::CONSISTENCY_STRONG &&
+        (now >= arrival_time + kAgreementDelay || !session_.GetLastError().ok())) {
+      peers_.RequestAgreement();
+    }
+    co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock,
+                                                std::min(deadline, now + kAgreementDelay));
+  }
+}
+
+StatusOr<std::vector<VisiblePart>> Replica::SelectParts(HashRange hash_range,
+                                                        TimeRange time_range) const {
+  const PartIndex::PartList parts = state_.GetIndex().SelectParts(hash_range, time_range);
+  std::vector<VisiblePart> pinned_parts;
+  pinned_parts.reserve(parts.size());
+  for (const LivePart* part : parts) {
+    if (!part->stored) {
+      return MakeError(StatusCode::kUnavailable, "part {} of shard {} is missing",
+                       part->entry.part.id, state_.GetShardId());
+    }
+    pinned_parts.push_back(part->Pin());
+  }
+  return pinned_parts;
+}
+
+proto::ListPartsResponse Replica::ListParts() const {
+  proto::ListPartsResponse response;
+  for (const auto& [id, part] : state_.GetIndex().GetParts()) {
+    proto::ListedPart* listed = response.add_parts();
+    ToProto(part.entry, listed->mutable_entry());
+    listed->set_is_missing(!part.stored);
+    if (part.stored) listed->set_path(part.stored->path);
+  }
+  return response;
+}
+
+Task<Status> Replica::FillResponse(proto::HeartbeatRequest /*request*/,
+                                   proto::HeartbeatResponse& response) {
+  response.set_membership_digest(peers_.ComputeMembershipDigest());
+  co_return OkStatus();
+}
+
+Task<Status> Replica::FillResponse(proto::ReplicateRequest request, proto::HoldResponse& response) {
+  return FillVote(StoreInsertPart(std::move(request)), response);
+}
+
+Task<Status> Replica::FillResponse(proto::ConfirmRowsRequest request,
+                                   proto::HoldResponse& response) {
+  return FillVote(writer_.WaitUntilRowsHeld(std::move(request)), response);
+}
+
+Task<Status> Replica::FillResponse(proto::AdoptMergeRequest request,
+                                   proto::HoldResponse& response) {
+  return FillVote(merger_.AdoptMerge(std::move(request)), response);
+}
+
+Task<Status> Replica::FillResponse(proto::FetchPartRequest request,
+                                   proto::FetchPartResponse& response) {
+  const PartId id = FromProto(request.id());
+  auto chunk = co_await fetcher_.ReadChunk(id, request.offset());
+  if (chunk.ok()) {
+    response.set_chunk(*std::move(chunk));
+  } else if (chunk.status().code() == StatusCode::kDataLoss) {
+    reconciler_.ReportReadError(id, chunk.status());
+  } else {
+    co_return chunk.status();
+  }
+  co_return OkStatus();
+}
+
+// A refusal is a response, not an error, because its state tells the caller what it has missed.
+Task<Status> Replica::FillVote(Task<Status> is_holder, proto::HoldResponse& response) {
+  response.set_is_holder((co_await peers_.MakeOwnVote(std::move(is_holder))).has_value());
+  co_return OkStatus();
+}
+
+Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
+  CO_ASSIGN_OR_RETURN(auto part, Part::OpenFromMemory(std::move(*request.mutable_part())));
+  const PartInfo& info = part->GetInfo();
+  if (part->GetClusterId() != context_.topology->GetClusterId() ||
+      !state_.GetHashRange().Contains(info.hash_range)) {
+    co_return MakeError(StatusCode::kFailedPrecondition, "part {} does not belong to shard {}",
+                        info.id, state_.GetShardId());
+  }
+  CO_ASSIGN_OR_RETURN(auto stored,
+                      state_.AddInsertPart(std::move(part), request.expected_head_version()));
+  co_return co_await context_.store.WaitUntilDurable(std::move(stored));
+}
+
+}  // namespace waybill

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "replica/merger.h"
+#include "replica/writer.h"
+
+namespace waybill {
+
+// One shard's replica on this node: it connects the components and answers for them.
+class Replica {
+ public:
+  Replica(NodeContext& context, CoordinatorSession& session, const proto::Shard& shard,
+          ReplicaId replica_id, std::optional<RecoveredJournal> journal);
+
+  // Call it after a current coordinator has updated the manifest.
+  void Start();
+
+  ShardState& GetState() { return state_; }
+
+  // As in SnapshotProvider.
+  Task<Status> WaitUntilFresh(const proto::ReadOptions& options);
+  StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range, TimeRange time_range) const;
+  void ReportReadError(PartId id, const Status& error) { reconciler_.ReportReadError(id, error); }
+
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request) {
+    return writer_.HandleWrite(std::move(request));
+  }
+  proto::ListPartsResponse ListParts() const;
+
+  // Answers a request from another replica of the shard.
+  template <typename Response, typename Request>
+  Task<StatusOr<Response>> HandlePeerRequest(Request request) {
+    CO_ASSIGN_OR_RETURN(const Peer* peer, peers_.AcceptState(request.state()));
+    Response response;
+    CO_RETURN_IF_ERROR(co_await FillResponse(std::move(request), response));
+    peers_.FillState(*peer, response.mutable_state());
+    co_return response;
+  }
+
+ private:
+  Task<Status> FillResponse(proto::HeartbeatRequest request, proto::HeartbeatResponse& response);
+  Task<Status> FillResponse(proto::ReplicateRequest request, proto::HoldResponse& response);
+  Task<Status> FillResponse(proto::ConfirmRowsRequest request, proto::HoldResponse& response);
+  Task<Status> FillResponse(proto::AdoptMergeRequest request, proto::HoldResponse& response);
+  Task<Status> FillResponse(proto::FetchPartRequest request, proto::FetchPartResponse& response);
+  Task<Status> FillVote(Task<Status> is_holder, proto::HoldResponse& response);
+  Task<Status> StoreInsertPart(proto::ReplicateRequest request);
+
+  NodeContext& context_;
+  CoordinatorSession& session_;
+  ShardState state_;
+  PeerGroup peers_;
+  PartFetcher fetcher_;
+  Reconciler reconciler_;
+  Writer writer_;
+  Merger merger_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,188 @@
+#include "replica/replica_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id) {
+  const auto assignment =
+      std::ranges::find(shard.replicas(), node_id, &proto::ReplicaAssignment::node_id);
+  return assignment == shard.replicas().end() ? nullptr : &*assignment;
+}
+
+}  // namespace
+
+Status CheckJournalOwners(const std::vector<RecoveredJournal>& journals, const Topology& topology,
+                          NodeId node_id) {
+  for (const RecoveredJournal& journal : journals) {
+    const JournalIdentity& identity = journal.identity;
+    const proto::Shard* shard = topology.FindShard(identity.shard_id);
+    const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, node_id);
+    if (identity.cluster_id == topology.GetClusterId() && assignment != nullptr &&
+        assignment->replica_id() == identity.replica_id) {
+      continue;
+    }
+    return MakeError(
+        StatusCode::kFailedPrecondition,
+        "it holds replica {} of shard {} of cluster {:016x}, which cluster {:016x} does not assign "
+        "to node '{}'; start this node with its own data directory or with an empty one",
+        identity.replica_id, identity.shard_id, identity.cluster_id, topology.GetClusterId(),
+        topology.FindProcess(node_id)->name());
+  }
+  return OkStatus();
+}
+
+// The session and the replicas refer to each other.
+ReplicaSet::~ReplicaSet() {
+  if (session_) session_->Stop();
+}
+
+void ReplicaSet::AddMethods(RpcServer& server) {
+  server.AddMethod(kWriteMethod,
+                   [this](proto::WriteRequest request) { return HandleWrite(std::move(request)); });
+  server.AddMethod(kListPartsMethod, [this](proto::ListPartsRequest request) {
+    return HandleListParts(std::move(request));
+  });
+  const auto add_peer_method =
+      [&]<typename Request, typename Response>(Method<Request, Response> method) {
+        server.AddMethod(method, [this](Request request) {
+          return HandlePeerRequest<Response>(std::move(request));
+        });
+      };
+  add_peer_method(kHeartbeatMethod);
+  add_peer_method(kReplicateMethod);
+  add_peer_method(kConfirmRowsMethod);
+  add_peer_method(kAdoptMergeMethod);
+  add_peer_method(kFetchPartMethod);
+}
+
+Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
+                         CoordinatorSession::Callbacks callbacks,
+                         std::vector<RecoveredJournal> journals) {
+  session_.emplace(context, coordinators, std::move(callbacks));
+  std::set<PartId> retired_parts;
+  for (const RecoveredJournal& journal : journals) {
+    retired_parts.insert(journal.retired_parts.begin(), journal.retired_parts.end());
+  }
+  std::vector<ShardState*> states;
+  for (const proto::Shard& shard : context.topology->GetMessage().shards()) {
+    const auto* assignment = FindAssignment(shard, context.node_id);
+    if (assignment == nullptr) continue;
+    std::optional<RecoveredJournal> own_journal;
+    for (RecoveredJournal& journal : journals) {
+      if (journal.identity.shard_id == shard.id()) own_journal = std::move(journal);
+    }
+    replicas_.push_back(std::make_unique<Replica>(
+        context, *session_, shard, assignment->replica_id(), std::move(own_journal)));
+    states.push_back(&replicas_.back()->GetState());
+  }
+
+  const TimePoint start_time = context.GetTime();
+  session_->Start(states);
+  for (ShardState* state : states) {
+    while (state->GetCurrentTime() < start_time) co_await state->GetChangeSignal().Wait();
+  }
+  for (const PartId id : context.store.ListParts()) {
+    if (!IsKnownPart(id)) co_await AssignRecoveredPart(context, id, retired_parts.contains(id));
+  }
+  context.store.StartMaintenance();
+  for (const auto& replica : replicas_) replica->Start();
+  is_serving_ = true;
+}
+
+bool ReplicaSet::IsKnownPart(PartId id) const {
+  return std::ranges::any_of(
+      replicas_, [&](const auto& replica) { return replica->GetState().IsKnownPart(id); });
+}
+
+Task<> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired) {
+  const auto description = co_await context.store.DescribePart(id);
+  if (IsKnownPart(id) || !context.store.HasPart(id)) co_return;
+  const auto quarantine = [&](QuarantineReason reason, std::string detail) {
+    spdlog::warn("quarantining part {}: {}", id, detail);
+    context.store.QuarantinePart(id, {0, reason, std::move(detail)});
+  };
+  if (!description.ok()) {
+    if (description.status().code() == StatusCode::kDataLoss) {
+      quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
+    } else {
+      spdlog::warn("leaving the unlisted part {} in place: {}", id, description.status());
+    }
+    co_return;
+  }
+  const PartInfo& info = description->info;
+  const auto owner = std::ranges::find_if(replicas_, [&](const auto& replica) {
+    return replica->GetState().GetHashRange().Contains(info.hash_range);
+  });
+  if (description->cluster_id != context.topology->GetClusterId() || owner == replicas_.end()) {
+    quarantine(QuarantineReason::kForeign,
+               fmt::format("it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
+                           info.hash_range.first, info.hash_range.last, description->cluster_id));
+  } else if (info.id != id) {
+    quarantine(QuarantineReason::kUnknown, fmt::format("the file holds part {}", info.id));
+  } else {
+    (*owner)->GetState().AddRecoveredPart(info, is_retired);
+  }
+}
+
+bool ReplicaSet::IsReady() const {
+  return is_serving_ && std::ranges::all_of(replicas_, [](const auto& replica) {
+           return replica->GetState().IsCaughtUp();
+         });
+}
+
+StatusOr<Replica*> ReplicaSet::FindReplica(ShardId shard_id) const {
+  if (!is_serving_) return MakeError(StatusCode::kUnavailable, "the node is starting");
+  for (const auto& replica : replicas_) {
+    if (replica->GetState().GetShardId() == shard_id) return replica.get();
+  }
+  return MakeError(StatusCode::kUnavailable, "the node has no replica of shard {}", shard_id);
+}
+
+StatusOr<Replica*> ReplicaSet::FindReplica(HashRange hash_range) const {
+  if (!is_serving_) return MakeError(StatusCode::kUnavailable, "the node is starting");
+  for (const auto& replica : replicas_) {
+    if (replica->GetState().GetHashRange().Contains(hash_range)) return replica.get();
+  }
+  return MakeError(StatusCode::kUnavailable, "the node has no replica for hashes [{:#x}, {:#x}]",
+                   hash_range.first, hash_range.last);
+}
+
+Task<Status> ReplicaSet::WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(hash_range));
+  co_return co_await replica->WaitUntilFresh(options);
+}
+
+StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
+                                                           TimeRange time_range) {
+  ASSIGN_OR_RETURN(const Replica* const replica, FindReplica(hash_range));
+  return replica->SelectParts(hash_range, time_range);
+}
+
+void ReplicaSet::ReportReadError(PartId id, const Status& error) {
+  for (const auto& replica : replicas_) {
+    if (replica->GetState().IsKnownPart(id)) replica->ReportReadError(id, error);
+  }
+}
+
+Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest request) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(FromProto(request.hash_range())));
+  co_return co_await replica->HandleWrite(std::move(request));
+}
+
+Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
+    proto::ListPartsRequest request) {
+  CO_ASSIGN_OR_RETURN(const Replica* const replica, FindReplica(request.shard_id()));
+  co_return replica->ListParts();
+}
+
+template <typename Response, typename Request>
+Task<StatusOr<Response>> ReplicaSet::HandlePeerRequest(Request request) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(request.state().shard_id()));
+  co_return co_await replica->template HandlePeerRequest<Response>(std::move(request));
+}
+
+}  // namespace waybill

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "replica/replica.h"
+#include "replica/snapshot_provider.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+
+// Fails, naming both sides, unless topology assigns each journal's replica to node_id.
+Status CheckJournalOwners(const std::vector<RecoveredJournal>& journals, const Topology& topology,
+                          NodeId node_id);
+
+// The replicas on one node. Until Start has finished, every request gets kUnavailable.
+class ReplicaSet : public SnapshotProvider {
+ public:
+  ReplicaSet() = default;
+  ~ReplicaSet() override;
+
+  void AddMethods(RpcServer& server);
+
+  // Creates the replicas that the topology assigns to the node, updates their manifests, accounts
+  // for every stored part, and then serves.
+  Task<> Start(NodeContext& context, CoordinatorClient& coordinators,
+               CoordinatorSession::Callbacks callbacks, std::vector<RecoveredJournal> journals);
+
+  bool IsReady() const;
+
+  Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override;
+  StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
+                                                 TimeRange time_range) override;
+  void ReportReadError(PartId id, const Status& error) override;
+
+ private:
+  StatusOr<Replica*> FindReplica(ShardId shard_id) const;
+  StatusOr<Replica*> FindReplica(HashRange hash_range) const;
+  bool IsKnownPart(PartId id) const;
+  Task<> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired);
+
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
+  Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
+  template <typename Response, typename Request>
+  Task<StatusOr<Response>> HandlePeerRequest(Request request);
+
+  std::optional<CoordinatorSession> session_;
+  std::vector<std::unique_ptr<Replica>> replicas_;
+  bool is_serving_ = false;
+};
+
+}  // namespace waybill

@@ -1,0 +1,129 @@
+#include "replica/row_batch.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// Carries the hash, so that most comparisons do not touch the row.
+struct SortKey {
+  uint64_t hash;
+  RowView row;
+  size_t batch_index;
+
+  bool operator<(const SortKey& other) const {
+    return hash != other.hash ? hash < other.hash : row < other.row;
+  }
+  bool operator==(const SortKey& other) const { return hash == other.hash && row == other.row; }
+};
+
+}  // namespace
+
+StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range) {
+  auto batch = std::make_shared<RowBatch>();
+  batch->bytes_ = std::move(bytes);
+  ASSIGN_OR_RETURN(batch->rows_, ParseRows(batch->bytes_));
+  batch->input_row_count_ = batch->rows_.size();
+
+  std::vector<SortKey> keys;
+  keys.reserve(batch->rows_.size());
+  for (const RowView row : batch->rows_) {
+    if (!hash_range.Contains(row.GetHash())) {
+      return MakeError(StatusCode::kInvalidArgument, "row hash {:#x} is outside [{:#x}, {:#x}]",
+                       row.GetHash(), hash_range.first, hash_range.last);
+    }
+    keys.push_back({row.GetHash(), row, 0});
+  }
+  std::sort(keys.begin(), keys.end());
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+
+  batch->rows_.clear();
+  batch->digests_.reserve(keys.size());
+  TimeRange time_range = TimeRange::MakeEmpty();
+  for (const SortKey& key : keys) {
+    batch->rows_.push_back(key.row);
+    batch->digests_.push_back(key.row.ComputeDigest());
+    const int64_t time_us = key.row.GetTime();
+    batch->day_ranges_.try_emplace(GetDay(time_us), TimeRange::MakeEmpty())
+        .first->second.Include(time_us);
+    time_range.Include(time_us);
+  }
+  batch->day_ranges_[PartIndex::kMixedDays] = time_range;
+  return batch;
+}
+
+bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
+  return std::ranges::any_of(rows_, [&](RowView row) {
+    return entry.part.time_range.Contains(row.GetTime()) &&
+           entry.visible_range.Contains(row.GetHash());
+  });
+}
+
+StatusOr<std::vector<VisiblePart>> RowBatch::SelectCandidates(const PartIndex& index,
+                                                              LogIndex checked_version) const {
+  std::vector<VisiblePart> candidates;
+  for (const auto& [day_key, time_range] : day_ranges_) {
+    const auto day = index.GetDays().find(day_key);
+    if (day == index.GetDays().end() || day->second.last_insert_version <= checked_version) {
+      continue;
+    }
+    for (const LivePart* part : day->second.parts) {
+      const ManifestEntry& entry = part->entry;
+      if (entry.insert_versions.last <= checked_version ||
+          !entry.part.time_range.Overlaps(time_range)) {
+        continue;
+      }
+      if (part->stored) {
+        candidates.push_back(part->Pin());
+      } else if (HasRowWithin(entry)) {
+        return MakeError(StatusCode::kUnavailable,
+                         "part {}, which may hold these events, is missing", entry.part.id);
+      }
+    }
+  }
+  return candidates;
+}
+
+Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode) {
+  std::vector<uint32_t> indexes;
+  if (!rows_.empty()) RETURN_IF_ERROR(part.FindRows(rows_, digests_, mode, indexes));
+  if (indexes.empty()) return OkStatus();
+  std::vector<bool> is_stored(rows_.size());
+  for (const uint32_t index : indexes) is_stored[index] = true;
+  size_t kept_count = 0;
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    if (is_stored[index]) {
+      stored_hash_range_.Include(rows_[index].GetHash());
+      stored_time_range_.Include(rows_[index].GetTime());
+    } else {
+      rows_[kept_count] = rows_[index];
+      digests_[kept_count++] = digests_[index];
+    }
+  }
+  rows_.resize(kept_count);
+  digests_.resize(kept_count);
+  return OkStatus();
+}
+
+StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
+                                   std::span<const std::shared_ptr<RowBatch>> batches) {
+  std::vector<SortKey> keys;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    for (const RowView row : batches[index]->GetRows()) keys.push_back({row.GetHash(), row, index});
+  }
+  if (batches.size() > 1) {
+    std::stable_sort(keys.begin(), keys.end());
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  }
+  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
+  std::vector<RowView> rows;
+  rows.reserve(keys.size());
+  for (const SortKey& key : keys) {
+    rows.push_back(key.row);
+    ++group.inserted_counts[key.batch_index];
+  }
+  ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(identity, rows)));
+  return group;
+}
+
+}  // namespace waybill

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "part/part_writer.h"
+#include "replica/part_index.h"
+
+namespace waybill {
+
+// The rows of one write request. Rows that turn out to be stored already are removed from it.
+class RowBatch {
+ public:
+  // Checks, sorts and deduplicates the concatenated rows, which must lie within hash_range.
+  static StatusOr<std::shared_ptr<RowBatch>> Parse(std::string bytes, HashRange hash_range);
+
+  // Includes the rows that have been removed.
+  size_t GetInputRowCount() const { return input_row_count_; }
+  size_t GetByteCount() const { return bytes_.size(); }
+  std::span<const RowView> GetRows() const { return rows_; }
+  // Hulls of the rows that were found in stored parts. Empty if there are none.
+  HashRange GetStoredHashRange() const { return stored_hash_range_; }
+  TimeRange GetStoredTimeRange() const { return stored_time_range_; }
+
+  // Pins the parts that may hold one of the rows and have rows inserted after checked_version.
+  // Fails with kUnavailable if one of them is missing.
+  StatusOr<std::vector<VisiblePart>> SelectCandidates(const PartIndex& index,
+                                                      LogIndex checked_version) const;
+  // Removes the rows that part contains. Changes nothing if it fails.
+  Status RemoveStoredRows(const Part& part, ReadMode mode);
+
+ private:
+  bool HasRowWithin(const ManifestEntry& entry) const;
+
+  std::string bytes_;
+  size_t input_row_count_ = 0;
+  std::vector<RowView> rows_;
+  std::vector<uint64_t> digests_;
+  // The hull of each UTC day's rows, and under PartIndex::kMixedDays that of all rows.
+  absl::btree_map<int64_t, TimeRange> day_ranges_;
+  HashRange stored_hash_range_ = HashRange::MakeEmpty();
+  TimeRange stored_time_range_ = TimeRange::MakeEmpty();
+};
+
+struct GroupPart {
+  std::shared_ptr<const Part> part;
+  // For each batch, how many of its rows are not in an earlier batch of the group too.
+  std::vector<uint64_t> inserted_counts;
+};
+
+// Encodes the union of the batches' rows, which must not be empty.
+StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
+                                   std::span<const std::shared_ptr<RowBatch>> batches);
+
+}  // namespace waybill

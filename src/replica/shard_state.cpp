@@ -1,0 +1,309 @@
+#include "replica/shard_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// A peer that is further behind catches up from the coordinator.
+constexpr size_t kRecentEditCount = 64;
+// Under load a replica always lacks the newest part for a moment, which is not worth reporting.
+constexpr Duration kMissingReportDelay = 2s;
+constexpr int kMaxReportedUnavailableParts = 16;
+
+}  // namespace
+
+ShardState::ShardState(NodeContext& context, const proto::Shard& shard, ReplicaId replica_id,
+                       std::optional<RecoveredJournal> journal)
+    : context_(context),
+      shard_id_(shard.id()),
+      replica_id_(replica_id),
+      hash_range_(FromProto(shard.hash_range())) {
+  if (!journal) return;
+  manifest_ = std::move(journal->manifest);
+  position_ = journal->position;
+  for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
+}
+
+void ShardState::FillCursor(proto::ShardCursor* cursor) const {
+  cursor->set_shard_id(shard_id_);
+  cursor->set_version(GetVersion());
+  *cursor->mutable_position() = position_;
+}
+
+void ShardState::ApplyUpdate(const proto::ManifestUpdate& update) {
+  if (update.version() <= GetVersion() && update.position().index() <= GetKnownIndex()) return;
+  const auto advance_position = [&] {
+    if (update.version() == GetVersion() && update.position().index() > GetKnownIndex()) {
+      position_ = update.position();
+    }
+  };
+  if (update.snapshot().version() > GetVersion()) {
+    ApplySnapshot(update.snapshot());
+    advance_position();
+    if (journal_) RewriteJournal();
+  }
+  for (const proto::ShardEdit& edit : update.edits()) {
+    if (edit.previous_version() != GetVersion() || !ApplyEdit(edit)) continue;
+    advance_position();
+    if (journal_) journal_->AppendEdit(edit, position_);
+  }
+  advance_position();
+  if (journal_ && journal_->NeedsRewrite()) RewriteJournal();
+  changed_.NotifyAll();
+}
+
+void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
+  const Manifest previous = std::exchange(manifest_, Manifest(snapshot));
+  recent_edits_.clear();
+  for (auto& [id, part] : unlisted_parts_) part.has_seen_all_edits = false;
+  for (const auto& [id, entry] : previous.GetEntries()) {
+    if (manifest_.FindEntry(id) == nullptr) RetirePart(id);
+  }
+  for (const auto& [id, entry] : manifest_.GetEntries()) {
+    if (previous.FindEntry(id) == nullptr) ListPart(entry);
+  }
+}
+
+bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
+  if (const Status status = manifest_.ApplyEdit(edit); !status.ok()) {
+    spdlog::error("shard {}: cannot apply edit {}: {}", shard_id_, edit.version(), status);
+    return false;
+  }
+  // Adding first keeps a day's statistics when a merge replaces all of its parts.
+  for (const proto::ManifestEntry& added : edit.added()) {
+    const ManifestEntry entry = FromProto(added);
+    ListPart(entry);
+    if (entry.level == 1) last_merger_ = entry.part.id.GetCreator();
+  }
+  for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
+  recent_edits_.push_back(edit);
+  if (recent_edits_.size() > kRecentEditCount) recent_edits_.pop_front();
+  return true;
+}
+
+void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const {
+  update->set_shard_id(shard_id_);
+  update->set_version(GetVersion());
+  *update->mutable_position() = position_;
+  auto edit = std::ranges::lower_bound(recent_edits_, known_version, {},
+                                       &proto::ShardEdit::previous_version);
+  if (edit == recent_edits_.end() || edit->previous_version() != known_version) return;
+  for (; edit != recent_edits_.end(); ++edit) *update->add_edits() = *edit;
+}
+
+void ShardState::StartJournal() {
+  const Topology& topology = *context_.topology;
+  journal_.emplace(context_.runtime, context_.data_directory,
+                   JournalIdentity{topology.GetClusterId(), shard_id_, replica_id_},
+                   topology.GetFormats());
+  RewriteJournal();
+}
+
+void ShardState::RewriteJournal() {
+  std::vector<PartId> retired_parts = context_.store.ListResidualParts();
+  for (const auto& [id, part] : unlisted_parts_) {
+    if (part.state == UnlistedPart::State::kRetired) retired_parts.push_back(id);
+  }
+  journal_->Rewrite(manifest_, position_, retired_parts);
+}
+
+void ShardState::ListPart(const ManifestEntry& entry) {
+  unlisted_parts_.erase(entry.part.id);
+  AttachStoredPart(index_.InsertPart(entry, context_.GetTime()));
+}
+
+void ShardState::RetirePart(PartId id) {
+  if (context_.store.HasPart(id)) unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry};
+  incomplete_parts_.erase(id);
+  index_.ErasePart(id);
+}
+
+void ShardState::AttachStoredPart(LivePart& part) {
+  const PartId id = part.entry.part.id;
+  auto stored = context_.store.FindPart(part.entry.part);
+  if (stored.ok()) {
+    part.stored = *std::move(stored);
+    part.is_unavailable = false;
+  } else if (stored.status().code() == StatusCode::kDataLoss) {
+    QuarantinePart(id, QuarantineReason::kCorrupt, std::string(GetMessage(stored.status())));
+  }
+  if (part.stored && part.stored->is_durable) {
+    incomplete_parts_.erase(id);
+    return;
+  }
+  incomplete_parts_.insert(id);
+  if (part.stored) tasks_.Spawn(WaitForSync(id, part.stored));
+}
+
+Task<> ShardState::WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored) {
+  const Status status = co_await context_.store.WaitUntilDurable(stored);
+  LivePart* part = index_.FindPart(id);
+  if (part == nullptr || part->stored != stored) co_return;
+  if (status.ok()) {
+    incomplete_parts_.erase(id);
+  } else {
+    part->stored = nullptr;
+  }
+  changed_.NotifyAll();
+}
+
+bool ShardState::IsKnownPart(PartId id) const {
+  return index_.FindPart(id) != nullptr || unlisted_parts_.contains(id);
+}
+
+std::shared_ptr<const StoredPart> ShardState::FindStoredPart(PartId id) const {
+  if (const LivePart* part = index_.FindPart(id)) return part->stored;
+  const auto unlisted = unlisted_parts_.find(id);
+  if (unlisted == unlisted_parts_.end()) return nullptr;
+  return context_.store.FindPart(unlisted->second.entry.part).value_or(nullptr);
+}
+
+bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
+                           TimeRange time_range) const {
+  return std::ranges::none_of(incomplete_parts_, [&](PartId id) {
+    const ManifestEntry& entry = index_.FindPart(id)->entry;
+    return entry.insert_versions.Overlaps(insert_versions) &&
+           entry.visible_range.Overlaps(hash_range) && entry.part.time_range.Overlaps(time_range);
+  });
+}
+
+ManifestEntry ShardState::MakeUnlistedEntry(const PartInfo& info) const {
+  return {.part = info, .visible_range = info.hash_range, .insert_versions = {0, GetVersion()}};
+}
+
+StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
+    std::shared_ptr<const Part> part, LogIndex expected_head_version) {
+  const PartInfo info = part->GetInfo();
+  LivePart* live = index_.FindPart(info.id);
+  if (live == nullptr && manifest_.GetHeadVersion() > expected_head_version) {
+    return MakeError(StatusCode::kUnavailable, "part {} expects head version {}, but it is {}",
+                     info.id, expected_head_version, manifest_.GetHeadVersion());
+  }
+  ASSIGN_OR_RETURN(auto stored, context_.store.AddPart(std::move(part)));
+  if (live == nullptr) {
+    unlisted_parts_[info.id] = {.state = UnlistedPart::State::kPendingInsert,
+                                .entry = MakeUnlistedEntry(info),
+                                .expected_head_version = expected_head_version};
+  } else if (!live->stored) {
+    AttachStoredPart(*live);
+    changed_.NotifyAll();
+  }
+  return stored;
+}
+
+void ShardState::AddPendingMerge(std::span<const ManifestEntry> inputs,
+                                 std::span<const PartInfo> outputs) {
+  std::vector<PartId> input_ids;
+  for (const ManifestEntry& input : inputs) input_ids.push_back(input.part.id);
+  std::ranges::sort(input_ids);
+  const auto is_input = [&](PartId id) { return std::ranges::binary_search(input_ids, id); };
+  // A process merges an input again only after it has abandoned its earlier merge of that input.
+  const PartId first_id = std::ranges::min(outputs, {}, &PartInfo::id).id;
+  for (auto& [id, part] : unlisted_parts_) {
+    if (part.state == UnlistedPart::State::kPendingMerge && id < first_id &&
+        id.GetCreator() == first_id.GetCreator() && id.incarnation == first_id.incarnation &&
+        std::ranges::any_of(part.inputs, is_input)) {
+      part.state = UnlistedPart::State::kRetired;
+    }
+  }
+  for (const PartInfo& output : outputs) {
+    if (index_.FindPart(output.id) != nullptr) continue;
+    unlisted_parts_[output.id] = {.state = UnlistedPart::State::kPendingMerge,
+                                  .entry = MakeUnlistedEntry(output),
+                                  .inputs = input_ids};
+  }
+  changed_.NotifyAll();
+}
+
+void ShardState::AbandonMerge(std::span<const PartInfo> outputs) {
+  for (const PartInfo& output : outputs) {
+    const auto part = unlisted_parts_.find(output.id);
+    if (part != unlisted_parts_.end()) part->second.state = UnlistedPart::State::kRetired;
+  }
+  changed_.NotifyAll();
+}
+
+void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
+  // Registration voided the earlier run's votes, so no commit counts on a recovered merge output.
+  // A recovered insert part was built on the current head or an earlier one.
+  const bool is_pending = !is_retired && info.id.GetOrigin() == PartOrigin::kInsert;
+  unlisted_parts_[info.id] = {
+      .state = is_pending ? UnlistedPart::State::kPendingInsert : UnlistedPart::State::kRetired,
+      .entry = MakeUnlistedEntry(info),
+      .expected_head_version = manifest_.GetHeadVersion(),
+      .has_seen_all_edits = false};
+}
+
+void ShardState::AddFetchedPart(const PartInfo& info) {
+  if (LivePart* part = index_.FindPart(info.id)) {
+    if (!part->stored) AttachStoredPart(*part);
+  } else {
+    // Only live parts and merge outputs are fetched, so an unknown one was retired meanwhile.
+    unlisted_parts_.try_emplace(info.id, UnlistedPart{.entry = MakeUnlistedEntry(info)});
+  }
+  changed_.NotifyAll();
+}
+
+void ShardState::MarkUnavailable(PartId id) {
+  LivePart* part = index_.FindPart(id);
+  if (part == nullptr || part->stored || part->is_unavailable) return;
+  spdlog::error("shard {}: no reachable replica can supply part {}", shard_id_, id);
+  part->is_unavailable = true;
+  changed_.NotifyAll();
+}
+
+void ShardState::DeleteUnlistedPart(PartId id) {
+  unlisted_parts_.erase(id);
+  if (context_.store.HasPart(id)) context_.store.DeletePart(id);
+}
+
+void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string detail) {
+  if (context_.store.HasPart(id)) {
+    spdlog::warn("shard {}: quarantining part {}: {}", shard_id_, id, detail);
+    context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});
+  }
+  unlisted_parts_.erase(id);
+  if (LivePart* part = index_.FindPart(id)) {
+    part->stored = nullptr;
+    incomplete_parts_.insert(id);
+    changed_.NotifyAll();
+  }
+}
+
+void ShardState::MarkCaughtUp() {
+  spdlog::info("shard {}: caught up at version {:#x} with {} parts", shard_id_, GetVersion(),
+               index_.GetParts().size());
+  is_caught_up_ = true;
+  changed_.NotifyAll();
+}
+
+void ShardState::MarkCurrent(TimePoint time) {
+  current_time_ = std::max(current_time_, time);
+  changed_.NotifyAll();
+}
+
+void ShardState::MarkAgreed(TimePoint time) {
+  agreement_time_ = std::max(agreement_time_, time);
+  changed_.NotifyAll();
+}
+
+void ShardState::FillReport(proto::ReplicaReport* report) const {
+  report->set_shard_id(shard_id_);
+  report->set_is_caught_up(is_caught_up_);
+  report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));
+  const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
+  uint64_t missing_part_count = 0;
+  for (const PartId id : incomplete_parts_) {
+    const LivePart& part = *index_.FindPart(id);
+    if (!is_caught_up_ || part.is_unavailable || part.listed_time < cutoff) ++missing_part_count;
+    if (part.is_unavailable && report->unavailable_parts_size() < kMaxReportedUnavailableParts) {
+      ToProto(id, report->add_unavailable_parts());
+    }
+  }
+  report->set_missing_part_count(missing_part_count);
+}
+
+}  // namespace waybill

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "proto/coordinator.pb.h"
+#include "replica/node_context.h"
+#include "replica/part_index.h"
+#include "storage/manifest_journal.h"
+
+namespace waybill {
+
+// A part that is on this node, or on its way here, but not in the manifest.
+struct UnlistedPart {
+  enum class State : uint8_t {
+    kPendingInsert,  // May still commit, on top of the head of expected_head_version.
+    kPendingMerge,   // May still commit, while all of inputs are live.
+    kRetired,        // Has left the manifest, or is a merge output that cannot count on this copy.
+  };
+
+  State state = State::kRetired;
+  ManifestEntry entry;
+  LogIndex expected_head_version = 0;
+  std::vector<PartId> inputs;
+  // False if this process skipped edits, one of which may have committed the part.
+  bool has_seen_all_edits = true;
+};
+
+// What one replica knows of its shard's manifest, and which of the parts it holds.
+class ShardState {
+ public:
+  ShardState(NodeContext& context, const proto::Shard& shard, ReplicaId replica_id,
+             std::optional<RecoveredJournal> journal);
+
+  ShardId GetShardId() const { return shard_id_; }
+  ReplicaId GetReplicaId() const { return replica_id_; }
+  HashRange GetHashRange() const { return hash_range_; }
+  // Notified after every change that a getter of this class can show.
+  Signal& GetChangeSignal() { return changed_; }
+
+  // The manifest.
+
+  const Manifest& GetManifest() const { return manifest_; }
+  LogIndex GetVersion() const { return manifest_.GetVersion(); }
+  // The shard has no edit after GetVersion() up to this log index.
+  LogIndex GetKnownIndex() const { return position_.index(); }
+  void FillCursor(proto::ShardCursor* cursor) const;
+  // Applies whatever in update is new and follows the current version.
+  void ApplyUpdate(const proto::ManifestUpdate& update);
+  // Includes the edits after known_version if they are all still in memory.
+  void FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const;
+  // Starts to keep the journal. Call it once every recovered part has been accounted for.
+  void StartJournal();
+
+  // The local parts.
+
+  const PartIndex& GetIndex() const { return index_; }
+  // The live parts that are missing or not yet synced.
+  const std::set<PartId>& GetIncompleteParts() const { return incomplete_parts_; }
+  const std::map<PartId, UnlistedPart>& GetUnlistedParts() const { return unlisted_parts_; }
+  bool IsKnownPart(PartId id) const;
+  // Returns the local copy of a live or unlisted part, or null.
+  std::shared_ptr<const StoredPart> FindStoredPart(PartId id) const;
+  // Whether every live part that may hold rows within all three ranges is durable here.
+  bool HoldsRows(VersionRange insert_versions, HashRange hash_range, TimeRange time_range) const;
+
+  // Starts to store an insert part that was built on the head of expected_head_version.
+  StatusOr<std::shared_ptr<const StoredPart>> AddInsertPart(std::shared_ptr<const Part> part,
+                                                            LogIndex expected_head_version);
+  void AddPendingMerge(std::span<const ManifestEntry> inputs, std::span<const PartInfo> outputs);
+  // For merge outputs whose commit was never sent, or was refused for good.
+  void AbandonMerge(std::span<const PartInfo> outputs);
+  // Takes over a part from an earlier run that is not in the manifest.
+  void AddRecoveredPart(const PartInfo& info, bool is_retired);
+  // Records that a fetch has put the part into the store.
+  void AddFetchedPart(const PartInfo& info);
+  void MarkUnavailable(PartId id);
+  void DeleteUnlistedPart(PartId id);
+  // A live part becomes missing.
+  void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
+
+  // The replica's standing.
+
+  // Once true, it stays true for the incarnation.
+  bool IsCaughtUp() const { return is_caught_up_; }
+  void MarkCaughtUp();
+  // The manifest has every edit that was committed before this time.
+  TimePoint GetCurrentTime() const { return current_time_; }
+  void MarkCurrent(TimePoint time);
+  // The manifest has every write that was acknowledged before this time.
+  TimePoint GetFreshTime() const { return std::max(current_time_, agreement_time_); }
+  void MarkAgreed(TimePoint time);
+  // The node that last merged insert parts, or 0 if this process has not seen such a merge.
+  NodeId GetLastMerger() const { return last_merger_; }
+  void FillReport(proto::ReplicaReport* report) const;
+
+ private:
+  void ApplySnapshot(const proto::ManifestSnapshot& snapshot);
+  bool ApplyEdit(const proto::ShardEdit& edit);
+  void ListPart(const ManifestEntry& entry);
+  void RetirePart(PartId id);
+  void AttachStoredPart(LivePart& part);
+  Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
+  ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
+  void RewriteJournal();
+
+  NodeContext& context_;
+  const ShardId shard_id_;
+  const ReplicaId replica_id_;
+  const HashRange hash_range_;
+
+  Manifest manifest_;
+  proto::LogPosition position_;
+  std::deque<proto::ShardEdit> recent_edits_;
+  std::optional<ManifestJournal> journal_;
+
+  PartIndex index_;
+  std::set<PartId> incomplete_parts_;
+  std::map<PartId, UnlistedPart> unlisted_parts_;
+
+  bool is_caught_up_ = false;
+  TimePoint current_time_ = TimePoint::min();
+  TimePoint agreement_time_ = TimePoint::min();
+  NodeId last_merger_ = 0;
+
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,125 @@
+#include "replica/writer.h"
+
+namespace waybill {
+namespace {
+
+// Each forward goes to a replica that is earlier in the takeover order.
+constexpr uint32_t kMaxHopCount = 2;
+constexpr Duration kCommitTimeout = 2s;
+constexpr Duration kForwardTimeout = 4s;
+constexpr Duration kConfirmTimeout = 500ms;
+constexpr size_t kMaxInlineBytes = 256 * kKiB;
+// Half of what the store keeps in memory, so that followers with a backlog still accept parts.
+constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
+
+}  // namespace
+
+Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
+               PeerGroup& peers, Reconciler& reconciler)
+    : context_(context),
+      state_(state),
+      peers_(peers),
+      checker_(context, state, reconciler),
+      committer_(context, state, session, peers, checker_) {}
+
+Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
+  NodeId writer = peers_.ChooseWriter();
+  if (Peer* peer = peers_.FindPeer(writer)) {
+    if (request.hop_count() >= kMaxHopCount) {
+      co_return MakeError(StatusCode::kUnavailable, "the replicas of shard {} disagree on a writer",
+                          state_.GetShardId());
+    }
+    request.set_hop_count(request.hop_count() + 1);
+    auto response = co_await context_.rpc.Call(kWriteMethod, peers_.GetRecipient(*peer), request,
+                                               kForwardTimeout);
+    writer = peers_.ChooseWriter();
+    if (response.ok() || writer != context_.node_id) co_return response;
+  }
+  CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
+  const size_t byte_count = request.rows().size();
+  CO_RETURN_IF_ERROR(CheckCapacity(byte_count));
+  admitted_bytes_ += byte_count;
+  auto response = co_await WriteRows(std::move(*request.mutable_rows()));
+  admitted_bytes_ -= byte_count;
+  co_return response;
+}
+
+Status Writer::CheckCapacity(size_t byte_count) const {
+  const WriteOptions& options = context_.options.write;
+  if (admitted_bytes_ > 0 && admitted_bytes_ + byte_count > options.max_queued_bytes) {
+    return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
+                     state_.GetShardId(), admitted_bytes_);
+  }
+  const PartIndex& index = state_.GetIndex();
+  if (index.GetInsertParts().size() >= options.max_unmerged_parts ||
+      index.GetInsertPartBytes() >= kMaxUnmergedBytes) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),
+                     index.GetInsertParts().size(), index.GetInsertPartBytes());
+  }
+  return OkStatus();
+}
+
+Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
+  const TimePoint deadline = context_.GetTime() + kCommitTimeout;
+  const bool is_small = rows.size() <= kMaxInlineBytes;
+  auto parse = [rows = std::move(rows), hash_range = state_.GetHashRange()]() mutable {
+    return RowBatch::Parse(std::move(rows), hash_range);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<RowBatch> batch,
+      is_small ? parse()
+               : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
+
+  LogIndex checked_version = 0;
+  StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
+  while (IsWouldBlock(inserted_count.status())) {
+    CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version));
+    inserted_count = batch->GetRows().empty()
+                         ? 0
+                         : co_await committer_.CommitBatch(batch, checked_version, deadline);
+  }
+  CO_RETURN_IF_ERROR(inserted_count.status());
+  if (!batch->GetStoredHashRange().IsEmpty()) {
+    CO_RETURN_IF_ERROR(co_await ConfirmDuplicates(*batch, checked_version));
+  }
+
+  proto::WriteResponse response;
+  response.set_inserted_count(*inserted_count);
+  response.set_duplicate_count(batch->GetInputRowCount() - *inserted_count);
+  response.set_version(state_.GetVersion());
+  response.set_writer_node_id(context_.node_id);
+  co_return response;
+}
+
+// The part that holds a duplicate had two holders when it committed, but may have lost one since.
+Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) {
+  proto::ConfirmRowsRequest request;
+  request.set_version(version);
+  ToProto(batch.GetStoredHashRange(), request.mutable_hash_range());
+  ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
+  HolderPoll poll(context_.runtime.clock, tasks_);
+  poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
+  for (Peer& peer : peers_.GetPeers()) {
+    if (!peers_.IsUsable(peer)) continue;
+    poll.AddVote(peers_.RequestVote(kConfirmRowsMethod, peer, request, kCommitTimeout));
+  }
+  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout)) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable,
+                      "fewer than two replicas of shard {} hold the events that were sent before",
+                      state_.GetShardId());
+}
+
+Task<Status> Writer::WaitUntilRowsHeld(proto::ConfirmRowsRequest request) {
+  const bool is_held = co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kConfirmTimeout, [&] {
+        return state_.GetVersion() >= request.version() &&
+               state_.HoldsRows({0, request.version()}, FromProto(request.hash_range()),
+                                FromProto(request.time_range()));
+      });
+  if (is_held) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable, "a part of version {:#x} is missing",
+                      request.version());
+}
+
+}  // namespace waybill

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "replica/group_committer.h"
+
+namespace waybill {
+
+// Serves write requests: it forwards them to the shard's writer, or is the writer.
+class Writer {
+ public:
+  Writer(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
+         Reconciler& reconciler);
+
+  void Start() { committer_.Start(); }
+
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
+
+  // Succeeds once this replica durably holds every row of request.version within its ranges.
+  Task<Status> WaitUntilRowsHeld(proto::ConfirmRowsRequest request);
+
+ private:
+  Status CheckCapacity(size_t byte_count) const;
+  Task<StatusOr<proto::WriteResponse>> WriteRows(std::string rows);
+  Task<Status> ConfirmDuplicates(const RowBatch& batch, LogIndex version);
+
+  NodeContext& context_;
+  ShardState& state_;
+  PeerGroup& peers_;
+  DuplicateChecker checker_;
+  GroupCommitter committer_;
+  size_t admitted_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill
