@@ -10,16 +10,12 @@
 #include <vector>
 
 #include "event/row.h"
+#include "part/page_source.h"
 #include "part/part_cache.h"
 #include "part/part_info.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
-
-struct PartDescription {
-  ClusterId cluster_id = 0;
-  PartInfo info;
-};
 
 struct ShipmentScan {
   std::string_view shipment_id;
@@ -33,6 +29,10 @@ using RowVisitor = absl::FunctionRef<bool(RowView)>;
 
 // Thread-safe. A memory-backed part never blocks.
 class Part {
+  struct ConstructorKey {
+    explicit ConstructorKey() = default;
+  };
+
  public:
   // Verifies every checksum in bytes. The caller compares GetInfo() with what it expected.
   static StatusOr<std::shared_ptr<const Part>> OpenFromMemory(std::string bytes);
@@ -44,16 +44,26 @@ class Part {
   // Reads the identity of a file that no manifest describes. Blocks.
   static StatusOr<PartDescription> DescribeFile(FileSystem& file_system, const std::string& path);
 
-  ClusterId GetClusterId() const;
-  const PartInfo& GetInfo() const;
-  // The encoded part if it is memory-backed, otherwise empty.
-  std::string_view GetMemoryBytes() const;
+  Part(ConstructorKey, std::string bytes);
+  Part(ConstructorKey, PartFile file, const PartDescription& description);
 
-  // Visits the shipment's rows within scan.time_range, in row order or its reverse.
-  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
+  ClusterId GetClusterId() const { return source_.GetDescription().cluster_id; }
+  const PartInfo& GetInfo() const { return source_.GetDescription().info; }
+  // The encoded part if it is memory-backed, otherwise empty.
+  std::string_view GetMemoryBytes() const { return bytes_; }
+  // For the other files of this layer.
+  const PageSource& GetPageSource() const { return source_; }
+
+  // Visits the shipment's rows within scan.time_range, in row order or its reverse. An error, also
+  // a would-block error, can follow some visited rows.
+  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const {
+    if (!shipment_filter_.MayContain(scan.hash)) return OkStatus();
+    return ScanShipmentBlocks(scan, mode, visitor);
+  }
 
   // Appends to indexes the index of each element of rows that this part contains. rows must be in
-  // row order, and digests[i] must be rows[i].ComputeDigest().
+  // row order, and digests[i] must be rows[i].ComputeDigest(). The appended indexes ascend. An
+  // error leaves indexes unchanged.
   Status FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests, ReadMode mode,
                   std::vector<uint32_t>& indexes) const;
 
@@ -70,6 +80,16 @@ class Part {
   // As VerifyChecksums, and decodes every row to check the order, the ranges, the index, the
   // filters, the row count and the digest.
   Status VerifyRows() const;
+
+ private:
+  Status ScanShipmentBlocks(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
+
+  // Present if the part is memory-backed and has one section, as most insert parts do. A miss then
+  // reads only this cache line and one of the filter.
+  BloomFilter shipment_filter_;
+  BloomFilter row_filter_;
+  std::string bytes_;
+  PageSource source_;
 };
 
 // A part as one manifest version shows it. Holding it keeps the part's file from being deleted.

@@ -21,6 +21,13 @@ struct PartInfo {
   bool operator==(const PartInfo&) const = default;
 };
 
+struct PartDescription {
+  ClusterId cluster_id = 0;
+  PartInfo info;
+
+  bool operator==(const PartDescription&) const = default;
+};
+
 // The row count and the order-independent digest of a set of rows.
 struct RowSummary {
   uint64_t row_count = 0;

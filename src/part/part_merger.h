@@ -20,19 +20,26 @@ struct MergeOutputFile {
   std::unique_ptr<File> file;
 };
 
+// A merge has at most this many outputs open, plus one for the other days.
+inline constexpr size_t kMaxSeparatedDays = 16;
+
 struct MergeOptions {
   ClusterId cluster_id = 0;
   uint16_t format_version = 0;
   // Outputs are cut at multiples of a power of two of the hash, to stay below about this size.
   uint64_t target_part_bytes = 128 * kMiB;
   // A UTC day with at least this many rows gets outputs of its own. The others share outputs.
+  // Only the kMaxSeparatedDays largest days qualify. The counts come from the inputs' day
+  // histograms, and are estimates for an input that is only partly visible.
   uint64_t min_day_row_count = 4096;
   // Creates an empty file for the next output.
   std::function<StatusOr<MergeOutputFile>()> create_output;
 };
 
 // Writes and syncs outputs that together hold exactly the visible rows of inputs. Blocks, and uses
-// bounded memory. If reading an input fails, failed_part is set to its id.
+// bounded memory. If reading an input fails, failed_part is set to its id. Two equal rows are
+// kFailedPrecondition. The results are in the order of the create_output calls; after an error,
+// the caller removes the files.
 StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
                                            const MergeOptions& options, PartId& failed_part);
 

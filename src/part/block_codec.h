@@ -1,0 +1,109 @@
+// Converts between rows and columnar blocks. No other file knows the layout of a block.
+#pragma once
+
+#include <array>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "event/row.h"
+#include "part/compression.h"
+#include "part/part_format.h"
+#include "part/scratch.h"
+
+namespace waybill {
+
+class BlockEncoder {
+ public:
+  // Copies row. Rows must arrive in row order.
+  void AddRow(RowView row) {
+    rows_.append(row.GetBytes());
+    bounds_.IncludeRow(row.GetHash(), row.GetTime());
+  }
+  const RowBounds& GetBounds() const { return bounds_; }
+  size_t GetRowByteCount() const { return rows_.size(); }
+
+  // Encodes and forgets the added rows. The result is valid until the next call.
+  std::string_view FinishBlock(Compression compression);
+
+ private:
+  struct PendingRow {
+    RowView row;
+    const char* next_field;
+    uint16_t presence_mask;
+  };
+
+  void LocateRows();
+  char* StoreRuns(char* output) const;
+  char* StoreTimes(char* output, size_t time_width) const;
+  char* StorePayload(char* output);
+
+  std::string rows_;
+  RowBounds bounds_;
+  std::vector<PendingRow> pending_rows_;
+  ScratchBuffer block_;
+  ScratchBuffer payload_;
+};
+
+// Consecutive rows of one shipment, as indexes within their block.
+struct ShipmentRun {
+  std::string_view shipment_id;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+struct DecodedRows {
+  std::vector<RowView> rows;
+  ScratchBuffer bytes;
+};
+
+// Reads the key columns of a block without decompression, and any range of its rows. Malformed
+// input is kDataLoss.
+class BlockDecoder {
+ public:
+  // block must outlive its use. bounds is from the block's index entry.
+  Status OpenBlock(std::string_view block, const RowBounds& bounds);
+
+  std::span<const ShipmentRun> GetRuns() const { return runs_; }
+  int64_t GetTime(size_t row_index) const {
+    // Loads the word that ends with the value; the block's header precedes the first value.
+    const auto word = LoadValue<uint64_t>(times_ + (row_index + 1) * time_width_ - 8);
+    const uint64_t delta = time_width_ == 0 ? 0 : word >> (64 - 8 * time_width_);
+    return int64_t(uint64_t(base_time_us_) + delta);
+  }
+
+  // Replaces output with the rows from begin to end, exclusive. Each call decompresses the block.
+  Status DecodeRows(size_t begin, size_t end, DecodedRows& output);
+  Status DecodeAllRows(DecodedRows& output) { return DecodeRows(0, row_count_, output); }
+
+  size_t GetCapacity() const { return payload_buffer_.GetCapacity(); }
+
+ private:
+  bool ParseRuns(std::string_view bytes);
+  StatusOr<std::string_view> LoadPayload();
+
+  size_t row_count_ = 0;
+  std::vector<ShipmentRun> runs_;
+  size_t max_shipment_id_size_ = 0;
+  const char* times_ = nullptr;
+  size_t time_width_ = 0;
+  int64_t base_time_us_ = 0;
+  Compression compression_ = Compression::kNone;
+  size_t payload_size_ = 0;
+  std::string_view stored_payload_;
+  ScratchBuffer payload_buffer_;
+};
+
+// Everything that reading one block needs, for a ScratchLease.
+struct BlockScratch {
+  ScratchBuffer read_buffer;
+  BlockDecoder decoder;
+  DecodedRows decoded;
+
+  size_t GetCapacity() const {
+    return read_buffer.GetCapacity() + decoder.GetCapacity() + decoded.bytes.GetCapacity();
+  }
+};
+
+}  // namespace waybill

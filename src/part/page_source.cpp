@@ -1,0 +1,260 @@
+#include "part/page_source.h"
+
+namespace waybill {
+namespace {
+
+// Holds the footer of a 128 MiB part with a few days. A larger footer takes a second read.
+constexpr size_t kFooterReadSize = 4 * kKiB;
+// The allocator's and the reference count's share of a cached page.
+constexpr size_t kPageOverheadBytes = 96;
+
+// Copies entries into the base class of Node, whose slots cannot move.
+template <typename Node, typename Entry>
+std::vector<Node> MakeNodes(const std::vector<Entry>& entries) {
+  std::vector<Node> nodes(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    static_cast<Entry&>(nodes[index]) = entries[index];
+  }
+  return nodes;
+}
+
+template <typename Value>
+const Value* PeekValue(CacheSlot& slot) {
+  return static_cast<const Value*>(slot.GetValue().get());
+}
+
+// Returns an absent filter if buckets is null.
+BloomFilter MakeFilter(const FilterBucket* buckets, const PageReference& page) {
+  if (buckets == nullptr) return {};
+  return BloomFilter({buckets, page.size / sizeof(FilterBucket)});
+}
+
+// Returns the first entry that contains hash, or null.
+template <typename Entry>
+const Entry* FindEntry(const std::vector<Entry>& entries, HashRange parent_range, uint64_t hash) {
+  const size_t index = FindFirstEntry(entries, parent_range, hash);
+  const bool is_found = index < entries.size() && entries[index].bounds.hash_range.first <= hash;
+  return is_found ? &entries[index] : nullptr;
+}
+
+StatusOr<std::unique_ptr<File>> OpenPartFile(const PartFile& file) {
+  auto handle = file.file_system->OpenFile(file.path, OpenMode::kRead);
+  if (handle.status().code() == StatusCode::kNotFound)
+    return MakeCorruptionError("file is missing");
+  return handle;
+}
+
+}  // namespace
+
+Status PageSource::LoadDescription() {
+  description_.info.byte_count = bytes_.size();
+  if (!IsInMemory()) {
+    ASSIGN_OR_RETURN(std::unique_ptr<File> file, OpenPartFile(file_));
+    ASSIGN_OR_RETURN(description_.info.byte_count, file->GetSize());
+    file_.cache->InsertFile(file_slot_, std::shared_ptr<const File>(std::move(file)));
+  }
+  ASSIGN_OR_RETURN(PartFooter footer, ReadFooter(ReadMode::kBlocking));
+  description_ = footer.description;
+  is_described_ = true;
+  StoreFooter(std::move(footer));
+  return OkStatus();
+}
+
+std::unique_ptr<PageSource> PageSource::MakeUncachedCopy() const {
+  PartFile file = file_;
+  if (!IsInMemory()) {
+    file.cache =
+        std::make_shared<PartCache>(PartCacheLimits{.byte_count = 0, .open_file_count = 1});
+  }
+  auto copy = std::make_unique<PageSource>(std::move(file), description_);
+  copy->bytes_ = bytes_;
+  return copy;
+}
+
+std::unique_lock<std::mutex> PageSource::LockSlots() const {
+  return IsInMemory() ? std::unique_lock<std::mutex>() : file_.cache->AcquireLock();
+}
+
+template <typename Value>
+std::shared_ptr<const Value> PageSource::FindValue(CacheSlot& slot) const {
+  const auto lock = LockSlots();
+  return std::static_pointer_cast<const Value>(slot.GetValue());
+}
+
+void PageSource::StorePage(CacheSlot& slot, std::shared_ptr<const void> page,
+                           size_t byte_count) const {
+  if (IsInMemory()) {
+    slot.PinValue(std::move(page));
+  } else {
+    file_.cache->InsertPage(slot, std::move(page), byte_count + kPageOverheadBytes);
+  }
+}
+
+StatusOr<std::shared_ptr<const File>> PageSource::OpenFile(ReadMode mode) const {
+  if (auto file = FindValue<File>(file_slot_)) return file;
+  if (mode == ReadMode::kCachedOnly) return MakeWouldBlockError();
+  ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenPartFile(file_));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  if (size != description_.info.byte_count) {
+    return MakeCorruptionError("file has {} bytes, expected {}", size,
+                               description_.info.byte_count);
+  }
+  file_.cache->InsertFile(file_slot_, file);
+  return file;
+}
+
+Status PageSource::ReadFromFile(uint64_t offset, std::span<char> output, ReadMode mode) const {
+  ASSIGN_OR_RETURN(const auto file, OpenFile(mode));
+  return file->ReadAt(offset, output, mode);
+}
+
+StatusOr<std::string_view> PageSource::ReadUnverifiedBytes(uint64_t offset, uint64_t size,
+                                                           ReadMode mode,
+                                                           ScratchBuffer& buffer) const {
+  const uint64_t part_size = description_.info.byte_count;
+  if (offset > part_size || size > part_size - offset) {
+    return MakeCorruptionError("{} bytes at offset {} exceed the part size {}", size, offset,
+                               part_size);
+  }
+  if (IsInMemory()) return bytes_.substr(offset, size);
+  char* const data = buffer.Reserve(size);
+  RETURN_IF_ERROR(ReadFromFile(offset, {data, size}, mode));
+  return std::string_view(data, size);
+}
+
+StatusOr<std::string_view> PageSource::ReadPage(const PageReference& page, ReadMode mode,
+                                                ScratchBuffer& buffer) const {
+  ASSIGN_OR_RETURN(const auto bytes, ReadUnverifiedBytes(page.offset, page.size, mode, buffer));
+  RETURN_IF_ERROR(VerifyPage(page, bytes));
+  return bytes;
+}
+
+StatusOr<std::string_view> PageSource::ReadBlock(const PageReference& page, ReadMode mode,
+                                                 ScratchBuffer& buffer) const {
+  // Part::OpenFromMemory has verified every block.
+  if (IsInMemory()) return ReadUnverifiedBytes(page.offset, page.size, mode, buffer);
+  return ReadPage(page, mode, buffer);
+}
+
+StatusOr<PartFooter> PageSource::ReadFooter(ReadMode mode) const {
+  const uint64_t part_size = description_.info.byte_count;
+  const ScratchLease<ScratchBuffer> buffer;
+  const auto read_tail = [&](uint64_t size) {
+    return ReadUnverifiedBytes(part_size - size, size, mode, *buffer);
+  };
+  ASSIGN_OR_RETURN(std::string_view tail, read_tail(std::min(part_size, kFooterReadSize)));
+  ASSIGN_OR_RETURN(const size_t footer_size, ParseFooterSize(tail, part_size));
+  if (footer_size > tail.size()) {
+    ASSIGN_OR_RETURN(tail, read_tail(footer_size));
+  }
+  return ParseFooter(tail.substr(tail.size() - footer_size), part_size,
+                     is_described_ ? &description_ : nullptr);
+}
+
+std::shared_ptr<const LoadedFooter> PageSource::StoreFooter(PartFooter footer) const {
+  auto loaded = std::make_shared<const LoadedFooter>(LoadedFooter{
+      MakeNodes<Directory>(footer.directories), std::move(footer.days), footer.offset});
+  StorePage(footer_slot_, loaded,
+            sizeof(LoadedFooter) + std::span(loaded->directories).size_bytes() +
+                loaded->days.capacity() * sizeof(DayCount));
+  return loaded;
+}
+
+StatusOr<std::shared_ptr<const LoadedFooter>> PageSource::LoadFooter(ReadMode mode) const {
+  if (auto footer = FindValue<LoadedFooter>(footer_slot_)) return footer;
+  ASSIGN_OR_RETURN(PartFooter footer, ReadFooter(mode));
+  return StoreFooter(std::move(footer));
+}
+
+template <typename Entry>
+StatusOr<std::vector<Entry>> PageSource::ReadEntries(const PageReference& page,
+                                                     const RowBounds& bounds,
+                                                     size_t max_entry_count, ReadMode mode) const {
+  const ScratchLease<ScratchBuffer> buffer;
+  ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(page, mode, *buffer));
+  ASSIGN_OR_RETURN(auto entries, ParseEntries<Entry>(bytes, max_entry_count));
+  if (CombineBounds(entries) != bounds) {
+    return MakeCorruptionError("index page at offset {} differs from its parent entry",
+                               page.offset);
+  }
+  return entries;
+}
+
+StatusOr<std::shared_ptr<const SectionList>> PageSource::LoadSections(const Directory& directory,
+                                                                      ReadMode mode) const {
+  if (auto sections = FindValue<SectionList>(directory.sections_slot)) return sections;
+  ASSIGN_OR_RETURN(const auto entries, ReadEntries<SectionEntry>(directory.page, directory.bounds,
+                                                                 kMaxDirectorySections, mode));
+  auto sections = std::make_shared<const SectionList>(MakeNodes<Section>(entries));
+  StorePage(directory.sections_slot, sections, std::span(*sections).size_bytes());
+  return sections;
+}
+
+StatusOr<std::shared_ptr<const BlockList>> PageSource::LoadBlockList(const Section& section,
+                                                                     ReadMode mode) const {
+  if (auto blocks = FindValue<BlockList>(section.blocks_slot)) return blocks;
+  ASSIGN_OR_RETURN(BlockList entries,
+                   ReadEntries<IndexEntry>(section.page, section.bounds, kMaxSectionBlocks, mode));
+  auto blocks = std::make_shared<const BlockList>(std::move(entries));
+  StorePage(section.blocks_slot, blocks, section.page.size);
+  return blocks;
+}
+
+StatusOr<BlockList> PageSource::ReadBlockList(const Section& section) const {
+  return ReadEntries<IndexEntry>(section.page, section.bounds, kMaxSectionBlocks,
+                                 ReadMode::kBlocking);
+}
+
+StatusOr<LoadedFilter> PageSource::LoadFilter(const PageReference& page, CacheSlot& slot,
+                                              ReadMode mode) const {
+  if (page.size == 0) return LoadedFilter{};
+  if (auto buckets = FindValue<FilterBucket>(slot)) {
+    return LoadedFilter{MakeFilter(buckets.get(), page), std::move(buckets)};
+  }
+  if (page.size % sizeof(FilterBucket) != 0) {
+    return MakeCorruptionError("filter at offset {} has the invalid size {}", page.offset,
+                               page.size);
+  }
+  const ScratchLease<ScratchBuffer> buffer;
+  ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(page, mode, *buffer));
+  const auto buckets = std::make_shared<FilterBucket[]>(bytes.size() / sizeof(FilterBucket));
+  std::memcpy(buckets.get(), bytes.data(), bytes.size());
+  StorePage(slot, buckets, bytes.size());
+  return LoadedFilter{MakeFilter(buckets.get(), page), buckets};
+}
+
+StatusOr<LoadedFilter> PageSource::LoadShipmentFilter(const Section& section, ReadMode mode) const {
+  return LoadFilter(section.shipment_filter, section.shipment_filter_slot, mode);
+}
+
+StatusOr<LoadedFilter> PageSource::LoadRowFilter(const Section& section, ReadMode mode) const {
+  return LoadFilter(section.row_filter, section.row_filter_slot, mode);
+}
+
+bool PageSource::IsExcludedByLoadedPages(uint64_t hash, std::optional<uint64_t> digest) const {
+  const auto lock = LockSlots();
+  const auto* footer = PeekValue<LoadedFooter>(footer_slot_);
+  if (footer == nullptr) return false;
+  const Directory* directory = FindEntry(footer->directories, description_.info.hash_range, hash);
+  if (directory == nullptr) return true;
+  const auto* sections = PeekValue<SectionList>(directory->sections_slot);
+  if (sections == nullptr) return false;
+  const Section* section = FindEntry(*sections, directory->bounds.hash_range, hash);
+  if (section == nullptr) return true;
+  // The shipment may continue in the next section.
+  if (hash == section->bounds.hash_range.last) return false;
+
+  const auto excludes_key = [](CacheSlot& slot, const PageReference& page, uint64_t key) {
+    return !MakeFilter(PeekValue<FilterBucket>(slot), page).MayContain(key);
+  };
+  return (digest && excludes_key(section->row_filter_slot, section->row_filter, *digest)) ||
+         excludes_key(section->shipment_filter_slot, section->shipment_filter, hash);
+}
+
+Status PageSource::AddPartName(const Status& status) const {
+  if (!IsInMemory()) return AddContext(status, fmt::format("part file {}", file_.path));
+  if (!is_described_) return AddContext(status, "encoded part");
+  return AddContext(status, fmt::format("part {}", description_.info.id));
+}
+
+}  // namespace waybill

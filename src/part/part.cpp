@@ -1,0 +1,139 @@
+#include "part/part.h"
+
+#include "part/part_cursor.h"
+#include "part/part_verifier.h"
+
+namespace waybill {
+namespace {
+
+// Counts from the stored bounds, and reads the key columns of the blocks that a range cuts.
+class RowCounter {
+ public:
+  RowCounter(const PageSource& source, HashRange hash_range, TimeRange time_range)
+      : source_(source), hash_range_(hash_range), time_range_(time_range), prefetcher_(source) {}
+
+  Status CountPart(const PartInfo& info) {
+    if (TryCountBounds({info.hash_range, info.time_range, info.row_count})) return OkStatus();
+    for (SectionCursor cursor(source_, hash_range_);;) {
+      ASSIGN_OR_RETURN(const Section* section, cursor.ReadNextSection());
+      if (section == nullptr) return OkStatus();
+      if (TryCountBounds(section->bounds)) continue;
+      ASSIGN_OR_RETURN(const BlockList blocks, source_.ReadBlockList(*section));
+      for (const IndexEntry& block : blocks) {
+        if (!TryCountBounds(block.bounds)) RETURN_IF_ERROR(CountBlock(*section, block));
+      }
+    }
+  }
+
+  uint64_t GetRowCount() const { return row_count_; }
+
+ private:
+  // Returns false if the ranges include only some of bounds.
+  bool TryCountBounds(const RowBounds& bounds) {
+    if (!hash_range_.Overlaps(bounds.hash_range) || !time_range_.Overlaps(bounds.time_range)) {
+      return true;
+    }
+    if (!hash_range_.Contains(bounds.hash_range) || !time_range_.Contains(bounds.time_range)) {
+      return false;
+    }
+    row_count_ += bounds.row_count;
+    return true;
+  }
+
+  Status CountBlock(const Section& section, const IndexEntry& block) {
+    ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(section, block));
+    const ScratchLease<BlockDecoder> decoder;
+    RETURN_IF_ERROR(decoder->OpenBlock(bytes, block.bounds));
+    const bool has_all_hashes = hash_range_.Contains(block.bounds.hash_range);
+    for (const ShipmentRun& run : decoder->GetRuns()) {
+      if (!has_all_hashes && !hash_range_.Contains(HashShipmentId(run.shipment_id))) continue;
+      for (size_t index = run.begin; index < run.end; ++index) {
+        row_count_ += time_range_.Contains(decoder->GetTime(index)) ? 1 : 0;
+      }
+    }
+    return OkStatus();
+  }
+
+  const PageSource& source_;
+  HashRange hash_range_;
+  TimeRange time_range_;
+  BlockPrefetcher prefetcher_;
+  uint64_t row_count_ = 0;
+};
+
+}  // namespace
+
+Part::Part(ConstructorKey /*key*/, std::string bytes) : bytes_(std::move(bytes)), source_(bytes_) {}
+
+Part::Part(ConstructorKey /*key*/, PartFile file, const PartDescription& description)
+    : source_(std::move(file), description) {}
+
+StatusOr<std::shared_ptr<const Part>> Part::OpenFromMemory(std::string bytes) {
+  auto part = std::make_shared<Part>(ConstructorKey(), std::move(bytes));
+  PageSource& source = part->source_;
+  RETURN_IF_ERROR(source.AnnotateError(source.LoadDescription()));
+  // This loads and pins every page, so the source never changes afterwards.
+  RETURN_IF_ERROR(VerifyPart(source, VerificationLevel::kChecksums));
+
+  constexpr ReadMode kMode = ReadMode::kBlocking;
+  ASSIGN_OR_RETURN(const auto footer, source.LoadFooter(kMode));
+  ASSIGN_OR_RETURN(const auto sections, source.LoadSections(footer->directories.front(), kMode));
+  if (footer->directories.size() == 1 && sections->size() == 1) {
+    ASSIGN_OR_RETURN(part->shipment_filter_, source.LoadShipmentFilter(sections->front(), kMode));
+    ASSIGN_OR_RETURN(part->row_filter_, source.LoadRowFilter(sections->front(), kMode));
+  }
+  return part;
+}
+
+std::shared_ptr<const Part> Part::OpenFromFile(FileSystem& file_system,
+                                               std::shared_ptr<PartCache> cache, std::string path,
+                                               ClusterId cluster_id, const PartInfo& info) {
+  WAYBILL_CHECK(cache != nullptr);
+  return std::make_shared<Part>(ConstructorKey(),
+                                PartFile{&file_system, std::move(cache), std::move(path)},
+                                PartDescription{cluster_id, info});
+}
+
+StatusOr<PartDescription> Part::DescribeFile(FileSystem& file_system, const std::string& path) {
+  PageSource source(PartFile{&file_system, std::make_shared<PartCache>(PartCacheLimits{}), path});
+  RETURN_IF_ERROR(source.AnnotateError(source.LoadDescription()));
+  return source.GetDescription();
+}
+
+StatusOr<uint64_t> Part::CountRows(HashRange hash_range, TimeRange time_range) const {
+  RowCounter counter(source_, hash_range, time_range);
+  RETURN_IF_ERROR(source_.AnnotateError(counter.CountPart(GetInfo())));
+  return counter.GetRowCount();
+}
+
+StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range) const {
+  const PartInfo& info = GetInfo();
+  if (hash_range.Contains(info.hash_range)) return RowSummary{info.row_count, info.row_digest};
+  RowSummary summary;
+  if (!hash_range.Overlaps(info.hash_range)) return summary;
+  for (RowCursor cursor(source_, hash_range, std::nullopt, kMaxReadAheadBytes);;) {
+    const auto rows = cursor.ReadNextRows();
+    if (!rows.ok()) return source_.AnnotateError(rows.status());
+    if (rows->empty()) return summary;
+    for (const RowView row : *rows) summary += {1, row.ComputeDigest()};
+  }
+}
+
+StatusOr<std::string> Part::ReadEncodedBytes(uint64_t offset, size_t size) const {
+  const uint64_t part_size = GetInfo().byte_count;
+  if (offset >= part_size) return std::string();
+  if (!bytes_.empty()) return bytes_.substr(offset, size);
+  std::string bytes(std::min(size, part_size - offset), '\0');
+  RETURN_IF_ERROR(source_.AnnotateError(source_.ReadFromFile(offset, bytes, ReadMode::kBlocking)));
+  return bytes;
+}
+
+Status Part::VerifyChecksums() const {
+  return VerifyPart(*source_.MakeUncachedCopy(), VerificationLevel::kChecksums);
+}
+
+Status Part::VerifyRows() const {
+  return VerifyPart(*source_.MakeUncachedCopy(), VerificationLevel::kRows);
+}
+
+}  // namespace waybill

@@ -1,0 +1,59 @@
+#include "part/part_cache.h"
+
+#include <utility>
+#include <vector>
+
+namespace waybill {
+
+CacheSlot::~CacheSlot() {
+  if (cache_ == nullptr) return;
+  // Destroyed after the lock: it may contain slots, or close a file.
+  std::shared_ptr<const void> value;
+  const auto lock = cache_->AcquireLock();
+  if (is_linked()) value = cache_->RemoveValue(*this);
+}
+
+PartCacheUsage PartCache::GetUsage() {
+  const auto lock = AcquireLock();
+  return {pages_.total_cost, files_.total_cost};
+}
+
+void PartCache::InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count) {
+  InsertValue(pages_, slot, std::move(page), byte_count);
+}
+
+void PartCache::InsertFile(CacheSlot& slot, std::shared_ptr<const void> file) {
+  InsertValue(files_, slot, std::move(file), 1);
+}
+
+void PartCache::InsertValue(EvictionQueue& queue, CacheSlot& slot,
+                            std::shared_ptr<const void> value, size_t cost) {
+  std::vector<std::shared_ptr<const void>> evicted_values;  // Destroyed after the lock.
+  const auto lock = AcquireLock();
+  if (slot.is_linked() || cost > queue.cost_limit) return;
+  while (queue.total_cost + cost > queue.cost_limit) {
+    CacheSlot& oldest = queue.slots.front();
+    if (std::exchange(oldest.is_referenced_, false)) {
+      queue.slots.pop_front();
+      queue.slots.push_back(oldest);
+    } else {
+      evicted_values.push_back(RemoveValue(oldest));
+    }
+  }
+  slot.value_ = std::move(value);
+  slot.is_referenced_ = false;
+  slot.is_file_ = &queue == &files_;
+  slot.cost_ = uint32_t(cost);
+  slot.cache_ = this;
+  queue.total_cost += slot.cost_;
+  queue.slots.push_back(slot);
+}
+
+std::shared_ptr<const void> PartCache::RemoveValue(CacheSlot& slot) {
+  EvictionQueue& queue = slot.is_file_ ? files_ : pages_;
+  queue.slots.erase(queue.slots.iterator_to(slot));
+  queue.total_cost -= slot.cost_;
+  return std::move(slot.value_);
+}
+
+}  // namespace waybill

@@ -1,0 +1,91 @@
+#include "part/part_cursor.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+template <typename Element>
+const Element& PopFront(std::span<const Element>& elements) {
+  const Element& front = elements.front();
+  elements = elements.subspan(1);
+  return front;
+}
+
+}  // namespace
+
+StatusOr<std::string_view> BlockPrefetcher::ReadBlock(const Section& section,
+                                                      const IndexEntry& block) {
+  const PageReference& page = block.page;
+  if (page.offset < window_offset_ || page.size > window_.size() ||
+      page.offset - window_offset_ > window_.size() - page.size) {
+    // A section's blocks end where its block list begins.
+    const uint64_t size =
+        std::max(page.size, std::min<uint64_t>(read_size_, section.page.offset - page.offset));
+    window_ = {};
+    ASSIGN_OR_RETURN(window_,
+                     source_.ReadUnverifiedBytes(page.offset, size, ReadMode::kBlocking, buffer_));
+    window_offset_ = page.offset;
+    read_size_ = std::min(2 * read_size_, max_read_size_);
+  }
+  const std::string_view bytes = window_.substr(page.offset - window_offset_, page.size);
+  RETURN_IF_ERROR(VerifyPage(page, bytes));
+  return bytes;
+}
+
+StatusOr<const Section*> SectionCursor::ReadNextSection() {
+  if (footer_ == nullptr) {
+    ASSIGN_OR_RETURN(footer_, source_.LoadFooter(ReadMode::kBlocking));
+    remaining_directories_ =
+        SelectEntries(footer_->directories, source_.GetDescription().info.hash_range, hash_range_);
+  }
+  while (remaining_sections_.empty()) {
+    if (remaining_directories_.empty()) return nullptr;
+    const Directory& directory = PopFront(remaining_directories_);
+    ASSIGN_OR_RETURN(sections_, source_.LoadSections(directory, ReadMode::kBlocking));
+    remaining_sections_ = SelectEntries(*sections_, directory.bounds.hash_range, hash_range_);
+  }
+  return &PopFront(remaining_sections_);
+}
+
+StatusOr<std::span<const RowView>> RowCursor::ReadNextRows() {
+  while (true) {
+    while (remaining_blocks_.empty()) {
+      RETURN_IF_ERROR(AdvanceSection());
+      if (section_ == nullptr) return std::span<const RowView>();
+    }
+    RETURN_IF_ERROR(DecodeBlock(PopFront(remaining_blocks_)));
+    const std::vector<RowView>& rows = decoded_.rows;
+    const auto begin = std::ranges::partition_point(rows, [this](RowView row) {
+      return row.GetHash() < hash_range_.first || (after_ && row <= *after_);
+    });
+    const auto end = std::partition_point(
+        begin, rows.end(), [this](RowView row) { return row.GetHash() <= hash_range_.last; });
+    if (begin != end) {
+      after_.reset();
+      return std::span(begin, end);
+    }
+  }
+}
+
+Status RowCursor::AdvanceSection() {
+  ASSIGN_OR_RETURN(section_, sections_.ReadNextSection());
+  if (section_ == nullptr) return OkStatus();
+  ASSIGN_OR_RETURN(blocks_, source_.ReadBlockList(*section_));
+  // A scan that resumes within a long timeline decodes one block of each section that it skips.
+  if (after_ && section_->bounds.hash_range.last == after_->GetHash()) {
+    RETURN_IF_ERROR(DecodeBlock(blocks_.back()));
+    if (decoded_.rows.back() <= *after_) return OkStatus();
+  }
+  remaining_blocks_ = SelectEntries(blocks_, section_->bounds.hash_range, hash_range_);
+  return OkStatus();
+}
+
+Status RowCursor::DecodeBlock(const IndexEntry& block) {
+  ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(*section_, block));
+  const ScratchLease<BlockDecoder> decoder;
+  RETURN_IF_ERROR(decoder->OpenBlock(bytes, block.bounds));
+  return decoder->DecodeAllRows(decoded_);
+}
+
+}  // namespace waybill

@@ -1,0 +1,153 @@
+// The records of part format 1. docs/formats/part.md gives the byte layout.
+//
+// A part is a tree of pages: footer -> directories -> sections -> blocks. Each page's checksum is
+// stored in its parent, and the footer's checksum is PartInfo::checksum.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/status.h"
+#include "part/day_histogram.h"
+#include "part/part_info.h"
+
+namespace waybill {
+
+inline constexpr size_t kMaxBlockRows = 1024;
+inline constexpr size_t kMaxSectionBlocks = 64;
+inline constexpr size_t kMaxDirectorySections = 32;
+
+struct PageReference {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+
+  uint64_t GetEndOffset() const { return offset + size; }
+};
+
+// The tight bounds and the size of a sequence of rows.
+struct RowBounds {
+  HashRange hash_range = HashRange::MakeEmpty();
+  TimeRange time_range = TimeRange::MakeEmpty();
+  uint64_t row_count = 0;
+
+  void IncludeRow(uint64_t hash, int64_t time_us) {
+    Include({{hash, hash}, {time_us, time_us}, 1});
+  }
+  void Include(const RowBounds& other) {
+    hash_range.Include(other.hash_range);
+    time_range.Include(other.time_range);
+    row_count += other.row_count;
+  }
+  bool operator==(const RowBounds&) const = default;
+};
+
+// Describes a block or a directory.
+struct IndexEntry {
+  RowBounds bounds;
+  PageReference page;
+};
+
+struct SectionEntry {
+  RowBounds bounds;
+  PageReference page;  // The IndexEntry of each block.
+  PageReference shipment_filter;
+  PageReference row_filter;  // The size is zero if the part has no row filter.
+};
+
+static_assert(sizeof(IndexEntry) == 64 && sizeof(SectionEntry) == 112);
+
+struct PartFooter {
+  PartDescription description;
+  std::vector<DayCount> days;
+  std::vector<IndexEntry> directories;
+  uint64_t offset = 0;  // Not stored: the total size of the pages before the footer.
+};
+
+// The last bytes of a part have the same layout in every format version.
+inline constexpr size_t kPartTrailerSize = 22;
+
+template <typename... Arguments>
+Status MakeCorruptionError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(StatusCode::kDataLoss, format, std::forward<Arguments>(arguments)...);
+}
+
+// Fails with kUnimplemented unless this binary reads and writes format_version.
+Status CheckPartFormatVersion(uint16_t format_version);
+
+// Returns the footer with its trailer, and sets the checksum and the byte count in footer.
+std::string EncodeFooter(PartFooter& footer);
+
+// Returns the size of the footer with its trailer. tail is a suffix of a part of part_size bytes.
+StatusOr<size_t> ParseFooterSize(std::string_view tail, uint64_t part_size);
+
+// bytes is the footer with its trailer. If expected is set, the footer must match it.
+StatusOr<PartFooter> ParseFooter(std::string_view bytes, uint64_t part_size,
+                                 const PartDescription* expected);
+
+Status VerifyPage(const PageReference& page, std::string_view bytes);
+
+template <typename Record>
+std::string_view GetArrayBytes(const std::vector<Record>& records) {
+  static_assert(std::has_unique_object_representations_v<Record>);
+  return {reinterpret_cast<const char*>(records.data()), records.size() * sizeof(Record)};
+}
+
+template <typename Entry>
+RowBounds CombineBounds(const std::vector<Entry>& entries) {
+  RowBounds bounds;
+  for (const Entry& entry : entries) bounds.Include(entry.bounds);
+  return bounds;
+}
+
+// Parses an array of IndexEntry or SectionEntry, and checks its size and its hash order.
+template <typename Entry>
+StatusOr<std::vector<Entry>> ParseEntries(std::string_view bytes, size_t max_entry_count) {
+  const size_t entry_count = bytes.size() / sizeof(Entry);
+  if (entry_count == 0 || entry_count > max_entry_count || bytes.size() % sizeof(Entry) != 0) {
+    return MakeCorruptionError("index page has the invalid size {}", bytes.size());
+  }
+  std::vector<Entry> entries(entry_count);
+  std::memcpy(entries.data(), bytes.data(), bytes.size());
+  uint64_t previous_hash = 0;
+  for (const Entry& entry : entries) {
+    const RowBounds& bounds = entry.bounds;
+    if (bounds.hash_range.IsEmpty() || bounds.hash_range.first < previous_hash) {
+      return MakeCorruptionError("index entry for offset {} is out of order", entry.page.offset);
+    }
+    previous_hash = bounds.hash_range.last;
+  }
+  return entries;
+}
+
+// Returns the index of the first entry whose last hash is at least hash, or entries.size().
+// entries lie within parent_range. Hashes are uniform, so interpolation reads one or two cache
+// lines where a binary search reads five.
+template <typename Entry>
+size_t FindFirstEntry(const std::vector<Entry>& entries, HashRange parent_range, uint64_t hash) {
+  size_t index = 0;
+  if (entries.size() > 1 && parent_range.Contains(hash)) {
+    const uint64_t stride = (parent_range.last - parent_range.first) / entries.size() + 1;
+    index = (hash - parent_range.first) / stride;
+  }
+  while (index > 0 && entries[index - 1].bounds.hash_range.last >= hash) --index;
+  while (index < entries.size() && entries[index].bounds.hash_range.last < hash) ++index;
+  return index;
+}
+
+// Returns the entries that overlap hash_range.
+template <typename Entry>
+std::span<const Entry> SelectEntries(const std::vector<Entry>& entries, HashRange parent_range,
+                                     HashRange hash_range) {
+  const size_t begin = FindFirstEntry(entries, parent_range, hash_range.first);
+  size_t end = begin;
+  while (end < entries.size() && entries[end].bounds.hash_range.first <= hash_range.last) ++end;
+  return std::span(entries).subspan(begin, end - begin);
+}
+
+}  // namespace waybill

@@ -1,0 +1,133 @@
+#include "part/part_verifier.h"
+
+#include "part/part_cursor.h"
+
+namespace waybill {
+namespace {
+
+struct SectionFilters {
+  LoadedFilter shipments;
+  LoadedFilter rows;
+};
+
+// Recomputes from the rows what the index, the filters and the footer store.
+class RowChecker {
+ public:
+  Status CheckBlock(const IndexEntry& block, std::string_view bytes,
+                    const SectionFilters& filters) {
+    RETURN_IF_ERROR(scratch_->decoder.OpenBlock(bytes, block.bounds));
+    RETURN_IF_ERROR(scratch_->decoder.DecodeAllRows(scratch_->decoded));
+    RowBounds bounds;
+    bool is_ordered = true;
+    bool is_in_filters = true;
+    const std::vector<RowView>& rows = scratch_->decoded.rows;
+    if (!last_row_.empty()) is_ordered = RowView(last_row_.data()) < rows.front();
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const RowView row = rows[index];
+      const uint64_t digest = row.ComputeDigest();
+      is_ordered &= index == 0 || rows[index - 1] < row;
+      is_in_filters &= filters.shipments.MayContain(row.GetHash());
+      is_in_filters &= filters.rows.MayContain(digest);
+      bounds.IncludeRow(row.GetHash(), row.GetTime());
+      day_histogram_.AddRow(row.GetTime());
+      row_digest_ += digest;
+    }
+    last_row_ = rows.back().GetBytes();
+
+    if (!is_ordered) return MakeBlockError(block, "are out of order");
+    if (!is_in_filters) return MakeBlockError(block, "are missing from a filter");
+    if (bounds != block.bounds) return MakeBlockError(block, "differ from their index entry");
+    if (HasSplitRun()) return MakeBlockError(block, "have two runs of one shipment");
+    return OkStatus();
+  }
+
+  Status CheckTotals(const PartInfo& info, const LoadedFooter& footer) {
+    if (row_digest_ != info.row_digest) {
+      return MakeCorruptionError("row digest is {:016x}, expected {:016x}", row_digest_,
+                                 info.row_digest);
+    }
+    if (day_histogram_.ListLargestDays() != footer.days) {
+      return MakeCorruptionError("day histogram differs from the rows");
+    }
+    return OkStatus();
+  }
+
+ private:
+  static Status MakeBlockError(const IndexEntry& block, std::string_view problem) {
+    return MakeCorruptionError("rows of the block at offset {} {}", block.page.offset, problem);
+  }
+
+  // A lookup reads only the first run of its shipment in a block.
+  bool HasSplitRun() const {
+    const std::vector<RowView>& rows = scratch_->decoded.rows;
+    const auto runs = scratch_->decoder.GetRuns();
+    return std::ranges::adjacent_find(runs, [&](const ShipmentRun& left, const ShipmentRun& right) {
+             return rows[left.begin].GetHash() == rows[right.begin].GetHash() &&
+                    left.shipment_id == right.shipment_id;
+           }) != runs.end();
+  }
+
+  ScratchLease<BlockScratch> scratch_;
+  std::string last_row_;
+  uint64_t row_digest_ = 0;
+  DayHistogram day_histogram_;
+};
+
+class PartVerifier {
+ public:
+  PartVerifier(const PageSource& source, VerificationLevel level)
+      : source_(source), prefetcher_(source) {
+    if (level == VerificationLevel::kRows) row_checker_.emplace();
+  }
+
+  Status VerifyAllPages() {
+    ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(ReadMode::kBlocking));
+    for (const Directory& directory : footer->directories) {
+      ASSIGN_OR_RETURN(const auto sections, source_.LoadSections(directory, ReadMode::kBlocking));
+      for (const Section& section : *sections) RETURN_IF_ERROR(VerifySection(section));
+      RETURN_IF_ERROR(CheckContiguity(directory.page));
+    }
+    RETURN_IF_ERROR(CheckContiguity({.offset = footer->offset}));
+    if (!row_checker_) return OkStatus();
+    return row_checker_->CheckTotals(source_.GetDescription().info, *footer);
+  }
+
+ private:
+  Status VerifySection(const Section& section) {
+    ASSIGN_OR_RETURN(const auto blocks, source_.LoadBlockList(section, ReadMode::kBlocking));
+    SectionFilters filters;
+    ASSIGN_OR_RETURN(filters.shipments, source_.LoadShipmentFilter(section, ReadMode::kBlocking));
+    ASSIGN_OR_RETURN(filters.rows, source_.LoadRowFilter(section, ReadMode::kBlocking));
+    for (const IndexEntry& block : *blocks) {
+      RETURN_IF_ERROR(CheckContiguity(block.page));
+      ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(section, block));
+      if (row_checker_) RETURN_IF_ERROR(row_checker_->CheckBlock(block, bytes, filters));
+    }
+    RETURN_IF_ERROR(CheckContiguity(section.page));
+    RETURN_IF_ERROR(CheckContiguity(section.shipment_filter));
+    return filters.rows.IsPresent() ? CheckContiguity(section.row_filter) : OkStatus();
+  }
+
+  // A gap between pages would be bytes that no checksum covers.
+  Status CheckContiguity(const PageReference& page) {
+    if (page.offset != next_offset_) {
+      return MakeCorruptionError("page begins at offset {}, expected {}", page.offset,
+                                 next_offset_);
+    }
+    next_offset_ = page.GetEndOffset();
+    return OkStatus();
+  }
+
+  const PageSource& source_;
+  BlockPrefetcher prefetcher_;
+  std::optional<RowChecker> row_checker_;
+  uint64_t next_offset_ = 0;
+};
+
+}  // namespace
+
+Status VerifyPart(const PageSource& source, VerificationLevel level) {
+  return source.AnnotateError(PartVerifier(source, level).VerifyAllPages());
+}
+
+}  // namespace waybill

@@ -1,0 +1,149 @@
+// Part::FindRows, the duplicate check of the write path.
+#include <algorithm>
+#include <utility>
+
+#include "part/block_codec.h"
+#include "part/part.h"
+
+namespace waybill {
+namespace {
+
+// A row that the part may contain. Lists of candidates are in row order.
+struct Candidate {
+  uint64_t hash = 0;
+  int64_t time_us = 0;
+  uint64_t digest = 0;
+  RowView row;
+  uint32_t index = 0;
+};
+
+using Candidates = std::span<const Candidate>;
+
+Candidates SelectCandidates(Candidates candidates, HashRange hash_range) {
+  const auto begin = std::ranges::lower_bound(candidates, hash_range.first, {}, &Candidate::hash);
+  return {begin,
+          std::ranges::upper_bound(begin, candidates.end(), hash_range.last, {}, &Candidate::hash)};
+}
+
+// Descends once through the part's pages, so that it loads each block at most once.
+class RowFinder {
+ public:
+  RowFinder(const PageSource& source, ReadMode mode, std::vector<uint32_t>& indexes)
+      : source_(source), mode_(mode), indexes_(indexes) {}
+
+  Status SearchPart(Candidates candidates) {
+    ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(mode_));
+    return SearchEntries(footer->directories, source_.GetDescription().info.hash_range, candidates);
+  }
+
+ private:
+  template <typename Entry>
+  Status SearchEntries(const std::vector<Entry>& entries, HashRange parent_range,
+                       Candidates candidates) {
+    const HashRange hash_range{candidates.front().hash, candidates.back().hash};
+    for (const Entry& entry : SelectEntries(entries, parent_range, hash_range)) {
+      const Candidates selected = SelectCandidates(candidates, entry.bounds.hash_range);
+      const auto is_in_time_range = [&](const Candidate& candidate) {
+        return entry.bounds.time_range.Contains(candidate.time_us);
+      };
+      if (std::ranges::any_of(selected, is_in_time_range)) {
+        RETURN_IF_ERROR(SearchEntry(entry, selected));
+      }
+    }
+    return OkStatus();
+  }
+
+  Status SearchEntry(const Directory& directory, Candidates candidates) {
+    ASSIGN_OR_RETURN(const auto sections, source_.LoadSections(directory, mode_));
+    return SearchEntries(*sections, directory.bounds.hash_range, candidates);
+  }
+
+  Status SearchEntry(const Section& section, Candidates candidates) {
+    ASSIGN_OR_RETURN(const LoadedFilter row_filter, source_.LoadRowFilter(section, mode_));
+    std::vector<Candidate> remaining;
+    for (const Candidate& candidate : candidates) {
+      if (section.bounds.time_range.Contains(candidate.time_us) &&
+          row_filter.MayContain(candidate.digest)) {
+        remaining.push_back(candidate);
+      }
+    }
+    if (remaining.empty()) return OkStatus();
+
+    ASSIGN_OR_RETURN(const LoadedFilter shipment_filter,
+                     source_.LoadShipmentFilter(section, mode_));
+    std::erase_if(remaining, [&](const Candidate& candidate) {
+      return !shipment_filter.MayContain(candidate.hash);
+    });
+    if (remaining.empty()) return OkStatus();
+
+    ASSIGN_OR_RETURN(const auto blocks, source_.LoadBlockList(section, mode_));
+    return SearchEntries(*blocks, section.bounds.hash_range, remaining);
+  }
+
+  Status SearchEntry(const IndexEntry& block, Candidates candidates) {
+    const ScratchLease<BlockScratch> scratch;
+    BlockDecoder& decoder = scratch->decoder;
+    ASSIGN_OR_RETURN(const auto bytes, source_.ReadBlock(block.page, mode_, scratch->read_buffer));
+    RETURN_IF_ERROR(decoder.OpenBlock(bytes, block.bounds));
+    const Range<size_t> matches = MatchKeys(decoder, candidates);
+    if (matches.IsEmpty()) return OkStatus();
+
+    RETURN_IF_ERROR(decoder.DecodeRows(matches.first, matches.last + 1, scratch->decoded));
+    for (const RowView row : scratch->decoded.rows) {
+      auto candidate = std::ranges::partition_point(
+          candidates, [row](const Candidate& other) { return other.row < row; });
+      for (; candidate != candidates.end() && candidate->row == row; ++candidate) {
+        indexes_.push_back(candidate->index);
+      }
+    }
+    return OkStatus();
+  }
+
+  // Returns the hull of the rows that have the shipment id and the time of a candidate.
+  static Range<size_t> MatchKeys(const BlockDecoder& decoder, Candidates candidates) {
+    const auto get_key = [](const Candidate& candidate) {
+      return std::pair(candidate.row.GetShipmentId(), candidate.time_us);
+    };
+    auto matches = Range<size_t>::MakeEmpty();
+    for (const ShipmentRun& run : decoder.GetRuns()) {
+      const uint64_t hash = HashShipmentId(run.shipment_id);
+      const Candidates selected = SelectCandidates(candidates, {hash, hash});
+      if (selected.empty()) continue;
+      for (size_t index = run.begin; index < run.end; ++index) {
+        const std::pair key(run.shipment_id, decoder.GetTime(index));
+        if (std::ranges::binary_search(selected, key, {}, get_key)) matches.Include(index);
+      }
+    }
+    return matches;
+  }
+
+  const PageSource& source_;
+  ReadMode mode_;
+  std::vector<uint32_t>& indexes_;
+};
+
+}  // namespace
+
+Status Part::FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests,
+                      ReadMode mode, std::vector<uint32_t>& indexes) const {
+  WAYBILL_CHECK(rows.size() == digests.size());
+  const HashRange hash_range = GetInfo().hash_range;
+  const TimeRange time_range = GetInfo().time_range;
+  std::vector<Candidate> candidates;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const RowView row = rows[index];
+    if (time_range.Contains(row.GetTime()) && hash_range.Contains(row.GetHash()) &&
+        row_filter_.MayContain(digests[index]) && shipment_filter_.MayContain(row.GetHash()) &&
+        !source_.IsExcludedByLoadedPages(row.GetHash(), digests[index])) {
+      candidates.push_back({row.GetHash(), row.GetTime(), digests[index], row, uint32_t(index)});
+    }
+  }
+  if (candidates.empty()) return OkStatus();
+
+  const size_t original_size = indexes.size();
+  Status status = RowFinder(source_, mode, indexes).SearchPart(candidates);
+  if (!status.ok()) indexes.resize(original_size);
+  return source_.AnnotateError(std::move(status));
+}
+
+}  // namespace waybill

@@ -1,0 +1,90 @@
+// Part::ScanShipment, the read path of a lookup.
+#include <algorithm>
+
+#include "part/block_codec.h"
+#include "part/part.h"
+
+namespace waybill {
+namespace {
+
+class ShipmentScanner {
+ public:
+  ShipmentScanner(const PageSource& source, const ShipmentScan& scan, ReadMode mode,
+                  RowVisitor visitor)
+      : source_(source), scan_(scan), mode_(mode), visitor_(visitor) {}
+
+  Status ScanPart() {
+    ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(mode_));
+    return ScanEntries(footer->directories, source_.GetDescription().info.hash_range);
+  }
+
+ private:
+  template <typename Element>
+  const Element& GetInScanOrder(std::span<const Element> elements, size_t index) const {
+    return elements[scan_.is_descending ? elements.size() - 1 - index : index];
+  }
+
+  template <typename Entry>
+  Status ScanEntries(const std::vector<Entry>& entries, HashRange parent_range) {
+    const auto selected = SelectEntries(entries, parent_range, {scan_.hash, scan_.hash});
+    for (size_t index = 0; index < selected.size() && !is_stopped_; ++index) {
+      const Entry& entry = GetInScanOrder(selected, index);
+      if (entry.bounds.time_range.Overlaps(scan_.time_range)) RETURN_IF_ERROR(ScanEntry(entry));
+    }
+    return OkStatus();
+  }
+
+  Status ScanEntry(const Directory& directory) {
+    ASSIGN_OR_RETURN(const auto sections, source_.LoadSections(directory, mode_));
+    return ScanEntries(*sections, directory.bounds.hash_range);
+  }
+
+  Status ScanEntry(const Section& section) {
+    ASSIGN_OR_RETURN(const LoadedFilter filter, source_.LoadShipmentFilter(section, mode_));
+    if (!filter.MayContain(scan_.hash)) return OkStatus();
+    ASSIGN_OR_RETURN(const auto blocks, source_.LoadBlockList(section, mode_));
+    return ScanEntries(*blocks, section.bounds.hash_range);
+  }
+
+  Status ScanEntry(const IndexEntry& block) {
+    const ScratchLease<BlockScratch> scratch;
+    BlockDecoder& decoder = scratch->decoder;
+    ASSIGN_OR_RETURN(const auto bytes, source_.ReadBlock(block.page, mode_, scratch->read_buffer));
+    RETURN_IF_ERROR(decoder.OpenBlock(bytes, block.bounds));
+    const auto runs = decoder.GetRuns();
+    const auto run = std::ranges::find(runs, scan_.shipment_id, &ShipmentRun::shipment_id);
+    if (run == runs.end()) return OkStatus();
+
+    size_t begin = run->begin;
+    size_t end = run->end;
+    while (begin < end && decoder.GetTime(begin) < scan_.time_range.first) ++begin;
+    while (begin < end && decoder.GetTime(end - 1) > scan_.time_range.last) --end;
+    if (begin == end) return OkStatus();
+
+    RETURN_IF_ERROR(decoder.DecodeRows(begin, end, scratch->decoded));
+    const std::span<const RowView> rows = scratch->decoded.rows;
+    for (size_t index = 0; index < rows.size() && !is_stopped_; ++index) {
+      is_stopped_ = !visitor_(GetInScanOrder(rows, index));
+    }
+    return OkStatus();
+  }
+
+  const PageSource& source_;
+  const ShipmentScan& scan_;
+  ReadMode mode_;
+  RowVisitor visitor_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace
+
+Status Part::ScanShipmentBlocks(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const {
+  const PartInfo& info = GetInfo();
+  if (!info.hash_range.Contains(scan.hash) || !info.time_range.Overlaps(scan.time_range) ||
+      source_.IsExcludedByLoadedPages(scan.hash, std::nullopt)) {
+    return OkStatus();
+  }
+  return source_.AnnotateError(ShipmentScanner(source_, scan, mode, visitor).ScanPart());
+}
+
+}  // namespace waybill
