@@ -1,11 +1,16 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/version.h"
 #include "rpc/methods.h"
+#include "rpc/peer.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -16,13 +21,6 @@ struct Recipient {
   NodeId node_id = 0;  // 0: any process at address.
 };
 
-struct ProbeOptions {
-  // A peer that has been silent for this long while a call is pending is probed.
-  Duration probe_delay = 50ms;
-  // A peer that leaves the probe unanswered for this long is unreachable.
-  Duration probe_timeout = 125ms;
-};
-
 // Calls other processes, over one connection for each address.
 //
 // A slow reply is not a failure; a broken connection or an unanswered probe is. Either fails the
@@ -31,20 +29,53 @@ struct ProbeOptions {
 class RpcClient {
  public:
   explicit RpcClient(Runtime& runtime, ProbeOptions options = {});
+  RpcClient(const RpcClient&) = delete;
+  RpcClient& operator=(const RpcClient&) = delete;
   ~RpcClient();
 
   // Stamps later requests. Until then they carry cluster id 0 and the oldest message version.
   void SetCluster(ClusterId cluster_id, ClusterVersion cluster_version);
 
   // Serializes and queues request before it returns, so that calls overlap without being awaited.
-  // The result is the handler's, or kUnavailable, kResourceExhausted (the send queue is full) or
-  // kDeadlineExceeded. Destroying the task abandons the reply.
+  // The result is the handler's, or kUnavailable, kResourceExhausted (the send queue is full),
+  // kOutOfRange (a message exceeds kMaxFramePayloadSize) or kDeadlineExceeded. Destroying the task
+  // abandons the reply.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> Call(Method<Request, Response> method, Recipient recipient,
-                                const Request& request, Duration timeout);
+                                const Request& request, Duration timeout) {
+    auto call = std::make_unique<TypedCall<Response>>();
+    call->response = &call->message;
+    call->status = GetOrAddPeer(recipient.address)
+                       .StartCall(*call, method.id, recipient.node_id, request, timeout);
+    return WaitForReply(std::move(call));
+  }
 
   // True for an address that has not been called yet.
   bool IsReachable(std::string_view address) const;
+
+ private:
+  template <typename Response>
+  struct TypedCall : internal::PendingCall {
+    Response message;
+  };
+
+  template <typename Response>
+  static Task<StatusOr<Response>> WaitForReply(std::unique_ptr<TypedCall<Response>> call) {
+    if (call->peer != nullptr) co_await call->completion.Wait();
+    if (!call->status.ok()) co_return std::move(call->status);
+    co_return std::move(call->message);
+  }
+
+  internal::Peer& GetOrAddPeer(std::string_view address);
+  void ScheduleTimeouts(TimePoint time);
+  void HandleTimeouts();
+
+  internal::PeerContext context_;
+  std::vector<std::unique_ptr<internal::Peer>> peers_;  // Gives a deterministic order.
+  absl::flat_hash_map<std::string_view, internal::Peer*> peers_by_address_;
+  // One timer serves every deadline and probe, and a call that completes leaves it alone.
+  TimerId timer_;
+  TimePoint timer_deadline_ = TimePoint::max();
 };
 
 }  // namespace waybill

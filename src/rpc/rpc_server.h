@@ -1,8 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
 #include <string>
 
 #include "common/ids.h"
+#include "rpc/frame.h"
 #include "rpc/methods.h"
 #include "runtime/runtime.h"
 
@@ -10,6 +15,7 @@ namespace waybill {
 
 // Serves remote procedures, each request in its own task. A handler runs to completion even if the
 // caller disconnects. Destroying the server cancels the handlers, so destroy it before their state.
+// A request beyond the bounds on running handlers fails with kResourceExhausted.
 class RpcServer {
  public:
   explicit RpcServer(Runtime& runtime);
@@ -23,7 +29,50 @@ class RpcServer {
 
   // handler is callable as Task<StatusOr<Response>>(Request).
   template <typename Request, typename Response, typename Handler>
-  void AddMethod(Method<Request, Response> method, Handler handler);
+  void AddMethod(Method<Request, Response> method, Handler handler) {
+    // The handler has its own allocation, because running tasks refer to it across a rehash.
+    auto start_call = [this, handler = std::make_unique<Handler>(std::move(handler))](
+                          const IncomingCall& call, std::string_view payload) {
+      tasks_.Spawn(ServeCall<Request, Response>(*handler, call, payload));
+    };
+    WAYBILL_CHECK(methods_.emplace(method.id, std::move(start_call)).second);
+  }
+
+ private:
+  class Session;
+
+  struct IncomingCall {
+    uint64_t session_id;
+    FrameHeader header;
+  };
+
+  // payload is valid only until the first suspension.
+  template <typename Request, typename Response, typename Handler>
+  Task<> ServeCall(Handler& handler, IncomingCall call, std::string_view payload) {
+    Request request;
+    if (const Status status = ParseMessage(payload, request); !status.ok()) {
+      co_return FinishCall(call, status);
+    }
+    const StatusOr<Response> response = co_await handler(std::move(request));
+    response.ok() ? FinishCall(call, &*response) : FinishCall(call, response.status());
+  }
+
+  Status CheckIdentity(const FrameHeader& header) const;
+  Status StartCall(const IncomingCall& call, std::string_view payload);
+  void FinishCall(const IncomingCall& call,
+                  const StatusOr<const google::protobuf::MessageLite*>& response);
+
+  Runtime& runtime_;
+  ClusterId cluster_id_ = 0;
+  NodeId node_id_ = 0;
+  absl::flat_hash_map<uint16_t, absl::AnyInvocable<void(const IncomingCall&, std::string_view)>>
+      methods_;
+  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  uint64_t last_session_id_ = 0;
+  size_t running_call_count_ = 0;
+  size_t running_request_byte_count_ = 0;
+  std::unique_ptr<Listener> listener_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -1,0 +1,207 @@
+#include "rpc/peer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill::internal {
+namespace {
+
+constexpr size_t kMaxQueuedByteCount = 64 * kMiB;
+constexpr size_t kMaxPendingCallCount = 8192;
+
+// probe_timeout is counted in checks, each scheduled by the one before. A pause of this process
+// therefore uses up one check at most, and the probe reply is read before the next one.
+constexpr int kChecksPerProbeTimeout = 5;
+
+constexpr Duration kMinProbeBackoff = 10ms;
+constexpr Duration kMaxProbeBackoff = 200ms;
+// After a partition, a new connection is faster than TCP's retransmission backoff.
+constexpr Duration kSilentConnectionTimeout = 2s;
+constexpr Duration kUnusedAddressTimeout = 60s;
+
+void CompleteCall(PendingCall& call, Status status) {
+  call.peer = nullptr;
+  call.status = std::move(status);
+  call.completion.NotifyAll();
+}
+
+Status DecodeError(const FrameHeader& header, std::string_view payload) {
+  const bool is_known_code =
+      header.status_code != 0 && header.status_code <= uint8_t(StatusCode::kUnauthenticated);
+  return MakeError(is_known_code ? StatusCode(header.status_code) : StatusCode::kUnknown, "{}",
+                   payload);
+}
+
+}  // namespace
+
+PendingCall::~PendingCall() {
+  if (peer != nullptr) peer->AbandonCall(*this);
+}
+
+Peer::~Peer() { FailCalls(absl::UnavailableError("the RPC client was destroyed")); }
+
+Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
+                       const google::protobuf::MessageLite& request, Duration timeout) {
+  const TimePoint now = context_.runtime.clock.GetTime();
+  last_use_time_ = now;
+  node_id_ = node_id;
+  if (!IsReachable()) return failure_;
+
+  Connection& connection = GetOrOpenConnection();
+  if (connection.GetQueuedByteCount() >= kMaxQueuedByteCount ||
+      calls_.size() >= kMaxPendingCallCount) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the send queue for {} is full: {} bytes, {} pending calls", address_,
+                     connection.GetQueuedByteCount(), calls_.size());
+  }
+  FrameHeader header = MakeHeader(FrameKind::kRequest);
+  header.method_id = method_id;
+  header.call_id = ++last_call_id_;
+  RETURN_IF_ERROR(SendMessageFrame(connection, header, request));
+
+  call.peer = this;
+  call.id = header.call_id;
+  call.deadline = now + std::min(timeout, TimePoint::max() - now);
+  calls_.emplace_hint(calls_.end(), call.id, &call);
+  // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
+  if (check_time_ == TimePoint::max()) ScheduleCheck(now + context_.options.probe_delay);
+  context_.schedule_timeouts(call.deadline);
+  return OkStatus();
+}
+
+TimePoint Peer::HandleTimeouts(TimePoint now) {
+  if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
+  TimePoint next_time = check_time_;
+  for (auto entry = calls_.begin(); entry != calls_.end();) {
+    PendingCall& call = *entry->second;
+    if (call.deadline > now) {
+      next_time = std::min(next_time, call.deadline);
+      ++entry;
+      continue;
+    }
+    entry = calls_.erase(entry);
+    CompleteCall(call, MakeError(StatusCode::kDeadlineExceeded,
+                                 "{} did not reply before the deadline", address_));
+  }
+  return next_time;
+}
+
+void Peer::RecordInterest() {
+  // After a mismatch only a call can update node_id_, so let the address expire without one.
+  if (!has_identity_mismatch_) last_use_time_ = context_.runtime.clock.GetTime();
+}
+
+bool Peer::IsExpired(TimePoint now) const {
+  return !IsReachable() && now - last_use_time_ >= kUnusedAddressTimeout;
+}
+
+void Peer::HandleData(std::string_view bytes) {
+  last_activity_time_ = context_.runtime.clock.GetTime();
+  const Status status =
+      decoder_.DecodeFrames(bytes, [this](const FrameHeader& header, std::string_view payload) {
+        return HandleFrame(header, payload);
+      });
+  if (!status.ok()) return HandleClose(status);
+  if (!IsReachable()) return;
+  silent_check_count_ = 0;
+  ScheduleCheck(calls_.empty() ? TimePoint::max()
+                               : last_activity_time_ + context_.options.probe_delay);
+}
+
+void Peer::HandleClose(const Status& cause) {
+  MarkUnreachable(GetMessage(cause));
+  CloseConnection();
+}
+
+Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
+  if (header.kind != FrameKind::kResponse && header.kind != FrameKind::kError &&
+      header.kind != FrameKind::kProbeReply) {
+    return MakeError(StatusCode::kDataLoss, "unexpected frame kind {}", int(header.kind));
+  }
+  if (!IsReachable()) {
+    has_identity_mismatch_ = header.kind == FrameKind::kError && header.call_id == 0;
+    has_identity_mismatch_ ? MarkUnreachable(payload) : MarkReachable();
+  }
+  if (header.kind == FrameKind::kProbeReply) return OkStatus();
+
+  const auto entry = calls_.find(header.call_id);
+  if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
+  PendingCall& call = *entry->second;
+  calls_.erase(entry);
+  CompleteCall(call, header.kind == FrameKind::kError ? DecodeError(header, payload)
+                                                      : ParseMessage(payload, *call.response));
+  return OkStatus();
+}
+
+void Peer::CheckReachablePeer(TimePoint now) {
+  const Duration timeout = context_.options.probe_timeout;
+  if (silent_check_count_ == kChecksPerProbeTimeout) {
+    return MarkUnreachable(fmt::format("no reply to a probe within {} ms", timeout / 1ms));
+  }
+  if (silent_check_count_++ == 0) SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
+  ScheduleCheck(now + timeout / kChecksPerProbeTimeout);
+}
+
+void Peer::CheckUnreachablePeer(TimePoint now) {
+  const Duration silence_limit =
+      std::max(kSilentConnectionTimeout, 4 * context_.options.probe_timeout);
+  if (now - last_activity_time_ >= silence_limit) CloseConnection();
+  SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
+  probe_backoff_ = std::min(2 * probe_backoff_, kMaxProbeBackoff);
+  ScheduleBackgroundProbe(now);
+}
+
+void Peer::ScheduleCheck(TimePoint time) {
+  check_time_ = time;
+  context_.schedule_timeouts(time);
+}
+
+void Peer::ScheduleBackgroundProbe(TimePoint now) {
+  // The jitter keeps all the clients of a failed process from reconnecting at the same instant.
+  const Duration jitter(context_.runtime.random() % uint64_t(probe_backoff_.count() / 4));
+  ScheduleCheck(now + probe_backoff_ - jitter);
+}
+
+void Peer::MarkUnreachable(std::string_view cause) {
+  const bool was_reachable = IsReachable();
+  failure_ = MakeError(StatusCode::kUnavailable, "{} is unreachable: {}", address_, cause);
+  if (!was_reachable) return;
+  spdlog::debug("{}", failure_);
+  FailCalls(failure_);
+  probe_backoff_ = kMinProbeBackoff;
+  ScheduleBackgroundProbe(context_.runtime.clock.GetTime());
+}
+
+void Peer::MarkReachable() {
+  failure_ = OkStatus();
+  spdlog::debug("{} is reachable again", address_);
+}
+
+void Peer::FailCalls(const Status& status) {
+  for (const auto& [id, call] : calls_) CompleteCall(*call, status);
+  calls_.clear();
+}
+
+FrameHeader Peer::MakeHeader(FrameKind kind) const {
+  return {.message_version = context_.message_version,
+          .kind = kind,
+          .recipient_node_id = node_id_,
+          .cluster_id = context_.cluster_id};
+}
+
+Connection& Peer::GetOrOpenConnection() {
+  if (connection_ == nullptr) {
+    connection_ = context_.runtime.network.Connect(address_);
+    connection_->SetHandler(this);
+    last_activity_time_ = context_.runtime.clock.GetTime();
+  }
+  return *connection_;
+}
+
+void Peer::CloseConnection() {
+  connection_.reset();
+  std::exchange(decoder_, {});  // Assignment alone would keep the buffer's capacity.
+}
+
+}  // namespace waybill::internal

@@ -1,0 +1,109 @@
+// The client's state for one address. Internal to RpcClient.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "rpc/frame.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+struct ProbeOptions {
+  // A peer that has been silent for this long while a call is pending is probed.
+  Duration probe_delay = 50ms;
+  // A peer that leaves the probe unanswered for this long is unreachable.
+  Duration probe_timeout = 125ms;
+};
+
+namespace internal {
+
+class Peer;
+
+// Owned by the caller's task. Destruction abandons the reply.
+struct PendingCall {
+  PendingCall() = default;
+  PendingCall(const PendingCall&) = delete;
+  PendingCall& operator=(const PendingCall&) = delete;
+  ~PendingCall();
+
+  google::protobuf::MessageLite* response = nullptr;
+  TimePoint deadline;
+  Peer* peer = nullptr;  // Set while the call waits for its reply.
+  uint64_t id = 0;
+  Status status;
+  Signal completion;
+};
+
+// What the peers of one client share.
+struct PeerContext {
+  Runtime& runtime;
+  ProbeOptions options;
+  ClusterId cluster_id = 0;
+  uint16_t message_version = 0;
+  // Arranges a call of Peer::HandleTimeouts no later than the given time.
+  absl::AnyInvocable<void(TimePoint)> schedule_timeouts;
+};
+
+// One connection, its pending calls and its failure detector.
+class Peer final : private ConnectionHandler {
+ public:
+  Peer(PeerContext& context, std::string_view address) : context_(context), address_(address) {}
+  Peer(const Peer&) = delete;
+  Peer& operator=(const Peer&) = delete;
+  ~Peer() override;
+
+  // On success, call is pending until its completion is notified.
+  Status StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
+                   const google::protobuf::MessageLite& request, Duration timeout);
+  void AbandonCall(const PendingCall& call) { calls_.erase(call.id); }
+
+  // Handles whatever is due at now, and returns the time at which something is next due.
+  TimePoint HandleTimeouts(TimePoint now);
+
+  const std::string& GetAddress() const { return address_; }
+  bool IsReachable() const { return failure_.ok(); }
+  // Postpones the expiry, for a caller that avoids the address because it is unreachable.
+  void RecordInterest();
+  // True if the address is unreachable and has not been used for a long time.
+  bool IsExpired(TimePoint now) const;
+
+ private:
+  void HandleData(std::string_view bytes) override;
+  void HandleClose(const Status& cause) override;
+  Status HandleFrame(const FrameHeader& header, std::string_view payload);
+
+  void CheckReachablePeer(TimePoint now);
+  void CheckUnreachablePeer(TimePoint now);
+  void ScheduleCheck(TimePoint time);
+  void ScheduleBackgroundProbe(TimePoint now);
+  void MarkUnreachable(std::string_view cause);
+  void MarkReachable();
+  void FailCalls(const Status& status);
+
+  FrameHeader MakeHeader(FrameKind kind) const;
+  Connection& GetOrOpenConnection();
+  void CloseConnection();
+
+  PeerContext& context_;
+  const std::string address_;
+  std::unique_ptr<Connection> connection_;
+  FrameDecoder decoder_;
+  absl::btree_map<uint64_t, PendingCall*> calls_;
+  uint64_t last_call_id_ = 0;
+  NodeId node_id_ = 0;  // Of the latest call; probes name it too.
+
+  Status failure_;  // Why the address is unreachable.
+  bool has_identity_mismatch_ = false;
+  TimePoint check_time_ = TimePoint::max();  // max: nothing is awaited from the peer.
+  int silent_check_count_ = 0;
+  Duration probe_backoff_{};
+  TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
+  TimePoint last_use_time_;
+};
+
+}  // namespace internal
+}  // namespace waybill

@@ -1,0 +1,66 @@
+#include "rpc/rpc_client.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// HandleTimeouts visits every peer and call, so it handles close deadlines together.
+constexpr Duration kMinTimeoutScanInterval = 1ms;
+
+}  // namespace
+
+RpcClient::RpcClient(Runtime& runtime, ProbeOptions options)
+    : context_{.runtime = runtime,
+               .options = options,
+               .message_version = GetFormatVersions(kMinClusterVersion).message,
+               .schedule_timeouts = [this](TimePoint time) { ScheduleTimeouts(time); }} {}
+
+RpcClient::~RpcClient() {
+  if (timer_.sequence != 0) context_.runtime.clock.CancelTimer(timer_);
+}
+
+void RpcClient::SetCluster(ClusterId cluster_id, ClusterVersion cluster_version) {
+  context_.cluster_id = cluster_id;
+  context_.message_version = GetFormatVersions(cluster_version).message;
+}
+
+bool RpcClient::IsReachable(std::string_view address) const {
+  const auto entry = peers_by_address_.find(address);
+  if (entry == peers_by_address_.end() || entry->second->IsReachable()) return true;
+  entry->second->RecordInterest();
+  return false;
+}
+
+internal::Peer& RpcClient::GetOrAddPeer(std::string_view address) {
+  const auto entry = peers_by_address_.find(address);
+  if (entry != peers_by_address_.end()) return *entry->second;
+  internal::Peer& peer = *peers_.emplace_back(std::make_unique<internal::Peer>(context_, address));
+  peers_by_address_.emplace(peer.GetAddress(), &peer);
+  return peer;
+}
+
+void RpcClient::ScheduleTimeouts(TimePoint time) {
+  if (time >= timer_deadline_) return;
+  Clock& clock = context_.runtime.clock;
+  if (timer_.sequence != 0) clock.CancelTimer(timer_);
+  timer_deadline_ = time;
+  timer_ = clock.StartTimer(time, [this] { HandleTimeouts(); });
+}
+
+void RpcClient::HandleTimeouts() {
+  // timer_deadline_ stays in the past during the scan, so the peers start no timer.
+  timer_ = {};
+  const TimePoint now = context_.runtime.clock.GetTime();
+  std::erase_if(peers_, [&](const std::unique_ptr<internal::Peer>& peer) {
+    if (!peer->IsExpired(now)) return false;
+    peers_by_address_.erase(peer->GetAddress());
+    return true;
+  });
+  TimePoint next_time = TimePoint::max();
+  for (const auto& peer : peers_) next_time = std::min(next_time, peer->HandleTimeouts(now));
+  timer_deadline_ = TimePoint::max();
+  ScheduleTimeouts(std::max(next_time, now + kMinTimeoutScanInterval));
+}
+
+}  // namespace waybill

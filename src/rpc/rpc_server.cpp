@@ -1,0 +1,174 @@
+#include "rpc/rpc_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "common/version.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kMaxRunningCallCount = 8192;
+constexpr size_t kMaxRunningRequestByteCount = 128 * kMiB;
+constexpr size_t kMaxErrorMessageSize = 4 * kKiB;
+// From this size of a connection's send queue on, responses are replaced by errors.
+constexpr size_t kResponseQueueLimit = 32 * kMiB;
+// A caller that lets those errors accumulate as well is disconnected.
+constexpr size_t kDisconnectQueueLimit = kResponseQueueLimit + kMaxFramePayloadSize + kMiB;
+// A probe cannot overtake a large request on a slow link, so the server sends unsolicited probe
+// replies at this interval while one arrives.
+constexpr Duration kProgressReportInterval = 25ms;
+
+FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
+  return {.message_version = std::min(request.message_version, kMaxReadableFormats.message),
+          .kind = kind,
+          .method_id = request.method_id,
+          .call_id = request.call_id,
+          .cluster_id = request.cluster_id};
+}
+
+}  // namespace
+
+// One accepted connection.
+class RpcServer::Session final : private ConnectionHandler {
+ public:
+  Session(RpcServer& server, uint64_t id, std::unique_ptr<Connection> connection)
+      : server_(server), id_(id), connection_(std::move(connection)) {
+    connection_->SetHandler(this);
+  }
+
+  Status SendResponse(const FrameHeader& request, const google::protobuf::MessageLite& response) {
+    if (connection_->GetQueuedByteCount() >= kResponseQueueLimit) {
+      return MakeError(StatusCode::kResourceExhausted, "the response queue is full: {} bytes",
+                       connection_->GetQueuedByteCount());
+    }
+    return SendMessageFrame(*connection_, MakeReplyHeader(request, FrameKind::kResponse), response);
+  }
+
+  void SendError(const FrameHeader& request, const Status& error) {
+    FrameHeader header = MakeReplyHeader(request, FrameKind::kError);
+    header.status_code = uint8_t(error.code());
+    SendFrame(*connection_, header, GetMessage(error).substr(0, kMaxErrorMessageSize));
+  }
+
+ private:
+  void HandleData(std::string_view bytes) override {
+    const Status status =
+        decoder_.DecodeFrames(bytes, [this](const FrameHeader& header, std::string_view payload) {
+          return HandleFrame(header, payload);
+        });
+    if (status.ok()) return ReportProgress();
+    spdlog::warn("closing an RPC connection: {}", status);
+    HandleClose(status);
+  }
+
+  void HandleClose(const Status& /*cause*/) override { server_.sessions_.erase(uint64_t{id_}); }
+
+  Status HandleFrame(const FrameHeader& header, std::string_view payload) {
+    if (connection_->GetQueuedByteCount() >= kDisconnectQueueLimit) {
+      return MakeError(StatusCode::kResourceExhausted, "the caller has not read {} bytes",
+                       connection_->GetQueuedByteCount());
+    }
+    if (header.kind != FrameKind::kRequest && header.kind != FrameKind::kProbe) {
+      return MakeError(StatusCode::kDataLoss, "unexpected frame kind {}", int(header.kind));
+    }
+    const Status status = header.kind == FrameKind::kRequest
+                              ? server_.StartCall({id_, header}, payload)
+                              : AnswerProbe(header);
+    if (!status.ok()) SendError(header, status);
+    return OkStatus();
+  }
+
+  Status AnswerProbe(const FrameHeader& probe) {
+    RETURN_IF_ERROR(server_.CheckIdentity(probe));
+    SendFrame(*connection_, MakeReplyHeader(probe, FrameKind::kProbeReply));
+    return OkStatus();
+  }
+
+  void ReportProgress() {
+    if (!decoder_.HasPartialFrame()) return progress_report_time_.reset();
+    const TimePoint now = server_.runtime_.clock.GetTime();
+    if (progress_report_time_) {
+      if (now < *progress_report_time_) return;
+      SendFrame(*connection_, {.message_version = GetFormatVersions(kMinClusterVersion).message,
+                               .kind = FrameKind::kProbeReply});
+    }
+    progress_report_time_ = now + kProgressReportInterval;
+  }
+
+  RpcServer& server_;
+  const uint64_t id_;
+  std::unique_ptr<Connection> connection_;
+  FrameDecoder decoder_;
+  std::optional<TimePoint> progress_report_time_;
+};
+
+RpcServer::RpcServer(Runtime& runtime) : runtime_(runtime) {}
+
+RpcServer::~RpcServer() = default;
+
+Status RpcServer::Listen(const std::string& address) {
+  auto add_session = [this](std::unique_ptr<Connection> connection) {
+    const uint64_t id = ++last_session_id_;
+    sessions_.emplace(id, std::make_unique<Session>(*this, id, std::move(connection)));
+  };
+  ASSIGN_OR_RETURN(listener_, runtime_.network.Listen(address, add_session));
+  return OkStatus();
+}
+
+void RpcServer::SetIdentity(ClusterId cluster_id, NodeId node_id) {
+  cluster_id_ = cluster_id;
+  node_id_ = node_id;
+}
+
+Status RpcServer::CheckIdentity(const FrameHeader& header) const {
+  const auto is_match = [](uint64_t left, uint64_t right) {
+    return left == 0 || right == 0 || left == right;
+  };
+  if (is_match(header.cluster_id, cluster_id_) && is_match(header.recipient_node_id, node_id_)) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "a request for node {} of cluster {:016x} reached node {} of cluster {:016x}",
+                   header.recipient_node_id, header.cluster_id, node_id_, cluster_id_);
+}
+
+Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) {
+  const FrameHeader& header = call.header;
+  RETURN_IF_ERROR(CheckIdentity(header));
+  if (header.message_version == 0 || header.message_version > kMaxReadableFormats.message) {
+    return MakeError(StatusCode::kUnimplemented,
+                     "message version {} is not supported; the recipient supports 1 to {}",
+                     header.message_version, kMaxReadableFormats.message);
+  }
+  const auto method = methods_.find(header.method_id);
+  if (method == methods_.end()) {
+    return MakeError(StatusCode::kUnimplemented, "the recipient does not serve method {}",
+                     header.method_id);
+  }
+  if (running_call_count_ >= kMaxRunningCallCount ||
+      running_request_byte_count_ >= kMaxRunningRequestByteCount) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the recipient is overloaded: {} requests of {} bytes in all are running",
+                     running_call_count_, running_request_byte_count_);
+  }
+  ++running_call_count_;
+  running_request_byte_count_ += header.payload_size;
+  method->second(call, payload);
+  return OkStatus();
+}
+
+void RpcServer::FinishCall(const IncomingCall& call,
+                           const StatusOr<const google::protobuf::MessageLite*>& response) {
+  --running_call_count_;
+  running_request_byte_count_ -= call.header.payload_size;
+  const auto entry = sessions_.find(call.session_id);
+  if (entry == sessions_.end()) return;
+  Session& session = *entry->second;
+  const Status status =
+      response.ok() ? session.SendResponse(call.header, **response) : response.status();
+  if (!status.ok()) session.SendError(call.header, status);
+}
+
+}  // namespace waybill
