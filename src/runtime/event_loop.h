@@ -7,7 +7,8 @@
 namespace waybill {
 
 // The production Runtime: sockets, timers, POSIX files and worker threads. Create and run it on
-// one thread, and destroy it after the objects that use it.
+// one thread, and destroy it after the objects that use it. Destruction waits for the running
+// worker jobs, discards the queued ones and runs no completion.
 class EventLoop {
  public:
   EventLoop();
@@ -15,14 +16,38 @@ class EventLoop {
 
   Runtime& GetRuntime();
 
-  // Handles events until RequestStop.
+  // Handles events until RequestStop. It may be called again afterwards.
   void Run();
+  // Ends the current Run, or else the next one. Any thread may call it.
   void RequestStop();
+
+  // Handles events until task has completed, and returns its result.
+  template <typename Value>
+  Value RunTask(Task<Value> task) {
+    internal::ResultStorage<Value> result;
+    TaskScope scope;
+    scope.Spawn(StoreResultAndStop(std::move(task), result));
+    do Run();
+    while (!scope.IsEmpty());
+    return result.TakeResult();
+  }
+
   // Runs handler on the event loop at each SIGTERM or SIGINT.
   void SetTerminationHandler(Callback handler);
 
  private:
   class Implementation;
+
+  template <typename Value>
+  Task<> StoreResultAndStop(Task<Value> task, internal::ResultStorage<Value>& result) {
+    if constexpr (std::is_void_v<Value>) {
+      co_await task;
+    } else {
+      result.return_value(co_await task);
+    }
+    RequestStop();
+  }
+
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -1,0 +1,268 @@
+#include "runtime/posix_file_system.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+#include <system_error>
+
+#include "common/bytes.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kMaxDirectTransferSize = kMiB;
+
+// Describes errno, which the failed system call has just set.
+Status MakeSystemError(std::string_view operation, std::string_view path, int error = errno) {
+  StatusCode code = StatusCode::kInternal;
+  if (error == ENOENT) code = StatusCode::kNotFound;
+  if (error == ENOSPC || error == EDQUOT || error == EMFILE || error == ENFILE) {
+    code = StatusCode::kResourceExhausted;
+  }
+  return MakeError(code, "cannot {} {}: {}", operation, path,
+                   std::generic_category().message(error));
+}
+
+class FileDescriptor {
+ public:
+  static StatusOr<FileDescriptor> Open(const std::string& path, int flags) {
+    const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644));
+    if (number < 0) return MakeSystemError("open", path);
+    return FileDescriptor(number);
+  }
+  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~FileDescriptor() {
+    if (number_ >= 0) close(number_);
+  }
+
+  int GetNumber() const { return number_; }
+
+ private:
+  explicit FileDescriptor(int number) : number_(number) {}
+
+  int number_;
+};
+
+class BufferedFile : public File {
+ public:
+  BufferedFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const override {
+    while (!output.empty()) {
+      ASSIGN_OR_RETURN(const size_t size, ReadOnce(offset, output, mode));
+      if (size == 0) return MakeEndOfFileError(offset + output.size(), mode);
+      offset += size;
+      output = output.subspan(size);
+    }
+    return OkStatus();
+  }
+
+  Status WriteAt(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t size = TEMP_FAILURE_RETRY(
+          pwrite(descriptor_.GetNumber(), bytes.data(), bytes.size(), off_t(offset)));
+      if (size < 0) return MakeSystemError("write", path_);
+      offset += size;
+      bytes.remove_prefix(size);
+    }
+    return OkStatus();
+  }
+
+  Status SyncData() override {
+    if (fdatasync(descriptor_.GetNumber()) != 0) return MakeSystemError("sync", path_);
+    return OkStatus();
+  }
+
+  StatusOr<uint64_t> GetSize() const override {
+    struct stat attributes{};
+    if (fstat(descriptor_.GetNumber(), &attributes) != 0) return MakeSystemError("stat", path_);
+    return uint64_t(attributes.st_size);
+  }
+
+ protected:
+  // May read less than output holds.
+  StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
+    const iovec buffer{output.data(), output.size()};
+    const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(preadv2(descriptor_.GetNumber(), &buffer, 1, off_t(offset), flags));
+    if (size >= 0) return size_t(size);
+    // EOPNOTSUPP: this file system cannot promise not to block.
+    if (flags != 0 && (errno == EAGAIN || errno == EOPNOTSUPP)) return MakeWouldBlockError();
+    return MakeSystemError("read", path_);
+  }
+
+  Status MakeEndOfFileError(uint64_t end_offset, ReadMode mode) const {
+    ASSIGN_OR_RETURN(const uint64_t size, GetSize());
+    // With RWF_NOWAIT, some kernels return 0 before the end of the file (see preadv2(2), BUGS).
+    if (mode == ReadMode::kCachedOnly && end_offset <= size) return MakeWouldBlockError();
+    return MakeError(StatusCode::kDataLoss, "cannot read {} up to offset {}: its size is {}", path_,
+                     end_offset, size);
+  }
+
+  const std::string& GetPath() const { return path_; }
+
+ private:
+  const FileDescriptor descriptor_;
+  const std::string path_;
+};
+
+// O_DIRECT needs aligned memory, so transfers go through a temporary buffer.
+class DirectFile final : public BufferedFile {
+ public:
+  using BufferedFile::BufferedFile;
+
+  Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const override {
+    if (mode == ReadMode::kCachedOnly) return MakeWouldBlockError();
+    while (!output.empty()) {
+      const size_t padding = offset % kDiskBlockSize;
+      AlignedBuffer buffer(padding + output.size());
+      ASSIGN_OR_RETURN(const size_t size, ReadOnce(offset - padding, buffer.bytes, mode));
+      if (size <= padding) return MakeEndOfFileError(offset + output.size(), mode);
+      const size_t copied_size = std::min(size - padding, output.size());
+      std::memcpy(output.data(), buffer.bytes.data() + padding, copied_size);
+      offset += copied_size;
+      output = output.subspan(copied_size);
+    }
+    return OkStatus();
+  }
+
+  Status WriteAt(uint64_t offset, std::string_view bytes) override {
+    if (offset % kDiskBlockSize != 0 || bytes.size() % kDiskBlockSize != 0) {
+      return MakeError(StatusCode::kInternal,
+                       "cannot write {}: offset {} and size {} must be multiples of {}", GetPath(),
+                       offset, bytes.size(), kDiskBlockSize);
+    }
+    AlignedBuffer buffer(bytes.size());
+    while (!bytes.empty()) {
+      const size_t size = bytes.copy(buffer.bytes.data(), buffer.bytes.size());
+      RETURN_IF_ERROR(BufferedFile::WriteAt(offset, {buffer.bytes.data(), size}));
+      offset += size;
+      bytes.remove_prefix(size);
+    }
+    return OkStatus();
+  }
+
+ private:
+  // Whole disk blocks that cover size, up to kMaxDirectTransferSize.
+  struct AlignedBuffer {
+    explicit AlignedBuffer(size_t size) {
+      size = std::min(size + -size % kDiskBlockSize, kMaxDirectTransferSize);
+      storage = std::make_unique_for_overwrite<char[]>(size + kDiskBlockSize);
+      bytes = {storage.get() + -reinterpret_cast<uintptr_t>(storage.get()) % kDiskBlockSize, size};
+    }
+
+    std::unique_ptr<char[]> storage;
+    std::span<char> bytes;
+  };
+};
+
+struct PosixDirectoryLock final : DirectoryLock {
+  explicit PosixDirectoryLock(FileDescriptor directory) : directory(std::move(directory)) {}
+
+  FileDescriptor directory;
+};
+
+int GetOpenFlags(OpenMode mode) {
+  switch (mode) {
+    case OpenMode::kRead:
+      return O_RDONLY;
+    case OpenMode::kWrite:
+      return O_RDWR | O_CREAT;
+    case OpenMode::kTruncate:
+      return O_RDWR | O_CREAT | O_TRUNC;
+    case OpenMode::kWriteDirect:
+      return O_RDWR | O_CREAT | O_DIRECT;
+  }
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& path, OpenMode mode) {
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, FileDescriptor::Open(path, GetOpenFlags(mode)));
+  if (mode == OpenMode::kWriteDirect) {
+    return std::make_unique<DirectFile>(std::move(descriptor), path);
+  }
+  return std::make_unique<BufferedFile>(std::move(descriptor), path);
+}
+
+Status PosixFileSystem::RenameFile(const std::string& source_path, const std::string& target_path) {
+  if (rename(source_path.c_str(), target_path.c_str()) == 0) return OkStatus();
+  const int error = errno;
+  return MakeSystemError("rename", fmt::format("{} to {}", source_path, target_path), error);
+}
+
+Status PosixFileSystem::RemoveFile(const std::string& path) {
+  return unlink(path.c_str()) == 0 ? OkStatus() : MakeSystemError("remove", path);
+}
+
+Status PosixFileSystem::CreateDirectories(const std::string& path) {
+  std::filesystem::path directory;
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    const std::string parent = directory.empty() ? "." : directory.string();
+    directory /= component;
+    std::error_code error;
+    const bool is_created = std::filesystem::create_directory(directory, error);
+    if (error) return MakeSystemError("create directory", directory.string(), error.value());
+    if (is_created) RETURN_IF_ERROR(SyncDirectory(parent));
+  }
+  return OkStatus();
+}
+
+StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectory(const std::string& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path.c_str()), closedir);
+  if (directory == nullptr) return MakeSystemError("list", path);
+  std::vector<DirectoryEntry> entries;
+  while (true) {
+    errno = 0;
+    const dirent* const entry = readdir(directory.get());
+    if (entry == nullptr && errno != 0) return MakeSystemError("list", path);
+    if (entry == nullptr) break;
+    const std::string_view name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    struct stat attributes{};
+    if (fstatat(dirfd(directory.get()), entry->d_name, &attributes, 0) != 0) {
+      const int error = errno;
+      if (error == ENOENT) continue;  // Removed since readdir.
+      return MakeSystemError("stat", fmt::format("{}/{}", path, name), error);
+    }
+    const bool is_directory = S_ISDIR(attributes.st_mode);
+    entries.push_back(
+        {std::string(name), is_directory ? 0 : uint64_t(attributes.st_size), is_directory});
+  }
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  return entries;
+}
+
+Status PosixFileSystem::SyncDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor directory, FileDescriptor::Open(path, O_DIRECTORY));
+  return fsync(directory.GetNumber()) == 0 ? OkStatus() : MakeSystemError("sync", path);
+}
+
+StatusOr<std::unique_ptr<DirectoryLock>> PosixFileSystem::LockDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(FileDescriptor directory, FileDescriptor::Open(path, O_DIRECTORY));
+  if (flock(directory.GetNumber(), LOCK_EX | LOCK_NB) == 0) {
+    return std::make_unique<PosixDirectoryLock>(std::move(directory));
+  }
+  if (errno != EWOULDBLOCK) return MakeSystemError("lock", path);
+  return MakeError(StatusCode::kFailedPrecondition, "{} is locked by another process", path);
+}
+
+StatusOr<uint64_t> PosixFileSystem::GetAvailableBytes(const std::string& path) {
+  struct statvfs attributes{};
+  if (statvfs(path.c_str(), &attributes) != 0) return MakeSystemError("stat", path);
+  return uint64_t{attributes.f_bavail} * attributes.f_frsize;
+}
+
+}  // namespace waybill

@@ -1,0 +1,56 @@
+#include "runtime/system_clock.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "runtime/signal.h"
+
+namespace waybill::internal {
+
+TimePoint SystemClock::GetTime() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+int64_t SystemClock::GetWallTimeUs() const {
+  return std::chrono::system_clock::now().time_since_epoch() / 1us;
+}
+
+TimerId SystemClock::StartTimer(TimePoint deadline, Callback callback) {
+  // Orders a timer that is already overdue behind those that the current event is running.
+  const TimerId timer{std::max(deadline, last_run_time_), ++last_sequence_};
+  callbacks_.emplace(timer, std::move(callback));
+  ArmTimer(timer.deadline);
+  return timer;
+}
+
+void SystemClock::CancelTimer(TimerId timer) {
+  // The callback is destroyed after its removal, because its captures may cancel other timers.
+  const auto entry = callbacks_.extract(timer);
+}
+
+void SystemClock::ArmTimer(TimePoint deadline) {
+  if (deadline >= armed_deadline_) return;
+  armed_deadline_ = deadline;
+  const TimePoint now = GetTime();
+  timer_.expires_after(std::max(deadline, now) - now);
+  timer_.async_wait(reactor_.WrapHandler([this](const ErrorCode&) { RunDueTimers(); }));
+}
+
+void SystemClock::RunDueTimers() {
+  armed_deadline_ = TimePoint::min();  // Defers re-arming to the end.
+  last_run_time_ = GetTime();
+  // A timer that a callback starts waits for the next event, so that it cannot starve the sockets.
+  const uint64_t last_due_sequence = last_sequence_;
+  while (!callbacks_.empty()) {
+    const TimerId timer = callbacks_.begin()->first;
+    if (timer.deadline > last_run_time_ || timer.sequence > last_due_sequence) break;
+    callbacks_.extract(callbacks_.begin()).mapped()();
+    RunReadyCoroutines();
+  }
+  armed_deadline_ = TimePoint::max();
+  if (!callbacks_.empty()) ArmTimer(callbacks_.begin()->first.deadline);
+}
+
+}  // namespace waybill::internal

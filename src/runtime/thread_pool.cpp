@@ -1,0 +1,141 @@
+#include "runtime/thread_pool.h"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <thread>
+#include <tuple>
+
+#include "common/status.h"
+
+namespace waybill::internal {
+namespace {
+
+struct LaneSettings {
+  const char* thread_name;
+  size_t max_thread_count;
+  int nice_increment = 0;
+};
+
+// In the order of Lane.
+constexpr std::array kLaneSettings = {
+    LaneSettings{"wb-sync", 4},           LaneSettings{"wb-compute", 4},
+    LaneSettings{"wb-read", 8},           LaneSettings{"wb-metadata", 2},
+    LaneSettings{"wb-background", 4, 10},
+};
+static_assert(kLaneSettings.size() == size_t(Lane::kBackground) + 1);
+
+}  // namespace
+
+// One lane's queue and threads. A thread starts when a job finds none idle.
+class ThreadPool::LaneThreads {
+ public:
+  LaneThreads(ThreadPool& pool, LaneSettings settings) : pool_(pool), settings_(settings) {}
+
+  void SubmitJob(std::unique_ptr<Job> job) {
+    std::unique_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    lock.unlock();
+    if (++unfinished_job_count_ > threads_.size() && threads_.size() < settings_.max_thread_count) {
+      threads_.emplace_back([this] { RunJobs(); });
+    }
+    condition_.notify_one();
+  }
+
+  void RequestStop() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    condition_.notify_all();
+  }
+
+  void JoinThreads() {
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+ private:
+  void RunJobs() {
+    pthread_setname_np(pthread_self(), settings_.thread_name);
+    std::ignore = nice(settings_.nice_increment);  // On Linux it affects only this thread.
+    while (std::unique_ptr<Job> job = TakeJob()) {
+      job->work();
+      --unfinished_job_count_;
+      pool_.QueueCompletion(std::move(job));
+    }
+  }
+
+  // Returns null when the thread must exit.
+  std::unique_ptr<Job> TakeJob() {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (is_stopping_) return nullptr;
+    std::unique_ptr<Job> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  ThreadPool& pool_;
+  const LaneSettings settings_;
+  std::vector<std::thread> threads_;
+  std::atomic<size_t> unfinished_job_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<std::unique_ptr<Job>> jobs_;
+  bool is_stopping_ = false;
+};
+
+ThreadPool::ThreadPool(Reactor& reactor)
+    : reactor_(reactor),
+      completion_event_(reactor.GetExecutor(), eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      completion_descriptor_(completion_event_.native_handle()) {
+  for (const LaneSettings& settings : kLaneSettings) {
+    lanes_.push_back(std::make_unique<LaneThreads>(*this, settings));
+  }
+  WaitForCompletions();
+}
+
+ThreadPool::~ThreadPool() {
+  for (const auto& lane : lanes_) lane->RequestStop();
+  for (const auto& lane : lanes_) lane->JoinThreads();
+  // A job's captures may submit another job when they are destroyed.
+  const auto lanes = std::exchange(lanes_, {});
+  completed_jobs_.clear();
+}
+
+void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {
+  if (lanes_.empty()) return;
+  lanes_[size_t(lane)]->SubmitJob(std::make_unique<Job>(std::move(work), std::move(on_done)));
+}
+
+void ThreadPool::QueueCompletion(std::unique_ptr<Job> job) {
+  std::unique_lock lock(completion_mutex_);
+  const bool was_empty = completed_jobs_.empty();
+  completed_jobs_.push_back(std::move(job));
+  lock.unlock();
+  if (was_empty) WAYBILL_CHECK(eventfd_write(completion_descriptor_, 1) == 0);
+}
+
+void ThreadPool::WaitForCompletions() {
+  completion_event_.async_read_some(asio::buffer(&completion_counter_, sizeof completion_counter_),
+                                    reactor_.WrapHandler([this](const ErrorCode& error, size_t) {
+                                      WAYBILL_CHECK(!error);
+                                      RunCompletions();
+                                      WaitForCompletions();
+                                    }));
+}
+
+void ThreadPool::RunCompletions() {
+  std::unique_lock lock(completion_mutex_);
+  std::vector<std::unique_ptr<Job>> jobs = std::exchange(completed_jobs_, {});
+  lock.unlock();
+  for (std::unique_ptr<Job>& job : jobs) {
+    if (job->on_done) job->on_done();
+    job.reset();
+    RunReadyCoroutines();
+  }
+}
+
+}  // namespace waybill::internal
