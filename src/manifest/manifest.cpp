@@ -43,13 +43,16 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
   output->set_last_insert_version(entry.insert_versions.last);
 }
 
-Manifest::Manifest(const proto::ManifestSnapshot& snapshot)
-    : version_(snapshot.version()),
-      head_(FromProto(snapshot.head())),
-      head_version_(snapshot.head_version()) {
+Manifest::Manifest(const proto::ManifestSnapshot& snapshot) { MergeSnapshot(snapshot); }
+
+void Manifest::MergeSnapshot(const proto::ManifestSnapshot& snapshot) {
   for (const proto::ManifestEntry& entry : snapshot.entries()) {
     entries_.emplace_hint(entries_.end(), FromProto(entry.id()), FromProto(entry));
   }
+  if (snapshot.version() == 0) return;
+  version_ = snapshot.version();
+  head_ = FromProto(snapshot.head());
+  head_version_ = snapshot.head_version();
 }
 
 Status Manifest::CheckEdit(const proto::ShardEdit& edit) const {

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manifest/log_record.h"
+#include "manifest/shard_state.h"
+#include "manifest/topology.h"
+#include "proto/coordinator.pb.h"
+
+namespace waybill {
+
+// The result of applying the coordinators' log up to one record. Performs no I/O.
+class ClusterState {
+ public:
+  static constexpr uint32_t kProcessesPerPage = 128;
+  static constexpr uint32_t kHistoryRunsPerPage = 1024;
+
+  // The state of an empty log.
+  explicit ClusterState(size_t retained_edits_per_shard = 0)
+      : retained_edits_per_shard_(retained_edits_per_shard) {}
+
+  // Decodes and applies the next record. Fails with kFailedPrecondition, changing nothing, if the
+  // record does not follow the last one. After any other error the state must not be used.
+  Status ApplyRecord(std::string_view bytes);
+  // The same for a decoded record; checksum is the ComputeChecksum of its bytes.
+  Status ApplyRecord(const proto::LogRecord& record, uint64_t checksum);
+
+  bool IsInitialized() const { return topology_ != nullptr; }
+  // True from ClusterStateLoader until the records up to the checkpoint's head have been applied.
+  // Meanwhile the topology and the manifests mix versions.
+  bool IsRestoring() const { return index_ < restore_index_; }
+
+  // These describe the last record, and are zero or empty before the first.
+  LogIndex GetIndex() const { return index_; }
+  uint64_t GetRecordChecksum() const { return record_checksum_; }
+  uint64_t GetHistoryId() const { return history_.empty() ? 0 : history_.back().history_id; }
+  const std::string& GetAppenderAddress() const { return appender_address_; }
+  LogIndex GetFirstRetainedIndex() const { return first_retained_index_; }
+  uint64_t GetEntryDigest() const { return entry_digest_; }
+  proto::LogPosition GetPosition() const;
+
+  LogIndex GetNextIndex() const { return index_ == 0 ? kFirstLogIndex : index_ + 1; }
+  size_t GetHistoryRunCount() const { return history_.size(); }
+
+  // Null until the cluster is initialized.
+  const SharedTopology& GetTopology() const { return topology_; }
+  // Null if there is no such shard.
+  const ShardState* FindShard(ShardId id) const;
+
+  // Each fails with kFailedPrecondition unless this log contains what the caller has seen. That
+  // proves a fork or a regression only if this state is current. A zero position is always valid.
+  Status CheckPosition(const proto::LogPosition& position) const;
+  Status CheckCursor(const proto::ShardCursor& cursor) const;
+
+  // Brings cursor, which has passed CheckCursor, up to the last record.
+  Status FillUpdate(const proto::ShardCursor& cursor, proto::ManifestUpdate* update) const;
+  // The number of edits or snapshot entries that FillUpdate would produce.
+  size_t GetUpdateSize(const proto::ShardCursor& cursor) const;
+
+  // The last completed round; all zero before the first.
+  const proto::CheckpointMark& GetCheckpoint() const { return checkpoint_; }
+  // The pages that have changed after GetCheckpoint().index().
+  std::vector<PageId> ListChangedPages() const;
+  // id is the root, whose contents the caller sets, or comes from ListChangedPages.
+  proto::StatePage MakePage(PageId id) const;
+
+ private:
+  friend class ClusterStateLoader;
+
+  struct HistoryRun {
+    LogIndex first_index;
+    uint64_t history_id;
+  };
+
+  Status CheckSuccession(const proto::LogRecord& record) const;
+  Status SetTopology(proto::Topology message);
+  void ApplyProcesses(const proto::LogRecord& record);
+  Status ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay);
+  void MarkPage(PageId id) { page_change_indexes_[id] = index_; }
+
+  size_t retained_edits_per_shard_;
+  LogIndex index_ = 0;
+  uint64_t record_checksum_ = 0;
+  std::string appender_address_;
+  LogIndex first_retained_index_ = 0;
+  uint64_t entry_digest_ = 0;
+  LogIndex restore_index_ = 0;
+  SharedTopology topology_;  // Its processes are in ascending order of id.
+  std::map<ShardId, ShardState> shards_;
+  std::vector<HistoryRun> history_;
+  proto::CheckpointMark checkpoint_;
+  absl::btree_map<PageId, LogIndex> page_change_indexes_;
+};
+
+// Assembles a ClusterState from the pages of a checkpoint, given in any order.
+class ClusterStateLoader {
+ public:
+  explicit ClusterStateLoader(size_t retained_edits_per_shard) : state_(retained_edits_per_shard) {}
+
+  Status AddPage(const proto::StatePage& page);
+  // head_index was the log's head when the pages were read. The result IsRestoring.
+  StatusOr<ClusterState> FinishLoading(LogIndex head_index) &&;
+
+ private:
+  ClusterState state_;
+  ClusterId cluster_id_ = 0;
+  proto::Topology topology_;
+  std::map<NodeId, proto::Process> processes_;
+  std::map<LogIndex, uint64_t> history_ids_;
+};
+
+}  // namespace waybill

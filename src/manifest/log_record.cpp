@@ -1,0 +1,34 @@
+#include "manifest/log_record.h"
+
+#include "common/version.h"
+
+namespace waybill {
+
+StatusOr<proto::LogRecord> DecodeRecord(std::string_view bytes) {
+  proto::LogRecord record;
+  if (!record.ParseFromArray(bytes.data(), int(bytes.size()))) {
+    return MakeError(StatusCode::kDataLoss, "a log record of {} bytes is malformed", bytes.size());
+  }
+  RETURN_IF_ERROR(CheckLogFormat(record.format_version()));
+  return record;
+}
+
+Status CheckLogFormat(uint32_t format_version) {
+  if (format_version == 0) return absl::DataLossError("a log record or page has no format version");
+  if (format_version > kMaxReadableFormats.log_record) {
+    return MakeError(StatusCode::kUnimplemented,
+                     "the log has format version {}, but this binary reads versions up to {}",
+                     format_version, kMaxReadableFormats.log_record);
+  }
+  return OkStatus();
+}
+
+Status CheckClusterVersion(const proto::Topology& topology) {
+  const ClusterVersion version = topology.cluster_version();
+  if (version >= kMinClusterVersion && version <= kMaxClusterVersion) return OkStatus();
+  return MakeError(StatusCode::kUnimplemented,
+                   "the cluster has version {}, but this binary supports versions {} to {}",
+                   version, kMinClusterVersion, kMaxClusterVersion);
+}
+
+}  // namespace waybill

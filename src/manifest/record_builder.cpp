@@ -1,0 +1,243 @@
+#include "manifest/record_builder.h"
+
+#include <algorithm>
+
+#include "manifest/quorum.h"
+#include "manifest/registration.h"
+
+namespace waybill {
+namespace {
+
+// Upper bounds of encoded sizes.
+constexpr size_t kMaxEditHeaderSize = 80;
+constexpr size_t kMaxEntrySize = 176;
+constexpr size_t kMaxPartIdSize = 24;
+constexpr size_t kMaxProcessSize = 5 * kMaxProcessTextSize + 80;
+
+constexpr size_t GetMaxCommitSize(size_t added_count, size_t input_count) {
+  return kMaxEditHeaderSize + added_count * kMaxEntrySize + input_count * kMaxPartIdSize;
+}
+static_assert(GetMaxCommitSize(kMaxMergeOutputCount, kMaxMergeInputCount) <=
+              RecordBuilder::kMaxEffectsSize);
+
+bool IsAlreadyCommitted(const Manifest& manifest, const Commit& commit) {
+  return std::ranges::all_of(commit.added, [&](const ManifestEntry& added) {
+    const ManifestEntry* live = manifest.FindEntry(added.part.id);
+    // The head may have been merged away.
+    if (live == nullptr) return commit.IsInsert() && added.part.id == manifest.GetHead();
+    return live->part == added.part;
+  });
+}
+
+bool HasConflict(const Manifest& manifest, const Commit& commit, PartId expected_head) {
+  if (commit.IsInsert()) {
+    return expected_head != manifest.GetHead();
+  }
+  return std::ranges::any_of(commit.inputs, [&](const ManifestEntry& input) {
+    const ManifestEntry* live = manifest.FindEntry(input.part.id);
+    return live == nullptr || *live != input;
+  });
+}
+
+Status CheckAdditions(const Manifest& manifest, const Commit& commit) {
+  for (const ManifestEntry& added : commit.added) {
+    if (manifest.FindEntry(added.part.id) != nullptr || added.part.id == manifest.GetHead()) {
+      return MakeError(StatusCode::kInvalidArgument, "part id {} is already in use", added.part.id);
+    }
+  }
+  if (commit.added.size() > commit.inputs.size() &&
+      manifest.GetEntries().size() >= RecordBuilder::kMaxEntriesPerShard) {
+    return MakeError(StatusCode::kResourceExhausted, "the shard has reached the limit of {} parts",
+                     RecordBuilder::kMaxEntriesPerShard);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+RecordBuilder::RecordBuilder(const ClusterState& state)
+    : state_(state), index_(state.GetNextIndex()) {}
+
+void RecordBuilder::AddInitialTopology(const proto::Topology& topology) {
+  if (CanFinish()) return;
+  *record_.mutable_initial_topology() = topology;
+  for (const proto::Shard& shard : topology.shards()) {
+    ToProto(PartId::Make(0, index_, shard.id(), PartOrigin::kInsert),
+            GetEdit(shard.id(), 0).mutable_head());
+  }
+}
+
+Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& request) {
+  const Topology& topology = *state_.GetTopology();
+  const proto::Process& process = request.process();
+  RETURN_IF_ERROR(CheckRegisterRequest(topology, request));
+  // Only a data directory that names this cluster is a witness of its history.
+  if (request.cluster_id() != 0) {
+    for (const proto::ShardCursor& cursor : request.cursors()) {
+      RETURN_IF_ERROR(CheckCursor(cursor, process.id()));
+    }
+  }
+  if (registered_names_.contains(process.name())) return std::nullopt;
+  RETURN_IF_ERROR(CheckProcessIdentity(topology, process));
+
+  const proto::Process* found = topology.FindProcessByName(process.name());
+  const proto::Process& logged = found != nullptr ? *found : proto::Process::default_instance();
+  if (logged.registration_nonce() == process.registration_nonce()) return true;
+  if (logged.incarnation() != process.incarnation()) return false;
+
+  const NodeId last_id = topology.GetMessage().processes().rbegin()->id() + joined_process_count_;
+  if (found == nullptr && last_id >= kMaxProcessCount) {
+    return MakeError(StatusCode::kOutOfRange, "{:?} cannot join: the cluster has {} processes",
+                     process.name(), last_id);
+  }
+  if (!ReserveBytes(kMaxProcessSize)) return std::nullopt;
+  if (found == nullptr) ++joined_process_count_;
+
+  proto::Process& registered = *record_.add_processes();
+  registered = process;
+  registered.DiscardUnknownFields();
+  registered.set_id(found != nullptr ? logged.id() : last_id + 1);
+  registered.set_incarnation(index_);
+  if (process.rack().empty()) registered.set_rack(logged.rack());
+  registered_ids_.insert(registered.id());
+  registered_names_.insert(registered.name());
+  return true;
+}
+
+Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitRequest& request) {
+  const Topology& topology = *state_.GetTopology();
+  const NodeId sender_id = request.sender().node_id();
+  RETURN_IF_ERROR(CheckCursor(request.cursor(), sender_id));
+  const proto::Shard* shard = topology.FindShard(request.cursor().shard_id());
+  if (shard == nullptr) {
+    return MakeError(StatusCode::kNotFound, "shard {} does not exist", request.cursor().shard_id());
+  }
+  if (!IsCurrent(sender_id, request.sender().incarnation())) {
+    return proto::COMMIT_OUTCOME_SUPERSEDED;
+  }
+  if (std::ranges::none_of(shard->replicas(), [&](const proto::ReplicaAssignment& replica) {
+        return replica.node_id() == sender_id;
+      })) {
+    return MakeError(StatusCode::kFailedPrecondition, "node {} is not a replica of shard {}",
+                     sender_id, shard->id());
+  }
+  ASSIGN_OR_RETURN(const Commit commit,
+                   ParseCommit(request, *shard, topology.GetFormats(), index_));
+  return DecideCommit(request, *shard, commit);
+}
+
+Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRequest& request,
+                                                           const proto::Shard& shard,
+                                                           const Commit& commit) {
+  // From here on the pending edit is independent of this commit, so the state alone decides.
+  if (OverlapsPendingEdit(shard.id(), commit)) return std::nullopt;
+  const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
+  if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
+  if (HasConflict(manifest, commit, FromProto(request.expected_head()))) {
+    return proto::COMMIT_OUTCOME_CONFLICT;
+  }
+  RETURN_IF_ERROR(CheckAdditions(manifest, commit));
+  if (!HasWriteQuorum(CountHolders(request, shard))) return proto::COMMIT_OUTCOME_NO_QUORUM;
+  if (!ReserveBytes(GetMaxCommitSize(commit.added.size(), commit.inputs.size()))) {
+    return std::nullopt;
+  }
+  AddEffects(shard.id(), manifest, commit);
+  return proto::COMMIT_OUTCOME_COMMITTED;
+}
+
+Status RecordBuilder::CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id) {
+  const Status status = state_.CheckCursor(cursor);
+  if (!status.ok()) {
+    history_mismatch_.Update(AddContext(
+        status, fmt::format("node {} has seen a record that is not in the log", sender_id)));
+  }
+  return status;
+}
+
+bool RecordBuilder::ReserveBytes(size_t byte_count) {
+  if (effects_size_ + byte_count > kMaxEffectsSize) return false;
+  effects_size_ += byte_count;
+  return true;
+}
+
+bool RecordBuilder::IsCurrent(NodeId node_id, LogIndex incarnation) const {
+  const proto::Process* process = state_.GetTopology()->FindProcess(node_id);
+  return process != nullptr && incarnation != 0 && process->incarnation() == incarnation &&
+         !registered_ids_.contains(node_id);
+}
+
+size_t RecordBuilder::CountHolders(const proto::CommitRequest& request,
+                                   const proto::Shard& shard) const {
+  return std::ranges::count_if(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
+    return std::ranges::any_of(request.holders(), [&](const proto::Holder& holder) {
+      return holder.replica_id() == replica.replica_id() &&
+             IsCurrent(replica.node_id(), holder.incarnation());
+    });
+  });
+}
+
+bool RecordBuilder::OverlapsPendingEdit(ShardId shard_id, const Commit& commit) const {
+  const auto edit = edits_.find(shard_id);
+  if (edit == edits_.end()) return false;
+  const auto is_edited = [&](const ManifestEntry& entry) {
+    return edited_part_ids_.contains(entry.part.id);
+  };
+  return (commit.IsInsert() && edit->second.has_head()) ||
+         std::ranges::any_of(commit.added, is_edited) ||
+         std::ranges::any_of(commit.inputs, is_edited);
+}
+
+proto::ShardEdit& RecordBuilder::GetEdit(ShardId shard_id, LogIndex previous_version) {
+  proto::ShardEdit& edit = edits_[shard_id];
+  edit.set_version(index_);
+  edit.set_previous_version(previous_version);
+  return edit;
+}
+
+void RecordBuilder::AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit) {
+  proto::ShardEdit& edit = GetEdit(shard_id, manifest.GetVersion());
+  if (commit.IsInsert()) ToProto(commit.added.front().part.id, edit.mutable_head());
+  for (const ManifestEntry& added : commit.added) {
+    ToProto(added, edit.add_added());
+    edited_part_ids_.insert(added.part.id);
+    entry_digest_change_ += HashPartId(added.part.id);
+  }
+  for (const ManifestEntry& input : commit.inputs) {
+    ToProto(input.part.id, edit.add_removed());
+    edited_part_ids_.insert(input.part.id);
+    entry_digest_change_ -= HashPartId(input.part.id);
+  }
+}
+
+proto::LogRecord RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonce,
+                                             const std::string& appender_address) {
+  if (!history_mismatch_.ok()) {
+    record_.Clear();
+    edits_.clear();
+    entry_digest_change_ = 0;
+  }
+  const proto::Topology& topology =
+      state_.IsInitialized() ? state_.GetTopology()->GetMessage() : record_.initial_topology();
+  record_.set_format_version(GetFormatVersions(topology.cluster_version()).log_record);
+  record_.set_cluster_id(topology.cluster_id());
+  record_.set_index(index_);
+  record_.set_history_id(history_id);
+  record_.set_nonce(nonce);
+  record_.set_previous_checksum(state_.GetRecordChecksum());
+  record_.set_appender_address(appender_address);
+  record_.set_entry_digest(state_.GetEntryDigest() + entry_digest_change_);
+  record_.set_first_retained_index(state_.IsInitialized() ? state_.GetFirstRetainedIndex()
+                                                          : index_);
+  for (auto& [shard_id, edit] : edits_) {
+    proto::ShardEffect& effect = *record_.add_shards();
+    effect.set_shard_id(shard_id);
+    if (!edit.added().empty()) {
+      effect.set_header_level_limit(
+          state_.FindShard(shard_id)->ChooseHeaderLevelLimit(edit.added_size()));
+    }
+    *effect.mutable_edit() = std::move(edit);
+  }
+  return std::move(record_);
+}
+
+}  // namespace waybill

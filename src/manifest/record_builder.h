@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+#include <string>
+
+#include "manifest/cluster_state.h"
+#include "manifest/commit_rules.h"
+
+namespace waybill {
+
+// A command's result, which is valid only once the record has been appended on top of the state.
+// nullopt: the command does not fit into this record and must be offered to the next.
+template <typename Value>
+using Decision = std::optional<StatusOr<Value>>;
+
+// Validates commands against a state and the commands before them, and collects their effects into
+// the next log record. Apart from AddInitialTopology, every command needs an initialized state.
+class RecordBuilder {
+ public:
+  // Bounds the effects of registrations and commits in one record.
+  static constexpr size_t kMaxEffectsSize = 384 * kKiB;
+  // Bounds the size of a checkpoint page.
+  static constexpr size_t kMaxEntriesPerShard = 500'000;
+
+  // state must not change while the builder is in use.
+  explicit RecordBuilder(const ClusterState& state);
+
+  // Has no effect if the state or this record already has a topology.
+  void AddInitialTopology(const proto::Topology& topology);
+  // The value is false if the expected incarnation is wrong.
+  Decision<bool> AddRegistration(const proto::RegisterRequest& request);
+  Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
+
+  // Checks cursor against the state's history, and remembers the first mismatch.
+  Status CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id);
+  // If not OK, the record has no effects, and appending it proves a fork or a regression.
+  const Status& GetHistoryMismatch() const { return history_mismatch_; }
+
+  // False if there is no cluster that the record could belong to.
+  bool CanFinish() const { return state_.IsInitialized() || record_.has_initial_topology(); }
+  proto::LogRecord FinishRecord(uint64_t history_id, uint64_t nonce,
+                                const std::string& appender_address);
+
+ private:
+  bool ReserveBytes(size_t byte_count);
+  bool IsCurrent(NodeId node_id, LogIndex incarnation) const;
+  size_t CountHolders(const proto::CommitRequest& request, const proto::Shard& shard) const;
+  Decision<proto::CommitOutcome> DecideCommit(const proto::CommitRequest& request,
+                                              const proto::Shard& shard, const Commit& commit);
+  bool OverlapsPendingEdit(ShardId shard_id, const Commit& commit) const;
+  proto::ShardEdit& GetEdit(ShardId shard_id, LogIndex previous_version);
+  void AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit);
+
+  const ClusterState& state_;
+  const LogIndex index_;
+  proto::LogRecord record_;
+  absl::btree_map<ShardId, proto::ShardEdit> edits_;
+  absl::flat_hash_set<PartId> edited_part_ids_;
+  absl::flat_hash_set<NodeId> registered_ids_;
+  absl::flat_hash_set<std::string> registered_names_;
+  NodeId joined_process_count_ = 0;
+  uint64_t entry_digest_change_ = 0;
+  size_t effects_size_ = 0;
+  Status history_mismatch_;
+};
+
+}  // namespace waybill

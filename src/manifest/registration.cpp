@@ -1,0 +1,81 @@
+#include "manifest/registration.h"
+
+namespace waybill {
+namespace {
+
+std::string_view GetRoleName(proto::Role role) {
+  return role == proto::ROLE_COORDINATOR ? "coordinator" : "node";
+}
+
+Status MakeProcessIdError(const Topology& topology, const proto::Process& process) {
+  const proto::Process* named = topology.FindProcessByName(process.name());
+  const proto::Process* owner = topology.FindProcess(process.id());
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "the data directory belongs to process id {} ({}), but the name {:?} {}; start the process "
+      "with its own data directory or an empty one, or correct its name",
+      process.id(), owner ? fmt::format("{:?}", owner->name()) : "not in this cluster",
+      process.name(), named ? fmt::format("has id {}", named->id()) : "is not in this cluster");
+}
+
+}  // namespace
+
+Status CheckProcessText(const proto::Process& process) {
+  if (process.name().empty()) return absl::InvalidArgumentError("a process name must not be empty");
+  for (const auto& [field, size] : {std::pair("name", process.name().size()),
+                                    {"rack", process.rack().size()},
+                                    {"rpc_address", process.rpc_address().size()},
+                                    {"http_url", process.http_url().size()},
+                                    {"binary_version", process.binary_version().size()}}) {
+    if (size > kMaxProcessTextSize) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the {} of a process has {} bytes, above the limit of {}", field, size,
+                       kMaxProcessTextSize);
+    }
+  }
+  return OkStatus();
+}
+
+Status CheckRegisterRequest(const Topology& topology, const proto::RegisterRequest& request) {
+  const proto::Process& process = request.process();
+  RETURN_IF_ERROR(CheckProcessText(process));
+  if ((process.role() != proto::ROLE_NODE && process.role() != proto::ROLE_COORDINATOR) ||
+      process.rpc_address().empty() || process.registration_nonce() == 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the registration of {:?} needs a role, an rpc_address and a "
+                     "registration_nonce",
+                     process.name());
+  }
+  if (request.cluster_id() != 0 && request.cluster_id() != topology.GetClusterId()) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "the data directory of {:?} belongs to cluster {:016x}, but the coordinators "
+                     "serve cluster {:016x}; correct the coordinator addresses, or start the "
+                     "process with its own data directory or an empty one",
+                     process.name(), request.cluster_id(), topology.GetClusterId());
+  }
+  return OkStatus();
+}
+
+Status CheckProcessIdentity(const Topology& topology, const proto::Process& process) {
+  const proto::Process* logged = topology.FindProcessByName(process.name());
+  if (process.id() != 0 && (logged == nullptr || logged->id() != process.id())) {
+    return MakeProcessIdError(topology, process);
+  }
+  if (logged != nullptr && logged->role() != process.role()) {
+    return MakeError(
+        StatusCode::kFailedPrecondition,
+        "the name {:?} belongs to a {}, but this process is a {}; give it another name",
+        process.name(), GetRoleName(logged->role()), GetRoleName(process.role()));
+  }
+  const ClusterVersion version = topology.GetMessage().cluster_version();
+  if (version < process.min_cluster_version() || version > process.max_cluster_version()) {
+    return MakeError(
+        StatusCode::kFailedPrecondition,
+        "the binary of {0:?} supports cluster versions {1} to {2}, but the cluster has "
+        "version {3}; start a binary that supports version {3}",
+        process.name(), process.min_cluster_version(), process.max_cluster_version(), version);
+  }
+  return OkStatus();
+}
+
+}  // namespace waybill

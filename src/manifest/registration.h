@@ -1,0 +1,26 @@
+// The rules that a registration must satisfy.
+#pragma once
+
+#include "common/status.h"
+#include "manifest/topology.h"
+#include "proto/coordinator.pb.h"
+
+namespace waybill {
+
+// Also the highest process id.
+inline constexpr size_t kMaxProcessCount = 16384;
+static_assert(kMaxProcessCount < uint64_t{1} << (64 - PartId::kNodeShift));
+
+inline constexpr size_t kMaxProcessTextSize = 255;
+
+// Requires a name, and bounds the size of each string.
+Status CheckProcessText(const proto::Process& process);
+
+// Fails with kInvalidArgument if request is malformed, and with kFailedPrecondition if its data
+// directory belongs to another cluster.
+Status CheckRegisterRequest(const Topology& topology, const proto::RegisterRequest& request);
+
+// Fails with kFailedPrecondition if the id, role or versions of process contradict topology.
+Status CheckProcessIdentity(const Topology& topology, const proto::Process& process);
+
+}  // namespace waybill

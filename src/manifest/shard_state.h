@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <string>
+
+#include "manifest/log_record.h"
+#include "manifest/manifest.h"
+
+namespace waybill {
+
+struct ShardTotals {
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t entry_digest = 0;  // The sum of HashPartId over the entries.
+
+  bool operator==(const ShardTotals&) const = default;
+};
+
+// What a coordinator keeps for one shard: the manifest, its totals, its recent edits, and the
+// checkpoint page of each entry.
+class ShardState {
+ public:
+  static constexpr uint32_t kHeaderPageNumber = 0;
+  static constexpr uint32_t kHashedPageCount = 256;  // Numbered from 1.
+
+  explicit ShardState(size_t retained_edit_count) : retained_edit_count_(retained_edit_count) {}
+
+  const Manifest& GetManifest() const { return manifest_; }
+  const ShardTotals& GetTotals() const { return totals_; }
+
+  // Idempotent and unchecked. Calls mark_page with the number of each page that changes.
+  void ApplyEffect(const proto::ShardEffect& effect, absl::FunctionRef<void(uint32_t)> mark_page);
+
+  // Fills in the edits after version if they are retained, and otherwise a snapshot.
+  void FillUpdate(LogIndex version, proto::ManifestUpdate* update) const;
+  // The number of edits or snapshot entries that FillUpdate would produce.
+  size_t GetUpdateSize(LogIndex version) const;
+
+  // The ShardEffect::header_level_limit for an edit that adds added_count entries.
+  uint32_t ChooseHeaderLevelLimit(size_t added_count) const;
+  proto::ManifestSnapshot MakePage(uint32_t number) const;
+  void LoadPage(uint32_t number, const proto::ManifestSnapshot& page);
+
+ private:
+  // Encoded, because that takes a third of the memory of a parsed message.
+  struct RecentEdit {
+    LogIndex previous_version;
+    std::string bytes;
+  };
+
+  // Returns nullopt if a snapshot is needed.
+  std::optional<size_t> CountEditsAfter(LogIndex version) const;
+  void TrackEntry(const proto::ManifestEntry& entry, uint32_t page_number);
+  // Returns the number of the entry's page, or nullopt if the entry is not tracked.
+  std::optional<uint32_t> UntrackEntry(PartId id);
+
+  size_t retained_edit_count_;
+  Manifest manifest_;
+  ShardTotals totals_;
+  std::deque<RecentEdit> recent_edits_;
+  absl::btree_set<std::pair<uint32_t, PartId>> entries_by_page_;
+  size_t header_entry_count_ = 0;
+};
+
+}  // namespace waybill
