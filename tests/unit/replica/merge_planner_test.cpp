@@ -1,0 +1,109 @@
+#include "replica/merge_planner.h"
+
+#include <gmock/gmock.h>
+
+namespace waybill {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class MergePlannerTest : public testing::Test {
+ protected:
+  struct PartShape {
+    uint32_t level = 1;
+    uint64_t row_count = 100;
+    uint64_t byte_count = 1000;
+    int64_t day = 0;
+    HashRange hash_range;
+  };
+
+  std::vector<LivePart*> AddParts(size_t count, PartShape shape) {
+    std::vector<LivePart*> parts;
+    while (parts.size() < count) {
+      const int64_t time_us = shape.day * kMicrosecondsPerDay;
+      ++version_;
+      const ManifestEntry entry{.part = {.id = {1, version_},
+                                         .hash_range = shape.hash_range,
+                                         .time_range = {time_us, time_us + 1},
+                                         .row_count = shape.row_count,
+                                         .byte_count = shape.byte_count},
+                                .visible_range = shape.hash_range,
+                                .level = shape.level,
+                                .insert_versions = {version_, version_}};
+      parts.push_back(&index_.InsertPart(entry, now_));
+      parts.back()->stored = std::make_shared<StoredPart>();
+    }
+    return parts;
+  }
+
+  PartIndex::PartList PlanMerge(MergeClass merge_class) {
+    return planner_.PlanMerge(merge_class, index_, busy_parts_, now_);
+  }
+
+  MergePolicy policy_;
+  MergePlanner planner_{policy_};
+  PartIndex index_;
+  std::set<PartId> busy_parts_;
+  TimePoint now_;
+  uint64_t version_ = 0;
+};
+
+TEST_F(MergePlannerTest, MergesInsertPartsAfterTheDelay) {
+  AddParts(20, {.level = 0});
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), IsEmpty());
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  now_ += policy_.insert_merge_delay;
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(20));
+}
+
+TEST_F(MergePlannerTest, MergesInsertPartsEarlyAtTheByteLimit) {
+  AddParts(6, {.level = 0, .byte_count = policy_.max_insert_merge_bytes / 4});
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(4));
+}
+
+TEST_F(MergePlannerTest, KeepsDaysSlicesAndTiersApart) {
+  const size_t count = policy_.fan_in - 1;
+  AddParts(count, {});
+  AddParts(count, {.day = 1});
+  AddParts(count, {.hash_range = {0, 1000}});
+  AddParts(count, {.row_count = 100 * policy_.fan_in});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+
+  AddParts(1, {.day = 1});
+  const auto inputs = PlanMerge(MergeClass::kSmall);
+  ASSERT_THAT(inputs, SizeIs(policy_.fan_in));
+  for (const LivePart* input : inputs) EXPECT_EQ(GetDay(input->entry.part.time_range.first), 1);
+}
+
+TEST_F(MergePlannerTest, AssignsAMergeToTheClassOfItsSize) {
+  AddParts(policy_.fan_in, {.byte_count = policy_.target_part_bytes});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), SizeIs(policy_.fan_in));
+}
+
+TEST_F(MergePlannerTest, ReconsidersPartsThatWereMissingOrBusy) {
+  const auto parts = AddParts(policy_.fan_in, {});
+  const auto stored = std::exchange(parts[0]->stored, nullptr);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  parts[0]->stored = stored;
+  busy_parts_.insert(parts[1]->entry.part.id);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  busy_parts_.clear();
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), SizeIs(policy_.fan_in));
+}
+
+TEST_F(MergePlannerTest, CompactsADayThatReceivesNoMoreInserts) {
+  AddParts(3, {});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  now_ += policy_.idle_merge_delay;
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), SizeIs(3));
+}
+
+TEST_F(MergePlannerTest, LeavesPartsThatSlicingCouldNotDivide) {
+  AddParts(policy_.fan_in, {.byte_count = 3 * policy_.target_part_bytes});
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), IsEmpty());
+}
+
+}  // namespace
+}  // namespace waybill

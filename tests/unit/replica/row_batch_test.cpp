@@ -1,0 +1,71 @@
+#include <gmock/gmock.h>
+
+#include "unit/replica/test_rows.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+LivePart& ListPart(PartIndex& index, LogIndex version, std::initializer_list<int64_t> times_us) {
+  const auto part = MakeGroupPart({1, version}, {MakeBatch(times_us)}).part;
+  LivePart& live = index.InsertPart(
+      {.part = part->GetInfo(), .insert_versions = {version, version}}, TimePoint());
+  live.stored = std::make_shared<StoredPart>(part);
+  return live;
+}
+
+TEST(RowBatchTest, SortsAndDropsRepeatedRows) {
+  const auto batch = MakeBatch({3, 1, 3, 2, 1});
+  EXPECT_EQ(batch->GetInputRowCount(), 5);
+  ASSERT_THAT(batch->GetRows(), SizeIs(3));
+  EXPECT_TRUE(std::ranges::is_sorted(batch->GetRows(), {}, &RowView::GetTime));
+}
+
+TEST(RowBatchTest, RefusesMalformedRowsAndRowsOfAnotherShard) {
+  std::string rows;
+  AppendRow({.shipment_id = "A"}, rows);
+  EXPECT_EQ(RowBatch::Parse(rows, {0, HashShipmentId("A") - 1}).status().code(),
+            StatusCode::kInvalidArgument);
+  rows.pop_back();
+  EXPECT_EQ(RowBatch::Parse(rows, {}).status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST(RowBatchTest, RemovesOnlyStoredRows) {
+  const auto part = MakeGroupPart({1, 1}, {MakeBatch({2, 4, 9})}).part;
+  const auto batch = MakeBatch({1, 2, 3, 4});
+  ASSERT_TRUE(batch->RemoveStoredRows(*part, ReadMode::kCachedOnly).ok());
+  ASSERT_THAT(batch->GetRows(), SizeIs(2));
+  EXPECT_EQ(batch->GetRows()[0].GetTime(), 1);
+  EXPECT_EQ(batch->GetRows()[1].GetTime(), 3);
+  EXPECT_EQ(batch->GetStoredTimeRange(), (TimeRange{2, 4}));
+}
+
+TEST(RowBatchTest, SelectsCandidatesByTimeAndVersion) {
+  PartIndex index;
+  ListPart(index, 1, {10, 20});
+  ListPart(index, 2, {30, 40});
+  ListPart(index, 3, {5, 2 * kMicrosecondsPerDay});
+  ListPart(index, 4, {kMicrosecondsPerDay});
+  const auto batch = MakeBatch({15, 3 * kMicrosecondsPerDay});
+  EXPECT_THAT(batch->SelectCandidates(index, 0).value(), SizeIs(2));
+  EXPECT_THAT(batch->SelectCandidates(index, 1).value(), SizeIs(1));
+  EXPECT_THAT(batch->SelectCandidates(index, 3).value(), SizeIs(0));
+}
+
+TEST(RowBatchTest, NeverSkipsAMissingPartThatMayHoldARow) {
+  PartIndex index;
+  ListPart(index, 1, {10, 20}).stored = nullptr;
+  EXPECT_EQ(MakeBatch({15})->SelectCandidates(index, 0).status().code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(MakeBatch({5, 25})->SelectCandidates(index, 0).ok());
+}
+
+TEST(RowBatchTest, CountsARowThatTwoBatchesShareForTheFirst) {
+  const GroupPart group = MakeGroupPart({1, 1}, {MakeBatch({1, 2}), MakeBatch({2, 3, 4})});
+  EXPECT_EQ(group.part->GetInfo().row_count, 4);
+  EXPECT_THAT(group.inserted_counts, ElementsAre(2, 2));
+}
+
+}  // namespace
+}  // namespace waybill
