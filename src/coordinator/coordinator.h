@@ -32,6 +32,10 @@ class Coordinator {
 
   // Listens, then loads the log and registers in the background.
   Status Start();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace waybill

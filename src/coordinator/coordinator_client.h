@@ -12,14 +12,41 @@ class CoordinatorClient {
  public:
   CoordinatorClient(Runtime& runtime, RpcClient& rpc, std::vector<std::string> addresses);
 
-  // Tries the coordinator that answered last, then each of the others once. Returns the first
-  // response or non-retryable error, or else the last retryable error. Every request is idempotent.
+  // Tries the coordinator that the last response named, then each of the others once. Returns the
+  // first response or non-retryable error, or else the last retryable error, preferably of a
+  // reachable coordinator. Every request is idempotent.
   template <typename Request, typename Response>
-  Task<StatusOr<Response>> Call(Method<Request, Response> method, Request request);
+  Task<StatusOr<Response>> Call(Method<Request, Response> method, Request request) {
+    const std::string first_address = preferred_address_;
+    StatusOr<Response> result = co_await rpc_.Call(method, {first_address}, request, kTimeout);
+    if (IsRetryable(result.status())) {
+      for (const std::string& address : ListOtherAddresses(first_address)) {
+        StatusOr<Response> other = co_await rpc_.Call(method, {address}, request, kTimeout);
+        if (!IsRetryable(other.status()) || rpc_.IsReachable(address)) result = std::move(other);
+        if (!IsRetryable(result.status())) break;
+      }
+    }
+    if (result.ok() && !result->header().rpc_address().empty()) {
+      preferred_address_ = result->header().rpc_address();
+    }
+    co_return result;
+  }
 
   // Replaces the addresses with those of the registered coordinators, keeping the configured ones
   // as a last resort.
   void UpdateAddresses(const proto::Topology& topology);
+
+ private:
+  // A failed coordinator is detected by probes. This only has to outlast a forward that times out
+  // and the takeover that follows.
+  static constexpr Duration kTimeout = 3s;
+
+  std::vector<std::string> ListOtherAddresses(const std::string& excluded_address) const;
+
+  RpcClient& rpc_;
+  const std::vector<std::string> configured_addresses_;
+  std::vector<std::string> registered_addresses_;
+  std::string preferred_address_;
 };
 
 }  // namespace waybill

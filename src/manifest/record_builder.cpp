@@ -29,10 +29,7 @@ bool IsAlreadyCommitted(const Manifest& manifest, const Commit& commit) {
   });
 }
 
-bool HasConflict(const Manifest& manifest, const Commit& commit, PartId expected_head) {
-  if (commit.IsInsert()) {
-    return expected_head != manifest.GetHead();
-  }
+bool HasRetiredInput(const Manifest& manifest, const Commit& commit) {
   return std::ranges::any_of(commit.inputs, [&](const ManifestEntry& input) {
     const ManifestEntry* live = manifest.FindEntry(input.part.id);
     return live == nullptr || *live != input;
@@ -133,7 +130,8 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (OverlapsPendingEdit(shard.id(), commit)) return std::nullopt;
   const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
   if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
-  if (HasConflict(manifest, commit, FromProto(request.expected_head()))) {
+  const bool has_head_moved = FromProto(request.expected_head()) != manifest.GetHead();
+  if (commit.IsInsert() ? has_head_moved : HasRetiredInput(manifest, commit)) {
     return proto::COMMIT_OUTCOME_CONFLICT;
   }
   RETURN_IF_ERROR(CheckAdditions(manifest, commit));

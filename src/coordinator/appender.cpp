@@ -1,0 +1,196 @@
+#include "coordinator/appender.h"
+
+#include <spdlog/spdlog.h>
+
+namespace waybill {
+namespace {
+
+constexpr size_t kMaxWaiterCount = 65536;
+constexpr Duration kMaxSharingDelay = 50ms;
+// Longer than an etcd leader election, which callers should simply wait out.
+constexpr Duration kLogTimeout = 600ms;
+// The timeout once the log has been silent for kLogTimeout.
+constexpr Duration kOutageTimeout = 50ms;
+constexpr Duration kRetryDelay = 20ms;
+// An idle appender only needs to notice that it has been replaced.
+constexpr Duration kAppenderPollInterval = 500ms;
+
+}  // namespace
+
+Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
+                   const CoordinatorOptions& options)
+    : runtime_(runtime),
+      log_(log),
+      follower_(follower),
+      address_(options.advertised_address),
+      checkpoint_writer_(options.checkpoint_interval_records),
+      history_id_(MakeHistoryId()) {}
+
+Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
+  CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+  if (waiter_count_ >= kMaxWaiterCount) {
+    co_return MakeError(StatusCode::kResourceExhausted, "coordinator {} has {} waiting requests",
+                        address_, waiter_count_);
+  }
+  Waiter waiter(urgency, command, waiter_count_);
+  queue_.push_back(waiter);
+
+  const TimePoint now = runtime_.clock.GetTime();
+  const TimePoint append_time =
+      urgency == Urgency::kDelayable && IsActive() ? now + kMaxSharingDelay : now;
+  if (append_time < append_time_) {
+    append_time_ = append_time;
+    wake_up_.NotifyAll();
+  }
+  const TimePoint deadline =
+      std::max(unanswered_since_.value_or(append_time) + kLogTimeout, now + kOutageTimeout);
+  co_await waiter.completed.WaitUntil(runtime_.clock, deadline);
+  if (waiter.result) co_return *waiter.result;
+  co_return MakeError(StatusCode::kDeadlineExceeded, "coordinator {} cannot reach etcd: {}",
+                      address_,
+                      last_log_error_.ok() ? "no reply yet" : GetMessage(last_log_error_));
+}
+
+Task<> Appender::RunLoop() {
+  Clock& clock = runtime_.clock;
+  while (follower_.GetStopStatus().ok()) {
+    Status status;
+    if (clock.GetTime() >= GetAppendTime()) {
+      status = co_await CatchUpAndAppend();
+    } else if (clock.GetTime() >= GetPollTime()) {
+      status = (co_await ReadRecords()).status();
+    } else {
+      co_await wake_up_.WaitUntil(clock, std::min(GetAppendTime(), GetPollTime()));
+      continue;
+    }
+    last_access_time_ = clock.GetTime();
+    if (status.ok() || !follower_.GetStopStatus().ok()) continue;
+    if (last_log_error_.ok()) spdlog::warn("cannot access the log: {}", status);
+    last_log_error_ = status;
+    co_await SleepFor(clock, kRetryDelay);
+  }
+  CompleteWaiters(queue_, follower_.GetStopStatus());
+}
+
+TimePoint Appender::GetAppendTime() const {
+  // An appender retries without callers too, so that it knows when an outage has ended.
+  if (unanswered_since_ && IsActive()) return *unanswered_since_;
+  return queue_.empty() ? TimePoint::max() : append_time_;
+}
+
+TimePoint Appender::GetPollTime() const {
+  if (has_unread_records_) return runtime_.clock.GetTime();
+  if (!IsActive()) return last_access_time_ + kFollowerPollInterval;
+  return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
+}
+
+Task<StatusOr<bool>> Appender::ReadRecords() {
+  const ClusterState& state = follower_.GetState();
+  const LogIndex previous_index = state.GetIndex();
+  const uint64_t previous_history_id = state.GetHistoryId();
+  CO_ASSIGN_OR_RETURN(has_unread_records_, co_await follower_.ReadRecords());
+  if (!unanswered_since_) last_log_error_ = OkStatus();
+  if (state.GetIndex() == previous_index || IsActive()) co_return has_unread_records_;
+
+  unanswered_since_.reset();  // Another coordinator has appended, so the log works.
+  if (state.GetHistoryId() != previous_history_id) {
+    spdlog::info("coordinator {:?} is appending", state.GetAppenderAddress());
+    history_id_ = MakeHistoryId();
+    RedirectWaiters();
+  }
+  co_return has_unread_records_;
+}
+
+Task<Status> Appender::CatchUpAndAppend() {
+  const ClusterState& state = follower_.GetState();
+  if (!unanswered_since_) unanswered_since_ = runtime_.clock.GetTime();
+  if (!IsActive() || state.GetIndex() < latest_head_.index) {
+    const uint64_t expected_history_id = state.GetHistoryId();
+    bool should_read = true;
+    while (should_read && follower_.GetStopStatus().ok()) {
+      CO_ASSIGN_OR_RETURN(should_read, co_await ReadRecords());
+      if (!IsActive() && state.GetHistoryId() != expected_history_id) co_return OkStatus();
+      should_read &= state.GetIndex() < latest_head_.index;
+    }
+    CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+    if (!unanswered_since_) unanswered_since_ = runtime_.clock.GetTime();
+  }
+  // If the reads were stale, this loses the guard, but it still notices a regressed head.
+  co_return co_await AppendBatch();
+}
+
+Task<Status> Appender::AppendBatch() {
+  const ClusterState& state = follower_.GetState();
+  RecordBuilder builder(state);
+  FillBatch(builder);
+  if (!builder.CanFinish()) {
+    unanswered_since_.reset();
+    CompleteWaiters(batch_, absl::UnavailableError("the cluster is not initialized"));
+    co_return OkStatus();
+  }
+  proto::LogRecord record = builder.FinishRecord(history_id_, runtime_.random(), address_);
+  LogAppend append = checkpoint_writer_.MakeAppend(state, record);
+  const uint64_t checksum = ComputeChecksum(append.record);
+  const bool was_active = IsActive();
+
+  const StatusOr<AppendResult> result = co_await log_.Append(std::move(append));
+  if (!result.ok()) {
+    RequeueBatch();  // The next guarded write settles the outcome.
+    co_return result.status();
+  }
+  unanswered_since_.reset();
+  last_log_error_ = OkStatus();
+  const bool is_head_unchanged = std::exchange(latest_head_, result->head) == result->head;
+
+  if (!result->is_appended) {
+    RequeueBatch();
+    follower_.CheckHead(result->head);
+    has_unread_records_ = true;
+    if (is_head_unchanged) {
+      co_return MakeError(StatusCode::kUnavailable, "reads lag behind the log's head {}",
+                          result->head.index);
+    }
+    if (!was_active) RedirectWaiters();
+    co_return OkStatus();
+  }
+
+  if (!was_active) spdlog::info("appending from record {}", record.index());
+  has_unread_records_ = false;
+  checkpoint_writer_.ConfirmAppend();
+  follower_.ApplyAppendedRecord(record, checksum);
+  if (!builder.GetHistoryMismatch().ok()) follower_.Freeze(builder.GetHistoryMismatch());
+  CompleteWaiters(batch_, follower_.GetStopStatus());
+  co_return OkStatus();
+}
+
+void Appender::FillBatch(RecordBuilder& builder) {
+  for (const bool is_registration_pass : {true, false}) {
+    for (auto next = queue_.begin(); next != queue_.end();) {
+      const auto waiter = next++;
+      if ((waiter->urgency == Urgency::kRegistration) == is_registration_pass &&
+          waiter->command(builder)) {
+        batch_.splice(batch_.end(), queue_, waiter);
+      }
+    }
+  }
+  append_time_ = queue_.empty() ? TimePoint::max() : runtime_.clock.GetTime();
+}
+
+void Appender::RequeueBatch() {
+  queue_.splice(queue_.begin(), batch_);
+  append_time_ = runtime_.clock.GetTime();
+}
+
+void Appender::RedirectWaiters() {
+  CompleteWaiters(queue_, absl::AbortedError("another coordinator is appending"));
+  append_time_ = TimePoint::max();
+}
+
+void Appender::CompleteWaiters(WaiterList& waiters, const Status& result) {
+  waiters.clear_and_dispose([&](Waiter* waiter) {
+    waiter->result = result;
+    waiter->completed.NotifyAll();
+  });
+}
+
+}  // namespace waybill

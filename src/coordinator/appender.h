@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <boost/intrusive/list.hpp>
+#include <optional>
+
+#include "coordinator/checkpoint.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/log_follower.h"
+#include "manifest/record_builder.h"
+
+namespace waybill {
+
+enum class Urgency : uint8_t {
+  kDelayable,  // May wait briefly for a write to share.
+  kImmediate,
+  // Also precedes the waiting commands, so that no commit counts an incarnation that ends in the
+  // same record.
+  kRegistration,
+};
+
+// Offers a request to a record. It runs again for each attempt, and returns false to wait for the
+// next record.
+using Command = absl::FunctionRef<bool(RecordBuilder&)>;
+
+// The only user of the log: appends one record at a time with all waiting commands, and follows
+// the log while there are none.
+class Appender {
+ public:
+  static constexpr Duration kFollowerPollInterval = 25ms;
+
+  Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
+           const CoordinatorOptions& options);
+
+  void Start() { tasks_.Spawn(RunLoop()); }
+
+  // Whether this process wrote the last record that it knows of.
+  bool IsActive() const { return follower_.GetState().GetHistoryId() == history_id_; }
+
+  // Succeeds once the record of command's last run has been appended and applied. Takes over from
+  // the appender that the state names now, if necessary. Fails with kAborted if another
+  // coordinator turns out to be appending, and with kDeadlineExceeded if the log does not answer.
+  Task<Status> SubmitCommand(Urgency urgency, Command command);
+
+ private:
+  struct Waiter : internal::AutoUnlinkHook {
+    Waiter(Urgency urgency, Command command, size_t& waiter_count)
+        : urgency(urgency), command(command), waiter_count(waiter_count) {
+      ++waiter_count;
+    }
+    ~Waiter() { --waiter_count; }
+
+    Urgency urgency;
+    Command command;
+    size_t& waiter_count;
+    std::optional<Status> result;
+    Signal completed;
+  };
+  using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
+
+  Task<> RunLoop();
+  TimePoint GetAppendTime() const;
+  TimePoint GetPollTime() const;
+  Task<StatusOr<bool>> ReadRecords();
+  Task<Status> CatchUpAndAppend();
+  Task<Status> AppendBatch();
+  void FillBatch(RecordBuilder& builder);
+  void RequeueBatch();
+  void RedirectWaiters();
+  static void CompleteWaiters(WaiterList& waiters, const Status& result);
+  uint64_t MakeHistoryId() { return runtime_.random() | 1; }
+
+  Runtime& runtime_;
+  CoordinationLog& log_;
+  LogFollower& follower_;
+  const std::string address_;
+  CheckpointWriter checkpoint_writer_;
+  uint64_t history_id_;  // Of the current or the next run.
+  LogHead latest_head_;  // From the last guarded write that was answered.
+
+  size_t waiter_count_ = 0;
+  WaiterList queue_;
+  WaiterList batch_;  // The commands in the append that is in flight.
+  TimePoint append_time_ = TimePoint::max();
+  TimePoint last_access_time_;
+  bool has_unread_records_ = true;
+  // The start of the oldest attempt to append since the log last answered one.
+  std::optional<TimePoint> unanswered_since_;
+  Status last_log_error_;
+  Signal wake_up_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

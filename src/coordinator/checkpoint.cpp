@@ -1,0 +1,135 @@
+#include "coordinator/checkpoint.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// Commits wait for the whole append, so each carries only a little checkpoint work.
+constexpr size_t kMaxPagesPerAppend = 8;
+constexpr size_t kTargetPageBytesPerAppend = 16 * kKiB;
+constexpr LogIndex kTrimStepRecords = 16;
+
+// Room for the root page and for the record's checkpoint mark.
+constexpr size_t kCompletionByteCount = kKiB;
+
+std::string MakePageKey(PageId id) {
+  switch (id.kind) {
+    case proto::PAGE_KIND_ROOT:
+      return "root";
+    case proto::PAGE_KIND_TOPOLOGY:
+      return "topology";
+    case proto::PAGE_KIND_PROCESSES:
+      return fmt::format("processes/{}", id.number);
+    case proto::PAGE_KIND_HISTORY:
+      return fmt::format("history/{}", id.number);
+    default:
+      return fmt::format("shard/{}/{}", id.shard_id, id.number);
+  }
+}
+
+std::string MakePageKey(const proto::StatePage& page) {
+  return MakePageKey({page.kind(), page.shard_id(), page.number()});
+}
+
+CheckpointPage EncodePage(const proto::StatePage& page) {
+  CheckpointPage encoded{.key = MakePageKey(page)};
+  if (page.has_manifest() && page.manifest().ByteSizeLong() == 0) return encoded;
+  encoded.value = page.SerializeAsString();
+  AppendValue(encoded.value, ComputeChecksum(encoded.value));
+  return encoded;
+}
+
+StatusOr<proto::StatePage> DecodePage(const CheckpointPage& encoded) {
+  ByteReader reader(encoded.value);
+  const std::string_view bytes = reader.ReadBytes(encoded.value.size() - sizeof(uint64_t));
+  const auto checksum = reader.ReadValue<uint64_t>();
+  proto::StatePage page;
+  if (reader.HasFailed() || checksum != ComputeChecksum(bytes) ||
+      !page.ParseFromArray(bytes.data(), int(bytes.size()))) {
+    return MakeError(StatusCode::kDataLoss, "checkpoint page {:?} is corrupt", encoded.key);
+  }
+  RETURN_IF_ERROR(CheckLogFormat(page.format_version()));
+  if (MakePageKey(page) != encoded.key) {
+    return MakeError(StatusCode::kDataLoss, "checkpoint page {:?} is stored under key {:?}",
+                     MakePageKey(page), encoded.key);
+  }
+  return page;
+}
+
+// The records of the last round are kept, so that a follower or a restore has a round of slack.
+void AddTrimStep(const ClusterState& state, proto::LogRecord& record, LogAppend& append) {
+  const LogIndex limit = state.GetCheckpoint().previous_index() + 1;
+  if (state.GetFirstRetainedIndex() >= limit) return;
+  append.trim_before = std::min(limit, state.GetFirstRetainedIndex() + kTrimStepRecords);
+  record.set_first_retained_index(append.trim_before);
+}
+
+}  // namespace
+
+LogAppend CheckpointWriter::MakeAppend(const ClusterState& state, proto::LogRecord& record) {
+  LogAppend append{.expected_head = {state.GetIndex(), state.GetRecordChecksum()},
+                   .index = record.index()};
+  unconfirmed_page_count_ = 0;
+  if (state.IsInitialized()) {
+    AddTrimStep(state, record, append);
+    UpdateRound(state);
+    if (round_.index() != 0) AddPages(state, record, append);
+  }
+  append.record = record.SerializeAsString();
+  return append;
+}
+
+void CheckpointWriter::ConfirmAppend() {
+  written_page_count_ += std::exchange(unconfirmed_page_count_, 0);
+}
+
+void CheckpointWriter::UpdateRound(const ClusterState& state) {
+  const LogIndex completed_index = state.GetCheckpoint().index();
+  if (round_.index() > completed_index) return;
+  round_.Clear();
+  if (state.GetIndex() - std::max(completed_index, kFirstLogIndex) < interval_records_) return;
+  round_.set_index(state.GetIndex());
+  round_.set_record_checksum(state.GetRecordChecksum());
+  round_pages_ = state.ListChangedPages();
+  written_page_count_ = 0;
+}
+
+void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& record,
+                                LogAppend& append) {
+  const size_t byte_limit = LogAppend::kMaxByteCount - record.ByteSizeLong() - kCompletionByteCount;
+  size_t byte_count = 0;
+  while (written_page_count_ + unconfirmed_page_count_ < round_pages_.size()) {
+    if (append.pages.size() == kMaxPagesPerAppend || byte_count >= kTargetPageBytesPerAppend)
+      return;
+    CheckpointPage page =
+        EncodePage(state.MakePage(round_pages_[written_page_count_ + unconfirmed_page_count_]));
+    byte_count += page.key.size() + page.value.size();
+    if (byte_count > byte_limit) return;
+    append.pages.push_back(std::move(page));
+    ++unconfirmed_page_count_;
+  }
+
+  round_.set_previous_index(state.GetCheckpoint().index());
+  *record.mutable_completed_checkpoint() = round_;
+  proto::StatePage root = state.MakePage({proto::PAGE_KIND_ROOT});
+  *root.mutable_root() = round_;
+  append.pages.push_back(EncodePage(root));
+}
+
+StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint,
+                                      size_t retained_edits_per_shard) {
+  const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
+  if (std::ranges::find(checkpoint.pages, root_key, &CheckpointPage::key) ==
+      checkpoint.pages.end()) {
+    return ClusterState(retained_edits_per_shard);
+  }
+  ClusterStateLoader loader(retained_edits_per_shard);
+  for (const CheckpointPage& encoded : checkpoint.pages) {
+    ASSIGN_OR_RETURN(const proto::StatePage page, DecodePage(encoded));
+    RETURN_IF_ERROR(loader.AddPage(page));
+  }
+  return std::move(loader).FinishLoading(checkpoint.head.index);
+}
+
+}  // namespace waybill

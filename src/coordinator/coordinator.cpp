@@ -1,0 +1,139 @@
+#include "coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/request_handler.h"
+#include "manifest/registration.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kRegistrationRetryDelay = 100ms;
+
+}  // namespace
+
+class Coordinator::Implementation {
+ public:
+  Implementation(Runtime& runtime, CoordinationLog& log, CoordinatorOptions options,
+                 std::function<void(Status)> on_fatal_error)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        rpc_(runtime, options_.probe),
+        follower_(runtime, log, options_.retained_edits_per_shard,
+                  {.on_topology_change = [this] { HandleTopologyChange(); },
+                   .on_fatal_error = std::move(on_fatal_error)}),
+        appender_(runtime, log, follower_, options_),
+        dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
+        handler_(runtime, follower_, dispatcher_),
+        server_(runtime) {}
+
+  Status Start() {
+    proto::Process process = DescribeProcess();
+    RETURN_IF_ERROR(CheckProcessText(process));
+    if (options_.advertised_address.empty()) {
+      return absl::InvalidArgumentError("a coordinator needs an advertised address");
+    }
+    AddMethod(kInitMethod, &RequestHandler::HandleInit);
+    AddMethod(kRegisterMethod, &RequestHandler::HandleRegister);
+    AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
+    AddMethod(kSyncMethod, &RequestHandler::HandleSync);
+    AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
+    RETURN_IF_ERROR(server_.Listen(options_.listen_address));
+    appender_.Start();
+    dispatcher_.Start();
+    tasks_.Spawn(RunRegistration(std::move(process)));
+    return OkStatus();
+  }
+
+ private:
+  template <typename Request, typename Response>
+  void AddMethod(Method<Request, Response> method,
+                 Task<StatusOr<Response>> (RequestHandler::*handle)(Request)) {
+    server_.AddMethod(
+        method, [this, handle](Request request) { return (handler_.*handle)(std::move(request)); });
+  }
+
+  const SharedTopology& GetTopology() const { return follower_.GetState().GetTopology(); }
+
+  proto::Process DescribeProcess() {
+    proto::Process process;
+    process.set_name(options_.name);
+    process.set_role(proto::ROLE_COORDINATOR);
+    process.set_rack(options_.rack);
+    process.set_rpc_address(options_.advertised_address);
+    process.set_registration_nonce(runtime_.random() | 1);
+    process.set_min_cluster_version(kMinClusterVersion);
+    process.set_max_cluster_version(kMaxClusterVersion);
+    process.set_binary_version(std::string(GetBinaryVersion()));
+    return process;
+  }
+
+  void HandleTopologyChange() {
+    const proto::Topology& topology = GetTopology()->GetMessage();
+    server_.SetIdentity(topology.cluster_id(), 0);
+    rpc_.SetCluster(topology.cluster_id(), topology.cluster_version());
+    topology_changed_.NotifyAll();
+  }
+
+  Task<> RunRegistration(proto::Process process) {
+    while (GetTopology() == nullptr) co_await topology_changed_.Wait();
+    const StatusOr<LogIndex> incarnation = co_await RegisterProcess(std::move(process));
+    if (!incarnation.ok()) {
+      follower_.StopWithFatalError(incarnation.status());
+      co_return;
+    }
+    spdlog::info("registered as coordinator {:?} in incarnation {}", options_.name, *incarnation);
+    while (GetIncarnation(*GetTopology()) <= *incarnation) co_await topology_changed_.Wait();
+    follower_.StopWithFatalError(MakeError(
+        StatusCode::kFailedPrecondition,
+        "incarnation {} of coordinator {:?} was superseded by the process at {:?}", *incarnation,
+        options_.name, GetTopology()->FindProcessByName(options_.name)->rpc_address()));
+  }
+
+  // Goes the way of any other request, so that a healthy appender keeps its role.
+  Task<StatusOr<LogIndex>> RegisterProcess(proto::Process process) {
+    proto::RegisterRequest request;
+    request.set_cluster_id(GetTopology()->GetClusterId());
+    process.set_incarnation(GetIncarnation(*GetTopology()));
+    *request.mutable_process() = std::move(process);
+    while (true) {
+      const StatusOr<proto::RegisterResponse> response = co_await handler_.HandleRegister(request);
+      if (response.ok()) {
+        const LogIndex incarnation = GetIncarnation(Topology(response->topology()));
+        if (response->is_registered()) co_return incarnation;
+        request.mutable_process()->set_incarnation(incarnation);
+      } else if (!IsRetryable(response.status())) {
+        co_return response.status();
+      }
+      co_await SleepFor(runtime_.clock, kRegistrationRetryDelay);
+    }
+  }
+
+  LogIndex GetIncarnation(const Topology& topology) const {
+    const proto::Process* process = topology.FindProcessByName(options_.name);
+    return process == nullptr ? 0 : process->incarnation();
+  }
+
+  Runtime& runtime_;
+  const CoordinatorOptions options_;
+  Signal topology_changed_;
+  RpcClient rpc_;
+  LogFollower follower_;
+  Appender appender_;
+  Dispatcher dispatcher_;
+  RequestHandler handler_;
+  RpcServer server_;
+  TaskScope tasks_;
+};
+
+Coordinator::Coordinator(Runtime& runtime, CoordinationLog& log, CoordinatorOptions options,
+                         std::function<void(Status)> on_fatal_error)
+    : implementation_(std::make_unique<Implementation>(runtime, log, std::move(options),
+                                                       std::move(on_fatal_error))) {}
+
+Coordinator::~Coordinator() = default;
+
+Status Coordinator::Start() { return implementation_->Start(); }
+
+}  // namespace waybill

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "coordinator/appender.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+// Decides whether a request is forwarded to another coordinator or appended by this one. A
+// coordinator takes over only for a request that the last appender has failed to serve.
+class Dispatcher {
+ public:
+  Dispatcher(Runtime& runtime, LogFollower& follower, Appender& appender, RpcClient& rpc,
+             std::string address);
+
+  void Start() { tasks_.Spawn(MonitorAppender()); }
+
+  // Returns the response of the coordinator that request was forwarded to, or nullopt after this
+  // coordinator has appended a record with command.
+  template <typename Request, typename Response>
+  Task<StatusOr<std::optional<Response>>> DispatchRequest(Method<Request, Response> method,
+                                                          Request& request, Urgency urgency,
+                                                          Command command) {
+    const uint32_t hop_count = request.header().hop_count();
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+      if (HasRemoteAppender()) {
+        CO_RETURN_IF_ERROR(CheckHopCount(hop_count));
+        request.mutable_header()->set_hop_count(hop_count + 1);
+        const uint64_t history_id = state_.GetHistoryId();
+        const std::string address = state_.GetAppenderAddress();
+        StatusOr<Response> response =
+            co_await rpc_.Call(method, {address}, request, kForwardTimeout);
+        if (response.ok()) co_return std::optional(*std::move(response));
+        CO_RETURN_IF_ERROR(co_await WaitForTakeover(history_id, response.status()));
+        if (state_.GetHistoryId() != history_id) continue;
+      }
+      const Status status = co_await appender_.SubmitCommand(urgency, command);
+      if (status.ok()) co_return std::optional<Response>();
+      if (status.code() != StatusCode::kAborted) co_return status;
+    }
+    co_return MakeUnreachableAppenderError();
+  }
+
+ private:
+  static constexpr int kMaxAttemptCount = 4;
+  // Longer than the appender's own timeouts together.
+  static constexpr Duration kForwardTimeout = 1500ms;
+
+  bool HasRemoteAppender() const;
+  Status CheckHopCount(uint32_t hop_count) const;
+  // Succeeds if forward_error, from the run history_id, justifies taking over from that run.
+  Task<Status> WaitForTakeover(uint64_t history_id, Status forward_error);
+  Status MakeUnreachableAppenderError() const;
+  Task<> MonitorAppender();
+
+  Runtime& runtime_;
+  LogFollower& follower_;
+  const ClusterState& state_;
+  Appender& appender_;
+  RpcClient& rpc_;
+  const std::string address_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

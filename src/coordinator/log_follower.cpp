@@ -1,0 +1,146 @@
+#include "coordinator/log_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/checkpoint.h"
+
+namespace waybill {
+namespace {
+
+constexpr std::string_view kFrozenMessage =
+    "commits are frozen because the coordinators' log has forked or regressed";
+
+Status ApplyRecords(ClusterState& state, const std::vector<StoredRecord>& records,
+                    LogIndex last_index = std::numeric_limits<LogIndex>::max()) {
+  for (const StoredRecord& record : records) {
+    if (record.index != state.GetNextIndex() || record.index > last_index) break;
+    RETURN_IF_ERROR(state.ApplyRecord(record.bytes));
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+bool IsFrozenError(const Status& status) {
+  return GetMessage(status).find(kFrozenMessage) != std::string_view::npos;
+}
+
+LogFollower::LogFollower(Runtime& runtime, CoordinationLog& log, size_t retained_edits_per_shard,
+                         Callbacks callbacks)
+    : runtime_(runtime),
+      log_(log),
+      retained_edits_per_shard_(retained_edits_per_shard),
+      callbacks_(std::move(callbacks)),
+      state_(retained_edits_per_shard) {}
+
+Task<StatusOr<bool>> LogFollower::ReadRecords() {
+  if (needs_restore_) co_return co_await ContinueRestore();
+  CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
+                      co_await log_.ReadRecords(state_.GetNextIndex()));
+  if (records.empty()) co_return false;
+  if (records.front().index != state_.GetNextIndex()) {
+    needs_restore_ = true;
+    co_return true;
+  }
+  AdvanceState([&] { return ApplyRecords(state_, records); });
+  // Only a read as long as the longest so far can have been cut short by the log's limit.
+  max_read_record_count_ = std::max(max_read_record_count_, records.size());
+  co_return records.size() == max_read_record_count_;
+}
+
+Task<StatusOr<bool>> LogFollower::ContinueRestore() {
+  if (!restored_state_) {
+    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await log_.ReadCheckpoint());
+    if (is_loaded_ && checkpoint.head.index <= state_.GetIndex()) {
+      needs_restore_ = false;  // The read was stale.
+      co_return false;
+    }
+    restore_head_ = checkpoint.head;
+    auto load = [checkpoint = std::move(checkpoint), edit_count = retained_edits_per_shard_] {
+      return LoadCheckpoint(checkpoint, edit_count);
+    };
+    StatusOr<ClusterState> loaded =
+        co_await RunOnWorker(runtime_.workers, Lane::kCompute, std::move(load));
+    StopOnError(loaded.status());
+    if (!loaded.ok()) co_return stop_status_;
+    restored_state_ = *std::move(loaded);
+  }
+
+  if (restored_state_->GetIndex() < restore_head_.index) {
+    const LogIndex next_index = restored_state_->GetNextIndex();
+    CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
+                        co_await log_.ReadRecords(next_index));
+    if (records.empty()) co_return false;
+    if (records.front().index != next_index) {
+      restored_state_.reset();
+      co_return MakeError(StatusCode::kUnavailable,
+                          "record {} was trimmed while the checkpoint was being restored",
+                          next_index);
+    }
+    StopOnError(ApplyRecords(*restored_state_, records, restore_head_.index));
+    CO_RETURN_IF_ERROR(stop_status_);
+  }
+  if (restored_state_->GetIndex() == restore_head_.index) AdoptRestoredState();
+  co_return true;
+}
+
+void LogFollower::AdoptRestoredState() {
+  AdvanceState([&]() -> Status {
+    RETURN_IF_ERROR(restored_state_->CheckPosition(state_.GetPosition()));
+    state_ = *std::move(restored_state_);
+    is_loaded_ = true;
+    needs_restore_ = false;
+    return OkStatus();
+  });
+  restored_state_.reset();
+  if (is_loaded_) CheckHead(restore_head_);
+  spdlog::info("restored the cluster state at record {}", state_.GetIndex());
+}
+
+void LogFollower::ApplyAppendedRecord(const proto::LogRecord& record, uint64_t checksum) {
+  AdvanceState([&] { return state_.ApplyRecord(record, checksum); });
+}
+
+void LogFollower::AdvanceState(absl::FunctionRef<Status()> change) {
+  if (!stop_status_.ok()) return;
+  const SharedTopology previous_topology = state_.GetTopology();
+  const uint64_t previous_history_id = state_.GetHistoryId();
+  StopOnError(change());
+  if (!stop_status_.ok()) return;
+  last_record_time_ = runtime_.clock.GetTime();
+  if (state_.GetHistoryId() != previous_history_id) run_start_time_ = last_record_time_;
+  if (state_.GetTopology() != previous_topology) callbacks_.on_topology_change();
+}
+
+void LogFollower::CheckHead(LogHead head) {
+  if (head.index > state_.GetIndex() || head == GetHead()) return;
+  Freeze(MakeError(StatusCode::kFailedPrecondition,
+                   "the head in etcd is record {} with checksum {:016x}, but this coordinator has "
+                   "applied record {} with checksum {:016x}",
+                   head.index, head.record_checksum, state_.GetIndex(),
+                   state_.GetRecordChecksum()));
+}
+
+void LogFollower::StopOnError(const Status& status) {
+  if (status.code() == StatusCode::kFailedPrecondition) {
+    Freeze(status);
+  } else if (!status.ok()) {
+    StopWithFatalError(status);
+  }
+}
+
+void LogFollower::Freeze(const Status& cause) {
+  if (!stop_status_.ok()) return;
+  stop_status_ = MakeError(StatusCode::kUnavailable,
+                           "{}: {}; restore etcd's latest data, then restart the coordinators",
+                           kFrozenMessage, cause);
+  spdlog::error("{}", stop_status_);
+}
+
+void LogFollower::StopWithFatalError(const Status& error) {
+  if (!stop_status_.ok()) return;
+  stop_status_ = MakeError(StatusCode::kUnavailable, "the coordinator is exiting: {}", error);
+  callbacks_.on_fatal_error(error);
+}
+
+}  // namespace waybill

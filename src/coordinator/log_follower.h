@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "coordinator/coordination_log.h"
+#include "manifest/cluster_state.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+// Whether status, possibly relayed by another coordinator, says that commits are frozen.
+bool IsFrozenError(const Status& status);
+
+// Keeps a ClusterState at a prefix of the log. The state only ever advances along one history.
+// At most one call that returns a Task may be in progress.
+class LogFollower {
+ public:
+  struct Callbacks {
+    std::function<void()> on_topology_change;
+    // The log is corrupt, or needs a newer binary.
+    std::function<void(Status)> on_fatal_error;
+  };
+
+  LogFollower(Runtime& runtime, CoordinationLog& log, size_t retained_edits_per_shard,
+              Callbacks callbacks);
+
+  const ClusterState& GetState() const { return state_; }
+  LogHead GetHead() const { return {state_.GetIndex(), state_.GetRecordChecksum()}; }
+  // False until the first checkpoint has been restored.
+  bool IsLoaded() const { return is_loaded_; }
+  // When the state last advanced, and when its history id last changed.
+  TimePoint GetLastRecordTime() const { return last_record_time_; }
+  TimePoint GetRunStartTime() const { return run_start_time_; }
+
+  // Makes one read, and applies the result. The value tells whether to read again at once.
+  Task<StatusOr<bool>> ReadRecords();
+  // Applies the record that this process has appended.
+  void ApplyAppendedRecord(const proto::LogRecord& record, uint64_t checksum);
+  // Freezes if head, the result of a guarded write, contradicts the state.
+  void CheckHead(LogHead head);
+
+  // Both are permanent. The state stops advancing, and GetStopStatus becomes a retryable error.
+  void Freeze(const Status& cause);
+  void StopWithFatalError(const Status& error);
+  const Status& GetStopStatus() const { return stop_status_; }
+
+ private:
+  // Loads the checkpoint if necessary, and makes one read towards its head.
+  Task<StatusOr<bool>> ContinueRestore();
+  void AdoptRestoredState();
+  // Runs change, which advances the state, and then announces what has changed.
+  void AdvanceState(absl::FunctionRef<Status()> change);
+  void StopOnError(const Status& status);
+
+  Runtime& runtime_;
+  CoordinationLog& log_;
+  const size_t retained_edits_per_shard_;
+  const Callbacks callbacks_;
+  ClusterState state_;
+  bool is_loaded_ = false;
+  bool needs_restore_ = true;
+  std::optional<ClusterState> restored_state_;
+  LogHead restore_head_;
+  size_t max_read_record_count_ = 1;
+  TimePoint last_record_time_;
+  TimePoint run_start_time_;
+  Status stop_status_;
+};
+
+}  // namespace waybill

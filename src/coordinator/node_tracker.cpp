@@ -1,0 +1,74 @@
+#include "coordinator/node_tracker.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 2s;
+
+void FillShardStatus(const proto::Shard& shard, const ShardState& state,
+                     proto::ShardStatus* status) {
+  status->set_shard_id(shard.id());
+  status->set_part_count(state.GetManifest().GetEntries().size());
+  status->set_row_count(state.GetTotals().row_count);
+  status->set_byte_count(state.GetTotals().byte_count);
+  const NodeId creator_id = state.GetManifest().GetHead().GetCreator();
+  status->set_writer_node_id(creator_id != 0 ? creator_id : shard.replicas(0).node_id());
+}
+
+}  // namespace
+
+void NodeTracker::RecordHeartbeat(const proto::Process& process, const Reports& reports) {
+  Heartbeat& heartbeat = heartbeats_[process.id()];
+  heartbeat.incarnation = process.incarnation();
+  heartbeat.time = clock_.GetTime();
+  heartbeat.reports = reports;
+}
+
+void NodeTracker::SetHaltReason(const proto::Process& process, std::string reason) {
+  halt_reasons_[process.id()] = {process.incarnation(), std::move(reason)};
+}
+
+const NodeTracker::Heartbeat* NodeTracker::FindRecentHeartbeat(
+    const proto::Process& process) const {
+  const auto found = heartbeats_.find(process.id());
+  if (found == heartbeats_.end() || found->second.incarnation != process.incarnation() ||
+      clock_.GetTime() > found->second.time + kHeartbeatTimeout) {
+    return nullptr;
+  }
+  return &found->second;
+}
+
+bool NodeTracker::AreAllNodesUp(const Topology& topology) const {
+  return std::ranges::all_of(topology.GetMessage().processes(), [&](const proto::Process& process) {
+    return process.role() != proto::ROLE_NODE || process.incarnation() == 0 ||
+           FindRecentHeartbeat(process) != nullptr;
+  });
+}
+
+proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {
+  const proto::Topology& topology = state.GetTopology()->GetMessage();
+  proto::ClusterStatusResponse response;
+  *response.mutable_topology() = topology;
+  response.set_log_index(state.GetIndex());
+  for (const proto::Process& process : topology.processes()) {
+    if (process.role() != proto::ROLE_NODE) continue;
+    proto::NodeStatus& node = *response.add_nodes();
+    node.set_node_id(process.id());
+    if (const Heartbeat* heartbeat = FindRecentHeartbeat(process)) {
+      node.set_is_up(true);
+      *node.mutable_reports() = heartbeat->reports;
+    }
+    const auto reason = halt_reasons_.find(process.id());
+    if (reason != halt_reasons_.end() && reason->second.incarnation == process.incarnation()) {
+      node.set_halt_reason(reason->second.text);
+    }
+  }
+  for (const proto::Shard& shard : topology.shards()) {
+    FillShardStatus(shard, *state.FindShard(shard.id()), response.add_shards());
+  }
+  return response;
+}
+
+}  // namespace waybill

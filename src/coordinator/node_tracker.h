@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "manifest/cluster_state.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+// Liveness and progress of the storage nodes. It is kept in memory only.
+class NodeTracker {
+ public:
+  using Reports = google::protobuf::RepeatedPtrField<proto::ReplicaReport>;
+
+  explicit NodeTracker(const Clock& clock) : clock_(clock) {}
+
+  // process is an element of the topology, which bounds the number of entries.
+  void RecordHeartbeat(const proto::Process& process, const Reports& reports);
+  void SetHaltReason(const proto::Process& process, std::string reason);
+
+  // Whether every node that has ever registered is up.
+  bool AreAllNodesUp(const Topology& topology) const;
+  proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
+
+ private:
+  struct Heartbeat {
+    LogIndex incarnation = 0;
+    TimePoint time;
+    Reports reports;
+  };
+  struct HaltReason {
+    LogIndex incarnation = 0;  // A later registration makes the reason obsolete.
+    std::string text;
+  };
+
+  // Null unless the current incarnation has sent a recent heartbeat.
+  const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
+
+  const Clock& clock_;
+  absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;
+  absl::flat_hash_map<NodeId, HaltReason> halt_reasons_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,221 @@
+#include "coordinator/request_handler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "manifest/placement.h"
+
+namespace waybill {
+namespace {
+
+// Every running node reports to a new appender within this time.
+constexpr Duration kHeartbeatGracePeriod = 750ms;
+constexpr Duration kHeartbeatCheckInterval = 20ms;
+
+}  // namespace
+
+RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher)
+    : runtime_(runtime),
+      follower_(follower),
+      state_(follower.GetState()),
+      dispatcher_(dispatcher),
+      node_tracker_(runtime.clock),
+      update_pacer_(runtime.clock) {}
+
+Task<StatusOr<proto::InitResponse>> RequestHandler::HandleInit(proto::InitRequest request) {
+  CO_RETURN_IF_ERROR(CheckLoaded());
+  CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+  if (!state_.IsInitialized()) {
+    CO_ASSIGN_OR_RETURN(const proto::Topology topology, PlanTopology(request));
+    const auto command = [&](RecordBuilder& builder) {
+      builder.AddInitialTopology(topology);
+      return true;
+    };
+    CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                            kInitMethod, request, Urgency::kImmediate, command));
+    if (forwarded) co_return *std::move(forwarded);
+  }
+
+  const Topology& topology = *state_.GetTopology();
+  if (topology.GetClusterId() != request.cluster_id()) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "the coordinators are already initialized, as cluster {:016x}; cluster "
+                        "{:016x} needs an empty etcd of its own",
+                        topology.GetClusterId(), request.cluster_id());
+  }
+  proto::InitResponse response;
+  FillHeader(response.mutable_header());
+  *response.mutable_topology() = topology.GetMessage();
+  co_return response;
+}
+
+Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
+    proto::RegisterRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  Decision<bool> decision;
+  const auto command = [&](RecordBuilder& builder) {
+    decision = builder.AddRegistration(request);
+    return decision.has_value();
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(kRegisterMethod, request,
+                                                           Urgency::kRegistration, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  const proto::Process* process = state_.GetTopology()->FindProcessByName(request.process().name());
+  if (decision->status().code() == StatusCode::kFailedPrecondition) {
+    spdlog::warn("refused a registration: {}", decision->status());
+    if (process != nullptr) {
+      node_tracker_.SetHaltReason(*process, std::string(GetMessage(decision->status())));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_registered, *decision);
+  if (is_registered) node_tracker_.RecordHeartbeat(*process, {});
+  proto::RegisterResponse response;
+  FillHeader(response.mutable_header());
+  response.set_is_registered(is_registered);
+  *response.mutable_topology() = state_.GetTopology()->GetMessage();
+  co_return response;
+}
+
+Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::CommitRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  Decision<proto::CommitOutcome> decision;
+  const auto command = [&](RecordBuilder& builder) {
+    decision = builder.AddCommit(request);
+    return decision.has_value();
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                          kCommitMethod, request, Urgency::kImmediate, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  CO_ASSIGN_OR_RETURN(const proto::CommitOutcome outcome, *decision);
+  CO_RETURN_IF_ERROR(co_await AdmitUpdate(state_.GetUpdateSize(request.cursor())));
+  proto::CommitResponse response;
+  FillHeader(response.mutable_header());
+  response.set_outcome(outcome);
+  CO_RETURN_IF_ERROR(state_.FillUpdate(request.cursor(), response.mutable_update()));
+  co_return response;
+}
+
+Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  CO_RETURN_IF_ERROR(CheckSyncRequest(request));
+  if (CanAnswerWithoutWrite(request)) co_return co_await MakeSyncResponse(request, false);
+
+  const bool is_periodic = request.mode() == proto::SYNC_MODE_PERIODIC;
+  // Before the write, so that liveness is known while etcd is unreachable.
+  if (const proto::Process* sender = FindSender(request.sender()); sender && is_periodic) {
+    node_tracker_.RecordHeartbeat(*sender, request.reports());
+  }
+  const auto command = [&](RecordBuilder& builder) {
+    for (const proto::ShardCursor& cursor : request.cursors()) {
+      builder.CheckCursor(cursor, request.sender().node_id()).IgnoreError();
+    }
+    return true;
+  };
+  const Urgency urgency = is_periodic ? Urgency::kDelayable : Urgency::kImmediate;
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(kSyncMethod, request, urgency, command));
+  if (forwarded) co_return *std::move(forwarded);
+  co_return co_await MakeSyncResponse(request, true);
+}
+
+Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus(
+    proto::ClusterStatusRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  // The write proves that this coordinator is the one that receives the heartbeats.
+  const auto command = [](RecordBuilder&) { return true; };
+  auto forwarded = co_await dispatcher_.DispatchRequest(kClusterStatusMethod, request,
+                                                        Urgency::kDelayable, command);
+  const Status status = forwarded.status();
+  if (status.ok() && *forwarded) co_return **std::move(forwarded);
+  const bool is_frozen = IsFrozenError(status);
+  if (!status.ok() && !is_frozen && status.code() != StatusCode::kDeadlineExceeded)
+    co_return status;
+
+  Clock& clock = runtime_.clock;
+  const TimePoint grace_end = follower_.GetRunStartTime() + kHeartbeatGracePeriod;
+  while (clock.GetTime() < grace_end && !node_tracker_.AreAllNodesUp(*state_.GetTopology())) {
+    co_await SleepFor(clock, kHeartbeatCheckInterval);
+  }
+  proto::ClusterStatusResponse response = node_tracker_.MakeStatus(state_);
+  FillHeader(response.mutable_header());
+  if (is_frozen) response.set_freeze_reason(std::string(GetMessage(status)));
+  co_return response;
+}
+
+Status RequestHandler::CheckLoaded() const {
+  if (follower_.IsLoaded()) return OkStatus();
+  RETURN_IF_ERROR(follower_.GetStopStatus());
+  return absl::UnavailableError("the coordinator has not yet loaded its state from etcd");
+}
+
+Status RequestHandler::CheckInitialized() const {
+  RETURN_IF_ERROR(CheckLoaded());
+  if (state_.IsInitialized()) return OkStatus();
+  return absl::UnavailableError("the cluster is not initialized; run `waybill init`");
+}
+
+const proto::Process* RequestHandler::FindSender(const proto::Incarnation& sender) const {
+  const proto::Process* process = state_.GetTopology()->FindProcess(sender.node_id());
+  const bool is_current = process != nullptr && sender.incarnation() != 0 &&
+                          process->incarnation() == sender.incarnation();
+  return is_current ? process : nullptr;
+}
+
+Status RequestHandler::CheckSyncRequest(const proto::SyncRequest& request) const {
+  if (std::max(request.cursors_size(), request.reports_size()) <= int{kMaxShardCount}) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the sync has {} cursors and {} reports, above the limit of {}",
+                   request.cursors_size(), request.reports_size(), kMaxShardCount);
+}
+
+// Whatever contradicts the state may only mean that the state lags, so a guarded write decides it.
+bool RequestHandler::CanAnswerWithoutWrite(const proto::SyncRequest& request) const {
+  return request.mode() == proto::SYNC_MODE_REACH_INDEX &&
+         request.min_index() <= state_.GetIndex() &&
+         (!request.has_sender() || FindSender(request.sender()) != nullptr) &&
+         std::ranges::all_of(request.cursors(), [&](const proto::ShardCursor& cursor) {
+           return cursor.version() <= state_.GetIndex() && state_.CheckCursor(cursor).ok();
+         });
+}
+
+Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
+    const proto::SyncRequest& request, bool is_current) {
+  size_t update_size = 0;
+  for (const proto::ShardCursor& cursor : request.cursors()) {
+    update_size += state_.GetUpdateSize(cursor);
+  }
+  CO_RETURN_IF_ERROR(co_await AdmitUpdate(update_size));
+
+  proto::SyncResponse response;
+  FillHeader(response.mutable_header());
+  response.set_is_current(is_current);
+  const Topology& topology = *state_.GetTopology();
+  const bool is_superseded = request.has_sender() && FindSender(request.sender()) == nullptr;
+  if (is_superseded || topology.GetVersion() > request.topology_version()) {
+    *response.mutable_topology() = topology.GetMessage();
+  }
+  for (const proto::ShardCursor& cursor : request.cursors()) {
+    CO_RETURN_IF_ERROR(state_.FillUpdate(cursor, response.add_updates()));
+  }
+  co_return response;
+}
+
+Task<Status> RequestHandler::AdmitUpdate(size_t update_size) {
+  CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+  CO_RETURN_IF_ERROR(co_await update_pacer_.AdmitUpdate(update_size));
+  co_return follower_.GetStopStatus();
+}
+
+// A follower names the appender too, so that its callers' next commit is not forwarded.
+void RequestHandler::FillHeader(proto::CoordinatorResponseHeader* header) const {
+  header->set_rpc_address(state_.GetAppenderAddress());
+  header->set_topology_version(state_.GetTopology()->GetVersion());
+}
+
+}  // namespace waybill

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "coordinator/dispatcher.h"
+#include "coordinator/node_tracker.h"
+#include "coordinator/update_pacer.h"
+
+namespace waybill {
+
+// Turns each request into a command, and the state after its record into the response.
+class RequestHandler {
+ public:
+  RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher);
+
+  Task<StatusOr<proto::InitResponse>> HandleInit(proto::InitRequest request);
+  Task<StatusOr<proto::RegisterResponse>> HandleRegister(proto::RegisterRequest request);
+  Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::CommitRequest request);
+  Task<StatusOr<proto::SyncResponse>> HandleSync(proto::SyncRequest request);
+  Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(
+      proto::ClusterStatusRequest request);
+
+ private:
+  Status CheckLoaded() const;
+  // Requests never wait for this: the server checks their cluster id only from then on.
+  Status CheckInitialized() const;
+  // Null unless sender is a current incarnation.
+  const proto::Process* FindSender(const proto::Incarnation& sender) const;
+  Status CheckSyncRequest(const proto::SyncRequest& request) const;
+  bool CanAnswerWithoutWrite(const proto::SyncRequest& request) const;
+  Task<StatusOr<proto::SyncResponse>> MakeSyncResponse(const proto::SyncRequest& request,
+                                                       bool is_current);
+  Task<Status> AdmitUpdate(size_t update_size);
+  void FillHeader(proto::CoordinatorResponseHeader* header) const;
+
+  Runtime& runtime_;
+  LogFollower& follower_;
+  const ClusterState& state_;
+  Dispatcher& dispatcher_;
+  NodeTracker node_tracker_;
+  UpdatePacer update_pacer_;
+};
+
+}  // namespace waybill
