@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kHeartbeatTimeout = 2s;
 
-void FillShardStatus(const proto::Shard& shard, const ShardState& state,
+void FillShardStatus(const proto::Shard& shard, const ShardMetadata& state,
                      proto::ShardStatus* status) {
   status->set_shard_id(shard.id());
   status->set_part_count(state.GetManifest().GetEntries().size());

@@ -106,7 +106,7 @@ Status ClusterState::ApplyShardEffect(const proto::ShardEffect& effect, bool is_
     return MakeError(StatusCode::kDataLoss, "log record {} has an invalid edit {} of shard {}",
                      index_, effect.edit().version(), effect.shard_id());
   }
-  ShardState& shard = found->second;
+  ShardMetadata& shard = found->second;
   if (!is_replay) {
     if (const Status status = shard.GetManifest().CheckEdit(effect.edit()); !status.ok()) {
       return MakeError(StatusCode::kDataLoss, "shard {}: {}", effect.shard_id(), status);
@@ -127,7 +127,7 @@ proto::LogPosition ClusterState::GetPosition() const {
   return position;
 }
 
-const ShardState* ClusterState::FindShard(ShardId id) const {
+const ShardMetadata* ClusterState::FindShard(ShardId id) const {
   const auto found = shards_.find(id);
   return found == shards_.end() ? nullptr : &found->second;
 }
@@ -152,7 +152,7 @@ Status ClusterState::CheckPosition(const proto::LogPosition& position) const {
 Status ClusterState::CheckCursor(const proto::ShardCursor& cursor) const {
   if (cursor.position().index() == 0) return OkStatus();
   RETURN_IF_ERROR(CheckPosition(cursor.position()));
-  const ShardState* shard = FindShard(cursor.shard_id());
+  const ShardMetadata* shard = FindShard(cursor.shard_id());
   if (shard != nullptr && cursor.version() > shard->GetManifest().GetVersion()) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "version {} of shard {} is beyond its last edit {}", cursor.version(),
@@ -163,7 +163,7 @@ Status ClusterState::CheckCursor(const proto::ShardCursor& cursor) const {
 
 Status ClusterState::FillUpdate(const proto::ShardCursor& cursor,
                                 proto::ManifestUpdate* update) const {
-  const ShardState* shard = FindShard(cursor.shard_id());
+  const ShardMetadata* shard = FindShard(cursor.shard_id());
   if (shard == nullptr) {
     return MakeError(StatusCode::kNotFound, "shard {} does not exist", cursor.shard_id());
   }
@@ -179,7 +179,7 @@ Status ClusterState::FillUpdate(const proto::ShardCursor& cursor,
 }
 
 size_t ClusterState::GetUpdateSize(const proto::ShardCursor& cursor) const {
-  const ShardState* shard = FindShard(cursor.shard_id());
+  const ShardMetadata* shard = FindShard(cursor.shard_id());
   return shard == nullptr ? 0 : shard->GetUpdateSize(cursor.version());
 }
 

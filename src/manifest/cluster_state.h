@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "manifest/log_record.h"
-#include "manifest/shard_state.h"
+#include "manifest/shard_metadata.h"
 #include "manifest/topology.h"
 #include "proto/coordinator.pb.h"
 
@@ -49,7 +49,7 @@ class ClusterState {
   // Null until the cluster is initialized.
   const SharedTopology& GetTopology() const { return topology_; }
   // Null if there is no such shard.
-  const ShardState* FindShard(ShardId id) const;
+  const ShardMetadata* FindShard(ShardId id) const;
 
   // Each fails with kFailedPrecondition unless this log contains what the caller has seen. That
   // proves a fork or a regression only if this state is current. A zero position is always valid.
@@ -90,7 +90,7 @@ class ClusterState {
   uint64_t entry_digest_ = 0;
   LogIndex restore_index_ = 0;
   SharedTopology topology_;  // Its processes are in ascending order of id.
-  std::map<ShardId, ShardState> shards_;
+  std::map<ShardId, ShardMetadata> shards_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;
   absl::btree_map<PageId, LogIndex> page_change_indexes_;

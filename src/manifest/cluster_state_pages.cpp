@@ -84,11 +84,11 @@ StatusOr<ClusterState> ClusterStateLoader::FinishLoading(LogIndex head_index) &&
 
   if (topology_.shards().empty()) return make_missing_page_error("the topology");
   for (const proto::Shard& shard : topology_.shards()) {
-    const ShardState* shard_state = state_.FindShard(shard.id());
-    if (shard_state == nullptr || shard_state->GetManifest().GetVersion() == 0) {
+    const ShardMetadata* metadata = state_.FindShard(shard.id());
+    if (metadata == nullptr || metadata->GetManifest().GetVersion() == 0) {
       return make_missing_page_error(fmt::format("the header of shard {}", shard.id()));
     }
-    state_.entry_digest_ += shard_state->GetTotals().entry_digest;
+    state_.entry_digest_ += metadata->GetTotals().entry_digest;
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       if (!processes_.contains(replica.node_id())) {
         return make_missing_page_error(fmt::format("process {}", replica.node_id()));

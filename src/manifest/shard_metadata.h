@@ -21,12 +21,12 @@ struct ShardTotals {
 
 // What a coordinator keeps for one shard: the manifest, its totals, its recent edits, and the
 // checkpoint page of each entry.
-class ShardState {
+class ShardMetadata {
  public:
   static constexpr uint32_t kHeaderPageNumber = 0;
   static constexpr uint32_t kHashedPageCount = 256;  // Numbered from 1.
 
-  explicit ShardState(size_t retained_edit_count) : retained_edit_count_(retained_edit_count) {}
+  explicit ShardMetadata(size_t retained_edit_count) : retained_edit_count_(retained_edit_count) {}
 
   const Manifest& GetManifest() const { return manifest_; }
   const ShardTotals& GetTotals() const { return totals_; }

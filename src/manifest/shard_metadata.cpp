@@ -1,4 +1,4 @@
-#include "manifest/shard_state.h"
+#include "manifest/shard_metadata.h"
 
 #include <algorithm>
 
@@ -13,13 +13,13 @@ constexpr size_t kMaxHeaderEntryCountForMerges = 512;
 constexpr size_t kMaxHeaderEntryCount = 2048;
 
 uint32_t GetHashedPageNumber(PartId id) {
-  return 1 + HashPartId(id) % ShardState::kHashedPageCount;
+  return 1 + HashPartId(id) % ShardMetadata::kHashedPageCount;
 }
 
 }  // namespace
 
-void ShardState::ApplyEffect(const proto::ShardEffect& effect,
-                             absl::FunctionRef<void(uint32_t)> mark_page) {
+void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
+                                absl::FunctionRef<void(uint32_t)> mark_page) {
   const proto::ShardEdit& edit = effect.edit();
   mark_page(kHeaderPageNumber);
   const auto remove_entry = [&](const proto::PartId& id) {
@@ -41,7 +41,7 @@ void ShardState::ApplyEffect(const proto::ShardEffect& effect,
   if (recent_edits_.size() > retained_edit_count_) recent_edits_.pop_front();
 }
 
-void ShardState::TrackEntry(const proto::ManifestEntry& entry, uint32_t page_number) {
+void ShardMetadata::TrackEntry(const proto::ManifestEntry& entry, uint32_t page_number) {
   const PartId id = FromProto(entry.id());
   entries_by_page_.emplace(page_number, id);
   if (page_number == kHeaderPageNumber) ++header_entry_count_;
@@ -50,7 +50,7 @@ void ShardState::TrackEntry(const proto::ManifestEntry& entry, uint32_t page_num
   totals_.entry_digest += HashPartId(id);
 }
 
-std::optional<uint32_t> ShardState::UntrackEntry(PartId id) {
+std::optional<uint32_t> ShardMetadata::UntrackEntry(PartId id) {
   const ManifestEntry* entry = manifest_.FindEntry(id);
   if (entry == nullptr) return std::nullopt;
   for (const uint32_t number : {kHeaderPageNumber, GetHashedPageNumber(id)}) {
@@ -64,7 +64,7 @@ std::optional<uint32_t> ShardState::UntrackEntry(PartId id) {
   return std::nullopt;
 }
 
-std::optional<size_t> ShardState::CountEditsAfter(LogIndex version) const {
+std::optional<size_t> ShardMetadata::CountEditsAfter(LogIndex version) const {
   if (version == 0) return std::nullopt;
   if (version == manifest_.GetVersion()) return 0;
   const auto first =
@@ -73,11 +73,11 @@ std::optional<size_t> ShardState::CountEditsAfter(LogIndex version) const {
   return recent_edits_.end() - first;
 }
 
-size_t ShardState::GetUpdateSize(LogIndex version) const {
+size_t ShardMetadata::GetUpdateSize(LogIndex version) const {
   return CountEditsAfter(version).value_or(manifest_.GetEntries().size());
 }
 
-void ShardState::FillUpdate(LogIndex version, proto::ManifestUpdate* update) const {
+void ShardMetadata::FillUpdate(LogIndex version, proto::ManifestUpdate* update) const {
   update->set_version(manifest_.GetVersion());
   const std::optional<size_t> edit_count = CountEditsAfter(version);
   if (!edit_count) {
@@ -89,13 +89,13 @@ void ShardState::FillUpdate(LogIndex version, proto::ManifestUpdate* update) con
   }
 }
 
-uint32_t ShardState::ChooseHeaderLevelLimit(size_t added_count) const {
+uint32_t ShardMetadata::ChooseHeaderLevelLimit(size_t added_count) const {
   const size_t entry_count = header_entry_count_ + added_count;
   if (entry_count <= kMaxHeaderEntryCountForMerges) return kYoungLevelLimit;
   return entry_count <= kMaxHeaderEntryCount ? 1 : 0;
 }
 
-proto::ManifestSnapshot ShardState::MakePage(uint32_t number) const {
+proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
   proto::ManifestSnapshot page;
   if (number == kHeaderPageNumber) {
     page.set_version(manifest_.GetVersion());
@@ -109,7 +109,7 @@ proto::ManifestSnapshot ShardState::MakePage(uint32_t number) const {
   return page;
 }
 
-void ShardState::LoadPage(uint32_t number, const proto::ManifestSnapshot& page) {
+void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& page) {
   for (const proto::ManifestEntry& entry : page.entries()) TrackEntry(entry, number);
   manifest_.MergeSnapshot(page);
 }
