@@ -249,6 +249,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
     }
   }
   CO_RETURN_IF_ERROR(co_await CheckOutputsStored(merge.outputs));
+  outputs.reserve(merge.outputs.size());
   for (const PartInfo& output : merge.outputs) {
     outputs.push_back(state_.FindStoredPart(output.id)->part);
   }

@@ -101,13 +101,14 @@ Task<Status> PartFetcher::DownloadToMemory(Peer& peer, PartInfo info) {
 }
 
 Task<Status> PartFetcher::DownloadToFile(Peer& peer, PartInfo info) {
-  const Status status = co_await WriteStagedFile(peer, info);
+  Status status = co_await WriteStagedFile(peer, info);
   if (status.ok()) co_return co_await context_.store.PublishParts({info});
-  co_return co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
-                                 [staging = context_.store.GetStagingArea(), info, status] {
-                                   staging.DiscardFile(info.id);
-                                   return status;
-                                 });
+  co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
+                       [staging = context_.store.GetStagingArea(), info] {
+                         staging.DiscardFile(info.id);
+                         return true;
+                       });
+  co_return status;
 }
 
 Task<Status> PartFetcher::WriteStagedFile(Peer& peer, PartInfo info) {

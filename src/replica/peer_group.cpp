@@ -145,11 +145,10 @@ Task<> PeerGroup::RunHeartbeats() {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
     is_agreement_requested_ = false;
-    size_t pending_count = peers_.size();
     size_t agreeing_count = 0;
     TaskScope calls;
-    for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, pending_count, agreeing_count));
-    while (pending_count > 0) co_await heartbeat_changed_.Wait();
+    for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, agreeing_count));
+    while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
     const bool is_agreed = was_caught_up && agreeing_count == peers_.size();
     if (is_agreed) state_.MarkAgreed(start_time);
     // Two replicas that keep failing each other's heartbeats must not trigger each other at once.
@@ -159,7 +158,7 @@ Task<> PeerGroup::RunHeartbeats() {
   }
 }
 
-Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& pending_count, size_t& agreeing_count) {
+Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& agreeing_count) {
   const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
   peer.is_responding = response.ok();
   if (response.ok() && response->state().is_caught_up() &&
@@ -167,7 +166,6 @@ Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& pending_count, size_t& agree
       response->state().update().version() <= state_.GetVersion()) {
     ++agreeing_count;
   }
-  --pending_count;
   heartbeat_changed_.NotifyAll();
 }
 

@@ -80,7 +80,7 @@ class PeerGroup {
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
   Task<> RunHeartbeats();
-  Task<> SendHeartbeat(Peer& peer, size_t& pending_count, size_t& agreeing_count);
+  Task<> SendHeartbeat(Peer& peer, size_t& agreeing_count);
 
   NodeContext& context_;
   ShardState& state_;
