@@ -8,6 +8,14 @@
 namespace waybill {
 namespace {
 
+// A sync alone is not enough: after an earlier run's failed sync, a cache may return bytes that it
+// no longer considers dirty. A torn write of identical bytes changes nothing.
+Status PersistRecords(File& file, std::string_view bytes, const SegmentRecord& last_record) {
+  const size_t end_offset = last_record.payload.data() + last_record.payload.size() - bytes.data();
+  RETURN_IF_ERROR(file.WriteAt(0, bytes.substr(0, end_offset)));
+  return file.SyncData();
+}
+
 class StoreScanner {
  public:
   StoreScanner(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
@@ -59,7 +67,6 @@ class StoreScanner {
 
   Status ReadSegment(const std::string& path, uint64_t generation) {
     ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kWrite));
-    RETURN_IF_ERROR(file->SyncData());
     ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
     ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
     RecoveredSegment segment{.generation = generation, .size = bytes.size()};
@@ -75,6 +82,7 @@ class StoreScanner {
                    is_foreign ? QuarantineReason::kForeign : QuarantineReason::kCorrupt,
                    GetMessage(part.status()), segment);
     }
+    if (!segment.parts.empty()) RETURN_IF_ERROR(PersistRecords(*file, bytes, records.back()));
     store_.segments.push_back(std::move(segment));
     return OkStatus();
   }
