@@ -9,13 +9,21 @@
 
 namespace waybill {
 
+struct EtcdLogOptions {
+  // How often the appender compacts etcd's history, and looks for etcd's leader.
+  Duration compaction_interval = 1s;
+  // How long overwritten values stay readable. A ReadCheckpoint that takes longer may fail.
+  Duration history_retention = 30s;
+};
+
 // The production CoordinationLog, stored in an etcd cluster. docs/formats/messages.md lists the
-// keys. runtime must belong to an EventLoop, which must outlive this object.
+// keys. runtime must belong to an EventLoop, which must outlive this object, as this object must
+// outlive its tasks.
 class EtcdLog : public CoordinationLog {
  public:
   // endpoints holds at least one "HOST:PORT" or "http://HOST:PORT". The first one is the co-located
   // member. The members need not be running yet.
-  EtcdLog(Runtime& runtime, std::vector<std::string> endpoints);
+  EtcdLog(Runtime& runtime, std::vector<std::string> endpoints, EtcdLogOptions options = {});
   ~EtcdLog() override;
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) override;

@@ -1,0 +1,243 @@
+#include "coordinator/etcd_client.h"
+
+#include <grpcpp/create_channel.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/security/credentials.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "proto/etcd.pb.h"
+
+namespace waybill::internal {
+namespace {
+
+using google::protobuf::MessageLite;
+
+constexpr int kMaxResponseSize = 128 * kMiB;
+// The pause after as many errors as there are members.
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kStatusTimeout = 600ms;
+
+std::shared_ptr<grpc::Channel> CreateChannel(std::string_view endpoint) {
+  constexpr std::string_view kScheme = "http://";
+  if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
+  if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
+
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMaxResponseSize);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // The default backoff grows to two minutes, during which a restarted member would stay unused.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1000);
+  // gRPC uses this as the timeout of a connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);
+  // Replaces a connection that a partition has stalled. etcd refuses pings more often than 5 s.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
+  return grpc::CreateCustomChannel(fmt::format("dns:///{}", endpoint),
+                                   grpc::InsecureChannelCredentials(), arguments);
+}
+
+grpc::ByteBuffer SerializeRequest(const MessageLite& request) {
+  const grpc::Slice slice(request.SerializeAsString());
+  return {&slice, 1};
+}
+
+bool ParseResponse(const grpc::ByteBuffer& buffer, MessageLite& response) {
+  grpc::Slice slice;
+  return buffer.DumpToSingleSlice(&slice).ok() &&
+         response.ParseFromArray(slice.begin(), int(slice.size()));
+}
+
+}  // namespace
+
+void AdaptiveTimeout::RecordLatency(Duration latency) {
+  timeout_ =
+      std::clamp(std::max(timeout_ / 2, 2 * kHedgesPerTimeout * latency), minimum_, maximum_);
+}
+
+void AdaptiveTimeout::RecordTimeout() { timeout_ = std::min(2 * timeout_, maximum_); }
+
+struct EtcdClient::Member {
+  std::string endpoint;
+  grpc::GenericStub stub;
+};
+
+// One request to one member. Its call and the completion queue share it.
+struct EtcdClient::Attempt {
+  size_t member_index = 0;
+  TimePoint start_time;
+  bool is_finished = false;  // Until then, gRPC may write status and response.
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
+  grpc::Status status;
+  grpc::ByteBuffer response;
+};
+
+// Shared with the worker job that waits on it.
+class EtcdClient::CompletionQueue {
+ public:
+  ~CompletionQueue() {
+    queue_.Shutdown();
+    while (WaitForAttempt() != nullptr) {
+    }
+  }
+
+  void StartAttempt(const std::shared_ptr<Attempt>& attempt, grpc::GenericStub& stub,
+                    const char* method, const grpc::ByteBuffer& request) {
+    // A member without a leader then refuses the request, instead of blocking or serving old data.
+    attempt->context.AddMetadata("hasleader", "true");
+    attempt->reader = stub.PrepareUnaryCall(&attempt->context, method, request, &queue_);
+    attempt->reader->StartCall();
+    attempt->reader->Finish(&attempt->response, &attempt->status,
+                            new std::shared_ptr<Attempt>(attempt));
+  }
+
+  // Blocks, and performs gRPC's socket I/O meanwhile. Returns null only after the shutdown.
+  std::shared_ptr<Attempt> WaitForAttempt() {
+    void* tag = nullptr;
+    bool is_ok = false;
+    if (!queue_.Next(&tag, &is_ok)) return nullptr;
+    return *std::unique_ptr<std::shared_ptr<Attempt>>(static_cast<std::shared_ptr<Attempt>*>(tag));
+  }
+
+ private:
+  grpc::CompletionQueue queue_;
+};
+
+// The attempts of one call. Destruction cancels those that still run.
+class EtcdClient::HedgedCall {
+ public:
+  HedgedCall(EtcdClient& client, size_t member_index, const char* method,
+             const MessageLite& request)
+      : client_(client),
+        next_member_index_(member_index),
+        method_(method),
+        request_(SerializeRequest(request)) {}
+  ~HedgedCall() {
+    for (const auto& attempt : attempts_) attempt->context.TryCancel();
+  }
+
+  void StartAttempt(TimePoint now) {
+    const auto& attempt = attempts_.emplace_back(std::make_shared<Attempt>());
+    attempt->member_index = next_member_index_++ % client_.members_.size();
+    attempt->start_time = now;
+    client_.completion_queue_->StartAttempt(attempt, client_.members_[attempt->member_index].stub,
+                                            method_, request_);
+    if (client_.running_attempt_count_++ == 0) client_.tasks_.Spawn(client_.ReceiveCompletions());
+  }
+
+  // Returns null if there is none.
+  std::shared_ptr<Attempt> TakeFinishedAttempt() {
+    const auto entry = std::ranges::find(attempts_, true, &Attempt::is_finished);
+    if (entry == attempts_.end()) return nullptr;
+    std::shared_ptr<Attempt> attempt = std::move(*entry);
+    attempts_.erase(entry);
+    return attempt;
+  }
+
+  size_t GetRunningAttemptCount() const { return attempts_.size(); }
+
+ private:
+  EtcdClient& client_;
+  size_t next_member_index_;
+  const char* const method_;
+  const grpc::ByteBuffer request_;
+  std::vector<std::shared_ptr<Attempt>> attempts_;
+};
+
+EtcdClient::EtcdClient(Runtime& runtime, std::vector<std::string> endpoints)
+    : runtime_(runtime), completion_queue_(std::make_shared<CompletionQueue>()) {
+  WAYBILL_CHECK(!endpoints.empty());
+  for (std::string& endpoint : endpoints) {
+    grpc::GenericStub stub(CreateChannel(endpoint));
+    members_.push_back({std::move(endpoint), std::move(stub)});
+  }
+}
+
+EtcdClient::~EtcdClient() = default;
+
+Task<Status> EtcdClient::CallMethod(const char* method, const MessageLite& request,
+                                    MessageLite& response, AdaptiveTimeout& timeout) {
+  const size_t first_index = preferred_member_index_;
+  CO_ASSIGN_OR_RETURN(const size_t member_index,
+                      co_await CallMembers(first_index, method, request, response, timeout));
+  // The condition keeps a choice that PreferLeader has made meanwhile.
+  if (member_index != first_index) preferred_member_index_ = member_index;
+  co_return OkStatus();
+}
+
+Task<> EtcdClient::PreferLeader() {
+  const etcd::StatusRequest request;
+  etcd::StatusResponse response;
+  AdaptiveTimeout timeout(kStatusTimeout, kStatusTimeout);
+  const size_t first_index = preferred_member_index_;
+  for (size_t offset = 0; offset < members_.size(); ++offset) {
+    const StatusOr<size_t> member_index = co_await CallMembers(
+        first_index + offset, "/etcdserverpb.Maintenance/Status", request, response, timeout);
+    if (!member_index.ok()) co_return;
+    if (response.leader_id() == response.header().member_id()) {
+      preferred_member_index_ = *member_index;
+      co_return;
+    }
+  }
+}
+
+Task<StatusOr<size_t>> EtcdClient::CallMembers(size_t first_member_index, const char* method,
+                                               const MessageLite& request, MessageLite& response,
+                                               AdaptiveTimeout& timeout) {
+  Clock& clock = runtime_.clock;
+  HedgedCall call(*this, first_member_index, method, request);
+  TimePoint now = clock.GetTime();
+  const Duration time_limit = timeout.GetTimeout();
+  const TimePoint deadline = now + time_limit;
+  TimePoint next_attempt_time = now;
+  size_t error_count = 0;
+  std::string last_error = "no member answered";
+  while (now < deadline) {
+    if (now >= next_attempt_time) {
+      call.StartAttempt(now);
+      next_attempt_time = now + timeout.GetHedgeDelay();
+    }
+    co_await attempt_finished_.WaitUntil(clock, std::min(next_attempt_time, deadline));
+    now = clock.GetTime();
+    while (const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt()) {
+      const grpc::Status& status = attempt->status;
+      if (status.ok() && ParseResponse(attempt->response, response)) {
+        timeout.RecordLatency(now - attempt->start_time);
+        co_return attempt->member_index;
+      }
+      last_error = fmt::format("{}: {}", members_[attempt->member_index].endpoint,
+                               status.ok() ? "malformed response" : status.error_message());
+      // OUT_OF_RANGE: the request names a revision that is compacted or does not exist.
+      if (status.error_code() == grpc::INVALID_ARGUMENT ||
+          status.error_code() == grpc::OUT_OF_RANGE) {
+        co_return MakeError(StatusCode::kUnavailable, "etcd refused {}: {}", method, last_error);
+      }
+      const bool is_round_complete = ++error_count % members_.size() == 0;
+      next_attempt_time = std::min(next_attempt_time, is_round_complete ? now + kRetryDelay : now);
+    }
+  }
+  // Several unanswered attempts suggest slowness; prompt errors do not.
+  if (call.GetRunningAttemptCount() > 1) timeout.RecordTimeout();
+  co_return MakeError(StatusCode::kUnavailable, "etcd did not complete {} within {} ms: {}", method,
+                      time_limit / 1ms, last_error);
+}
+
+// The event loop sends a request itself, so a response's way from the worker is the only thread
+// switch that a call waits for.
+Task<> EtcdClient::ReceiveCompletions() {
+  do {
+    const std::shared_ptr<Attempt> attempt =
+        co_await RunOnWorker(runtime_.workers, Lane::kSync,
+                             [queue = completion_queue_] { return queue->WaitForAttempt(); });
+    attempt->is_finished = true;
+    attempt_finished_.NotifyAll();
+  } while (--running_attempt_count_ > 0);
+}
+
+}  // namespace waybill::internal
