@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "gateway/http_server.h"
 #include "gateway/router.h"
 
 namespace waybill {
@@ -12,10 +13,21 @@ class Gateway {
  public:
   // is_ready answers /readyz. topology is the node's current pointer, and must outlive the gateway.
   Gateway(Runtime& runtime, Router& router, const SharedTopology& topology,
-          std::function<bool()> is_ready);
+          std::function<bool()> is_ready, const HttpServerOptions& options = {});
   ~Gateway();
 
   Status Listen(const std::string& address);
+
+ private:
+  Task<ServerResponse> HandleRequest(ServerRequest& request);
+  ServerResponse AnswerProbe(std::string_view path) const;
+
+  Runtime& runtime_;
+  Router& router_;
+  const SharedTopology& topology_;
+  std::function<bool()> is_ready_;
+  Budget export_budget_;
+  HttpServer server_;
 };
 
 }  // namespace waybill

@@ -1,0 +1,151 @@
+#include "gateway/cluster_json.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "manifest/proto_conversion.h"
+#include "manifest/quorum.h"
+
+namespace waybill {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Many JSON libraries cannot hold a 64-bit integer.
+std::string FormatHex(uint64_t value) { return fmt::format("{:016x}", value); }
+
+Json MakeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+// Finds messages by id. An unknown id gives the default message.
+template <typename Message>
+class MessageIndex {
+ public:
+  template <typename Messages, typename GetId>
+  MessageIndex(const Messages& messages, GetId get_id) {
+    for (const Message& message : messages) messages_[std::invoke(get_id, message)] = &message;
+  }
+
+  const Message& FindMessage(uint32_t id) const {
+    const auto entry = messages_.find(id);
+    return entry == messages_.end() ? Message::default_instance() : *entry->second;
+  }
+
+ private:
+  std::map<uint32_t, const Message*> messages_;
+};
+
+class StatusRenderer {
+ public:
+  explicit StatusRenderer(const proto::ClusterStatusResponse& status)
+      : status_(status),
+        processes_(status.topology().processes(), &proto::Process::id),
+        nodes_(status.nodes(), &proto::NodeStatus::node_id),
+        shards_(status.shards(), &proto::ShardStatus::shard_id) {}
+
+  Json RenderProcesses(proto::Role role) const {
+    Json list = Json::array();
+    for (const proto::Process& process : status_.topology().processes()) {
+      if (process.role() != role) continue;
+      Json entry = {{"name", process.name()},
+                    {"rack", process.rack()},
+                    {"binary_version", process.binary_version()},
+                    {"rpc_address", MakeOptionalText(process.rpc_address())}};
+      if (role == proto::ROLE_NODE) {
+        const proto::NodeStatus& node = nodes_.FindMessage(process.id());
+        entry["state"] = node.is_up() ? "up" : "down";
+        entry["http_url"] = MakeOptionalText(process.http_url());
+        entry["halt_reason"] = MakeOptionalText(node.halt_reason());
+      } else {
+        entry["active"] = process.rpc_address() == status_.header().rpc_address();
+      }
+      list.push_back(std::move(entry));
+    }
+    return list;
+  }
+
+  Json RenderShard(const proto::Shard& shard) const {
+    Json replicas = Json::array();
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      replicas.push_back(RenderReplica(shard.id(), replica.node_id()));
+    }
+    const size_t ready_count = std::count_if(replicas.begin(), replicas.end(), IsReady);
+    const proto::ShardStatus& totals = shards_.FindMessage(shard.id());
+    return {{"id", shard.id()},
+            {"hash_range",
+             {{"first", FormatHex(shard.hash_range().first())},
+              {"last", FormatHex(shard.hash_range().last())}}},
+            {"part_count", totals.part_count()},
+            {"row_count", totals.row_count()},
+            {"bytes", totals.byte_count()},
+            {"writable", HasWriteQuorum(ready_count) && status_.freeze_reason().empty()},
+            {"writer", MakeOptionalText(processes_.FindMessage(totals.writer_node_id()).name())},
+            {"replicas", std::move(replicas)}};
+  }
+
+  static bool IsReady(const Json& replica) { return replica.at("state") == "ready"; }
+
+ private:
+  Json RenderReplica(ShardId shard_id, NodeId node_id) const {
+    const proto::NodeStatus& node = nodes_.FindMessage(node_id);
+    const proto::ReplicaReport& report =
+        MessageIndex<proto::ReplicaReport>(node.reports(), &proto::ReplicaReport::shard_id)
+            .FindMessage(shard_id);
+    const char* const up_state = report.is_caught_up() ? "ready" : "catching_up";
+    const char* const down_state = node.halt_reason().empty() ? "down" : "halted";
+    Json unavailable_parts = Json::array();
+    for (const proto::PartId& id : report.unavailable_parts()) {
+      unavailable_parts.push_back(FormatPartId(FromProto(id)));
+    }
+    return {{"node", processes_.FindMessage(node_id).name()},
+            {"state", node.is_up() ? up_state : down_state},
+            {"missing_parts", report.missing_part_count()},
+            {"quarantined_parts", report.quarantined_part_count()},
+            {"unavailable_parts", std::move(unavailable_parts)}};
+  }
+
+  const proto::ClusterStatusResponse& status_;
+  MessageIndex<proto::Process> processes_;
+  MessageIndex<proto::NodeStatus> nodes_;
+  MessageIndex<proto::ShardStatus> shards_;
+};
+
+}  // namespace
+
+Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
+  const StatusRenderer renderer(status);
+  Json shards = Json::array();
+  bool is_healthy = status.freeze_reason().empty() && !status.topology().shards().empty();
+  for (const proto::Shard& shard : status.topology().shards()) {
+    shards.push_back(renderer.RenderShard(shard));
+    for (const Json& replica : shards.back().at("replicas")) {
+      is_healthy &= StatusRenderer::IsReady(replica) && replica.at("missing_parts") == 0;
+    }
+  }
+  return {{"cluster_id", FormatHex(status.topology().cluster_id())},
+          {"cluster_version", status.topology().cluster_version()},
+          {"healthy", is_healthy},
+          {"freeze_reason", MakeOptionalText(status.freeze_reason())},
+          {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
+          {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},
+          {"shards", std::move(shards)},
+          {"operations", Json::array()}};
+}
+
+Json RenderPartList(const proto::ListPartsResponse& list, bool has_node) {
+  Json parts = Json::array();
+  for (const proto::ListedPart& part : list.parts()) {
+    const proto::ManifestEntry& entry = part.entry();
+    parts.push_back({{"id", FormatPartId(FromProto(entry.id()))},
+                     {"rows", entry.row_count()},
+                     {"bytes", entry.byte_count()},
+                     {"format_version", entry.format_version()},
+                     {"checksum", FormatHex(entry.checksum())},
+                     {"level", entry.level()},
+                     {"path", has_node ? MakeOptionalText(part.path()) : Json()}});
+    if (has_node) parts.back()["missing"] = part.is_missing();
+  }
+  return {{"parts", std::move(parts)}};
+}
+
+}  // namespace waybill

@@ -1,0 +1,23 @@
+#include <nlohmann/json.hpp>
+
+#include "gateway/cluster_json.h"
+#include "gateway/endpoints.h"
+
+namespace waybill {
+
+EndpointResult DescribeCluster(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto status, co_await call.router.GetClusterStatus());
+  co_return MakeJsonResponse(RenderClusterStatus(status));
+}
+
+EndpointResult DescribeParts(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
+  if (!shard_id)
+    co_return MakeError(StatusCode::kInvalidArgument, "parameter \"shard\" is required");
+  const std::string* const node = call.parameters.FindValue("node");
+  const std::string node_name = node == nullptr ? "" : *node;
+  CO_ASSIGN_OR_RETURN(const auto list, co_await call.router.ListParts(*shard_id, node_name));
+  co_return MakeJsonResponse(RenderPartList(list, !node_name.empty()));
+}
+
+}  // namespace waybill

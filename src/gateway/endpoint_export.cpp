@@ -1,0 +1,88 @@
+#include "event/event_renderer.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+#include "gateway/read_request.h"
+
+namespace waybill {
+namespace {
+
+// Renders the rows that follow start, if it is set, as NDJSON.
+StatusOr<std::string> RenderLines(std::string_view row_bytes,
+                                  const std::optional<ExportPosition>& start) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
+  auto row = rows.begin();
+  while (start && row != rows.end() && !start->Precedes(*row)) ++row;
+  std::string lines = MakeJsonBuffer(row_bytes, rows.size());
+  for (; row != rows.end(); ++row) {
+    AppendEventJson(*row, lines);
+    lines += '\n';
+  }
+  return lines;
+}
+
+class ExportStream final : public BodyStream {
+ public:
+  ExportStream(EndpointCall& call, proto::ExportRequest request,
+               std::optional<ExportPosition> start, Reservation reservation)
+      : workers_(call.runtime.workers),
+        router_(call.router),
+        next_request_(std::move(request)),
+        start_(std::move(start)),
+        reservation_(std::move(reservation)) {}
+
+  // Fetches the page that the next ReadChunk returns.
+  Task<Status> FetchPage() {
+    CO_ASSIGN_OR_RETURN(proto::ExportResponse page,
+                        co_await router_.ReadExportPage(std::move(*next_request_)));
+    next_request_.reset();
+    if (page.has_next()) next_request_ = std::move(*page.mutable_next());
+    // Rendering a page on the event loop would delay acknowledgements by milliseconds.
+    CO_ASSIGN_OR_RETURN(
+        lines_, co_await RunOnWorker(workers_, Lane::kCompute,
+                                     [rows = std::move(*page.mutable_rows()), start = start_] {
+                                       return RenderLines(rows, start);
+                                     }));
+    co_return OkStatus();
+  }
+
+  Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    if (!lines_ && next_request_) CO_RETURN_IF_ERROR(co_await FetchPage());
+    co_return std::exchange(lines_, std::nullopt);
+  }
+
+ private:
+  WorkerPool& workers_;
+  Router& router_;
+  std::optional<proto::ExportRequest> next_request_;
+  std::optional<ExportPosition> start_;
+  std::optional<std::string> lines_;
+  Reservation reservation_;
+};
+
+}  // namespace
+
+EndpointResult ExportEvents(EndpointCall& call) {
+  proto::ExportRequest request;
+  CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  HashRange hash_range;
+  std::optional<ExportPosition> start;
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    CO_ASSIGN_OR_RETURN(start, ParseExportCursor(*cursor));
+    hash_range.first = HashShipmentId(start->shipment_id);
+    request.set_after_row(start->MakePrecedingRow());
+  }
+  ToProto(hash_range, request.mutable_hash_range());
+
+  Reservation reservation;
+  if (!reservation.TryGrow(call.export_budget, 1)) {
+    co_return MakeError(StatusCode::kResourceExhausted,
+                        "this node is already serving its limit of {} exports", kMaxExportCount);
+  }
+  auto stream = std::make_unique<ExportStream>(call, std::move(request), std::move(start),
+                                               std::move(reservation));
+  // Before the status line is sent, a failure can still be an ordinary error response.
+  CO_RETURN_IF_ERROR(co_await stream->FetchPage());
+  co_return ServerResponse{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
+}
+
+}  // namespace waybill

@@ -1,0 +1,79 @@
+#include <nlohmann/json.hpp>
+
+#include "event/batch_parser.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+
+namespace waybill {
+namespace {
+
+// A standard batch is parsed inline, which saves two thread hand-offs. A larger body would hold
+// the event loop for too long.
+constexpr size_t kMaxInlineParseSize = 512 * kKiB;
+
+StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
+  BatchOptions options;
+  options.format = call.media_type == kJsonMediaType ? BatchFormat::kJson : BatchFormat::kNdjson;
+  ASSIGN_OR_RETURN(options.time_zone, call.parameters.GetTimeZone());
+  ASSIGN_OR_RETURN(options.should_report_invalid,
+                   call.parameters.GetChoice("on_invalid", {"fail", "report"}));
+  return options;
+}
+
+// Frees the body. A worker job shares reservation, since it outlives a cancelled request.
+Task<StatusOr<ParsedBatch>> ParseBody(WorkerPool& workers, std::string body, BatchOptions options,
+                                      std::shared_ptr<Reservation> reservation) {
+  if (body.size() <= kMaxInlineParseSize) co_return ParseBatch(body, options);
+  co_return co_await RunOnWorker(
+      workers, Lane::kCompute,
+      [body = std::move(body), options, reservation] { return ParseBatch(body, options); });
+}
+
+nlohmann::ordered_json DescribeRejections(const ParsedBatch& batch) {
+  auto rejections = nlohmann::ordered_json::array();
+  for (const RejectedEvent& event : batch.rejected) {
+    rejections.push_back({{"index", event.index},
+                          {"line", event.line},
+                          {"field", event.field ? nlohmann::ordered_json(*event.field) : nullptr},
+                          {"message", event.message}});
+  }
+  return rejections;
+}
+
+ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& options,
+                                  const ParsedBatch& batch, WriteResult result) {
+  nlohmann::ordered_json document = {{"inserted", result.inserted_count},
+                                     {"duplicates", result.duplicate_count},
+                                     {"token", FormatToken(cluster_id, result.token_index)}};
+  if (options.should_report_invalid) document["rejected"] = DescribeRejections(batch);
+  if (result.error.ok()) return MakeJsonResponse(document);
+
+  for (uint32_t& index : result.unsaved_indexes) index = batch.GetEventIndex(index);
+  document["unsaved"] = result.unsaved_indexes;
+  return MakeErrorResponse(
+      IsRetryable(result.error) ? 503 : 500,
+      fmt::format("{} of {} events were not confirmed: {}", result.unsaved_indexes.size(),
+                  batch.row_count, result.error),
+      document);
+}
+
+}  // namespace
+
+EndpointResult IngestEvents(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const BatchOptions options, GetBatchOptions(call));
+  const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
+  StatusOr<ParsedBatch> batch =
+      co_await ParseBody(call.runtime.workers, std::move(call.request.body), options, reservation);
+  if (!batch.ok()) co_return batch.status();
+  // Numbers in canonical form can make the rows larger than the body.
+  if (!reservation->TryGrow(batch->rows.size())) {
+    co_return MakeError(StatusCode::kResourceExhausted,
+                        "this node has no room for {} more bytes of events in flight",
+                        batch->rows.size());
+  }
+  WriteResult result;
+  if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
+  co_return MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
+}
+
+}  // namespace waybill

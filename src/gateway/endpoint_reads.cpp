@@ -1,0 +1,161 @@
+// Timelines, latest events and queries.
+#include <map>
+
+#include "event/event_parser.h"
+#include "event/event_renderer.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+#include "gateway/read_request.h"
+
+namespace waybill {
+namespace {
+
+constexpr uint32_t kDefaultTimelineLimit = 1'000;
+constexpr uint32_t kMaxTimelineLimit = 10'000;
+constexpr int kMaxLatestIdCount = 1'000;
+// By default, latest ignores events that are dated further ahead than this.
+constexpr std::chrono::microseconds kLatestHorizon = 5min;
+
+Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& request) {
+  ASSIGN_OR_RETURN(*request.mutable_shipment_id(),
+                   DecodePercentEscapes(call.path_argument, PlusSign::kLiteral));
+  RETURN_IF_ERROR(ValidateShipmentId(request.shipment_id()));
+  RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  ASSIGN_OR_RETURN(const bool is_descending, call.parameters.GetChoice("order", {"asc", "desc"}));
+  request.set_is_descending(is_descending);
+  ASSIGN_OR_RETURN(const auto limit, call.parameters.GetInteger("limit", 1, kMaxTimelineLimit));
+  request.set_limit(limit.value_or(kDefaultTimelineLimit));
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    ASSIGN_OR_RETURN(*request.mutable_after(),
+                     ParseTimelineCursor(*cursor, request.shipment_id(), is_descending));
+  }
+  return OkStatus();
+}
+
+StatusOr<ServerResponse> RenderTimeline(const proto::TimelineResponse& page, bool is_descending) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
+  if (page.has_more() && rows.empty()) {
+    return MakeError(StatusCode::kInternal, "a replica returned has_more without any row");
+  }
+  std::string body = MakeJsonBuffer(page.rows(), rows.size());
+  body += R"({"events":[)";
+  for (const RowView row : rows) {
+    if (body.back() != '[') body += ',';
+    AppendEventJson(row, body);
+  }
+  body += ']';
+  if (page.has_more()) {
+    body += fmt::format(R"(,"next_cursor":"{}")", FormatTimelineCursor(rows.back(), is_descending));
+  }
+  body += "}\n";
+  return ServerResponse{.body = std::move(body)};
+}
+
+// The requested shipments, each with its last event once that is known.
+using LatestRows = std::map<std::string, std::optional<RowView>, std::less<>>;
+
+StatusOr<LatestRows> ReadShipmentIds(EndpointCall& call) {
+  JsonReader reader;
+  std::optional<LatestRows> shipments;
+  int id_count = 0;
+  const auto read_id = [&](JsonValue& element) {
+    if (++id_count > kMaxLatestIdCount) {
+      return MakeError(StatusCode::kOutOfRange, "the limit is {} ids", kMaxLatestIdCount);
+    }
+    std::string_view shipment_id;
+    if (const Status status = ReadShipmentId(reader, element, shipment_id); !status.ok()) {
+      return AddContext(status, fmt::format("index {}", id_count - 1));
+    }
+    shipments->emplace(shipment_id, std::nullopt);
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(
+      ReadJsonBody(call, reader, {"shipment_ids"}, [&](std::string_view, JsonValue& value) {
+        shipments.emplace();
+        return reader.ReadElements(value, read_id);
+      }));
+  if (!shipments) {
+    return MakeError(StatusCode::kInvalidArgument, "member \"shipment_ids\" is required");
+  }
+  return std::move(*shipments);
+}
+
+StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row_bytes) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
+  for (const RowView row : rows) {
+    if (const auto entry = shipments.find(row.GetShipmentId()); entry != shipments.end()) {
+      entry->second = row;
+    }
+  }
+  std::string body = MakeJsonBuffer(row_bytes, shipments.size());
+  body += R"({"latest":{)";
+  for (const auto& [shipment_id, row] : shipments) {
+    if (body.back() != '{') body += ',';
+    AppendJsonString(shipment_id, body);
+    body += row ? ":" : ":null";
+    if (row) AppendEventJson(*row, body);
+  }
+  body += "}}\n";
+  return ServerResponse{.body = std::move(body)};
+}
+
+Status MakeUnsupportedQueryError(std::string_view feature) {
+  return MakeError(StatusCode::kUnimplemented,
+                   R"({} is not supported; the supported query is {{"from": TIME, "to": TIME, )"
+                   R"("aggregates": ["count"]}}, where from and to are optional)",
+                   feature);
+}
+
+Status ReadCountQuery(EndpointCall& call) {
+  JsonReader reader;
+  bool has_count = false;
+  const auto read_aggregate = [&](JsonValue& element) {
+    std::string_view name;
+    RETURN_IF_ERROR(reader.ReadString(element, name));
+    if (name != "count") return MakeUnsupportedQueryError("the aggregate " + QuoteText(name));
+    has_count = true;
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(ReadJsonBody(call, reader, {"aggregates", "where", "group_by", "limit", "cursor"},
+                               [&](std::string_view key, JsonValue& value) {
+                                 return key == "aggregates"
+                                            ? reader.ReadElements(value, read_aggregate)
+                                            : MakeUnsupportedQueryError(key);
+                               }));
+  return has_count ? OkStatus() : MakeUnsupportedQueryError("a query without aggregates");
+}
+
+}  // namespace
+
+EndpointResult ReadShipmentEvents(EndpointCall& call) {
+  proto::TimelineRequest request;
+  CO_RETURN_IF_ERROR(LoadTimelineRequest(call, request));
+  const bool is_descending = request.is_descending();
+  const auto page = co_await call.router.ReadTimeline(std::move(request));
+  if (!page.ok()) co_return page.status();
+  co_return RenderTimeline(*page, is_descending);
+}
+
+EndpointResult ReadLatestEvents(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(LatestRows shipments, ReadShipmentIds(call));
+  proto::LatestRequest request;
+  CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  if (!request.options().has_time_range()) {
+    const int64_t to_us = call.runtime.clock.GetWallTimeUs() + kLatestHorizon.count();
+    ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
+  }
+  for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);
+  CO_ASSIGN_OR_RETURN(const std::string rows,
+                      co_await call.router.ReadLatestRows(std::move(request)));
+  co_return RenderLatest(std::move(shipments), rows);
+}
+
+EndpointResult QueryEvents(EndpointCall& call) {
+  CO_RETURN_IF_ERROR(ReadCountQuery(call));
+  proto::ReadOptions options;
+  CO_RETURN_IF_ERROR(LoadReadOptions(call, options));
+  CO_ASSIGN_OR_RETURN(const uint64_t count, co_await call.router.CountRows(std::move(options)));
+  co_return ServerResponse{.body = fmt::format("{{\"rows\":[{{\"count\":{}}}]}}\n", count)};
+}
+
+}  // namespace waybill

@@ -1,0 +1,39 @@
+// The handlers of the /v1 endpoints. Gateway turns a returned error into its HTTP response.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "gateway/http_message.h"
+#include "gateway/parameters.h"
+#include "gateway/router.h"
+
+namespace waybill {
+
+// The limit of EndpointCall::export_budget. Each export buffers a page.
+inline constexpr size_t kMaxExportCount = 8;
+
+// One request whose method, parameter names and media type are valid for its endpoint.
+struct EndpointCall {
+  Runtime& runtime;
+  Router& router;
+  const Budget& export_budget;
+  ClusterId cluster_id = 0;
+  ServerRequest& request;
+  std::string_view path_argument;  // Percent-encoded.
+  std::string_view media_type;
+  Parameters parameters;
+};
+
+using EndpointResult = Task<StatusOr<ServerResponse>>;
+
+EndpointResult IngestEvents(EndpointCall& call);
+EndpointResult ReadShipmentEvents(EndpointCall& call);
+EndpointResult ReadLatestEvents(EndpointCall& call);
+EndpointResult QueryEvents(EndpointCall& call);
+EndpointResult ExportEvents(EndpointCall& call);
+EndpointResult DescribeCluster(EndpointCall& call);
+EndpointResult DescribeParts(EndpointCall& call);
+
+}  // namespace waybill

@@ -1,0 +1,158 @@
+#include "gateway/gateway.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/beast/core/string.hpp>
+
+#include "event/json_text.h"
+#include "gateway/endpoints.h"
+
+namespace waybill {
+namespace {
+
+using boost::beast::iequals;
+using NameList = std::span<const std::string_view>;
+
+constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid"};
+constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
+                                                    "to",    "order", "cursor",      "timezone"};
+constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};
+constexpr std::string_view kQueryParameters[] = {"token", "consistency", "from", "to", "timezone"};
+constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
+                                                  "to",    "cursor",      "timezone"};
+constexpr std::string_view kPartsParameters[] = {"shard", "node"};
+
+constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
+constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  // If not empty, an argument lies between path and path_suffix.
+  std::string_view path_suffix;
+  EndpointResult (*handler)(EndpointCall&);  // Null for a probe, which needs no topology.
+  NameList parameter_names;
+  NameList media_types;  // Of the request body.
+};
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/shipments/", "/events", ReadShipmentEvents, kTimelineParameters, {}},
+    {"POST", "/v1/events", "", IngestEvents, kIngestParameters, kBatchMediaTypes},
+    {"POST", "/v1/shipments/latest", "", ReadLatestEvents, kLatestParameters, kJsonMediaTypes},
+    {"POST", "/v1/query", "", QueryEvents, kQueryParameters, kJsonMediaTypes},
+    {"GET", "/v1/export", "", ExportEvents, kExportParameters, {}},
+    {"GET", "/v1/cluster", "", DescribeCluster, {}, {}},
+    {"GET", "/v1/parts", "", DescribeParts, kPartsParameters, {}},
+    {"GET", "/healthz", "", nullptr, {}, {}},
+    {"GET", "/readyz", "", nullptr, {}, {}},
+});
+
+// Returns null if no route matches.
+const Route* FindRoute(std::string_view path, std::string_view& argument) {
+  for (const Route& route : kRoutes) {
+    if (!path.starts_with(route.path)) continue;
+    argument = path.substr(route.path.size());
+    if (route.path_suffix.empty() ? argument.empty() : argument.ends_with(route.path_suffix)) {
+      argument.remove_suffix(route.path_suffix.size());
+      return &route;
+    }
+  }
+  return nullptr;
+}
+
+ServerResponse MakeNotFoundResponse(std::string_view path) {
+  std::string message = fmt::format("unknown path {}; the endpoints are", QuoteText(path));
+  for (const Route& route : kRoutes) {
+    message += fmt::format("{} {} {}{}{}", &route == kRoutes.data() ? "" : ",", route.method,
+                           route.path, route.path_suffix.empty() ? "" : "{id}", route.path_suffix);
+  }
+  return MakeErrorResponse(404, message);
+}
+
+std::optional<ServerResponse> CheckMethod(const Route& route, std::string_view method) {
+  const bool is_get = route.method == "GET";
+  if (method == route.method || (is_get && method == "HEAD")) return std::nullopt;
+  ServerResponse response = MakeErrorResponse(
+      405, fmt::format("method {} is not allowed here; use {}", QuoteText(method), route.method));
+  response.extra_headers = is_get ? "Allow: GET, HEAD\r\n" : "Allow: POST\r\n";
+  return response;
+}
+
+// Sets media_type to the element of route.media_types that describes the request body.
+std::optional<ServerResponse> CheckBodyFormat(const Route& route, const ServerRequest& request,
+                                              std::string_view& media_type) {
+  if (route.media_types.empty()) return std::nullopt;
+  const std::string_view content_type = request.content_type;
+  const std::string_view name =
+      TrimTrailingWhitespace(content_type.substr(0, content_type.find(';')));
+  const auto match = std::ranges::find_if(
+      route.media_types, [name](std::string_view accepted) { return iequals(name, accepted); });
+  if (match == route.media_types.end()) {
+    return MakeErrorResponse(
+        415, fmt::format("Content-Type {}; accepted: {} (with curl, add -H 'Content-Type: {}')",
+                         name.empty() ? "is missing" : QuoteText(name) + " is not supported",
+                         fmt::join(route.media_types, ", "), route.media_types.front()));
+  }
+  if (!request.content_encoding.empty() && !iequals(request.content_encoding, "identity")) {
+    return MakeErrorResponse(
+        415, fmt::format("Content-Encoding {} is not supported; send the body uncompressed",
+                         QuoteText(request.content_encoding)));
+  }
+  media_type = *match;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topology,
+                 std::function<bool()> is_ready, const HttpServerOptions& options)
+    : runtime_(runtime),
+      router_(router),
+      topology_(topology),
+      is_ready_(std::move(is_ready)),
+      export_budget_(kMaxExportCount),
+      server_(
+          runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options) {}
+
+Gateway::~Gateway() = default;
+
+Status Gateway::Listen(const std::string& address) { return server_.Listen(address); }
+
+Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
+  const std::string_view target = request.target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
+  std::string_view path_argument;
+  const Route* const route = FindRoute(path, path_argument);
+  if (route == nullptr) co_return MakeNotFoundResponse(path);
+
+  EndpointCall call{.runtime = runtime_,
+                    .router = router_,
+                    .export_budget = export_budget_,
+                    .request = request,
+                    .path_argument = path_argument,
+                    .parameters = Parameters(route->parameter_names)};
+  if (auto refusal = CheckMethod(*route, request.method)) co_return std::move(*refusal);
+  if (auto refusal = CheckBodyFormat(*route, request, call.media_type)) {
+    co_return std::move(*refusal);
+  }
+  if (const Status status = call.parameters.AddQueryString(query); !status.ok()) {
+    co_return MakeErrorResponse(status);
+  }
+  if (route->handler == nullptr) co_return AnswerProbe(path);
+  if (const Status status = CheckTopology(topology_); !status.ok()) {
+    co_return MakeErrorResponse(status);
+  }
+  call.cluster_id = topology_->GetClusterId();
+  StatusOr<ServerResponse> response = co_await route->handler(call);
+  co_return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+}
+
+ServerResponse Gateway::AnswerProbe(std::string_view path) const {
+  if (path == "/readyz" && !(topology_ && is_ready_())) {
+    return MakeErrorResponse(503, "this node has not registered, or its replicas are catching up");
+  }
+  return {.body = "{\"status\":\"ok\"}\n"};
+}
+
+}  // namespace waybill

@@ -1,0 +1,59 @@
+// What the HTTP server and its handler exchange.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "gateway/budget.h"
+#include "runtime/task.h"
+
+namespace waybill {
+
+inline constexpr std::string_view kJsonMediaType = "application/json";
+inline constexpr std::string_view kNdjsonMediaType = "application/x-ndjson";
+
+// A connection reuses one, so that its strings are allocated once. A missing header is empty, and
+// the values of a repeated header are joined by commas.
+struct ServerRequest {
+  std::string method;
+  std::string target;
+  std::string content_type;
+  std::string content_encoding;
+  std::string token;  // The Waybill-Token header.
+  std::string body;
+  Reservation body_reservation;
+};
+
+// A response body that is produced as fast as the client reads it.
+class BodyStream {
+ public:
+  virtual ~BodyStream() = default;
+
+  // Returns the next bytes, which may be none, or nothing at the end. An error aborts the response.
+  virtual Task<StatusOr<std::optional<std::string>>> ReadChunk() = 0;
+};
+
+struct ServerResponse {
+  int status_code = 200;
+  std::string_view content_type = kJsonMediaType;
+  std::string extra_headers;  // Each line ends in CRLF.
+  std::string body;
+  std::unique_ptr<BodyStream> stream;  // If set, it replaces body.
+};
+
+std::string_view GetReasonPhrase(int status_code);
+
+// Invalid UTF-8 in document's strings is replaced.
+ServerResponse MakeJsonResponse(const nlohmann::ordered_json& document);
+
+// The body is {"error": {...}} and the members of other_members. 429 and 503 are retryable.
+ServerResponse MakeErrorResponse(int status_code, std::string_view message);
+ServerResponse MakeErrorResponse(int status_code, std::string_view message,
+                                 const nlohmann::ordered_json& other_members);
+ServerResponse MakeErrorResponse(const Status& error);
+
+}  // namespace waybill

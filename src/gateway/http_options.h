@@ -1,0 +1,25 @@
+#pragma once
+
+#include "common/bytes.h"
+#include "event/event_limits.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+struct HttpServerOptions {
+  size_t max_connection_count = 4096;
+  size_t max_header_size = 16 * kKiB;
+  size_t max_body_size = kMaxBatchSize;
+  // For the bodies of all requests, from their headers until their responses.
+  size_t request_budget_bytes = kMaxBatchSize + 16 * kMiB;
+  // For the large responses that clients have not yet read.
+  size_t response_budget_bytes = 32 * kMiB;
+  // Between requests. It exceeds the idle timeout of common clients, so that they close first.
+  Duration idle_timeout = 120s;
+  // Without progress, within a request or a response.
+  Duration stall_timeout = 30s;
+  // A request may take stall_timeout plus its size divided by this rate.
+  size_t min_upload_bytes_per_second = 16 * kKiB;
+};
+
+}  // namespace waybill

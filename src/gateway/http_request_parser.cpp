@@ -1,0 +1,124 @@
+#include "gateway/http_request_parser.h"
+
+#include <boost/beast/core/string.hpp>
+#include <boost/beast/http/error.hpp>
+
+#include "event/json_text.h"
+
+namespace waybill {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::iequals;
+
+void AppendHeaderValue(std::string_view value, std::string& values) {
+  if (!values.empty()) values += ", ";
+  values += value;
+}
+
+}  // namespace
+
+HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Budget& body_budget,
+                                     ServerRequest& request)
+    : options_(options), body_budget_(body_budget), request_(request) {
+  for (std::string* const text : {&request.method, &request.target, &request.content_type,
+                                  &request.content_encoding, &request.token, &request.body}) {
+    text->clear();
+  }
+  header_limit(uint32_t(options.max_header_size));
+  body_limit(boost::none);
+}
+
+size_t HttpRequestParser::ParseBytes(std::string_view bytes) {
+  // RFC 9112 asks servers to ignore empty lines before a request.
+  size_t offset = got_some() ? 0 : std::min(bytes.find_first_not_of("\r\n"), bytes.size());
+  while (offset < bytes.size() && !IsFinished()) {
+    const bool is_in_header = !is_header_done();
+    ErrorCode error;
+    const size_t size = put(boost::asio::buffer(bytes.substr(offset)), error);
+    offset += size;
+    if (is_in_header) header_size_ += size;
+    // Beast limits each call instead of the whole header, and limits no chunk header or trailer.
+    const size_t pending_size = error == http::error::need_more ? bytes.size() - offset : 0;
+    if (error == http::error::header_limit ||
+        (is_in_header ? header_size_ : 0) + pending_size > options_.max_header_size) {
+      RefuseLargeHeader();
+    } else if (error == http::error::need_more) {
+      break;
+    } else if (error) {
+      refusal_ = MakeErrorResponse(400, "malformed HTTP request: " + error.message());
+    }
+  }
+  return offset;
+}
+
+bool HttpRequestParser::TakeContinueExpectation() {
+  return is_header_done() && !IsFinished() && std::exchange(expects_continue_, false);
+}
+
+void HttpRequestParser::on_request_impl(http::verb, StringView method, StringView target,
+                                        int version, ErrorCode&) {
+  request_.method.assign(method);
+  request_.target.assign(target);
+  is_http_11_ = version == 11;
+}
+
+void HttpRequestParser::on_field_impl(http::field field, StringView name, StringView value,
+                                      ErrorCode&) {
+  if (is_header_done()) return;  // A trailer.
+  if (field == http::field::content_type) {
+    AppendHeaderValue(value, request_.content_type);
+  } else if (field == http::field::content_encoding) {
+    AppendHeaderValue(value, request_.content_encoding);
+  } else if (field == http::field::transfer_encoding) {
+    AppendHeaderValue(value, transfer_encoding_);
+  } else if (field == http::field::expect) {
+    expects_continue_ = is_http_11_ && iequals(value, "100-continue");
+  } else if (iequals(name, "Waybill-Token")) {
+    AppendHeaderValue(value, request_.token);
+  }
+}
+
+void HttpRequestParser::on_header_impl(ErrorCode&) {
+  if (!transfer_encoding_.empty() && !iequals(transfer_encoding_, "chunked")) {
+    refusal_ = MakeErrorResponse(501, fmt::format("Transfer-Encoding {} is not supported; "
+                                                  "use chunked or Content-Length",
+                                                  QuoteText(transfer_encoding_)));
+    return;
+  }
+  const uint64_t size = content_length().value_or(0);
+  if (size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);
+}
+
+void HttpRequestParser::on_chunk_header_impl(uint64_t size, StringView, ErrorCode&) {
+  AdmitBodyBytes(size);
+}
+
+size_t HttpRequestParser::on_body_impl(StringView bytes, ErrorCode&) {
+  request_.body.append(bytes.data(), bytes.size());
+  return bytes.size();
+}
+
+size_t HttpRequestParser::on_chunk_body_impl(uint64_t, StringView bytes, ErrorCode& error) {
+  return on_body_impl(bytes, error);
+}
+
+bool HttpRequestParser::AdmitBodyBytes(uint64_t size) {
+  if (size > options_.max_body_size - request_.body.size()) {
+    refusal_ = MakeErrorResponse(
+        413, fmt::format("the request body exceeds the limit of {} bytes; send smaller batches",
+                         options_.max_body_size));
+  } else if (!request_.body_reservation.TryGrow(body_budget_, request_.body.size() + size)) {
+    refusal_ = MakeErrorResponse(
+        429, fmt::format("the request bodies in flight on this node would exceed {} bytes",
+                         options_.request_budget_bytes));
+  }
+  return !refusal_;
+}
+
+void HttpRequestParser::RefuseLargeHeader() {
+  refusal_ = MakeErrorResponse(431, fmt::format("the request header exceeds the limit of {} bytes",
+                                                options_.max_header_size));
+}
+
+}  // namespace waybill

@@ -1,0 +1,39 @@
+#include "gateway/http_server.h"
+
+#include "gateway/http_session.h"
+
+namespace waybill {
+namespace {
+
+// Past the connection limit, this many connections at a time get a 503. Others are just closed.
+constexpr size_t kMaxRefusedConnectionCount = 64;
+
+}  // namespace
+
+HttpServer::HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options)
+    : network_(runtime.network),
+      context_{.clock = runtime.clock, .options = options, .handler = std::move(handler)},
+      served_connections_(options.max_connection_count),
+      refused_connections_(kMaxRefusedConnectionCount) {}
+
+Status HttpServer::Listen(const std::string& address) {
+  const auto accept_connection = [this](std::unique_ptr<Connection> connection) {
+    sessions_.Spawn(ServeConnection(std::move(connection)));
+  };
+  ASSIGN_OR_RETURN(listener_, network_.Listen(address, accept_connection));
+  return OkStatus();
+}
+
+Task<> HttpServer::ServeConnection(std::unique_ptr<Connection> connection) {
+  Reservation reservation;
+  HttpSession session(context_, std::move(connection));
+  if (reservation.TryGrow(served_connections_, 1)) {
+    co_await session.ServeRequests();
+  } else if (reservation.TryGrow(refused_connections_, 1)) {
+    co_await session.RefuseConnection(
+        MakeErrorResponse(503, fmt::format("this node has reached its limit of {} connections",
+                                           context_.options.max_connection_count)));
+  }
+}
+
+}  // namespace waybill

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "gateway/http_message.h"
+#include "gateway/http_options.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+// The request stays valid until the task ends. The task is cancelled if the client disconnects.
+using RequestHandler = std::function<Task<ServerResponse>(ServerRequest&)>;
+
+// What the connections of one server share.
+struct HttpServerContext {
+  Clock& clock;
+  HttpServerOptions options;
+  RequestHandler handler;
+  Budget request_budget{options.request_budget_bytes};
+  Budget response_budget{options.response_budget_bytes};
+};
+
+// An HTTP/1.1 server. Each connection has one request in progress at a time. The response to a
+// HEAD request loses its body.
+class HttpServer {
+ public:
+  HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options = {});
+
+  Status Listen(const std::string& address);
+
+ private:
+  Task<> ServeConnection(std::unique_ptr<Connection> connection);
+
+  Network& network_;
+  HttpServerContext context_;
+  Budget served_connections_;
+  Budget refused_connections_;
+  std::unique_ptr<Listener> listener_;
+  TaskScope sessions_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,217 @@
+#include "gateway/http_session.h"
+
+#include <fmt/compile.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// Reading pauses while more pipelined input than this waits for a response.
+constexpr size_t kMaxBufferedInputSize = 64 * kKiB;
+// The next request or chunk waits while the send queue is larger than this.
+constexpr size_t kMaxSendQueueSize = 64 * kKiB;
+constexpr Duration kSendProgressInterval = 250ms;
+// How long input is discarded after a refusal: since the last byte, and in total.
+constexpr Duration kLingerIdleTimeout = 2s;
+constexpr Duration kMaxLingerDuration = 30s;
+
+}  // namespace
+
+HttpSession::HttpSession(HttpServerContext& context, std::unique_ptr<Connection> connection)
+    : context_(context), clock_(context.clock), connection_(std::move(connection)) {
+  connection_->SetHandler(this);
+}
+
+// Enforces the read timeouts with one lazily renewed timer, so that a request starts none.
+Task<> HttpSession::ServeRequests() {
+  const Duration min_timeout =
+      std::min(context_.options.idle_timeout, context_.options.stall_timeout);
+  tasks_.Spawn(RunRequestLoop());
+  while (state_ == State::kReading || state_ == State::kResponding) {
+    const TimePoint now = clock_.GetTime();
+    const TimePoint deadline = state_ == State::kReading ? GetReadDeadline() : TimePoint::max();
+    if (now < deadline) {
+      co_await stopped_.WaitUntil(clock_, std::min(deadline, now + min_timeout));
+    } else if (received_size_ == 0) {
+      co_return;
+    } else {
+      parser_->GetRefusal() = MakeErrorResponse(
+          408,
+          fmt::format("the request stalled or arrived too slowly, after {} bytes", received_size_));
+      state_ = State::kDiscarding;
+    }
+  }
+  tasks_.CancelTasks();
+  if (state_ == State::kDiscarding) co_await RefuseConnection(std::move(*parser_->GetRefusal()));
+}
+
+// Closing a socket with unread input resets the stream, which can destroy the response before the
+// client reads it. So input is discarded until the client closes or stops sending.
+Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
+  state_ = State::kDiscarding;
+  ReleaseRequestBody();
+  connection_->SetReadingEnabled(true);
+  QueueResponse(refusal, false);
+  last_activity_time_ = clock_.GetTime();
+  const TimePoint final_deadline = last_activity_time_ + kMaxLingerDuration;
+  while (state_ != State::kClosed) {
+    const TimePoint deadline = std::min(final_deadline, last_activity_time_ + kLingerIdleTimeout);
+    if (clock_.GetTime() >= deadline) break;
+    co_await stopped_.WaitUntil(clock_, deadline);
+  }
+}
+
+void HttpSession::HandleData(std::string_view bytes) {
+  last_activity_time_ = clock_.GetTime();
+  if (state_ == State::kDiscarding || state_ == State::kClosed) return;
+  if (state_ == State::kReading && input_.empty()) {
+    input_.assign(bytes.substr(ParseInput(bytes)));
+  } else {
+    input_ += bytes;
+    if (state_ == State::kReading) ParseBufferedInput();
+  }
+  if (state_ == State::kResponding && input_.size() > kMaxBufferedInputSize) {
+    is_reading_enabled_ = false;
+    connection_->SetReadingEnabled(false);
+  }
+}
+
+void HttpSession::HandleClose(const Status&) { SetState(State::kClosed); }
+
+void HttpSession::HandleDrain() { progress_.NotifyAll(); }
+
+void HttpSession::SetState(State state) {
+  if (state_ == State::kClosed) return;
+  state_ = state;
+  if (state == State::kResponding) progress_.NotifyAll();
+  if (state == State::kDiscarding || state == State::kClosed) stopped_.NotifyAll();
+}
+
+void HttpSession::StartRequest() {
+  parser_.emplace(context_.options, context_.request_budget, request_);
+  state_ = State::kReading;
+  received_size_ = 0;
+  last_activity_time_ = clock_.GetTime();
+  if (!input_.empty()) ParseBufferedInput();
+  if (state_ == State::kReading && !std::exchange(is_reading_enabled_, true)) {
+    connection_->SetReadingEnabled(true);
+  }
+}
+
+size_t HttpSession::ParseInput(std::string_view bytes) {
+  if (received_size_ == 0) request_start_time_ = last_activity_time_;
+  const size_t size = parser_->ParseBytes(bytes);
+  received_size_ = std::max<size_t>(received_size_ + size, 1);
+  if (parser_->TakeContinueExpectation()) connection_->SendBytes("HTTP/1.1 100 Continue\r\n\r\n");
+  if (parser_->IsFinished()) {
+    SetState(parser_->GetRefusal() ? State::kDiscarding : State::kResponding);
+  }
+  return size;
+}
+
+void HttpSession::ParseBufferedInput() {
+  input_.erase(0, ParseInput(input_));
+  if (input_.empty()) input_.shrink_to_fit();
+}
+
+void HttpSession::ReleaseRequestBody() {
+  std::string().swap(request_.body);
+  request_.body_reservation = {};
+}
+
+TimePoint HttpSession::GetReadDeadline() const {
+  const HttpServerOptions& options = context_.options;
+  if (received_size_ == 0) return last_activity_time_ + options.idle_timeout;
+  const std::chrono::milliseconds allowance(1000 * received_size_ /
+                                            options.min_upload_bytes_per_second);
+  return std::min(last_activity_time_, request_start_time_ + allowance) + options.stall_timeout;
+}
+
+Task<> HttpSession::RunRequestLoop() {
+  while (state_ != State::kClosed) {
+    StartRequest();
+    // After a refusal or a timeout, ServeRequests cancels this wait.
+    while (state_ != State::kResponding) co_await progress_.Wait();
+    ServerResponse response = co_await context_.handler(request_);
+    ReleaseRequestBody();
+    if (!co_await SendResponse(std::move(response))) break;
+    if (!parser_->ShouldKeepAlive()) {
+      co_await WaitForSendQueue(0);
+      break;
+    }
+  }
+  SetState(State::kClosed);
+}
+
+Task<bool> HttpSession::SendResponse(ServerResponse response) {
+  Reservation reservation;
+  if (response.stream && !parser_->IsHttp11()) {
+    response = MakeErrorResponse(505, "a streamed response needs the chunked coding of HTTP/1.1");
+  } else if (response.body.size() > kMaxSendQueueSize &&
+             !reservation.TryGrow(context_.response_budget, response.body.size())) {
+    response = MakeErrorResponse(
+        429, fmt::format("the unread responses of this node would exceed {} bytes",
+                         context_.options.response_budget_bytes));
+  }
+  QueueResponse(response, parser_->ShouldKeepAlive());
+  std::string().swap(response.body);
+  if (response.stream && request_.method != "HEAD") co_return co_await SendStream(*response.stream);
+  co_return connection_->GetQueuedByteCount() <= kMaxSendQueueSize ||
+      co_await WaitForSendQueue(kMaxSendQueueSize);
+}
+
+Task<bool> HttpSession::SendStream(BodyStream& stream) {
+  while (co_await WaitForSendQueue(kMaxSendQueueSize)) {
+    const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
+    if (!chunk.ok()) {
+      // The missing last chunk tells the client that the body is incomplete.
+      spdlog::warn("aborting a streamed HTTP response: {}", chunk.status());
+      co_await WaitForSendQueue(0);
+      co_return false;
+    }
+    if (!chunk->has_value()) {
+      connection_->SendBytes("0\r\n\r\n");
+      co_return true;
+    }
+    if (const std::string& bytes = **chunk; !bytes.empty()) {
+      connection_->SendBytes(fmt::format("{:x}\r\n", bytes.size()));
+      connection_->SendBytes(bytes);
+      connection_->SendBytes("\r\n");
+    }
+  }
+  co_return false;
+}
+
+Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
+  size_t queued_size = connection_->GetQueuedByteCount();
+  TimePoint progress_time = clock_.GetTime();
+  // HandleDrain reports only a write that blocked, so the first wait just yields to the write.
+  for (Duration interval{}; queued_size > max_size;
+       interval = std::min(2 * interval + 1ms, kSendProgressInterval)) {
+    const TimePoint now = clock_.GetTime();
+    if (now - progress_time >= context_.options.stall_timeout) co_return false;
+    co_await progress_.WaitUntil(clock_, now + interval);
+    if (connection_->GetQueuedByteCount() < queued_size) progress_time = clock_.GetTime();
+    queued_size = connection_->GetQueuedByteCount();
+  }
+  co_return true;
+}
+
+void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep_alive) {
+  fmt::memory_buffer header;
+  fmt::format_to(fmt::appender(header), FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}{}"),
+                 response.status_code, GetReasonPhrase(response.status_code), response.content_type,
+                 response.extra_headers, should_keep_alive ? "" : "Connection: close\r\n");
+  if (response.stream) {
+    header.append(std::string_view("Transfer-Encoding: chunked\r\n\r\n"));
+  } else {
+    fmt::format_to(fmt::appender(header), FMT_COMPILE("Content-Length: {}\r\n\r\n"),
+                   response.body.size());
+  }
+  connection_->SendBytes({header.data(), header.size()});
+  if (!response.stream && request_.method != "HEAD") connection_->SendBytes(response.body);
+}
+
+}  // namespace waybill

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "gateway/http_request_parser.h"
+#include "gateway/http_server.h"
+
+namespace waybill {
+
+// One HTTP connection. Destroying it closes the connection and cancels the request in progress.
+class HttpSession final : private ConnectionHandler {
+ public:
+  HttpSession(HttpServerContext& context, std::unique_ptr<Connection> connection);
+
+  // Each returns when the connection should be closed.
+  Task<> ServeRequests();
+  Task<> RefuseConnection(ServerResponse refusal);
+
+ private:
+  enum class State : uint8_t { kReading, kResponding, kDiscarding, kClosed };
+
+  void HandleData(std::string_view bytes) override;
+  void HandleClose(const Status& cause) override;
+  void HandleDrain() override;
+
+  void StartRequest();
+  // Returns how many bytes it consumed.
+  size_t ParseInput(std::string_view bytes);
+  void ParseBufferedInput();
+  void ReleaseRequestBody();
+  TimePoint GetReadDeadline() const;
+  void SetState(State state);
+
+  Task<> RunRequestLoop();
+  // Each returns whether the client kept reading and the response is complete.
+  Task<bool> SendResponse(ServerResponse response);
+  Task<bool> SendStream(BodyStream& stream);
+  Task<bool> WaitForSendQueue(size_t max_size);
+  // Queues the header, and the body unless it is a stream.
+  void QueueResponse(const ServerResponse& response, bool should_keep_alive);
+
+  HttpServerContext& context_;
+  Clock& clock_;
+  State state_ = State::kReading;
+  ServerRequest request_;
+  std::optional<HttpRequestParser> parser_;
+  std::string input_;  // Received and not yet consumed by the parser.
+  bool is_reading_enabled_ = true;
+  TimePoint last_activity_time_;
+  TimePoint request_start_time_;
+  size_t received_size_ = 0;  // Of the current request.
+  Signal progress_;           // A request has finished parsing, or the send queue has drained.
+  Signal stopped_;            // The state has become kDiscarding or kClosed.
+  std::unique_ptr<Connection> connection_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/time/time.h>
+
+#include <initializer_list>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace waybill {
+
+enum class PlusSign : uint8_t { kLiteral, kSpace };
+
+StatusOr<std::string> DecodePercentEscapes(std::string_view text, PlusSign plus_sign);
+
+// The named values of a request. Each getter's error names the parameter and its value.
+class Parameters {
+ public:
+  // accepted_names must outlive the object.
+  explicit Parameters(std::span<const std::string_view> accepted_names)
+      : accepted_names_(accepted_names) {}
+
+  // Each fails on a name that is unknown or already present.
+  Status AddQueryString(std::string_view query);
+  Status AddValue(std::string_view name, std::string value);
+
+  const std::string* FindValue(std::string_view name) const;
+  // Returns an index into choices. The first is the default.
+  StatusOr<size_t> GetChoice(std::string_view name,
+                             std::initializer_list<std::string_view> choices) const;
+  StatusOr<std::optional<uint32_t>> GetInteger(std::string_view name, uint32_t min,
+                                               uint32_t max) const;
+  // Reads the parameter "timezone".
+  StatusOr<std::optional<absl::TimeZone>> GetTimeZone() const;
+  StatusOr<std::optional<int64_t>> GetTime(std::string_view name,
+                                           const std::optional<absl::TimeZone>& time_zone) const;
+
+ private:
+  struct Entry {
+    std::string_view name;
+    std::string value;
+  };
+
+  std::span<const std::string_view> accepted_names_;
+  absl::InlinedVector<Entry, 4> entries_;
+};
+
+}  // namespace waybill

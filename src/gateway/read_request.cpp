@@ -1,0 +1,103 @@
+#include "gateway/read_request.h"
+
+#include <algorithm>
+#include <set>
+
+#include "event/json_number.h"
+#include "event/timestamp.h"
+#include "gateway/cursor.h"
+
+namespace waybill {
+namespace {
+
+// Holds 1,000 shipment ids of the greatest size, with every byte escaped.
+constexpr size_t kMaxJsonBodySize = 2 * kMiB;
+
+// Uses the greater token if both the parameter and the header are present.
+StatusOr<LogIndex> GetTokenIndex(const EndpointCall& call) {
+  LogIndex parameter_index = 0;
+  LogIndex header_index = 0;
+  if (const std::string* const token = call.parameters.FindValue("token")) {
+    ASSIGN_OR_RETURN(parameter_index, ParseToken(*token, call.cluster_id));
+  }
+  if (!call.request.token.empty()) {
+    ASSIGN_OR_RETURN(header_index, ParseToken(call.request.token, call.cluster_id));
+  }
+  return std::max(parameter_index, header_index);
+}
+
+Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) {
+  ASSIGN_OR_RETURN(const auto time_zone, parameters.GetTimeZone());
+  ASSIGN_OR_RETURN(const auto from_us, parameters.GetTime("from", time_zone));
+  ASSIGN_OR_RETURN(const auto to_us, parameters.GetTime("to", time_zone));
+  if (!from_us && !to_us) return OkStatus();
+  if (from_us && to_us && *from_us > *to_us) {
+    return MakeError(StatusCode::kInvalidArgument, R"("from" ({}) is after "to" ({}))",
+                     FormatTimestamp(*from_us), FormatTimestamp(*to_us));
+  }
+  TimeRange range;
+  if (from_us) range.first = *from_us;
+  if (to_us) range.last = *to_us - 1;
+  ToProto(range, options.mutable_time_range());
+  return OkStatus();
+}
+
+Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text) {
+  if (value.IsString()) return reader.ReadString(value, text);
+  text = value.token;
+  return ParseJsonNumber(text) ? OkStatus() : MakeTypeError("a string or a number", value);
+}
+
+}  // namespace
+
+Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
+  constexpr std::array kLevels = {proto::CONSISTENCY_BOUNDED, proto::CONSISTENCY_STRONG,
+                                  proto::CONSISTENCY_STALE};
+  ASSIGN_OR_RETURN(const size_t level_index,
+                   call.parameters.GetChoice("consistency", {"bounded", "strong", "stale"}));
+  options.set_consistency(kLevels[level_index]);
+  ASSIGN_OR_RETURN(const LogIndex token_index, GetTokenIndex(call));
+  options.set_token_index(token_index);
+  return LoadTimeRange(call.parameters, options);
+}
+
+Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
+                    std::initializer_list<std::string_view> member_names, MemberVisitor visit) {
+  const std::string& body = call.request.body;
+  if (body.size() > kMaxJsonBodySize) {
+    return MakeError(StatusCode::kOutOfRange, "the request body has {} bytes; the limit is {}",
+                     body.size(), kMaxJsonBodySize);
+  }
+  std::set<std::string_view> visited_keys;
+  return reader.ReadDocument(body, body.size(), [&](std::string_view key, JsonValue& value) {
+    if (value.IsNull()) return OkStatus();
+    const std::string context = "member " + QuoteText(key);
+    if (std::ranges::find(member_names, key) != member_names.end()) {
+      const bool is_first = visited_keys.insert(key).second;
+      return AddContext(is_first ? visit(key, value) : absl::InvalidArgumentError("duplicate key"),
+                        context);
+    }
+    std::string_view text;
+    const Status text_status = ReadParameterText(reader, value, text);
+    // An unknown name is the more helpful error.
+    RETURN_IF_ERROR(call.parameters.AddValue(key, std::string(text)));
+    return AddContext(text_status, context);
+  });
+}
+
+StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows) {
+  auto views = ParseRows(rows);
+  if (views.ok()) return views;
+  return MakeError(StatusCode::kInternal, "invalid response from a replica: {}", views.status());
+}
+
+std::string MakeJsonBuffer(std::string_view rows, size_t row_count) {
+  // The keys of one event, and the scratch space that rendering the last event needs.
+  constexpr size_t kOverheadPerRow = 200;
+  constexpr size_t kScratchSize = 2 * kKiB;
+  std::string buffer;
+  buffer.reserve(rows.size() + row_count * kOverheadPerRow + kScratchSize);
+  return buffer;
+}
+
+}  // namespace waybill

@@ -1,0 +1,30 @@
+// What the read endpoints share.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "event/json_reader.h"
+#include "event/row.h"
+#include "gateway/endpoints.h"
+
+namespace waybill {
+
+// Reads token, consistency, from, to and timezone.
+Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
+
+using MemberVisitor = absl::FunctionRef<Status(std::string_view key, JsonValue& value)>;
+
+// Reads the JSON object in the request body. Each member named in member_names goes to visit; the
+// others become parameters. A null member is ignored.
+Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
+                    std::initializer_list<std::string_view> member_names, MemberVisitor visit);
+
+// As ParseRows, for a replica's response: malformed rows are not the client's error.
+StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows);
+
+// Returns a string with room for rows as JSON, unless they have many escapes.
+std::string MakeJsonBuffer(std::string_view rows, size_t row_count);
+
+}  // namespace waybill
