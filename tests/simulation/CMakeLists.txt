@@ -1,6 +1,32 @@
 add_subdirectory(world)
+add_subdirectory(cluster)
+include(${PROJECT_SOURCE_DIR}/cmake/mutations.cmake)
 
 file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)
 add_executable(simulated_world_test ${world_test_sources})
 target_link_libraries(simulated_world_test PRIVATE waybill_simulated_world GTest::gtest_main)
 add_test(NAME simulated_world_test COMMAND simulated_world_test)
+
+set(seed_arguments --seed 1 --seeds 1000)
+add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments})
+set_tests_properties(simulator_seeds PROPERTIES TIMEOUT 1800)
+
+add_executable(simulator_replay_test replay_test.cpp)
+target_link_libraries(simulator_replay_test PRIVATE waybill_simulated_cluster GTest::gtest_main)
+add_test(NAME simulator_replay_test COMMAND simulator_replay_test)
+add_test(NAME simulator_replay_across_processes
+  COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:waybill_simulator>
+          -P ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.cmake)
+
+# Passes only if one of the seeds makes the named safety check fail.
+function(waybill_add_mutation_test mutation check)
+  add_executable(waybill_simulator_${mutation})
+  target_link_libraries(waybill_simulator_${mutation} PRIVATE mutation_${mutation} simulator_main)
+  add_test(NAME simulator_detects_${mutation} COMMAND waybill_simulator_${mutation} ${seed_arguments})
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES
+    TIMEOUT 1800 PASS_REGULAR_EXPRESSION "safety violation \\[${check}\\]")
+endfunction()
+
+waybill_add_mutation_test(no_segment_sync "durability")
+waybill_add_mutation_test(no_head_check "exactly once")
+waybill_add_mutation_test(single_holder "durability")

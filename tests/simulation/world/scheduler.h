@@ -18,6 +18,7 @@ struct EventOwner {
   bool is_paused = false;
   // Set from the instant of a crash until its objects are destroyed. It has no effects meanwhile.
   bool is_halted = false;
+  bool is_running_job = false;
 };
 
 struct EventId {

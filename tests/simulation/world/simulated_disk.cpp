@@ -74,7 +74,7 @@ class SimulatedDisk::Handle final : public File {
   Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const override {
     RETURN_IF_ERROR(CheckAccess(offset, output.size()));
     if (mode == ReadMode::kBlocking) {
-      RETURN_IF_ERROR(disk_.DrawIoError(path_));
+      RETURN_IF_ERROR(disk_.WaitForDevice(path_));
     } else if (disk_.scheduler_.GetRandom().DrawBool(disk_.options_.would_block_probability)) {
       disk_.scheduler_.IncrementCounter("disk.would_block");
       return MakeWouldBlockError();
@@ -98,7 +98,7 @@ class SimulatedDisk::Handle final : public File {
     const uint64_t size = inode_->cached.size();
     if (end > size && disk_.GetUsedBytes() + (end - size) > disk_.options_.capacity_bytes) {
       disk_.scheduler_.IncrementCounter("disk.full");
-      return MakeError(StatusCode::kResourceExhausted, "{}: No space left on device", path_);
+      return MakeError(StatusCode::kResourceExhausted, "{}: {}", path_, kFullMessage);
     }
     disk_.scheduler_.AddToTrace(bytes);
     inode_->Write(offset, bytes);
@@ -111,7 +111,7 @@ class SimulatedDisk::Handle final : public File {
     if (status.ok()) {
       ++disk_.sync_count_;
       inode_->PersistAll();
-    } else if (!disk_.owner_.is_halted) {
+    } else if (!disk_.owner_.is_halted && mode_ != OpenMode::kWriteDirect) {
       inode_->dirty_sectors.clear();
     }
     return status;
@@ -335,13 +335,14 @@ Status SimulatedDisk::BeginMutation(const std::string& path) {
     scheduler_.IncrementCounter("disk.io_error");
     return AddContext(error.mapped(), path);
   }
-  return DrawIoError(path);
+  return WaitForDevice(path);
 }
 
-Status SimulatedDisk::DrawIoError(const std::string& path) {
+Status SimulatedDisk::WaitForDevice(const std::string& path) {
+  if (scheduler_.GetRunningOwner() == &owner_ && !owner_.is_running_job) ++event_loop_wait_count_;
   if (!scheduler_.GetRandom().DrawBool(options_.io_error_probability)) return OkStatus();
   scheduler_.IncrementCounter("disk.io_error");
-  return MakeError(StatusCode::kInternal, "{}: Input/output error", path);
+  return MakeError(StatusCode::kInternal, "{}: {}", path, kIoErrorMessage);
 }
 
 Status SimulatedDisk::CheckDirectory(const std::string& path) const {

@@ -39,6 +39,9 @@ struct DiskSnapshot {
 // CreateDirectories or SyncDirectory. Unaligned direct I/O aborts.
 class SimulatedDisk final : public FileSystem {
  public:
+  static constexpr std::string_view kIoErrorMessage = "Input/output error";
+  static constexpr std::string_view kFullMessage = "No space left on device";
+
   SimulatedDisk(Scheduler& scheduler, const EventOwner& owner);
 
   StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
@@ -54,9 +57,11 @@ class SimulatedDisk final : public FileSystem {
   uint64_t GetMutationCount() const { return mutation_count_; }
   uint64_t GetSyncCount() const { return sync_count_; }
   uint64_t GetUsedBytes() const;
+  // The blocking reads and mutations that the process's events made outside a job.
+  uint64_t GetEventLoopWaitCount() const { return event_loop_wait_count_; }
 
   // Lets skipped_count mutations pass, then fails one with error. A failed SyncData forgets that
-  // the data is unsynced, as Linux does.
+  // the data in the page cache is unsynced, as Linux does.
   void FailMutation(uint64_t skipped_count, Status error);
   // Lets skipped_count mutations pass, then calls hook before the next one. Null removes the hook.
   void SetMutationHook(uint64_t skipped_count, std::function<void()> hook);
@@ -94,7 +99,7 @@ class SimulatedDisk final : public FileSystem {
 
   Status BeginAccess(const std::string& path) const;
   Status BeginMutation(const std::string& path);
-  Status DrawIoError(const std::string& path);
+  Status WaitForDevice(const std::string& path);
   Status CheckDirectory(const std::string& path) const;
   void ChangeEntry(EntryChange change);
   // Also persists the earlier changes to the same paths.
@@ -112,6 +117,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t handle_generation_ = 0;
   uint64_t mutation_count_ = 0;
   uint64_t sync_count_ = 0;
+  uint64_t event_loop_wait_count_ = 0;
   std::map<uint64_t, Status> injected_errors_;  // By mutation index.
   uint64_t hook_mutation_index_ = 0;
   std::function<void()> mutation_hook_;

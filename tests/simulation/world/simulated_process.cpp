@@ -65,7 +65,9 @@ void SimulatedProcess::CancelTimer(TimerId timer) {
 void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
   auto run_job = [this, lane, work = std::move(work), on_done = std::move(on_done)]() mutable {
     const uint64_t initial_sync_count = disk_.GetSyncCount();
+    owner_.is_running_job = true;
     work();
+    owner_.is_running_job = false;
     Duration delay = DrawJobDelay(lane);
     for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
       delay += scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay);

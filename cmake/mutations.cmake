@@ -1,0 +1,30 @@
+# Deliberately broken copies of production source files, which prove that a test can fail.
+
+# Defines the object library mutation_<name>: source with its one occurrence of pattern replaced.
+# An executable that links it gets its definitions instead of those in the static library of layer.
+# The build fails unless pattern occurs exactly once.
+function(waybill_add_mutation name layer source pattern replacement)
+  set(directory ${PROJECT_BINARY_DIR}/mutations/${name})
+  set(source_path ${PROJECT_SOURCE_DIR}/src/${layer}/${source})
+  set(script ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/apply_mutation.cmake)
+  # Files keep semicolons and quotes away from the command line.
+  file(CONFIGURE OUTPUT ${directory}/pattern.txt CONTENT "@pattern@" @ONLY)
+  file(CONFIGURE OUTPUT ${directory}/replacement.txt CONTENT "@replacement@" @ONLY)
+  add_custom_command(
+    OUTPUT ${directory}/${source}
+    COMMAND ${CMAKE_COMMAND} -DSOURCE_PATH=${source_path} -DOUTPUT_PATH=${directory}/${source}
+            -DMUTATION_DIRECTORY=${directory} -P ${script}
+    DEPENDS ${source_path} ${script} ${directory}/pattern.txt ${directory}/replacement.txt
+    VERBATIM)
+  add_library(mutation_${name} OBJECT ${directory}/${source})
+  target_link_libraries(mutation_${name} PUBLIC waybill_${layer})
+  target_compile_options(mutation_${name} PRIVATE -Wno-unused -Wno-unused-parameter)
+  set_target_properties(mutation_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+endfunction()
+
+waybill_add_mutation(no_segment_sync storage segment_file.cpp
+  "RETURN_IF_ERROR(MarkSyncResult(segment_file.SyncData()));" "")
+waybill_add_mutation(no_head_check manifest record_builder.cpp
+  "FromProto(request.expected_head()) != manifest.GetHead()" "false")
+waybill_add_mutation(single_holder manifest quorum.cpp
+  "holder_count >= 2" "holder_count >= 1")

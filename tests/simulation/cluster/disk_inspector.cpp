@@ -1,0 +1,70 @@
+#include "simulation/cluster/disk_inspector.h"
+
+#include "storage/layout.h"
+#include "storage/segment_format.h"
+
+namespace waybill {
+namespace {
+
+struct SplitPath {
+  explicit SplitPath(std::string_view path) {
+    const size_t separator = path.rfind('/');
+    file_name = path.substr(separator + 1);
+    path = path.substr(0, separator);
+    directory_name = path.substr(path.rfind('/') + 1);
+  }
+
+  std::optional<PartId> ParsePartId() const {
+    return directory_name == kPartsDirectoryName ? ParsePartFileName(file_name) : std::nullopt;
+  }
+  std::optional<uint64_t> ParseSegmentGeneration() const {
+    return directory_name == kSegmentsDirectoryName ? ParseSegmentFileName(file_name)
+                                                    : std::nullopt;
+  }
+
+  std::string_view directory_name;
+  std::string_view file_name;
+};
+
+}  // namespace
+
+std::string GetPartFilePath(PartId id) {
+  return JoinPath(JoinPath(kDataDirectory, kPartsDirectoryName), FormatPartFileName(id));
+}
+
+DurableParts FindDurableParts(const SimulatedDisk& disk) {
+  DurableParts parts;
+  for (const auto& [path, bytes] : disk.GetDurableFiles()) {
+    const SplitPath split_path(path);
+    if (const auto id = split_path.ParsePartId()) parts.emplace(*id, bytes);
+    const auto generation = split_path.ParseSegmentGeneration();
+    if (!generation) continue;
+    const auto records = ScanSegment(bytes, *generation);
+    if (!records.ok()) continue;
+    for (const SegmentRecord& record : *records) {
+      if (record.is_intact) parts.emplace(record.part_id, record.payload);
+    }
+  }
+  return parts;
+}
+
+StoredFiles ListStoredFiles(const SimulatedDisk& disk) {
+  StoredFiles files;
+  for (const auto& [path, bytes] : disk.TakeSnapshot().files) {
+    const SplitPath split_path(path);
+    if (const auto id = split_path.ParsePartId()) {
+      files.part_ids.push_back(*id);
+    } else if (split_path.ParseSegmentGeneration()) {
+      ++files.segment_count;
+    } else if (split_path.directory_name == kQuarantineDirectoryName) {
+      ++files.quarantined_count;
+    } else if (path.ends_with(kTemporarySuffix) ||
+               (split_path.directory_name != kManifestsDirectoryName &&
+                split_path.file_name != kIdentityFileName)) {
+      files.temporary_paths.push_back(path);
+    }
+  }
+  return files;
+}
+
+}  // namespace waybill

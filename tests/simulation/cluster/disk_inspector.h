@@ -1,0 +1,31 @@
+// Reads a node's simulated disk directly, without the node's help and without changing it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "common/ids.h"
+#include "simulation/world/simulated_disk.h"
+
+namespace waybill {
+
+inline constexpr auto kDataDirectory = "/data";
+
+std::string GetPartFilePath(PartId id);
+
+// The encoded copies of each part. The views are valid until the disk's next mutation.
+using DurableParts = std::multimap<PartId, std::string_view>;
+
+// The part files and intact segment records that would survive a power loss now.
+DurableParts FindDurableParts(const SimulatedDisk& disk);
+
+struct StoredFiles {
+  std::vector<PartId> part_ids;
+  size_t segment_count = 0;
+  size_t quarantined_count = 0;
+  std::vector<std::string> temporary_paths;  // Staged, or with a name that nothing explains.
+};
+
+StoredFiles ListStoredFiles(const SimulatedDisk& disk);
+
+}  // namespace waybill

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "common/range.h"
+#include "simulation/cluster/event_model.h"
+#include "simulation/cluster/scenario.h"
+
+namespace waybill {
+
+// Draws current, late, future, tied and resent events, and adds the new ones to the model.
+class EventGenerator {
+ public:
+  EventGenerator(World& world, const WorkloadOptions& options, EventModel& model)
+      : world_(world), random_(world.GetRandom()), options_(options), model_(model) {}
+
+  EventList DrawBatch();
+  ModelEvent& CreateEventInRange(HashRange hash_range);
+  std::string DrawShipmentId();
+  // Its bounds are often the exact times of events.
+  TimeRange DrawTimeRange();
+
+ private:
+  ModelEvent& DrawEvent();
+  ModelEvent& DrawExistingEvent();
+  ModelEvent& CreateEvent(std::string_view shipment_id, int64_t time_us);
+  int64_t DrawEventTime();
+
+  World& world_;
+  Random& random_;
+  const WorkloadOptions& options_;
+  EventModel& model_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,30 @@
+#include "simulation/cluster/event_model.h"
+
+namespace waybill {
+
+std::string DescribeRow(RowView row) {
+  const RowFields fields = row.DecodeFields();
+  return fmt::format("event {} of {} (hash {:016x}, time_us {})", fields.strings[0],
+                     fields.shipment_id, row.GetHash(), fields.time_us);
+}
+
+std::string ModelEvent::Describe() const {
+  return fmt::format("{}, commit_version {:#x}", DescribeRow(GetRow()), commit_version);
+}
+
+ModelEvent& EventModel::AddEvent(const RowFields& fields) {
+  ModelEvent& event = events_.emplace_back();
+  AppendRow(fields, event.bytes);
+  const bool is_new = events_by_bytes_.emplace(event.bytes, &event).second;
+  WAYBILL_CHECK(is_new);
+  ordered_events_.emplace(event.GetRow(), &event);
+  shipment_events_[std::string(fields.shipment_id)].emplace(event.GetRow(), &event);
+  return event;
+}
+
+ModelEvent* EventModel::FindEvent(RowView row) const {
+  const auto event = events_by_bytes_.find(row.GetBytes());
+  return event == events_by_bytes_.end() ? nullptr : event->second;
+}
+
+}  // namespace waybill

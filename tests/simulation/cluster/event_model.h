@@ -1,0 +1,58 @@
+// What the clients have sent, what they were told, and what the log has committed.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "common/ids.h"
+#include "event/row.h"
+#include "runtime/clock.h"
+
+namespace waybill {
+
+struct Acknowledgement {
+  Duration time;
+  LogIndex token_index;
+};
+
+struct ModelEvent {
+  RowView GetRow() const { return RowView(bytes.data()); }
+  bool IsCommitted() const { return commit_version != 0; }
+  std::string Describe() const;
+
+  std::string bytes;
+  std::vector<Acknowledgement> acknowledgements;
+  LogIndex commit_version = 0;
+  int visible_entry_count = 0;
+  std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
+};
+
+using EventList = std::vector<ModelEvent*>;
+using OrderedEvents = std::map<RowView, const ModelEvent*>;
+
+class EventModel {
+ public:
+  ModelEvent& AddEvent(const RowFields& fields);
+  // Null if no client sent row.
+  ModelEvent* FindEvent(RowView row) const;
+
+  // In the order of their creation.
+  std::deque<ModelEvent>& GetEvents() { return events_; }
+  const OrderedEvents& GetOrderedEvents() const { return ordered_events_; }
+  const OrderedEvents& GetShipmentEvents(std::string_view shipment_id) {
+    return shipment_events_[std::string(shipment_id)];
+  }
+
+ private:
+  std::deque<ModelEvent> events_;
+  absl::flat_hash_map<std::string_view, ModelEvent*> events_by_bytes_;
+  OrderedEvents ordered_events_;
+  std::map<std::string, OrderedEvents> shipment_events_;
+};
+
+std::string DescribeRow(RowView row);
+
+}  // namespace waybill

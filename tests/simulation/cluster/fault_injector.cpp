@@ -1,0 +1,233 @@
+#include "simulation/cluster/fault_injector.h"
+
+namespace waybill {
+
+FaultInjector::FaultInjector(World& world, const Scenario& scenario, SimulatedCluster& cluster,
+                             ManifestChecker& manifest_checker)
+    : world_(world),
+      random_(world.GetRandom()),
+      scenario_(scenario),
+      cluster_(cluster),
+      manifest_checker_(manifest_checker) {}
+
+void FaultInjector::StartFaults() {
+  if (is_active_ || !scenario_.HasFaults()) return;
+  is_active_ = true;
+  world_.GetNetworkOptions() = scenario_.faults.network;
+  cluster_.GetLogStore().GetOptions() = scenario_.faults.log;
+  for (Server& server : cluster_.GetServers()) {
+    server.process.GetWorkerOptions() = scenario_.faults.workers;
+  }
+  cluster_.SetCrashObserver([this](Server& server) {
+    ScheduleFaultEnd([this, &server] { cluster_.StartServer(server); });
+  });
+  ScheduleNextFault();
+}
+
+void FaultInjector::StopFaults() {
+  spdlog::info("ending all faults");
+  is_active_ = false;
+  cluster_.SetCrashObserver(nullptr);
+  UndoUndetectedCorruption();
+  world_.HealAllLinks();
+  world_.GetNetworkOptions() = scenario_.network;
+  cluster_.GetLogStore().GetOptions() = scenario_.log;
+  cluster_.GetLogStore().SetAvailable(true);
+  for (Server& server : cluster_.GetServers()) {
+    if (server.process.IsHalted()) server.process.Crash();
+    server.process.DisarmCrash();
+    server.process.Resume();
+    server.process.GetWorkerOptions() = {};
+    server.process.GetDisk().GetOptions() = scenario_.disk;
+    if (server.log) server.log->SetReachable(true);
+    cluster_.StartServer(server);
+  }
+}
+
+void FaultInjector::DisableNode(Server& node) {
+  const FaultKind kind = random_.DrawChoice(
+      {FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause, FaultKind::kIsolation});
+  InjectServerFault(kind, node);
+}
+
+void FaultInjector::ScheduleNextFault() {
+  world_.ScheduleAfter(random_.DrawDuration({1us, 2 * scenario_.faults.mean_interval}), [this] {
+    if (!is_active_) return;
+    InjectFault(random_.DrawElement(scenario_.faults.kinds));
+    ScheduleNextFault();
+  });
+}
+
+void FaultInjector::InjectFault(FaultKind kind) {
+  world_.IncrementCounter(fmt::format("fault.{}", GetFaultName(kind)));
+  switch (kind) {
+    case FaultKind::kMultiplePowerLoss:
+    case FaultKind::kTotalPowerLoss:
+      for (Server& server : cluster_.GetServers()) {
+        if (kind == FaultKind::kTotalPowerLoss || random_.DrawBool(0.4)) {
+          InjectServerFault(FaultKind::kPowerLoss, server);
+        }
+      }
+      return;
+    case FaultKind::kPartition:
+      return PartitionServers();
+    case FaultKind::kLogOutage:
+      spdlog::info("fault: log_outage");
+      cluster_.GetLogStore().SetAvailable(false);
+      return ScheduleFaultEnd([this] { cluster_.GetLogStore().SetAvailable(true); });
+    case FaultKind::kLogDisconnection:
+      return InjectServerFault(kind, *random_.DrawElement(cluster_.GetCoordinators()));
+    case FaultKind::kCrashInsideJob:
+    case FaultKind::kSlowDisk:
+    case FaultKind::kDiskErrors:
+    case FaultKind::kFullDisk:
+    case FaultKind::kDiskWipe:
+    case FaultKind::kDiskRollback:
+    case FaultKind::kCorruption:
+      return InjectServerFault(kind, *random_.DrawElement(cluster_.GetNodes()));
+    default:
+      return InjectServerFault(kind, DrawServer());
+  }
+}
+
+void FaultInjector::InjectServerFault(FaultKind kind, Server& server) {
+  spdlog::info("fault: {} of {}", GetFaultName(kind), server.GetName());
+  SimulatedProcess& process = server.process;
+  switch (kind) {
+    case FaultKind::kCrash:
+      return process.Crash();
+    case FaultKind::kPowerLoss:
+      return process.LosePower();
+    case FaultKind::kCrashInsideJob: {
+      const uint64_t skipped_count = random_.DrawIndex(30);
+      return process.ArmCrash(skipped_count,
+                              random_.DrawChoice({CrashKind::kProcess, CrashKind::kPowerLoss}));
+    }
+    case FaultKind::kPause:
+      if (server.IsRunning()) process.Pause();
+      return ScheduleFaultEnd([&process] { process.Resume(); });
+    case FaultKind::kLinkCut:
+      return CutLinks(server, {&DrawServer()});
+    case FaultKind::kOneWayLinkCut: {
+      SimulatedProcess& destination = DrawServer().process;
+      if (&destination == &process) return;
+      spdlog::info("cutting the link to {}", destination.GetName());
+      World::CutOneWayLink(process, destination);
+      return ScheduleFaultEnd([&process, &destination] { World::HealLink(process, destination); });
+    }
+    case FaultKind::kIsolation:
+      // A node that loses only the coordinators, or only its peers, is the harder case.
+      if (!is_active_ || random_.DrawBool(0.7)) CutLinks(server, cluster_.GetNodes());
+      if (random_.DrawBool(0.7)) CutLinks(server, cluster_.GetCoordinators());
+      return;
+    case FaultKind::kConnectionReset:
+      return process.GetNetworkHost().ResetConnections();
+    case FaultKind::kLogDisconnection:
+      server.log->SetReachable(false);
+      return ScheduleFaultEnd([&server] { server.log->SetReachable(true); });
+    case FaultKind::kWallClockJump:
+      return process.SetWallClockError(random_.DrawDuration({-10'000h, 10'000h}));
+    default:
+      return InjectDiskFault(kind, server);
+  }
+}
+
+void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
+  SimulatedDisk& disk = node.process.GetDisk();
+  DiskOptions& options = disk.GetOptions();
+  switch (kind) {
+    case FaultKind::kSlowDisk: {
+      DurationRange& delay = node.process.GetWorkerOptions().disk_delay;
+      delay = {1ms, random_.DrawChoice<Duration>({20ms, 500ms})};
+      return ScheduleFaultEnd([&delay] { delay = {}; });
+    }
+    case FaultKind::kDiskErrors:
+      options.io_error_probability = random_.DrawChoice({0.02, 0.2, 1.0});
+      return ScheduleFaultEnd([&options] { options.io_error_probability = 0; });
+    case FaultKind::kFullDisk:
+      options.capacity_bytes = disk.GetUsedBytes() * random_.DrawInteger(80, 105) / 100;
+      return ScheduleFaultEnd(
+          [&options] { options.capacity_bytes = DiskOptions().capacity_bytes; });
+    case FaultKind::kDiskWipe:
+      return ReplaceDisk(node, {});
+    case FaultKind::kDiskRollback:
+      return ScheduleFaultEnd(
+          [this, &node, snapshot = disk.TakeSnapshot()] { ReplaceDisk(node, snapshot); });
+    default:
+      WAYBILL_CHECK(kind == FaultKind::kCorruption);
+      return CorruptPartFile(node);
+  }
+}
+
+void FaultInjector::PartitionServers() {
+  std::vector<Server*> first_side;
+  std::vector<Server*> second_side;
+  for (Server& server : cluster_.GetServers()) {
+    (random_.DrawBool(0.5) ? first_side : second_side).push_back(&server);
+  }
+  for (Server* server : first_side) CutLinks(*server, second_side);
+}
+
+void FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
+  if (!manifest_checker_.CanWipeDisk(node)) return;
+  spdlog::info("replacing the disk of {} with {} files", node.GetName(), contents.files.size());
+  world_.IncrementCounter(contents.files.empty() ? "disk.wiped" : "disk.rolled_back");
+  node.process.LosePower();
+  node.process.GetDisk().RestoreSnapshot(contents);
+  manifest_checker_.RecordDiskWipe(node);
+}
+
+void FaultInjector::CorruptPartFile(Server& node) {
+  const std::vector<PartId> ids = manifest_checker_.ListFullyReplicatedParts(node);
+  if (ids.empty()) return;
+  const std::string path = GetPartFilePath(random_.DrawElement(ids));
+  SimulatedDisk& disk = node.process.GetDisk();
+  const auto files = disk.GetDurableFiles();
+  const auto file = files.find(path);
+  if (file == files.end()) return;
+  const size_t offset = random_.DrawIndex(file->second.size());
+  spdlog::info("corrupting offset {} of {}", offset, path);
+  world_.IncrementCounter("disk.corrupted");
+  disk.CorruptByte(path, offset);
+  corruptions_.push_back({&disk, path, offset, std::string(file->second)});
+}
+
+// Only a read finds corruption, so an unread byte would stay corrupt and fail the convergence
+// check.
+void FaultInjector::UndoUndetectedCorruption() {
+  for (const Corruption& corruption : std::exchange(corruptions_, {})) {
+    const DiskSnapshot snapshot = corruption.disk->TakeSnapshot();
+    const auto file = snapshot.files.find(corruption.path);
+    if (file != snapshot.files.end() && file->second == corruption.corrupt_bytes) {
+      corruption.disk->CorruptByte(corruption.path, corruption.offset);
+    }
+  }
+}
+
+void FaultInjector::CutLinks(Server& server, const std::vector<Server*>& peers) {
+  for (Server* peer : peers) {
+    if (peer == &server) continue;
+    spdlog::info("cutting the link between {} and {}", server.GetName(), peer->GetName());
+    World::CutLink(server.process, peer->process);
+  }
+  ScheduleFaultEnd([&server, peers] {
+    spdlog::info("healing links of {}", server.GetName());
+    for (Server* peer : peers) World::HealLink(server.process, peer->process);
+  });
+}
+
+void FaultInjector::ScheduleFaultEnd(Callback end_fault) {
+  if (!is_active_) return;
+  const Duration max_duration = random_.DrawBool(0.2) ? 20ms : scenario_.faults.max_duration;
+  world_.ScheduleAfter(random_.DrawDuration({1ms, max_duration}),
+                       [this, end_fault = std::move(end_fault)]() mutable {
+                         if (is_active_) end_fault();
+                       });
+}
+
+Server& FaultInjector::DrawServer() {
+  return *random_.DrawElement(random_.DrawBool(0.7) ? cluster_.GetNodes()
+                                                    : cluster_.GetCoordinators());
+}
+
+}  // namespace waybill

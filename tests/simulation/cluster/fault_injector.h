@@ -1,0 +1,50 @@
+#pragma once
+
+#include "simulation/cluster/manifest_checker.h"
+
+namespace waybill {
+
+// Injects the scenario's faults at random times. Each one ends by itself after a random duration.
+class FaultInjector {
+ public:
+  FaultInjector(World& world, const Scenario& scenario, SimulatedCluster& cluster,
+                ManifestChecker& manifest_checker);
+
+  // Has no effect if it has been called before, or if the scenario has no faults.
+  void StartFaults();
+  // Injects no more faults, and ends those in progress.
+  void StopFaults();
+  // Makes node unavailable in a random way, until StopFaults.
+  void DisableNode(Server& node);
+
+ private:
+  struct Corruption {
+    SimulatedDisk* disk;
+    std::string path;
+    size_t offset;
+    std::string corrupt_bytes;
+  };
+
+  void ScheduleNextFault();
+  void InjectFault(FaultKind kind);
+  void InjectServerFault(FaultKind kind, Server& server);
+  void PartitionServers();
+  void InjectDiskFault(FaultKind kind, Server& node);
+  void ReplaceDisk(Server& node, const DiskSnapshot& contents);
+  void CorruptPartFile(Server& node);
+  void UndoUndetectedCorruption();
+  void CutLinks(Server& server, const std::vector<Server*>& peers);
+  // Runs end_fault after a random duration, unless the faults stop first.
+  void ScheduleFaultEnd(Callback end_fault);
+  Server& DrawServer();
+
+  World& world_;
+  Random& random_;
+  const Scenario& scenario_;
+  SimulatedCluster& cluster_;
+  ManifestChecker& manifest_checker_;
+  bool is_active_ = false;
+  std::vector<Corruption> corruptions_;
+};
+
+}  // namespace waybill

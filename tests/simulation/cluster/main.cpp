@@ -1,0 +1,130 @@
+// Runs each seed in a child process, so that an abort or an endless loop is attributed to its seed.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "common/status.h"
+#include "simulation/cluster/simulation.h"
+
+namespace waybill {
+namespace {
+
+constexpr unsigned kSeedTimeoutSeconds = 300;
+
+struct Arguments {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
+  bool is_verbose = false;
+  bool should_keep_going = false;
+};
+
+struct Child {
+  uint64_t seed;
+  std::FILE* result_file;
+};
+
+void RunChild(const Child& child, bool is_verbose) {
+  alarm(kSeedTimeoutSeconds);
+  const SimulationResult result = RunSimulation(child.seed, is_verbose);
+  nlohmann::json json = {{"trace_hash", result.trace_hash}, {"counters", result.counters}};
+  if (result.violation) json["violation"] = {result.violation->kind, result.violation->description};
+  fmt::print(child.result_file, "{}",
+             json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  std::fflush(child.result_file);
+}
+
+SimulationResult ReadChildResult(const Child& child, int wait_status) {
+  if (wait_status != 0) {
+    const std::string cause = WIFSIGNALED(wait_status)
+                                  ? strsignal(WTERMSIG(wait_status))
+                                  : fmt::format("exit status {}", WEXITSTATUS(wait_status));
+    return {.violation = Violation{ViolationKind::kLiveness, "the run ended abnormally: " + cause}};
+  }
+  std::rewind(child.result_file);
+  const nlohmann::json json = nlohmann::json::parse(child.result_file);
+  SimulationResult result{.trace_hash = json["trace_hash"], .counters = json["counters"]};
+  if (json.contains("violation")) result.violation = {json["violation"][0], json["violation"][1]};
+  return result;
+}
+
+class SeedRunner {
+ public:
+  SeedRunner(Arguments arguments, std::string program_path)
+      : arguments_(arguments), program_path_(std::move(program_path)) {}
+
+  // Returns whether every seed passed.
+  bool RunSeeds() {
+    for (uint64_t index = 0; index < arguments_.seed_count && !should_stop_; ++index) {
+      StartChild(arguments_.first_seed + index);
+      if (children_.size() == arguments_.job_count) WaitForChild();
+    }
+    while (!children_.empty()) WaitForChild();
+    for (const auto& [name, count] : counters_) fmt::print("{:>14}  {}\n", count, name);
+    fmt::print("{} of {} seeds failed; trace hash {:016x}\n", failed_count_, finished_count_,
+               trace_hash_sum_);
+    return failed_count_ == 0;
+  }
+
+ private:
+  void StartChild(uint64_t seed) {
+    const Child child{seed, std::tmpfile()};
+    WAYBILL_CHECK(child.result_file != nullptr);
+    std::fflush(stdout);
+    const pid_t pid = fork();
+    WAYBILL_CHECK(pid >= 0);
+    if (pid == 0) {
+      RunChild(child, arguments_.is_verbose);
+      std::exit(EXIT_SUCCESS);
+    }
+    children_.emplace(pid, child);
+  }
+
+  void WaitForChild() {
+    int wait_status = 0;
+    const Child child = children_.extract(wait(&wait_status)).mapped();
+    const SimulationResult result = ReadChildResult(child, wait_status);
+    std::fclose(child.result_file);
+    ++finished_count_;
+    trace_hash_sum_ += result.trace_hash;
+    for (const auto& [name, count] : result.counters) counters_[name] += count;
+    if (!result.violation) return;
+    ++failed_count_;
+    should_stop_ |=
+        result.violation->kind == ViolationKind::kSafety && !arguments_.should_keep_going;
+    fmt::print("seed {}: {}\n  replay: {} --seed {} --verbose\n", child.seed,
+               result.violation->description, program_path_, child.seed);
+  }
+
+  const Arguments arguments_;
+  const std::string program_path_;
+  std::map<pid_t, Child> children_;
+  CounterMap counters_;
+  uint64_t trace_hash_sum_ = 0;
+  uint64_t finished_count_ = 0;
+  uint64_t failed_count_ = 0;
+  bool should_stop_ = false;
+};
+
+}  // namespace
+}  // namespace waybill
+
+int main(int argc, char** argv) {
+  waybill::Arguments arguments;
+  CLI::App app("Runs a simulated Waybill cluster under faults, and checks its promises.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", arguments.first_seed, "The first seed");
+  app.add_option("--seeds", arguments.seed_count, "The number of consecutive seeds")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", arguments.job_count, "The number of seeds that run at once")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--verbose", arguments.is_verbose, "Print the log; seeds then run one at a time");
+  app.add_flag("--keep-going", arguments.should_keep_going, "Continue after a safety violation");
+  CLI11_PARSE(app, argc, argv);
+  if (arguments.is_verbose) arguments.job_count = 1;
+  return waybill::SeedRunner(arguments, argv[0]).RunSeeds() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

@@ -1,0 +1,298 @@
+#include "simulation/cluster/manifest_checker.h"
+
+#include <limits>
+#include <ranges>
+
+#include "part/part_merger.h"
+#include "proto/log.pb.h"
+
+namespace waybill {
+namespace {
+
+// Independent of HasWriteQuorum, which a mutation test changes.
+constexpr size_t kRequiredCopyCount = 2;
+// The active segment and its spares.
+constexpr size_t kMaxIdleSegmentCount = 4;
+constexpr LogIndex kUnregistered = std::numeric_limits<LogIndex>::max();
+
+auto GetCopies(const DurableParts& parts, PartId id) {
+  const auto [begin, end] = parts.equal_range(id);
+  return std::ranges::subrange(begin, end);
+}
+
+bool HasCopy(const DurableParts& parts, const ManifestChecker::CommittedPart& part) {
+  return std::ranges::any_of(GetCopies(parts, part.entry.part.id),
+                             [&](const auto& copy) { return copy.second == part.bytes; });
+}
+
+std::vector<PartId> ListIds(const proto::ShardEdit& edit) {
+  std::vector<PartId> ids;
+  for (const proto::ManifestEntry& entry : edit.added()) ids.push_back(FromProto(entry.id()));
+  return ids;
+}
+
+}  // namespace
+
+bool ManifestChecker::ShardState::HasReplicaOn(const Server& server) const {
+  return std::ranges::count(replicas, &server) != 0;
+}
+
+ManifestChecker::ManifestChecker(World& world, SimulatedCluster& cluster, EventModel& model,
+                                 Verdict& verdict)
+    : world_(world), cluster_(cluster), model_(model), verdict_(verdict) {
+  cluster.GetLogStore().SetObserver([this](const LogAppend& append) { ApplyRecord(append); });
+}
+
+const ManifestChecker::ShardState& ManifestChecker::GetShardForHash(uint64_t hash) const {
+  const auto shard = std::ranges::find_if(
+      shards_, [&](const auto& candidate) { return candidate.second.hash_range.Contains(hash); });
+  WAYBILL_CHECK(shard != shards_.end());
+  return shard->second;
+}
+
+void ManifestChecker::CheckLivePartsAreDurable() {
+  for (const auto& [shard_id, shard] : shards_) {
+    const DurablePartsByReplica disks = ReadDisks(shard);
+    for (const auto& [id, part] : shard.live_parts) CheckPartIsDurable(*part, disks);
+  }
+}
+
+void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration start_time) {
+  const bool overlaps_wipe = std::ranges::any_of(
+      last_wipes_, [&](const auto& wipe) { return wipe.second.time >= start_time; });
+  if (last_wipes_.empty() || overlaps_wipe) return;
+  std::map<ShardId, DurablePartsByReplica> disks_by_shard;
+  for (const ModelEvent* event : events) {
+    const ShardState& shard = GetShardForHash(event->GetRow().GetHash());
+    DurablePartsByReplica& disks = disks_by_shard[shard.id];
+    if (disks.empty()) disks = ReadDisks(shard);
+    const size_t copy_count = std::ranges::count_if(disks, [&](const auto& disk) {
+      return std::ranges::any_of(event->part_ids,
+                                 [&](PartId id) { return HasCopy(disk.second, parts_.at(id)); });
+    });
+    if (copy_count < kRequiredCopyCount) {
+      verdict_.ReportSafetyViolation("durability", "{} was acknowledged with {} durable copies",
+                                     event->Describe(), copy_count);
+    }
+  }
+}
+
+bool ManifestChecker::CanWipeDisk(const Server& node) {
+  for (auto& [name, wipe] : last_wipes_) {
+    const Server& server = cluster_.GetNode(name);
+    wipe.has_recovered |= server.IsRunning() && server.node->IsReady();
+  }
+  const auto is_other_emptied_replica = [&](const Server* replica) {
+    const auto wipe = last_wipes_.find(replica->GetName());
+    return replica != &node && wipe != last_wipes_.end() && !wipe->second.has_recovered;
+  };
+  for (const auto& [shard_id, shard] : shards_) {
+    if (!shard.HasReplicaOn(node)) continue;
+    if (std::ranges::any_of(shard.replicas, is_other_emptied_replica)) return false;
+    const DurablePartsByReplica disks = ReadDisks(shard);
+    for (const CommittedPart* part : std::views::values(shard.live_parts)) {
+      const auto has_other_copy = [&](const auto& disk) {
+        return disk.first != &node && HasCopy(disk.second, *part);
+      };
+      if (std::ranges::none_of(disks, has_other_copy)) return false;
+    }
+  }
+  return true;
+}
+
+void ManifestChecker::RecordDiskWipe(const Server& node) {
+  last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered};
+}
+
+std::vector<PartId> ManifestChecker::ListFullyReplicatedParts(const Server& node) const {
+  std::vector<PartId> ids;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (!shard.HasReplicaOn(node)) continue;
+    const DurablePartsByReplica disks = ReadDisks(shard);
+    for (const CommittedPart* part : std::views::values(shard.live_parts)) {
+      const auto has_copy = [&](const auto& disk) { return HasCopy(disk.second, *part); };
+      if (std::ranges::all_of(disks, has_copy)) ids.push_back(part->entry.part.id);
+    }
+  }
+  return ids;
+}
+
+std::optional<std::string> ManifestChecker::FindDivergence() const {
+  for (const Server* node : cluster_.GetNodes()) {
+    if (const auto divergence = FindNodeDivergence(*node)) {
+      return fmt::format("{} {}", node->GetName(), *divergence);
+    }
+  }
+  return std::nullopt;
+}
+
+void ManifestChecker::ApplyRecord(const LogAppend& append) {
+  proto::LogRecord record;
+  WAYBILL_CHECK(record.ParseFromString(append.record));
+  for (const proto::Process& process : record.initial_topology().processes()) {
+    ApplyProcess(process, append.index);
+  }
+  for (const proto::Process& process : record.processes()) ApplyProcess(process, append.index);
+  for (const proto::Shard& shard : record.initial_topology().shards()) ApplyShard(shard);
+  for (const proto::ShardEffect& effect : record.shards()) {
+    spdlog::debug("log: {} appended version {:#x} of shard {}, adding [{}] and removing {} parts",
+                  record.appender_address(), append.index, effect.shard_id(),
+                  fmt::join(ListIds(effect.edit()), " "), effect.edit().removed_size());
+    if (!verdict_.GetViolation()) ApplyEdit(shards_.at(effect.shard_id()), effect.edit());
+  }
+}
+
+void ManifestChecker::ApplyShard(const proto::Shard& shard) {
+  ShardState& state = shards_[shard.id()];
+  state = {.id = shard.id(), .hash_range = FromProto(shard.hash_range())};
+  std::set<std::string> racks;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    Server& node = cluster_.GetNode(node_names_.at(replica.node_id()));
+    spdlog::info("log: shard {} has a replica on {} (node {})", shard.id(), node.GetName(),
+                 replica.node_id());
+    state.replicas.push_back(&node);
+    racks.insert(node.rack);
+  }
+  if (racks.size() != 3) {
+    verdict_.ReportSafetyViolation("placement", "shard {} is on {} racks; expected 3", shard.id(),
+                                   racks.size());
+  }
+}
+
+void ManifestChecker::ApplyProcess(const proto::Process& process, LogIndex index) {
+  spdlog::debug("log: {} has incarnation {:#x}", process.name(), process.incarnation());
+  node_names_[process.id()] = process.name();
+  const auto wipe = last_wipes_.find(process.name());
+  if (wipe != last_wipes_.end() && process.incarnation() == index) {
+    wipe->second.last_excused_version = std::min(wipe->second.last_excused_version, index);
+  }
+}
+
+void ManifestChecker::ApplyEdit(ShardState& shard, const proto::ShardEdit& edit) {
+  EventList changed_events;
+  const auto change_visibility = [&](const CommittedPart& part, int change) {
+    for (ModelEvent* event : part.visible_events) {
+      event->visible_entry_count += change;
+      changed_events.push_back(event);
+    }
+  };
+  for (const proto::PartId& id : edit.removed()) {
+    const auto removed = shard.live_parts.extract(FromProto(id));
+    if (removed.empty()) {
+      verdict_.ReportSafetyViolation("manifest", "version {:#x} removes part {}, which is not live",
+                                     edit.version(), FromProto(id));
+      return;
+    }
+    change_visibility(*removed.mapped(), -1);
+  }
+  const DurablePartsByReplica disks = ReadDisks(shard);
+  for (const proto::ManifestEntry& added : edit.added()) {
+    const CommittedPart* const part = LoadPart(shard, FromProto(added), edit.version(), disks);
+    if (part == nullptr) return;
+    CheckPartIsDurable(*part, disks);
+    shard.live_parts.emplace(part->entry.part.id, part);
+    change_visibility(*part, 1);
+    if (part->entry.part.hash_range != shard.hash_range) world_.IncrementCounter("merge.slice");
+  }
+  for (ModelEvent* event : changed_events) {
+    if (event->visible_entry_count != 1) {
+      verdict_.ReportSafetyViolation("exactly once", "version {:#x} has {} entries with {}",
+                                     edit.version(), event->visible_entry_count, event->Describe());
+    }
+    if (!event->IsCommitted()) event->commit_version = edit.version();
+  }
+  if (edit.added().empty()) return;
+  world_.IncrementCounter(edit.removed().empty() ? "commit.insert" : "commit.merge");
+  if (edit.added(0).level() > 1) world_.IncrementCounter("merge.higher_level");
+  if (edit.added_size() > 1) world_.IncrementCounter("merge.several_outputs");
+}
+
+const ManifestChecker::CommittedPart* ManifestChecker::LoadPart(
+    const ShardState& shard, const ManifestEntry& entry, LogIndex version,
+    const DurablePartsByReplica& disks) {
+  const PartId id = entry.part.id;
+  std::shared_ptr<const Part> part;
+  for (const auto& [server, durable_parts] : disks) {
+    for (const std::string_view bytes : std::views::values(GetCopies(durable_parts, id))) {
+      if (part != nullptr) break;
+      const auto opened = Part::OpenFromMemory(std::string(bytes));
+      if (opened.ok() && (*opened)->GetInfo() == entry.part) part = *opened;
+    }
+  }
+  if (part == nullptr) {
+    verdict_.ReportSafetyViolation("durability", "version {:#x} adds part {} with no durable copy",
+                                   version, id);
+    return nullptr;
+  }
+
+  CommittedPart committed{entry, version, std::string(part->GetMemoryBytes())};
+  const VisiblePart visible_part{part, entry.visible_range};
+  const auto add_row = [&](RowView row) {
+    ModelEvent* const event = model_.FindEvent(row);
+    if (event == nullptr || !shard.hash_range.Contains(row.GetHash()) ||
+        !entry.part.time_range.Contains(row.GetTime())) {
+      verdict_.ReportSafetyViolation("manifest", "part {} has {}, which is unsent or out of range",
+                                     id, DescribeRow(row));
+      return false;
+    }
+    event->part_ids.push_back(id);
+    committed.visible_events.push_back(event);
+    return true;
+  };
+  PartId failed_part;
+  const Status status = ScanParts({&visible_part, 1}, {}, std::nullopt, add_row, failed_part);
+  if (!status.ok()) verdict_.ReportSafetyViolation("manifest", "part {}: {}", id, status);
+  const auto [position, is_new] = parts_.emplace(id, std::move(committed));
+  if (!is_new) verdict_.ReportSafetyViolation("manifest", "part {} was committed twice", id);
+  return &position->second;
+}
+
+void ManifestChecker::CheckPartIsDurable(const CommittedPart& part,
+                                         const DurablePartsByReplica& disks) {
+  std::vector<std::string_view> holders;
+  size_t wiped_count = 0;
+  for (const auto& [server, durable_parts] : disks) {
+    const auto wipe = last_wipes_.find(server->GetName());
+    if (HasCopy(durable_parts, part)) {
+      holders.push_back(server->GetName());
+    } else if (wipe != last_wipes_.end() && part.version <= wipe->second.last_excused_version) {
+      ++wiped_count;
+    }
+  }
+  if (holders.empty() || holders.size() + wiped_count < kRequiredCopyCount) {
+    verdict_.ReportSafetyViolation("durability", "part {} of version {:#x} is durable only on [{}]",
+                                   part.entry.part.id, part.version, fmt::join(holders, " "));
+  }
+}
+
+ManifestChecker::DurablePartsByReplica ManifestChecker::ReadDisks(const ShardState& shard) {
+  DurablePartsByReplica disks;
+  for (const Server* replica : shard.replicas) {
+    disks.emplace_back(replica, FindDurableParts(replica->process.GetDisk()));
+  }
+  return disks;
+}
+
+std::optional<std::string> ManifestChecker::FindNodeDivergence(const Server& node) const {
+  const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
+  std::set<PartId> live_ids;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (!shard.HasReplicaOn(node)) continue;
+    for (const auto& [id, part] : shard.live_parts) {
+      if (!HasCopy(durable_parts, *part)) return fmt::format("lacks the live part {}", id);
+      live_ids.insert(id);
+    }
+  }
+  const StoredFiles files = ListStoredFiles(node.process.GetDisk());
+  for (const PartId id : files.part_ids) {
+    if (live_ids.contains(id)) continue;
+    return fmt::format("keeps the {} part {}", parts_.contains(id) ? "retired" : "uncommitted", id);
+  }
+  if (!files.temporary_paths.empty()) return "keeps " + files.temporary_paths.front();
+  if (files.segment_count > kMaxIdleSegmentCount) {
+    return fmt::format("keeps {} segments", files.segment_count);
+  }
+  return std::nullopt;
+}
+
+}  // namespace waybill

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "manifest/manifest.h"
+#include "simulation/cluster/disk_inspector.h"
+#include "simulation/cluster/event_model.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace waybill {
+
+// Follows the log with manifests of its own, and compares them with the disks and the model.
+class ManifestChecker {
+ public:
+  struct CommittedPart {
+    ManifestEntry entry;
+    LogIndex version = 0;
+    std::string bytes;
+    EventList visible_events;
+  };
+
+  struct ShardState {
+    bool HasReplicaOn(const Server& server) const;
+
+    ShardId id = 0;
+    HashRange hash_range;
+    std::vector<Server*> replicas;
+    std::map<PartId, const CommittedPart*> live_parts;
+  };
+
+  ManifestChecker(World& world, SimulatedCluster& cluster, EventModel& model, Verdict& verdict);
+
+  // Empty before Init.
+  const std::map<ShardId, ShardState>& GetShards() const { return shards_; }
+  const ShardState& GetShardForHash(uint64_t hash) const;
+
+  // Checks that each live part would survive a power loss on two replicas.
+  void CheckLivePartsAreDurable();
+  // Checks that two replicas durably hold each of events, which a write that began at start_time
+  // has just acknowledged. It can differ from the check above only after a wipe.
+  void CheckEventsAreDurable(const EventList& events, Duration start_time);
+
+  // Whether each shard on node would still be complete, and have at most one emptied replica.
+  bool CanWipeDisk(const Server& node);
+  // A rollback to older contents counts as a wipe.
+  void RecordDiskWipe(const Server& node);
+  // The live parts of node's shards of which every replica has an intact, durable copy.
+  std::vector<PartId> ListFullyReplicatedParts(const Server& node) const;
+
+  // Describes a live part that a replica lacks, or a file that no manifest explains.
+  std::optional<std::string> FindDivergence() const;
+
+ private:
+  struct DiskWipe {
+    Duration time;
+    // The node counts as a holder of parts up to this version. That ends with its registration.
+    LogIndex last_excused_version;
+    bool has_recovered = false;
+  };
+  using DurablePartsByReplica = std::vector<std::pair<const Server*, DurableParts>>;
+
+  void ApplyRecord(const LogAppend& append);
+  void ApplyShard(const proto::Shard& shard);
+  void ApplyProcess(const proto::Process& process, LogIndex index);
+  void ApplyEdit(ShardState& shard, const proto::ShardEdit& edit);
+  const CommittedPart* LoadPart(const ShardState& shard, const ManifestEntry& entry,
+                                LogIndex version, const DurablePartsByReplica& disks);
+  void CheckPartIsDurable(const CommittedPart& part, const DurablePartsByReplica& disks);
+  static DurablePartsByReplica ReadDisks(const ShardState& shard);
+  std::optional<std::string> FindNodeDivergence(const Server& node) const;
+
+  World& world_;
+  SimulatedCluster& cluster_;
+  EventModel& model_;
+  Verdict& verdict_;
+  std::map<NodeId, std::string> node_names_;
+  std::map<ShardId, ShardState> shards_;
+  std::map<PartId, CommittedPart> parts_;       // Live or not.
+  std::map<std::string, DiskWipe> last_wipes_;  // By node name.
+};
+
+}  // namespace waybill

@@ -1,0 +1,134 @@
+#include "simulation/cluster/scenario.h"
+
+#include <array>
+
+namespace waybill {
+namespace {
+
+constexpr double kFaultFreeProbability = 0.08;
+
+constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {"crash",
+                                                                       "power_loss",
+                                                                       "crash_inside_job",
+                                                                       "multiple_power_loss",
+                                                                       "total_power_loss",
+                                                                       "pause",
+                                                                       "link_cut",
+                                                                       "one_way_link_cut",
+                                                                       "isolation",
+                                                                       "partition",
+                                                                       "connection_reset",
+                                                                       "slow_disk",
+                                                                       "log_outage",
+                                                                       "log_disconnection",
+                                                                       "wall_clock_jump",
+                                                                       "disk_errors",
+                                                                       "full_disk",
+                                                                       "disk_wipe",
+                                                                       "disk_rollback",
+                                                                       "corruption"};
+
+// The limits are small, so that a few thousand events reach each of them.
+NodeOptions DrawNodeOptions(Random& random) {
+  NodeOptions options;
+  PartStoreOptions& store = options.store;
+  store.segment_bytes = random.DrawChoice({32 * kKiB, 64 * kKiB, 128 * kKiB});
+  store.max_segment_part_bytes = random.DrawChoice({2 * kKiB, 8 * kKiB, 16 * kKiB});
+  store.spill_delay = random.DrawChoice<Duration>({50ms, 500ms, 10s});
+  store.cache.byte_count = random.DrawChoice({1 * kKiB, 16 * kKiB, 64 * kMiB});
+  store.cache.open_file_count = random.DrawChoice<size_t>({2, 16, 4096});
+
+  WriteOptions& write = options.replica.write;
+  write.group_interval = random.DrawChoice<Duration>({1ms, 8ms, 30ms});
+  write.max_group_bytes = random.DrawChoice({2 * kKiB, 4 * kMiB});
+  write.max_inline_rows = random.DrawChoice<size_t>({4, 2000});
+
+  MergePolicy& merge = options.replica.merge;
+  merge.insert_merge_delay = random.DrawChoice<Duration>({100ms, 300ms, 1s});
+  merge.max_insert_merge_parts = random.DrawChoice<size_t>({4, 16, 256});
+  merge.fan_in = random.DrawChoice<size_t>({2, 3, 4, 8});
+  merge.idle_merge_delay = random.DrawChoice<Duration>({1s, 10min});
+  merge.target_part_bytes = random.DrawChoice({8 * kKiB, 32 * kKiB, 128 * kMiB});
+  merge.min_day_row_count = random.DrawChoice<uint64_t>({8, 64, 4096});
+  options.replica.fetch_chunk_bytes = random.DrawChoice({1 * kKiB, 8 * kKiB, 1 * kMiB});
+  return options;
+}
+
+WorkloadOptions DrawWorkloadOptions(Random& random) {
+  return {.duration = random.DrawDuration({2s, 6s}),
+          .mean_write_interval = random.DrawChoice<Duration>({15ms, 40ms, 100ms}),
+          .mean_read_interval = random.DrawChoice<Duration>({15ms, 50ms}),
+          .shipment_count = random.DrawChoice<size_t>({8, 40, 200}),
+          .max_batch_size = random.DrawChoice<size_t>({3, 10, 30}),
+          .resend_probability = random.DrawChoice({0.02, 0.15, 0.4}),
+          .concurrent_retry_probability = random.DrawChoice({0.0, 0.1, 0.5})};
+}
+
+FaultOptions DrawFaultOptions(Random& random, const Scenario& scenario) {
+  FaultOptions options{.network = scenario.network, .log = scenario.log};
+  if (random.DrawBool(kFaultFreeProbability)) return options;
+
+  const double kind_probability = random.DrawChoice({0.15, 0.3, 0.7});
+  while (options.kinds.empty()) {
+    for (size_t index = 0; index < kFaultKindCount; ++index) {
+      if (random.DrawBool(kind_probability)) options.kinds.push_back(FaultKind(index));
+    }
+  }
+  // Undetected corruption on one replica and a lost disk on another would be a double fault.
+  if (options.kinds.back() == FaultKind::kCorruption) {
+    std::erase(options.kinds, FaultKind::kDiskWipe);
+    std::erase(options.kinds, FaultKind::kDiskRollback);
+  }
+  options.mean_interval = random.DrawChoice<Duration>({60ms, 200ms, 600ms});
+  options.max_duration = random.DrawChoice<Duration>({100ms, 600ms, 3s});
+  options.starts_before_init = random.DrawBool(0.2);
+  options.has_quorum_loss_phase = random.DrawBool(0.25);
+  options.network.long_latency_probability = random.DrawChoice({0.0, 0.0, 0.001, 0.01});
+  options.network.reset_probability = random.DrawChoice({0.0, 0.0, 0.0005, 0.005});
+  options.workers.long_job_delay_probability = random.DrawChoice({0.0, 0.005, 0.05});
+  options.log.stale_read_probability = random.DrawChoice({0.0, 0.1, 0.7});
+  options.log.append_timeout_probability = random.DrawChoice({0.0, 0.0, 0.003, 0.02});
+  return options;
+}
+
+}  // namespace
+
+std::string_view GetFaultName(FaultKind kind) { return kFaultNames.at(size_t(kind)); }
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario;
+  scenario.shard_count = random.DrawInteger(1, 3);
+  scenario.node_count = random.DrawInteger(3, int64_t(3 * scenario.shard_count + 1));
+  scenario.node_count = std::min<size_t>(scenario.node_count, 9);
+  scenario.node = DrawNodeOptions(random);
+  scenario.coordinator.checkpoint_interval_records = random.DrawChoice<uint64_t>({8, 50, 2000});
+  scenario.coordinator.retained_edits_per_shard = random.DrawChoice<size_t>({2, 16, 8192});
+  scenario.network.latency.max = random.DrawChoice<Duration>({200us, 3ms});
+  scenario.network.fragmentation_probability = random.DrawChoice({0.0, 0.05, 0.3});
+  scenario.network.socket_buffer_bytes = random.DrawChoice({8 * kKiB, 256 * kKiB});
+  scenario.log.latency.max = random.DrawChoice<Duration>({1ms, 5ms});
+  scenario.log.max_records_per_read = random.DrawChoice<size_t>({16, 256});
+  scenario.disk.would_block_probability = random.DrawChoice({0.0, 0.1, 1.0});
+  scenario.workload = DrawWorkloadOptions(random);
+  scenario.faults = DrawFaultOptions(random, scenario);
+  return scenario;
+}
+
+std::string DescribeScenario(const Scenario& scenario) {
+  std::vector<std::string_view> fault_names;
+  fault_names.reserve(scenario.faults.kinds.size());
+  for (const FaultKind kind : scenario.faults.kinds) fault_names.push_back(GetFaultName(kind));
+  const PartStoreOptions& store = scenario.node.store;
+  const MergePolicy& merge = scenario.node.replica.merge;
+  return fmt::format(
+      "shard_count={} node_count={} segment_bytes={} max_segment_part_bytes={} spill_delay_ms={} "
+      "insert_merge_delay_ms={} fan_in={} target_part_bytes={} min_day_row_count={} "
+      "checkpoint_interval_records={} retained_edits_per_shard={} faults=[{}]",
+      scenario.shard_count, scenario.node_count, store.segment_bytes, store.max_segment_part_bytes,
+      store.spill_delay / 1ms, merge.insert_merge_delay / 1ms, merge.fan_in,
+      merge.target_part_bytes, merge.min_day_row_count,
+      scenario.coordinator.checkpoint_interval_records,
+      scenario.coordinator.retained_edits_per_shard, fmt::join(fault_names, " "));
+}
+
+}  // namespace waybill

@@ -1,0 +1,81 @@
+// Everything that a seed chooses before the cluster starts.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "node/node.h"
+#include "simulation/world/simulated_log.h"
+
+namespace waybill {
+
+enum class FaultKind : uint8_t {
+  kCrash,
+  kPowerLoss,
+  kCrashInsideJob,
+  kMultiplePowerLoss,
+  kTotalPowerLoss,
+  kPause,
+  kLinkCut,
+  kOneWayLinkCut,
+  kIsolation,
+  kPartition,
+  kConnectionReset,
+  kSlowDisk,
+  kLogOutage,
+  kLogDisconnection,
+  kWallClockJump,
+  kDiskErrors,
+  kFullDisk,
+  kDiskWipe,
+  kDiskRollback,
+  kCorruption,
+};
+inline constexpr size_t kFaultKindCount = size_t(FaultKind::kCorruption) + 1;
+
+std::string_view GetFaultName(FaultKind kind);
+
+struct FaultOptions {
+  // A random subset, so that no kind always masks another. Empty in a run without faults.
+  std::vector<FaultKind> kinds;
+  Duration mean_interval{};
+  Duration max_duration{};
+  bool starts_before_init = false;
+  bool has_quorum_loss_phase = false;
+  // These apply for as long as faults are injected.
+  NetworkOptions network;
+  WorkerOptions workers;
+  LogOptions log;
+};
+
+struct WorkloadOptions {
+  Duration duration{};
+  Duration mean_write_interval{};
+  Duration mean_read_interval{};
+  size_t shipment_count = 0;
+  size_t max_batch_size = 0;
+  double resend_probability = 0;  // For each event of a batch.
+  // For each batch: it is also sent through a second node, without waiting for the first.
+  double concurrent_retry_probability = 0;
+};
+
+struct Scenario {
+  bool HasFaults() const { return !faults.kinds.empty(); }
+
+  size_t shard_count = 0;
+  size_t node_count = 0;
+  // Without names and addresses.
+  NodeOptions node;
+  CoordinatorOptions coordinator;
+  NetworkOptions network;
+  LogOptions log;
+  DiskOptions disk;
+  WorkloadOptions workload;
+  FaultOptions faults;
+};
+
+Scenario DrawScenario(Random& random);
+std::string DescribeScenario(const Scenario& scenario);
+
+}  // namespace waybill

@@ -1,0 +1,146 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include "coordinator/coordinator_client.h"
+#include "simulation/cluster/disk_inspector.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kCoordinatorCount = 3;
+constexpr size_t kRackCount = 3;
+
+std::string GetAddress(const Server& server) { return server.GetName() + ":7000"; }
+
+bool IsInjectedDiskError(const Status& error) {
+  return GetMessage(error).find(SimulatedDisk::kIoErrorMessage) != std::string_view::npos ||
+         GetMessage(error).find(SimulatedDisk::kFullMessage) != std::string_view::npos;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(World& world, const Scenario& scenario, Verdict& verdict)
+    : world_(world),
+      scenario_(scenario),
+      verdict_(verdict),
+      client_process_(world.AddProcess("client")),
+      log_store_(world) {
+  world.GetNetworkOptions() = scenario.network;
+  log_store_.GetOptions() = scenario.log;
+  for (size_t index = 0; index < kCoordinatorCount; ++index) {
+    Server& server = AddServer("coordinator", index);
+    server.log = std::make_unique<SimulatedLog>(log_store_, server.process);
+    coordinators_.push_back(&server);
+  }
+  for (size_t index = 0; index < scenario.node_count; ++index) {
+    nodes_.push_back(&AddServer("node", index));
+  }
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  crash_observer_ = nullptr;
+  for (Server& server : servers_) server.process.Crash();
+}
+
+Server& SimulatedCluster::GetNode(std::string_view name) const {
+  const auto node = std::ranges::find(nodes_, name, &Server::GetName);
+  WAYBILL_CHECK(node != nodes_.end());
+  return **node;
+}
+
+void SimulatedCluster::StartServer(Server& server) {
+  if (server.IsRunning()) return;
+  spdlog::info("starting {}", server.GetName());
+  Runtime& runtime = server.process.GetRuntime();
+  const auto on_fatal_error = [this, &server](const Status& error) {
+    HandleFatalError(server, error);
+  };
+  Status status;
+  if (server.IsNode()) {
+    NodeOptions options = scenario_.node;
+    options.name = server.GetName();
+    options.rack = server.rack;
+    options.data_directory = kDataDirectory;
+    options.rpc_listen_address = options.rpc_advertised_address = GetAddress(server);
+    options.coordinator_addresses = GetCoordinatorAddresses();
+    server.node = std::make_unique<Node>(runtime, std::move(options), on_fatal_error);
+    status = server.node->Start();
+  } else {
+    CoordinatorOptions options = scenario_.coordinator;
+    options.name = server.GetName();
+    options.rack = server.rack;
+    options.listen_address = options.advertised_address = GetAddress(server);
+    server.coordinator =
+        std::make_unique<Coordinator>(runtime, *server.log, std::move(options), on_fatal_error);
+    status = server.coordinator->Start();
+  }
+  if (!status.ok()) HandleFatalError(server, status);
+}
+
+Task<> SimulatedCluster::InitializeCluster() {
+  proto::InitRequest request;
+  request.set_cluster_id(world_.GetRandom().DrawBits() | 1);
+  request.set_shard_count(scenario_.shard_count);
+  for (const Server* node : nodes_) {
+    proto::Process& process = *request.add_nodes();
+    process.set_name(node->GetName());
+    process.set_rack(node->rack);
+  }
+  Runtime& runtime = client_process_.GetRuntime();
+  RpcClient rpc(runtime);
+  CoordinatorClient coordinators(runtime, rpc, GetCoordinatorAddresses());
+  while (true) {
+    const Status status = (co_await coordinators.Call(kInitMethod, request)).status();
+    if (status.ok()) co_return;
+    if (!IsRetryable(status)) verdict_.ReportLivenessViolation("init", "{}", status);
+    co_await SleepFor(runtime.clock, 50ms);
+  }
+}
+
+std::vector<std::string> SimulatedCluster::ListUnreadyNodes() const {
+  std::vector<std::string> names;
+  for (const Server* server : nodes_) {
+    if (!server->IsRunning() || !server->node->IsReady()) names.push_back(server->GetName());
+  }
+  return names;
+}
+
+Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
+  servers_.push_back({.process = world_.AddProcess(fmt::format("{}{}", role, index)),
+                      .rack = fmt::format("rack{}", index % kRackCount)});
+  Server& server = servers_.back();
+  server.process.GetDisk().GetOptions() = scenario_.disk;
+  server.process.SetWallClockError(world_.GetRandom().DrawDuration({-2s, 2s}));
+  server.process.SetCrashHandler([this, &server] {
+    spdlog::info("{} is down", server.GetName());
+    server.client_requests->CancelTasks();
+    server.node.reset();
+    server.coordinator.reset();
+    if (crash_observer_) crash_observer_(server);
+  });
+  return server;
+}
+
+std::vector<std::string> SimulatedCluster::GetCoordinatorAddresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(coordinators_.size());
+  for (const Server* server : coordinators_) addresses.push_back(GetAddress(*server));
+  return addresses;
+}
+
+void SimulatedCluster::HandleFatalError(Server& server, const Status& error) {
+  // A halted process sees only errors, and in reality no longer exists.
+  if (server.process.IsHalted()) return;
+  if (!IsInjectedDiskError(error)) {
+    verdict_.ReportLivenessViolation("fatal error", "{}: {}", server.GetName(), error);
+    return;
+  }
+  spdlog::info("{} exits: {}", server.GetName(), error);
+  world_.IncrementCounter("process.exit_on_disk_error");
+  // A real process also handles a few more events before it exits.
+  world_.ScheduleAfter(world_.GetRandom().DrawDuration({0ms, 2ms}), [this, &server] {
+    server.process.Crash();
+    if (!crash_observer_) StartServer(server);
+  });
+}
+
+}  // namespace waybill

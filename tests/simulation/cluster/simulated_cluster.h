@@ -1,0 +1,95 @@
+// The production coordinators and nodes, each in a simulated process.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "simulation/cluster/scenario.h"
+#include "simulation/cluster/verdict.h"
+
+namespace waybill {
+
+struct Server {
+  const std::string& GetName() const { return process.GetName(); }
+  bool IsNode() const { return log == nullptr; }
+  bool IsRunning() const { return node != nullptr || coordinator != nullptr; }
+
+  SimulatedProcess& process;
+  std::string rack;
+  std::unique_ptr<SimulatedLog> log;  // Only for a coordinator.
+  std::unique_ptr<Coordinator> coordinator;
+  std::unique_ptr<Node> node;
+  std::unique_ptr<TaskScope> client_requests = std::make_unique<TaskScope>();
+};
+
+class SimulatedCluster {
+ public:
+  SimulatedCluster(World& world, const Scenario& scenario, Verdict& verdict);
+  ~SimulatedCluster();
+
+  std::deque<Server>& GetServers() { return servers_; }
+  const std::vector<Server*>& GetNodes() const { return nodes_; }
+  const std::vector<Server*>& GetCoordinators() const { return coordinators_; }
+  Server& GetNode(std::string_view name) const;
+  SimulatedLogStore& GetLogStore() { return log_store_; }
+  // The clock of the clients and the operator, which no fault affects.
+  Clock& GetClientClock() { return client_process_.GetRuntime().clock; }
+
+  // Has no effect on a running server.
+  void StartServer(Server& server);
+  // Called during each crash, after the server's objects are destroyed.
+  void SetCrashObserver(std::function<void(Server&)> observer) {
+    crash_observer_ = std::move(observer);
+  }
+  // Repeats the Init request until it succeeds.
+  Task<> InitializeCluster();
+  std::vector<std::string> ListUnreadyNodes() const;
+
+  // Runs request(router) in the process of server. The result is empty if the server is down or
+  // crashes first.
+  template <typename Result>
+  static Task<std::optional<Result>> CallRouter(Server& server,
+                                                std::function<Task<Result>(Router&)> request) {
+    const Future<std::optional<Result>> result;
+    auto reply = std::make_unique<PendingReply<Result>>(result);
+    if (server.IsRunning()) {
+      server.process.PostEvent(
+          [&server, request = std::move(request), reply = std::move(reply)]() mutable {
+            server.client_requests->Spawn(
+                SendReply(request(server.node->GetRouter()), std::move(reply)));
+          });
+    }
+    return result.TakeValue();
+  }
+
+ private:
+  // Reports a lost outcome if it is destroyed without a result.
+  template <typename Result>
+  struct PendingReply {
+    explicit PendingReply(Future<std::optional<Result>> future) : result(std::move(future)) {}
+    ~PendingReply() { result.SetValue(std::nullopt); }
+    Future<std::optional<Result>> result;
+  };
+
+  template <typename Result>
+  static Task<> SendReply(Task<Result> task, std::unique_ptr<PendingReply<Result>> reply) {
+    reply->result.SetValue(co_await task);
+  }
+
+  Server& AddServer(std::string_view role, size_t index);
+  std::vector<std::string> GetCoordinatorAddresses() const;
+  void HandleFatalError(Server& server, const Status& error);
+
+  World& world_;
+  const Scenario& scenario_;
+  Verdict& verdict_;
+  SimulatedProcess& client_process_;
+  SimulatedLogStore log_store_;
+  std::function<void(Server&)> crash_observer_;
+  std::deque<Server> servers_;
+  std::vector<Server*> nodes_;
+  std::vector<Server*> coordinators_;
+};
+
+}  // namespace waybill

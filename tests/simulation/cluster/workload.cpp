@@ -1,0 +1,252 @@
+#include "simulation/cluster/workload.h"
+
+#include <set>
+
+namespace waybill {
+namespace {
+
+// A request that takes longer, including any pause of its node, is unbounded.
+constexpr Duration kMaxRequestDuration = 20s;
+constexpr DurationRange kRetryDelay = {1ms, 300ms};
+constexpr int kMaxReadAttemptCount = 2;
+
+}  // namespace
+
+Workload::Workload(World& world, const Scenario& scenario, SimulatedCluster& cluster,
+                   EventModel& model, ManifestChecker& manifest_checker, Verdict& verdict)
+    : world_(world),
+      random_(world.GetRandom()),
+      scenario_(scenario),
+      cluster_(cluster),
+      model_(model),
+      manifest_checker_(manifest_checker),
+      verdict_(verdict),
+      generator_(world, scenario.workload, model) {}
+
+void Workload::StartClients() {
+  clients_.Spawn(RunClient(scenario_.workload.mean_write_interval, &Workload::RunRandomWrite));
+  clients_.Spawn(RunClient(scenario_.workload.mean_read_interval, &Workload::RunRandomRead));
+}
+
+Task<EventList> Workload::WriteBatch(Server& node, EventList batch) {
+  std::string rows;
+  for (const ModelEvent* event : batch) rows += event->bytes;
+  const Duration start_time = world_.GetElapsedTime();
+  spdlog::debug("client: writing {} events through {}", batch.size(), node.GetName());
+  const std::optional<WriteResult> result = co_await SimulatedCluster::CallRouter<WriteResult>(
+      node, [rows = std::move(rows)](Router& router) { return router.WriteRows(rows); });
+  if (!result) {
+    world_.IncrementCounter("write.outcome_lost");
+    co_return batch;
+  }
+  CheckOutcome("write", node, result->error, start_time);
+  co_return RecordWriteResult(batch, *result, start_time);
+}
+
+Task<EventList> Workload::WriteWithRetries(Server* node, EventList batch, Duration retry_window) {
+  const Duration deadline = world_.GetElapsedTime() + retry_window;
+  while (true) {
+    batch = co_await WriteBatch(SelectNode(node), std::move(batch));
+    if (batch.empty() || world_.GetElapsedTime() >= deadline) co_return batch;
+    co_await SleepFor(cluster_.GetClientClock(), random_.DrawDuration(kRetryDelay));
+  }
+}
+
+Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
+  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "export");
+  proto::ExportRequest request;
+  *request.mutable_options() = options;
+  while (!verdict_.GetViolation()) {
+    const auto page = co_await SendRead<proto::ExportResponse>(
+        "export", node, [request](Router& router) { return router.ReadExportPage(request); });
+    if (!page) break;
+    checker.CheckPage(model_.GetOrderedEvents(), false, page->rows(), !page->has_next());
+    if (!page->has_next()) co_return true;
+    request = page->next();
+  }
+  co_return false;
+}
+
+Task<> Workload::RunClient(Duration mean_interval, Task<> (Workload::*make_request)()) {
+  while (true) {
+    co_await SleepFor(cluster_.GetClientClock(), random_.DrawDuration({1us, 2 * mean_interval}));
+    requests_.Spawn((this->*make_request)());
+  }
+}
+
+Task<> Workload::RunRandomWrite() {
+  EventList batch = generator_.DrawBatch();
+  if (random_.DrawBool(scenario_.workload.concurrent_retry_probability)) {
+    const auto max_delay = random_.DrawChoice<Duration>({1ms, 20ms, 300ms});
+    requests_.Spawn(WriteAndReadBack(batch, random_.DrawDuration({1us, max_delay})));
+  }
+  return WriteAndReadBack(std::move(batch), 1us);
+}
+
+Task<> Workload::RunRandomRead() {
+  proto::ReadOptions options = DrawReadOptions();
+  if (random_.DrawBool(0.6)) {
+    co_await ReadTimeline(generator_.DrawShipmentId(), std::move(options));
+  } else if (random_.DrawBool(0.6)) {
+    co_await ReadLatestRows(std::move(options));
+  } else if (random_.DrawBool(0.8)) {
+    co_await CountRows(std::move(options));
+  } else {
+    co_await ExportEvents(nullptr, std::move(options));
+  }
+}
+
+Task<> Workload::WriteAndReadBack(EventList batch, Duration delay) {
+  co_await SleepFor(cluster_.GetClientClock(), delay);
+  const ModelEvent& event = *random_.DrawElement(batch);
+  co_await WriteWithRetries(nullptr, batch, random_.DrawChoice<Duration>({0s, 500ms, 2s}));
+  if (event.acknowledgements.empty() || random_.DrawBool(0.5)) co_return;
+
+  // The earliest instant at which each kind of read must see the write.
+  proto::ReadOptions options;
+  Duration read_delay = 1us;
+  if (random_.DrawBool(0.5)) {
+    options.set_token_index(event.acknowledgements.back().token_index);
+    options.set_consistency(
+        random_.DrawChoice({proto::CONSISTENCY_BOUNDED, proto::CONSISTENCY_STALE}));
+  } else if (random_.DrawBool(0.6)) {
+    options.set_consistency(proto::CONSISTENCY_STRONG);
+  } else {
+    read_delay += 1s;
+  }
+  co_await SleepFor(cluster_.GetClientClock(), read_delay);
+  co_await ReadTimeline(std::string(event.GetRow().GetShipmentId()), std::move(options));
+}
+
+Task<> Workload::ReadTimeline(std::string shipment_id, proto::ReadOptions options) {
+  const OrderedEvents& scope = model_.GetShipmentEvents(shipment_id);
+  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(),
+                      "timeline of " + shipment_id);
+  proto::TimelineRequest request;
+  *request.mutable_options() = options;
+  request.set_shipment_id(shipment_id);
+  request.set_is_descending(random_.DrawBool(0.5));
+  request.set_limit(random_.DrawBool(0.7) ? 1000 : 1 + scope.size() / random_.DrawInteger(1, 4));
+  while (true) {
+    const auto page = co_await SendRead<proto::TimelineResponse>(
+        "timeline", nullptr, [request](Router& router) { return router.ReadTimeline(request); });
+    if (!page) co_return;
+    checker.CheckPage(scope, request.is_descending(), page->rows(), !page->has_more());
+    if (verdict_.GetViolation()) co_return;
+    const std::vector<RowView> rows = SplitRows(page->rows());
+    if (rows.size() > request.limit() || (rows.empty() && page->has_more())) {
+      verdict_.ReportSafetyViolation("read limit", "a page of {} has {} rows; limit is {}",
+                                     shipment_id, rows.size(), request.limit());
+      co_return;
+    }
+    if (!page->has_more()) co_return;
+    world_.IncrementCounter("timeline.next_page");
+    const Fingerprint tie_breaker = rows.back().ComputeTieBreaker();
+    request.mutable_after()->set_time_us(rows.back().GetTime());
+    request.mutable_after()->set_tie_breaker_high(tie_breaker.high);
+    request.mutable_after()->set_tie_breaker_low(tie_breaker.low);
+  }
+}
+
+Task<> Workload::ReadLatestRows(proto::ReadOptions options) {
+  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "latest");
+  std::set<std::string> unique_ids;
+  for (int64_t count = random_.DrawInteger(1, 6); count > 0; --count) {
+    unique_ids.insert(generator_.DrawShipmentId());
+  }
+  proto::LatestRequest request;
+  *request.mutable_options() = options;
+  request.mutable_shipment_ids()->Add(unique_ids.begin(), unique_ids.end());
+  const auto rows = co_await SendRead<std::string>(
+      "latest", nullptr, [request](Router& router) { return router.ReadLatestRows(request); });
+  if (rows) checker.CheckLatestRows({unique_ids.begin(), unique_ids.end()}, *rows);
+}
+
+Task<> Workload::CountRows(proto::ReadOptions options) {
+  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "count");
+  const auto row_count = co_await SendRead<uint64_t>(
+      "count", nullptr, [options](Router& router) { return router.CountRows(options); });
+  if (row_count) checker.CheckCount(*row_count);
+}
+
+template <typename Response>
+Task<std::optional<Response>> Workload::SendRead(
+    std::string name, Server* node, std::function<Task<StatusOr<Response>>(Router&)> request) {
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    Server& selected_node = SelectNode(node);
+    const Duration start_time = world_.GetElapsedTime();
+    auto response = co_await SimulatedCluster::CallRouter(selected_node, request);
+    if (!response) continue;
+    CheckOutcome(name, selected_node, response->status(), start_time);
+    if (response->ok()) co_return *std::move(*response);
+  }
+  co_return std::nullopt;
+}
+
+EventList Workload::RecordWriteResult(const EventList& batch, const WriteResult& result,
+                                      Duration start_time) {
+  EventList saved_events;
+  EventList unsaved_events;
+  for (uint32_t index = 0; index < batch.size(); ++index) {
+    const bool is_unsaved = std::ranges::binary_search(result.unsaved_indexes, index);
+    (is_unsaved ? unsaved_events : saved_events).push_back(batch[index]);
+  }
+  if (result.inserted_count + result.duplicate_count != saved_events.size() ||
+      result.unsaved_indexes.size() != unsaved_events.size() ||
+      result.error.ok() != unsaved_events.empty()) {
+    verdict_.ReportSafetyViolation(
+        "write result", "a batch of {} got inserted_count {}, duplicate_count {}, unsaved [{}]: {}",
+        batch.size(), result.inserted_count, result.duplicate_count,
+        fmt::join(result.unsaved_indexes, " "), result.error);
+  }
+  for (ModelEvent* event : saved_events) {
+    if (!event->IsCommitted() || event->commit_version > result.token_index) {
+      verdict_.ReportSafetyViolation("acknowledgement", "token_index {:#x} does not cover {}",
+                                     result.token_index, event->Describe());
+    }
+    event->acknowledgements.push_back({world_.GetElapsedTime(), result.token_index});
+  }
+  manifest_checker_.CheckEventsAreDurable(saved_events, start_time);
+  if (!saved_events.empty()) tokens_.push_back(result.token_index);
+  if (!saved_events.empty() && !unsaved_events.empty()) world_.IncrementCounter("write.partial");
+  inserted_count_ += result.inserted_count;
+  world_.IncrementCounter("event.inserted", result.inserted_count);
+  world_.IncrementCounter("event.duplicate", result.duplicate_count);
+  return unsaved_events;
+}
+
+void Workload::CheckOutcome(std::string_view name, const Server& node, const Status& status,
+                            Duration start_time) {
+  const Duration duration = world_.GetElapsedTime() - start_time;
+  spdlog::debug("client: {} through {} took {} us: {}", name, node.GetName(), duration / 1us,
+                status.ToString());
+  world_.IncrementCounter(fmt::format("{}.{}", name, status.ok() ? "succeeded" : "refused"));
+  if (!status.ok() && (!IsRetryable(status) || !scenario_.HasFaults())) {
+    verdict_.ReportLivenessViolation("request error", "{} through {}: {}", name, node.GetName(),
+                                     status.ToString());
+  }
+  if (duration > kMaxRequestDuration) {
+    verdict_.ReportLivenessViolation("request duration", "{} through {} took {} ms", name,
+                                     node.GetName(), duration / 1ms);
+  }
+}
+
+Server& Workload::SelectNode(Server* node) {
+  if (node != nullptr) return *node;
+  std::vector<Server*> running_nodes = cluster_.GetNodes();
+  std::erase_if(running_nodes, [](const Server* server) { return !server->IsRunning(); });
+  return *random_.DrawElement(running_nodes.empty() ? cluster_.GetNodes() : running_nodes);
+}
+
+proto::ReadOptions Workload::DrawReadOptions() {
+  proto::ReadOptions options;
+  options.set_consistency(random_.DrawChoice(
+      {proto::CONSISTENCY_BOUNDED, proto::CONSISTENCY_STRONG, proto::CONSISTENCY_STALE}));
+  if (!tokens_.empty() && random_.DrawBool(0.4)) {
+    options.set_token_index(random_.DrawBool(0.7) ? tokens_.back() : random_.DrawElement(tokens_));
+  }
+  if (random_.DrawBool(0.3)) ToProto(generator_.DrawTimeRange(), options.mutable_time_range());
+  return options;
+}
+
+}  // namespace waybill

@@ -1,0 +1,65 @@
+// The clients: they write and read through random nodes, and check every answer.
+#pragma once
+
+#include "simulation/cluster/event_generator.h"
+#include "simulation/cluster/manifest_checker.h"
+#include "simulation/cluster/read_checker.h"
+
+namespace waybill {
+
+class Workload {
+ public:
+  Workload(World& world, const Scenario& scenario, SimulatedCluster& cluster, EventModel& model,
+           ManifestChecker& manifest_checker, Verdict& verdict);
+
+  // Starts requests at random intervals, whether or not the earlier ones have finished.
+  void StartClients();
+  void StopClients() { clients_.CancelTasks(); }
+  bool IsIdle() const { return requests_.IsEmpty(); }
+
+  EventGenerator& GetGenerator() { return generator_; }
+  uint64_t GetInsertedCount() const { return inserted_count_; }
+
+  // Sends batch once, and returns the events that were not acknowledged.
+  Task<EventList> WriteBatch(Server& node, EventList batch);
+  // Resends the unacknowledged events until none is left or retry_window has passed, and returns
+  // those left. Each attempt goes through node, or through a random one if it is null.
+  Task<EventList> WriteWithRetries(Server* node, EventList batch, Duration retry_window);
+  // Returns whether it reached the last page. node is as above.
+  Task<bool> ExportEvents(Server* node, proto::ReadOptions options);
+
+ private:
+  Task<> RunClient(Duration mean_interval, Task<> (Workload::*make_request)());
+  Task<> RunRandomWrite();
+  Task<> RunRandomRead();
+  Task<> WriteAndReadBack(EventList batch, Duration delay);
+  Task<> ReadTimeline(std::string shipment_id, proto::ReadOptions options);
+  Task<> ReadLatestRows(proto::ReadOptions options);
+  Task<> CountRows(proto::ReadOptions options);
+
+  // Sends request with a few retries. The result is empty if they all fail.
+  template <typename Response>
+  Task<std::optional<Response>> SendRead(std::string name, Server* node,
+                                         std::function<Task<StatusOr<Response>>(Router&)> request);
+  EventList RecordWriteResult(const EventList& batch, const WriteResult& result,
+                              Duration start_time);
+  void CheckOutcome(std::string_view name, const Server& node, const Status& status,
+                    Duration start_time);
+  Server& SelectNode(Server* node);
+  proto::ReadOptions DrawReadOptions();
+
+  World& world_;
+  Random& random_;
+  const Scenario& scenario_;
+  SimulatedCluster& cluster_;
+  EventModel& model_;
+  ManifestChecker& manifest_checker_;
+  Verdict& verdict_;
+  EventGenerator generator_;
+  std::vector<LogIndex> tokens_;
+  uint64_t inserted_count_ = 0;
+  TaskScope requests_;
+  TaskScope clients_;
+};
+
+}  // namespace waybill

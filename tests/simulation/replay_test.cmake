@@ -1,0 +1,23 @@
+# Fails unless two runs of SIMULATOR print the same log and trace hash for the same seeds, another
+# run without the log has that hash too, and other seeds have a different one.
+function(run_simulator prefix)
+  execute_process(COMMAND ${SIMULATOR} ${ARGN} OUTPUT_VARIABLE output)
+  if(NOT output MATCHES "trace hash ([0-9a-f]+)\n$")
+    message(FATAL_ERROR "${SIMULATOR} printed no trace hash for the arguments ${ARGN}")
+  endif()
+  set(${prefix}_hash ${CMAKE_MATCH_1} PARENT_SCOPE)
+  string(SHA256 output_digest "${output}")
+  set(${prefix}_output_digest ${output_digest} PARENT_SCOPE)
+endfunction()
+
+run_simulator(first --seed 1 --seeds 40 --verbose)
+run_simulator(second --seed 1 --seeds 40 --verbose)
+run_simulator(quiet --seed 1 --seeds 40)
+run_simulator(other --seed 41)
+if(NOT first_hash STREQUAL second_hash OR NOT first_hash STREQUAL quiet_hash)
+  message(FATAL_ERROR "equal seeds gave the trace hashes ${first_hash}, ${second_hash} and ${quiet_hash}")
+elseif(NOT first_output_digest STREQUAL second_output_digest)
+  message(FATAL_ERROR "equal seeds gave different logs")
+elseif(first_hash STREQUAL other_hash)
+  message(FATAL_ERROR "different seeds gave the same trace hash ${first_hash}")
+endif()
