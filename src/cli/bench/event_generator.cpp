@@ -25,18 +25,18 @@ struct JourneyStep {
   std::string_view description;
 };
 constexpr std::array<JourneyStep, EventGenerator::kEventsPerShipment> kJourney = {{
-    {"label_created", "Sender booked the shipment"},
-    {"picked_up", "Collected from the sender"},
-    {"arrived", "Unloaded at the origin depot"},
-    {"sorted", "Sorted for the line haul"},
-    {"departed", "Left the origin depot"},
-    {"in_transit", "On the way to the next hub"},
-    {"arrived", "Unloaded at the transit hub"},
-    {"customs_cleared", "Released by customs"},
-    {"departed", "Left the transit hub"},
-    {"arrived", "Unloaded at the local depot"},
-    {"out_for_delivery", "Loaded on the delivery van"},
-    {"delivered", "Handed to the recipient"},
+    {"label_created", "Booked"},
+    {"picked_up", "Collected"},
+    {"arrived", "At origin"},
+    {"sorted", "Hub scan"},
+    {"departed", "Left origin"},
+    {"in_transit", "En route"},
+    {"arrived", "At hub"},
+    {"customs_cleared", "Duty paid"},
+    {"departed", "Left hub"},
+    {"arrived", "At local depot"},
+    {"out_for_delivery", "With courier"},
+    {"delivered", "Signed for"},
 }};
 
 struct City {

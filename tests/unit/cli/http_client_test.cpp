@@ -1,0 +1,201 @@
+#include "cli/http_client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "simulation/world/world.h"
+
+namespace waybill {
+namespace {
+
+using testing::HasSubstr;
+
+std::string FormatResponse(int status_code, std::string_view body) {
+  return fmt::format("HTTP/1.1 {} X\r\nContent-Length: {}\r\n\r\n{}", status_code, body.size(),
+                     body);
+}
+
+// Sends response whenever the received bytes end with the end of a header or with "END".
+class ScriptedServer {
+ public:
+  ScriptedServer(World& world, const std::string& name) : process(world.AddProcess(name)) {
+    const auto accept = [this](std::unique_ptr<Connection> connection) {
+      sessions.emplace_back(*this, std::move(connection));
+    };
+    listener = process.GetRuntime().network.Listen(name + ":80", accept).value();
+  }
+
+  struct Session : ConnectionHandler {
+    Session(ScriptedServer& owner, std::unique_ptr<Connection> accepted)
+        : server(owner), connection(std::move(accepted)) {
+      connection->SetHandler(this);
+    }
+    void HandleData(std::string_view bytes) override {
+      input += bytes;
+      if (!input.ends_with(input.starts_with("GET") ? "\r\n\r\n" : "END")) return;
+      server.requests.push_back(std::exchange(input, {}));
+      connection->SendBytes(server.response);
+      if (server.should_close) connection.reset();
+    }
+    void HandleClose(const Status&) override { connection.reset(); }
+
+    ScriptedServer& server;
+    std::unique_ptr<Connection> connection;
+    std::string input;
+  };
+
+  SimulatedProcess& process;
+  std::string response = FormatResponse(200, "ok");
+  bool should_close = false;
+  std::vector<std::string> requests;
+  std::list<Session> sessions;
+  std::unique_ptr<Listener> listener;
+};
+
+class HttpClientTest : public testing::Test {
+ protected:
+  HttpClientTest() { world_.GetNetworkOptions().fragmentation_probability = 0.8; }
+
+  void CreateClient(std::vector<std::string> endpoints) {
+    client_ = HttpClient::Create(runtime_, {.endpoints = std::move(endpoints),
+                                            .attempt_timeout = 200ms,
+                                            .total_timeout = 2s,
+                                            .on_retry = [this](const Status&) { ++retry_count_; }})
+                  .value();
+  }
+  StatusOr<std::string> FetchBody(HttpRequest request = {.target = "/"}) {
+    return world_.RunTask(client_->FetchBody(std::move(request)));
+  }
+  StatusOr<std::string> StreamBody(const Status& callback_status = OkStatus()) {
+    return FetchBody({.target = "/", .on_body = [this, callback_status](std::string_view bytes) {
+                        streamed_ += bytes;
+                        return callback_status;
+                      }});
+  }
+
+  World world_;
+  ScriptedServer first_{world_, "first"};
+  ScriptedServer second_{world_, "second"};
+  SimulatedProcess& process_ = world_.AddProcess("client");
+  Runtime& runtime_ = process_.GetRuntime();
+  std::unique_ptr<HttpClient> client_;
+  int retry_count_ = 0;
+  std::string streamed_;
+};
+
+constexpr std::string_view kChunkedPrefix =
+    "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n6\r\n world\r\n";
+
+TEST_F(HttpClientTest, SendsTheHeadersAndTheBody) {
+  CreateClient({"http://first:80/"});
+  EXPECT_EQ(FetchBody({"POST", "/v1/events", "text/csv", "gzip", "rowsEND"}).value(), "ok");
+  EXPECT_EQ(first_.requests.at(0),
+            "POST /v1/events HTTP/1.1\r\nHost: first:80\r\nContent-Type: text/csv\r\n"
+            "Content-Encoding: gzip\r\nContent-Length: 7\r\n\r\nrowsEND");
+}
+
+TEST_F(HttpClientTest, RotatesOverKeptAliveConnections) {
+  CreateClient({"first:80", "second:80"});
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(FetchBody().value(), "ok");
+  EXPECT_EQ(first_.requests.size(), 50);
+  EXPECT_EQ(first_.sessions.size(), 1);
+  EXPECT_EQ(second_.sessions.size(), 1);
+}
+
+TEST_F(HttpClientTest, ReplacesConnectionsThatTheServerCloses) {
+  CreateClient({"first:80"});
+  first_.should_close = true;
+  EXPECT_EQ(FetchBody().value(), "ok");
+  world_.RunFor(1s);
+  first_.response = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+  EXPECT_EQ(FetchBody().value(), "");
+  EXPECT_EQ(FetchBody().value(), "");
+  EXPECT_EQ(retry_count_, 0);
+}
+
+TEST_F(HttpClientTest, FailsOverAndSkipsEndpointsThatJustFailed) {
+  CreateClient({"first:80", "second:80", "absent:80"});
+  first_.process.Pause();
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(FetchBody().value(), "ok");
+  EXPECT_EQ(retry_count_, 2);
+
+  first_.process.Resume();
+  world_.RunFor(2s);
+  first_.requests.clear();
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(FetchBody().value(), "ok");
+  EXPECT_GE(first_.requests.size(), 9);
+}
+
+TEST_F(HttpClientTest, WaitsForTheDelayThatTheServerNames) {
+  CreateClient({"first:80"});
+  for (const int status_code : {429, 503}) {
+    first_.requests.clear();
+    first_.response =
+        FormatResponse(status_code, R"({"error": {"message": "busy", "retry_after_ms": 600}})");
+    const Status status = FetchBody().status();
+    EXPECT_TRUE(IsRetryable(status));
+    EXPECT_EQ(status.message(), "busy");
+    EXPECT_EQ(first_.requests.size(), 4);  // At 0, 0.6, 1.2 and 1.8 of the 2 seconds.
+  }
+}
+
+TEST_F(HttpClientTest, DoesNotRetryOtherErrors) {
+  CreateClient({"first:80"});
+  first_.response = FormatResponse(400, R"({"error": {"message": "line 3"}})");
+  EXPECT_EQ(StreamBody().status(), absl::InvalidArgumentError("line 3"));
+  first_.response = FormatResponse(500, "<html>");
+  EXPECT_THAT(FetchBody().status().ToString(), HasSubstr("HTTP status 500"));
+  EXPECT_EQ(retry_count_, 0);
+  EXPECT_EQ(streamed_, "");
+}
+
+TEST_F(HttpClientTest, GivesUpAtTheDeadlineAndNamesTheEndpoint) {
+  first_.response = "not HTTP\r\n\r\n";
+  for (const char* endpoint : {"absent:80", "first:80"}) {
+    CreateClient({endpoint});
+    retry_count_ = 0;
+    const Status status = FetchBody().status();
+    EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+    EXPECT_THAT(status.ToString(), HasSubstr(endpoint));
+    EXPECT_EQ(retry_count_, 19);
+  }
+}
+
+TEST_F(HttpClientTest, StreamsAChunkedBody) {
+  CreateClient({"first:80"});
+  first_.response = fmt::format("{}0\r\n\r\n", kChunkedPrefix);
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_EQ(StreamBody().value(), "");
+    ASSERT_EQ(std::exchange(streamed_, {}), "hello world");
+  }
+  EXPECT_EQ(first_.sessions.size(), 1);
+  EXPECT_EQ(StreamBody(absl::InternalError("disk full")).status(),
+            absl::InternalError("disk full"));
+}
+
+TEST_F(HttpClientTest, BrokenStreamIsAnErrorAndIsNotRepeated) {
+  CreateClient({"first:80"});
+  first_.response = kChunkedPrefix;
+  EXPECT_EQ(StreamBody().status().code(), StatusCode::kDeadlineExceeded);
+  first_.should_close = true;
+  EXPECT_EQ(StreamBody().status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(streamed_, "hello worldhello world");
+}
+
+TEST_F(HttpClientTest, RejectsMalformedEndpoints) {
+  EXPECT_FALSE(HttpClient::Create(runtime_, {}).ok());
+  for (const char* url : {"", "80", "first", ":80", "first:", "first:0", "first:65536",
+                          "https://first:80", "first:80/path", "a b:80"}) {
+    EXPECT_EQ(HttpClient::Create(runtime_, {{url}}).status().code(), StatusCode::kInvalidArgument)
+        << url;
+  }
+}
+
+TEST(EncodeUrlComponentTest, EscapesEverythingButUnreservedCharacters) {
+  EXPECT_EQ(EncodeUrlComponent("aZ9-_~ /?%+\r\nö.."), "aZ9-_~%20%2F%3F%25%2B%0D%0A%C3%B6%2E%2E");
+}
+
+}  // namespace
+}  // namespace waybill
