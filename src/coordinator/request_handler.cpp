@@ -12,6 +12,8 @@ namespace {
 // Every running node reports to a new appender within this time.
 constexpr Duration kHeartbeatGracePeriod = 750ms;
 constexpr Duration kHeartbeatCheckInterval = 20ms;
+// Once a response has this many edits and snapshot entries, the other shards wait for the next.
+constexpr size_t kMaxSyncUpdateSize = 16384;
 
 }  // namespace
 
@@ -186,11 +188,14 @@ bool RequestHandler::CanAnswerWithoutWrite(const proto::SyncRequest& request) co
 
 Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
     const proto::SyncRequest& request, bool is_current) {
-  size_t update_size = 0;
+  size_t total_size = 0;
+  std::vector<bool> is_included;
   for (const proto::ShardCursor& cursor : request.cursors()) {
-    update_size += state_.GetUpdateSize(cursor);
+    const size_t size = state_.GetUpdateSize(cursor);
+    is_included.push_back(total_size < kMaxSyncUpdateSize || size == 0);
+    if (is_included.back()) total_size += size;
   }
-  CO_RETURN_IF_ERROR(co_await AdmitUpdate(update_size));
+  CO_RETURN_IF_ERROR(co_await AdmitUpdate(total_size));
 
   proto::SyncResponse response;
   FillHeader(response.mutable_header());
@@ -200,8 +205,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   if (is_superseded || topology.GetVersion() > request.topology_version()) {
     *response.mutable_topology() = topology.GetMessage();
   }
-  for (const proto::ShardCursor& cursor : request.cursors()) {
-    CO_RETURN_IF_ERROR(state_.FillUpdate(cursor, response.add_updates()));
+  for (int index = 0; index < request.cursors_size(); ++index) {
+    proto::ManifestUpdate* update = response.add_updates();
+    update->set_shard_id(request.cursors(index).shard_id());
+    if (is_included[index]) CO_RETURN_IF_ERROR(state_.FillUpdate(request.cursors(index), update));
   }
   co_return response;
 }

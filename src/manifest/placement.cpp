@@ -19,7 +19,7 @@ constexpr size_t kMaxInitialTopologySize = 640 * kKiB;
 
 struct RackLoad {
   size_t replica_count = 0;
-  size_t writer_count = 0;
+  int writer_count = 0;
 };
 
 struct NodeLoad {
@@ -27,7 +27,7 @@ struct NodeLoad {
   std::string_view rack_name;
   RackLoad* rack;
   size_t replica_count = 0;
-  size_t writer_count = 0;
+  int writer_count = 0;
 };
 
 Status CheckInitRequest(const proto::InitRequest& request) {
@@ -83,13 +83,25 @@ std::vector<std::vector<NodeLoad*>> AssignReplicas(std::vector<NodeLoad>& nodes,
   return nodes_by_shard;
 }
 
-void MoveWriterToFront(std::vector<NodeLoad*>& replicas) {
-  const auto writer = std::ranges::min_element(replicas, {}, [](const NodeLoad* node) {
-    return std::pair(node->rack->writer_count, node->writer_count);
-  });
-  ++(*writer)->writer_count;
-  ++(*writer)->rack->writer_count;
-  std::ranges::rotate(replicas, writer);
+// Moves each shard's writer to the front. Every change lowers the sum of the squared writer counts
+// of the racks, or else of the nodes, so the loop ends.
+void ChooseWriters(std::vector<std::vector<NodeLoad*>>& nodes_by_shard) {
+  const auto add_writers = [](NodeLoad* node, int count) {
+    node->writer_count += count;
+    node->rack->writer_count += count;
+  };
+  for (const std::vector<NodeLoad*>& replicas : nodes_by_shard) add_writers(replicas.front(), 1);
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (std::vector<NodeLoad*>& replicas : nodes_by_shard) {
+      add_writers(replicas.front(), -1);
+      const auto writer = std::ranges::min_element(replicas, {}, [](const NodeLoad* node) {
+        return std::pair(node->rack->writer_count, node->writer_count);
+      });
+      has_changed |= writer != replicas.begin();
+      std::ranges::rotate(replicas, writer);
+      add_writers(replicas.front(), 1);
+    }
+  }
 }
 
 HashRange GetShardRange(size_t shard_index, size_t shard_count) {
@@ -118,12 +130,13 @@ StatusOr<proto::Topology> PlanTopology(const proto::InitRequest& request) {
   }
 
   DistributeReplicas(nodes, racks.size(), request.shard_count());
+  std::vector<std::vector<NodeLoad*>> nodes_by_shard = AssignReplicas(nodes, request.shard_count());
+  ChooseWriters(nodes_by_shard);
   ReplicaId last_replica_id = 0;
-  for (std::vector<NodeLoad*>& replicas : AssignReplicas(nodes, request.shard_count())) {
+  for (const std::vector<NodeLoad*>& replicas : nodes_by_shard) {
     proto::Shard& shard = *topology.add_shards();
     shard.set_id(topology.shards_size());
     ToProto(GetShardRange(shard.id() - 1, request.shard_count()), shard.mutable_hash_range());
-    MoveWriterToFront(replicas);
     for (const NodeLoad* node : replicas) {
       proto::ReplicaAssignment& replica = *shard.add_replicas();
       replica.set_replica_id(++last_replica_id);

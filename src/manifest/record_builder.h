@@ -22,8 +22,8 @@ class RecordBuilder {
  public:
   // Bounds the effects of registrations and commits in one record.
   static constexpr size_t kMaxEffectsSize = 384 * kKiB;
-  // Bounds the size of a checkpoint page.
-  static constexpr size_t kMaxEntriesPerShard = 500'000;
+  // Keeps a snapshot within one message, and a checkpoint page within one append.
+  static constexpr size_t kMaxEntriesPerShard = 150'000;
 
   // state must not change while the builder is in use.
   explicit RecordBuilder(const ClusterState& state);
