@@ -289,7 +289,8 @@ Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
       StoreValue(row + RowView::kTimeOffset, GetTime(index));
       StoreValue(row + RowView::kPresenceMaskOffset, presence_mask);
       char* row_end = StoreVarint(row + RowView::kHeaderSize, shipment_id.size());
-      row_end = columns.CopyCells(presence_mask, std::ranges::copy(shipment_id, row_end).out);
+      std::memcpy(row_end, shipment_id.data(), shipment_id.size());
+      row_end = columns.CopyCells(presence_mask, row_end + shipment_id.size());
       StoreValue(row, uint32_t(row_end - row));
       output.rows[index - begin] = RowView(row);
       row = row_end;

@@ -7,16 +7,16 @@ namespace waybill {
 namespace {
 
 constexpr double kMaxRowFilterRows = 1'000'000;
-constexpr double kMinLz4Bytes = 4 * kMiB;
-constexpr double kMinZstdBytes = 32 * kMiB;
+// A small group is merged again within seconds, and a group of several full-size parts is the
+// long-lived form of the data.
+constexpr double kMinLz4GroupBytes = 4 * kMiB;
+constexpr double kMinZstdGroupBytes = 256 * kMiB;
 
-PartEncoding ChooseEncoding(double row_count, double byte_count) {
-  PartEncoding encoding{.has_row_filter = row_count < kMaxRowFilterRows};
-  if (byte_count >= kMinLz4Bytes) {
-    encoding.compression = byte_count >= kMinZstdBytes ? Compression::kZstd : Compression::kLz4;
-    encoding.target_block_rows = 64;
-  }
-  return encoding;
+PartEncoding ChooseEncoding(double group_byte_count, double output_row_count) {
+  const bool has_row_filter = output_row_count < kMaxRowFilterRows;
+  if (group_byte_count >= kMinZstdGroupBytes) return {Compression::kZstd, 64, has_row_filter};
+  if (group_byte_count >= kMinLz4GroupBytes) return {Compression::kLz4, 32, has_row_filter};
+  return {Compression::kNone, 32, has_row_filter};
 }
 
 double GetWidth(HashRange range) {
@@ -105,7 +105,7 @@ PlannedOutput MergePlan::PlanOutput(size_t group, uint64_t hash) const {
     const HashRange cell = hull_.Intersect({hash & ~offset_mask, hash | offset_mask});
     const SizeEstimate size = EstimateSize(group, cell);
     if (size.byte_count <= double(target_part_bytes_) || offset_mask == 0) {
-      return {cell, ChooseEncoding(size.row_count, size.byte_count)};
+      return {cell, ChooseEncoding(EstimateSize(group, hull_).byte_count, size.row_count)};
     }
   }
 }

@@ -86,7 +86,7 @@ class MergeWriter {
                        row.GetHash(), row.GetTime());
     }
     char* const copy = previous_row_buffer_.Reserve(bytes.size());
-    std::ranges::copy(bytes, copy);
+    std::memcpy(copy, bytes.data(), bytes.size());
     previous_row_ = RowView(copy);
     return OkStatus();
   }
