@@ -79,7 +79,7 @@ TimePoint Appender::GetAppendTime() const {
 }
 
 TimePoint Appender::GetPollTime() const {
-  if (has_unread_records_) return runtime_.clock.GetTime();
+  if (has_unread_records_) return last_access_time_;
   if (!IsActive()) return last_access_time_ + kFollowerPollInterval;
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }
