@@ -35,7 +35,8 @@ std::string FormatNodes(const Json& nodes) {
     for (const char* key : {"name", "rack", "state", "binary_version", "http_url"}) {
       row.push_back(FormatCell(node, key));
     }
-    if (node.contains("halt_reason")) row.push_back(FormatCell(node, "halt_reason"));
+    if (node.value("halt_reason", Json()).is_string())
+      row.push_back(FormatCell(node, "halt_reason"));
   }
   return FormatTable(rows);
 }
@@ -45,7 +46,7 @@ std::string FormatClusterStatus(const Json& status) {
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
                                  status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
                                  status.at("cluster_version").get<uint64_t>());
-  if (status.contains("freeze_reason")) {
+  if (status.value("freeze_reason", Json()).is_string()) {
     text += "Commits are frozen: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
   }
   return text;

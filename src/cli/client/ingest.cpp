@@ -40,8 +40,7 @@ class Ingester {
         report_(report),
         stop_flag_(InstallStopFlag()),
         target_(AddQueryParameters(
-            "/v1/events", {{"timezone", options.timezone},
-                           {"on_invalid", options.on_invalid == "report" ? "report" : ""}})) {}
+            "/v1/events", {{"timezone", options.timezone}, {"on_invalid", options.on_invalid}})) {}
 
   Task<> SendInputs() {
     scope_.Spawn(ReportProgress());

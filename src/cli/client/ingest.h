@@ -9,7 +9,7 @@ struct IngestOptions {
   std::vector<std::string> paths;  // "-" is standard input.
   std::string format_name;         // Empty: "json" for a .json file, and otherwise "ndjson".
   std::string timezone;
-  std::string on_invalid = "reject";
+  std::string on_invalid = "fail";
   size_t batch_size = 5000;
   size_t concurrency = 8;
 };

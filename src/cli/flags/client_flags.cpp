@@ -63,8 +63,8 @@ void AddIngestCommand(CommandSet& commands) {
   command.add_option("--timezone", options.timezone, "IANA zone for times without an offset");
   command
       .add_option("--on-invalid", options.on_invalid,
-                  "reject stops at an invalid event; report lists it and continues")
-      ->check(CLI::IsMember({"reject", "report"}))
+                  "fail stops at an invalid event; report lists it and continues")
+      ->check(CLI::IsMember({"fail", "report"}))
       ->capture_default_str();
   command.add_option("--batch-size", options.batch_size, "Most lines in one request")
       ->check(MakeRangeValidator(1, kMaxRejectedEvents))  // So that each can be reported.

@@ -1,0 +1,44 @@
+import signal
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import reserve_cluster  # noqa: E402
+from harness.commands import BINARY_PATH  # noqa: E402
+
+SHARD_COUNT = 2
+
+
+def pytest_configure():
+    if not BINARY_PATH.is_file():
+        raise pytest.UsageError(f"{BINARY_PATH} is missing; build it or set WAYBILL_BINARY")
+    # Clusters are detached processes, so their fixtures must also be finalized on SIGTERM.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@pytest.fixture
+def new_cluster(tmp_path):
+    """A directory and ports for a cluster that the test starts."""
+    with reserve_cluster(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """A running cluster that the test may damage."""
+    new_cluster.bring_up("--shards", SHARD_COUNT)
+    return new_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A running cluster for tests that only add and read their own shipments."""
+    with reserve_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+        cluster.bring_up("--shards", SHARD_COUNT)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def api(shared_cluster):
+    return shared_cluster.get_api()

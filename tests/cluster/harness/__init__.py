@@ -1,0 +1,1 @@
+"""Support code for tests that run real Waybill processes."""

@@ -1,0 +1,89 @@
+"""Runs the waybill binary."""
+
+import contextlib
+import json
+import os
+import subprocess
+from pathlib import Path
+
+from harness.waiting import TIMEOUT_SECONDS
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
+BINARY_PATH = Path(os.environ.get("WAYBILL_BINARY", REPOSITORY_ROOT / "build/waybill")).resolve()
+COMMAND_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
+
+
+def build_environment(overrides):
+    """Return the environment without WAYBILL_ENDPOINT, which may name a real cluster."""
+    inherited = {name: value for name, value in os.environ.items() if name != "WAYBILL_ENDPOINT"}
+    return inherited | {name: str(value) for name, value in (overrides or {}).items()}
+
+
+def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=None):
+    result = subprocess.run(
+        [BINARY_PATH, *map(str, arguments)],
+        input=input_text,
+        capture_output=True,
+        encoding="utf-8",
+        env=build_environment(environment),
+        timeout=COMMAND_TIMEOUT_SECONDS,
+    )
+    assert result.returncode == expected_exit_code, (
+        f"waybill {arguments} exited with {result.returncode}, expected {expected_exit_code}:\n"
+        f"{result.stderr[-4000:]}\n{result.stdout[-4000:]}"
+    )
+    return result
+
+
+def run_waybill_json(*arguments, **options):
+    return json.loads(run_waybill(*arguments, "--json", **options).stdout)
+
+
+class BackgroundCommand:
+    """A running waybill command whose output goes to files."""
+
+    def __init__(self, process, stdout_path, stderr_path):
+        self.process = process
+        self.stdout_path = stdout_path
+        self.stderr_path = stderr_path
+
+    def read_stdout(self):
+        return self.stdout_path.read_text()
+
+    def read_stderr(self):
+        return self.stderr_path.read_text()
+
+    def is_running(self):
+        return self.process.poll() is None
+
+    def wait_for_exit(self, expected_exit_code=0):
+        exit_code = self.process.wait(COMMAND_TIMEOUT_SECONDS)
+        assert exit_code == expected_exit_code, (
+            f"{self.process.args} exited with {exit_code}, expected {expected_exit_code}:\n"
+            f"{self.read_stderr()[-4000:]}\n{self.read_stdout()[-4000:]}"
+        )
+
+
+@contextlib.contextmanager
+def start_command(output_prefix, command_line, environment=None):
+    """Yield a BackgroundCommand, and kill its process afterwards."""
+    stdout_path, stderr_path = Path(f"{output_prefix}.stdout"), Path(f"{output_prefix}.stderr")
+    with (
+        stdout_path.open("w") as stdout,
+        stderr_path.open("w") as stderr,
+        subprocess.Popen(
+            list(map(str, command_line)),
+            stdin=subprocess.PIPE,
+            stdout=stdout,
+            stderr=stderr,
+            env=build_environment(environment),
+        ) as process,
+    ):
+        try:
+            yield BackgroundCommand(process, stdout_path, stderr_path)
+        finally:
+            process.kill()
+
+
+def start_waybill(output_prefix, *arguments, environment=None):
+    return start_command(output_prefix, [BINARY_PATH, *arguments], environment)

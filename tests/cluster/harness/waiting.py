@@ -1,0 +1,15 @@
+"""Bounded waits. A timeout only ends a test that would hang; it is not a latency assertion."""
+
+import time
+
+TIMEOUT_SECONDS = 120
+POLL_INTERVAL_SECONDS = 0.05
+
+
+def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
+    """Return the first truthy result of condition(), or fail after timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"timed out after {timeout_seconds} s: {description}"
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return result

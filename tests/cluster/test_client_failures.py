@@ -1,0 +1,115 @@
+"""The client commands when a request or a stream fails."""
+
+import json
+import subprocess
+import urllib.parse
+
+import pytest
+
+from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
+from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
+from harness.mock_server import format_response, serve_responses
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+UNAVAILABLE_RESPONSE = format_response(
+    json.dumps({"error": {"message": "no quorum", "retryable": True, "retry_after_ms": 1}}), 503
+)
+
+
+def test_ingest_retries_refusals_and_broken_connections():
+    responses = [UNAVAILABLE_RESPONSE, b"", format_response('{"inserted": 2', missing_byte_count=9)]
+    responses.append(format_response('{"inserted": 2, "duplicates": 0, "token": "t"}'))
+    bodies = []
+
+    def handle_request(_target, body):
+        bodies.append(body.decode())
+        return responses[len(bodies) - 1]
+
+    text = encode_ndjson(make_batch(2))
+    with serve_responses(handle_request) as url:
+        result = run_waybill_json("ingest", "-", "--endpoint", url, input_text=text)
+    assert bodies == [text] * len(responses)
+    assert (result["inserted"], result["token"]) == (2, "t")
+
+
+def test_ingest_fails_after_its_timeout():
+    with serve_responses(lambda _target, _body: UNAVAILABLE_RESPONSE) as url:
+        result = run_waybill(
+            *("ingest", "-", "--endpoint", url, "--timeout=0.2"),
+            input_text=encode_ndjson(make_batch(2)),
+            expected_exit_code=1,
+        )
+    assert "Saved 0 events" in result.stdout
+    assert "no quorum" in result.stderr
+
+
+def test_export_resumes_after_its_last_complete_line(api):
+    api.save_events(make_batch(10))
+    request_count = 0
+
+    def forward_three_lines(target, _body):
+        nonlocal request_count
+        request_count += 1
+        url = urllib.parse.urlsplit(target)
+        body = api.get_response(url.path, **dict(urllib.parse.parse_qsl(url.query))).body.decode()
+        lines = body.splitlines(keepends=True)
+        if len(lines) <= 3:
+            return format_response(body)
+        return format_response("".join(lines[:3]) + lines[3][:20], missing_byte_count=1)
+
+    with serve_responses(forward_three_lines) as url:
+        result = run_waybill("export", "--consistency=strong", "--endpoint", url)
+    assert decode_ndjson(result.stdout) == api.export_events()
+    assert request_count == 4
+
+
+def test_export_fails_if_it_makes_no_progress():
+    response = format_response('{"shipment_id": ', missing_byte_count=1)
+    with serve_responses(lambda _target, _body: response) as url:
+        result = run_waybill("export", "--endpoint", url, "--timeout=0.3", expected_exit_code=1)
+    assert result.stdout == ""
+    assert "the export failed after 0 events" in result.stderr
+
+
+def test_export_reports_a_full_output_device():
+    response = format_response(encode_ndjson(make_batch(1)))
+    with serve_responses(lambda _target, _body: response) as url, open("/dev/full", "w") as output:
+        result = subprocess.run(
+            [BINARY_PATH, "export", "--endpoint", url],
+            stdout=output,
+            stderr=subprocess.PIPE,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+    assert result.returncode == 1
+    assert "cannot write the output" in result.stderr
+
+
+def test_export_survives_the_loss_of_its_node(cluster):
+    # The export is larger than the pipe and socket buffers, so it is incomplete at the kill.
+    events = make_batch(20_000, description="x" * 2000)
+    cluster.run_command("ingest", "-", input_text=encode_ndjson(events))
+    api = cluster.get_api("node-0")
+    command_line = [BINARY_PATH, "export", "--consistency=strong", "--endpoint", api.url]
+    with subprocess.Popen(
+        command_line, bufsize=0, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    ) as process:
+        try:
+            first_byte = process.stdout.read(1)
+            cluster.kill_processes("node-0")
+            cluster.start_processes("node-0")
+            wait_until(api.is_ready, "the readiness of node-0")
+            output, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+        finally:
+            process.kill()
+    assert process.returncode == 0, errors
+    assert b"resuming after" in errors
+    assert_stored_once(decode_ndjson((first_byte + output).decode()), events)
+
+
+@pytest.mark.parametrize("arguments", [["status"], ["parts", "--shard=1"], ["get", "s"]])
+@pytest.mark.parametrize("body", ["<html>", '{"nodes": 1, "parts": [1], "events": [1]}'])
+def test_malformed_response_is_an_error(arguments, body):
+    with serve_responses(lambda _target, _body: format_response(body)) as url:
+        result = run_waybill(*arguments, "--endpoint", url, expected_exit_code=1)
+    assert "malformed" in result.stderr

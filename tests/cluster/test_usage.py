@@ -1,0 +1,40 @@
+"""Command-line parsing."""
+
+import re
+
+import pytest
+
+from harness.commands import run_waybill
+
+
+def test_version():
+    assert re.fullmatch(r"waybill \d+\.\d+\.\d+\n", run_waybill("--version").stdout)
+
+
+def test_help_describes_the_selected_command():
+    assert "ingest" in run_waybill("--help").stdout
+    assert "--spare-nodes" in run_waybill("local", "up", "--help").stdout
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        ([], "a command is required"),
+        (["local"], "a command is required"),
+        (["stauts"], "stauts"),
+        (["local", "list"], "--dir"),
+        (["get"], "shipment_id"),
+        (["get", "s", "--limit=0"], "--limit"),
+        (["get", "s", "--consistency=eventual"], "--consistency"),
+        (["bench", "--duration=nan"], "--duration"),
+        (["status", "--dir=a", "--endpoint=b"], "excludes"),
+    ],
+)
+def test_usage_error(arguments, expected_text):
+    result = run_waybill(*arguments, expected_exit_code=2)
+    assert expected_text in result.stderr
+    assert result.stdout == ""
+
+
+def test_client_command_needs_a_cluster():
+    assert "WAYBILL_ENDPOINT" in run_waybill("status", expected_exit_code=1).stderr
