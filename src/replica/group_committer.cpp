@@ -75,6 +75,10 @@ Task<Status> GroupCommitter::PrepareToCommit() {
     co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
                         state_.GetShardId());
   }
+  if (is_takeover && peers_.HasReturningPeer()) {
+    co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is reconnecting",
+                        state_.GetShardId());
+  }
   if (is_takeover) spdlog::info("shard {}: taking over as the writer", state_.GetShardId());
   co_return OkStatus();
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kMinHeartbeatInterval = 2ms;
 constexpr Duration kHeartbeatTimeout = 1s;
+// Covers RpcClient's longest delay between probes of an unreachable address.
+constexpr Duration kReturnTimeout = 300ms;
 constexpr Duration kSuspensionDuration = 500ms;
 
 }  // namespace
@@ -81,6 +83,13 @@ NodeId PeerGroup::ChooseWriter() {
   return node_ids.empty() ? 0 : node_ids.front();
 }
 
+bool PeerGroup::HasReturningPeer() const {
+  return std::ranges::any_of(peers_, [this](const Peer& peer) {
+    return peer.can_commit && peer.return_time && !IsReachable(peer) &&
+           context_.GetTime() < *peer.return_time + kReturnTimeout;
+  });
+}
+
 void PeerGroup::RequestAgreement() {
   is_agreement_requested_ = true;
   heartbeat_changed_.NotifyAll();
@@ -98,7 +107,14 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
                      state.replica_id(), state.incarnation(), state_.GetShardId());
   }
   // A peer that has just come up should not wait a heartbeat interval to be counted.
-  if (!peer->is_responding) RequestAgreement();
+  if (IsReachable(*peer)) {
+    peer->return_time.reset();
+  } else {
+    if (!peer->return_time || peer->incarnation != state.incarnation()) {
+      peer->return_time = context_.GetTime();
+    }
+    RequestAgreement();
+  }
   peer->incarnation = state.incarnation();
   peer->version = state.update().version();
   peer->is_caught_up = state.is_caught_up();

@@ -16,6 +16,8 @@ struct Peer {
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
   bool is_caught_up = false;
   bool can_commit = false;
+  // When its first message arrived while it counted as unreachable.
+  std::optional<TimePoint> return_time;
 };
 
 // A replica's view of its peers. Every message between replicas carries the sender's standing and
@@ -43,6 +45,9 @@ class PeerGroup {
   std::vector<NodeId> ListCommitters(NodeId first_node_id);
   // The replica that should commit inserts, or 0 if none can.
   NodeId ChooseWriter();
+
+  // Whether a peer that can commit has just been heard from, but has yet to answer a heartbeat.
+  bool HasReturningPeer() const;
 
   // Starts a heartbeat round soon, which may advance ShardState::GetFreshTime.
   void RequestAgreement();

@@ -7,6 +7,8 @@
 namespace waybill {
 namespace {
 
+constexpr Duration kAssignmentRetryDelay = 2s;
+
 const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id) {
   const auto assignment =
       std::ranges::find(shard.replicas(), node_id, &proto::ReplicaAssignment::node_id);
@@ -85,12 +87,29 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   for (ShardState* state : states) {
     while (state->GetCurrentTime() < start_time) co_await state->GetChangeSignal().Wait();
   }
-  for (const PartId id : context.store.ListParts()) {
-    if (!IsKnownPart(id)) co_await AssignRecoveredPart(context, id, retired_parts.contains(id));
-  }
+  std::vector<PartId> unassigned_parts =
+      co_await AssignRecoveredParts(context, context.store.ListParts(), retired_parts);
   context.store.StartMaintenance();
   for (const auto& replica : replicas_) replica->Start();
   is_serving_ = true;
+  while (!unassigned_parts.empty()) {
+    co_await SleepFor(context.runtime.clock, kAssignmentRetryDelay);
+    unassigned_parts = co_await AssignRecoveredParts(context, unassigned_parts, retired_parts);
+  }
+}
+
+Task<std::vector<PartId>> ReplicaSet::AssignRecoveredParts(NodeContext& context,
+                                                           std::vector<PartId> ids,
+                                                           const std::set<PartId>& retired_parts) {
+  std::vector<PartId> unassigned_parts;
+  for (const PartId id : ids) {
+    if (IsKnownPart(id)) continue;
+    const Status status = co_await AssignRecoveredPart(context, id, retired_parts.contains(id));
+    if (status.ok()) continue;
+    spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
+    if (status.code() != StatusCode::kUnimplemented) unassigned_parts.push_back(id);
+  }
+  co_return unassigned_parts;
 }
 
 bool ReplicaSet::IsKnownPart(PartId id) const {
@@ -98,20 +117,17 @@ bool ReplicaSet::IsKnownPart(PartId id) const {
       replicas_, [&](const auto& replica) { return replica->GetState().IsKnownPart(id); });
 }
 
-Task<> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired) {
+Task<Status> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired) {
   const auto description = co_await context.store.DescribePart(id);
-  if (IsKnownPart(id) || !context.store.HasPart(id)) co_return;
+  if (IsKnownPart(id) || !context.store.HasPart(id)) co_return OkStatus();
   const auto quarantine = [&](QuarantineReason reason, std::string detail) {
     spdlog::warn("quarantining part {}: {}", id, detail);
     context.store.QuarantinePart(id, {0, reason, std::move(detail)});
   };
   if (!description.ok()) {
-    if (description.status().code() == StatusCode::kDataLoss) {
-      quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
-    } else {
-      spdlog::warn("leaving the unlisted part {} in place: {}", id, description.status());
-    }
-    co_return;
+    if (description.status().code() != StatusCode::kDataLoss) co_return description.status();
+    quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
+    co_return OkStatus();
   }
   const PartInfo& info = description->info;
   const auto owner = std::ranges::find_if(replicas_, [&](const auto& replica) {
@@ -126,6 +142,7 @@ Task<> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_
   } else {
     (*owner)->GetState().AddRecoveredPart(info, is_retired);
   }
+  co_return OkStatus();
 }
 
 bool ReplicaSet::IsReady() const {

@@ -15,7 +15,7 @@ namespace waybill {
 Status CheckJournalOwners(const std::vector<RecoveredJournal>& journals, const Topology& topology,
                           NodeId node_id);
 
-// The replicas on one node. Until Start has finished, every request gets kUnavailable.
+// The replicas on one node. Until Start has started the replicas, every request gets kUnavailable.
 class ReplicaSet : public SnapshotProvider {
  public:
   ReplicaSet() = default;
@@ -39,7 +39,10 @@ class ReplicaSet : public SnapshotProvider {
   StatusOr<Replica*> FindReplica(ShardId shard_id) const;
   StatusOr<Replica*> FindReplica(HashRange hash_range) const;
   bool IsKnownPart(PartId id) const;
-  Task<> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired);
+  // Returns the parts that could not be read, but may be readable later.
+  Task<std::vector<PartId>> AssignRecoveredParts(NodeContext& context, std::vector<PartId> ids,
+                                                 const std::set<PartId>& retired_parts);
+  Task<Status> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired);
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
