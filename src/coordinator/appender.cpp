@@ -12,6 +12,7 @@ constexpr Duration kLogTimeout = 600ms;
 // The timeout once the log has been silent for kLogTimeout.
 constexpr Duration kOutageTimeout = 50ms;
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kFollowerPollInterval = 25ms;
 // An idle appender only needs to notice that it has been replaced.
 constexpr Duration kAppenderPollInterval = 500ms;
 

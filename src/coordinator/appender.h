@@ -28,8 +28,6 @@ using Command = absl::FunctionRef<bool(RecordBuilder&)>;
 // the log while there are none.
 class Appender {
  public:
-  static constexpr Duration kFollowerPollInterval = 25ms;
-
   Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
            const CoordinatorOptions& options);
 

@@ -34,6 +34,10 @@ class Coordinator::Implementation {
     if (options_.advertised_address.empty()) {
       return absl::InvalidArgumentError("a coordinator needs an advertised address");
     }
+    // These strings reach the log without passing a parser, and no reader could decode the record.
+    if (!proto::Process().ParseFromString(process.SerializeAsString())) {
+      return absl::InvalidArgumentError("a coordinator's name, rack and address must be UTF-8");
+    }
     AddMethod(kInitMethod, &RequestHandler::HandleInit);
     AddMethod(kRegisterMethod, &RequestHandler::HandleRegister);
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);

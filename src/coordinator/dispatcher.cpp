@@ -7,15 +7,10 @@ constexpr uint32_t kMaxHopCount = 2;
 constexpr Duration kPingInterval = 25ms;
 
 // A run younger than this is displaced only if it writes nothing for kSilenceTimeout. That keeps
-// two coordinators that cannot reach each other from taking turns with every record.
+// two coordinators that cannot reach each other from taking turns with every record. Meanwhile
+// callers get an immediate error, which sends them on to the appender.
 constexpr Duration kMinRunDuration = 1s;
-constexpr Duration kSilenceTimeout = 100ms;
-
-// Overload and a freeze would be the same with any appender.
-bool IsAppenderFailure(const Status& status) {
-  return (status.code() == StatusCode::kUnavailable && !IsFrozenError(status)) ||
-         status.code() == StatusCode::kDeadlineExceeded;
-}
+constexpr Duration kSilenceTimeout = 250ms;
 
 }  // namespace
 
@@ -32,6 +27,12 @@ bool Dispatcher::HasRemoteAppender() const {
   return state_.IsInitialized() && state_.GetAppenderAddress() != address_;
 }
 
+// Overload and a freeze would be the same with any appender.
+bool Dispatcher::IsAppenderFailure(const Status& status) {
+  return (status.code() == StatusCode::kUnavailable && !IsFrozenError(status)) ||
+         status.code() == StatusCode::kDeadlineExceeded;
+}
+
 Status Dispatcher::CheckHopCount(uint32_t hop_count) const {
   if (hop_count < kMaxHopCount) return OkStatus();
   return MakeError(StatusCode::kUnavailable,
@@ -39,20 +40,13 @@ Status Dispatcher::CheckHopCount(uint32_t hop_count) const {
                    hop_count, address_);
 }
 
-Task<Status> Dispatcher::WaitForTakeover(uint64_t history_id, Status forward_error) {
-  if (!IsAppenderFailure(forward_error)) co_return forward_error;
-  Clock& clock = runtime_.clock;
-  if (state_.GetHistoryId() != history_id ||
-      clock.GetTime() >= follower_.GetRunStartTime() + kMinRunDuration) {
-    co_return OkStatus();
+Status Dispatcher::CheckTakeover(const Status& forward_error) const {
+  const TimePoint now = runtime_.clock.GetTime();
+  if (now < follower_.GetRunStartTime() + kMinRunDuration &&
+      now < follower_.GetLastRecordTime() + kSilenceTimeout) {
+    return AddContext(forward_error, "cannot forward to the appending coordinator");
   }
-  // The next poll may still return records from before the failure.
-  const TimePoint silence_start = clock.GetTime() + 2 * Appender::kFollowerPollInterval;
-  co_await SleepUntil(clock, silence_start + kSilenceTimeout);
-  if (state_.GetHistoryId() == history_id && follower_.GetLastRecordTime() > silence_start) {
-    co_return MakeUnreachableAppenderError();
-  }
-  co_return OkStatus();
+  return OkStatus();
 }
 
 Status Dispatcher::MakeUnreachableAppenderError() const {

@@ -33,8 +33,9 @@ class Dispatcher {
         StatusOr<Response> response =
             co_await rpc_.Call(method, {address}, request, kForwardTimeout);
         if (response.ok()) co_return std::optional(*std::move(response));
-        CO_RETURN_IF_ERROR(co_await WaitForTakeover(history_id, response.status()));
+        if (!IsAppenderFailure(response.status())) co_return response.status();
         if (state_.GetHistoryId() != history_id) continue;
+        CO_RETURN_IF_ERROR(CheckTakeover(response.status()));
       }
       const Status status = co_await appender_.SubmitCommand(urgency, command);
       if (status.ok()) co_return std::optional<Response>();
@@ -50,8 +51,9 @@ class Dispatcher {
 
   bool HasRemoteAppender() const;
   Status CheckHopCount(uint32_t hop_count) const;
-  // Succeeds if forward_error, from the run history_id, justifies taking over from that run.
-  Task<Status> WaitForTakeover(uint64_t history_id, Status forward_error);
+  static bool IsAppenderFailure(const Status& status);
+  // Returns forward_error if it is too early to take over.
+  Status CheckTakeover(const Status& forward_error) const;
   Status MakeUnreachableAppenderError() const;
   Task<> MonitorAppender();
 

@@ -1,0 +1,64 @@
+// The coordinator's CPU cost per request, without messages or etcd.
+#include <benchmark/benchmark.h>
+
+#include "unit/manifest/test_cluster.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kRetainedEditCount = 8192;
+
+void AddParts(TestCluster& cluster, ShardId shard_id, size_t part_count) {
+  constexpr size_t kPartsPerMerge = 100;
+  for (size_t count = 0; count < part_count; count += kPartsPerMerge) {
+    const PartId id = cluster.InsertPart(shard_id, kPartsPerMerge);
+    cluster.CommitPart(cluster.MakeMerge({id}, shard_id, kPartsPerMerge));
+  }
+}
+
+// Validates, encodes, decodes and applies records of 16 inserts, and encodes each reply's update.
+// Arguments: the shard count, and the parts in each shard.
+void BenchmarkCommit(benchmark::State& state) {
+  constexpr size_t kInsertsPerRecord = 16;
+  const auto shard_count = uint32_t(state.range(0));
+  TestCluster cluster(shard_count, 3 * shard_count, kRetainedEditCount);
+  for (ShardId id = 1; id <= shard_count; ++id) AddParts(cluster, id, state.range(1));
+  std::vector<proto::CommitRequest> requests(kInsertsPerRecord);
+  size_t insert_count = 0;
+  while (state.KeepRunningBatch(kInsertsPerRecord)) {
+    for (proto::CommitRequest& request : requests) {
+      request = cluster.MakeInsert(1 + insert_count++ % shard_count);
+      WAYBILL_CHECK(**cluster.GetBuilder().AddCommit(request) == proto::COMMIT_OUTCOME_COMMITTED);
+    }
+    cluster.ApplyRecord(cluster.FinishRecord().SerializeAsString());
+    for (const proto::CommitRequest& request : requests) {
+      proto::ManifestUpdate update;
+      WAYBILL_CHECK(cluster.GetState().FillUpdate(request.cursor(), &update).ok());
+      benchmark::DoNotOptimize(update.SerializeAsString());
+    }
+  }
+}
+BENCHMARK(BenchmarkCommit)
+    ->Args({48, 0})
+    ->Args({48, 20'000})
+    ->Args({480, 20'000})
+    ->Iterations(100'000)
+    ->Unit(benchmark::kMicrosecond);
+
+void BenchmarkSnapshot(benchmark::State& state) {
+  TestCluster cluster;
+  AddParts(cluster, 1, state.range(0));
+  proto::ShardCursor cursor;
+  cursor.set_shard_id(1);
+  while (state.KeepRunning()) {
+    proto::ManifestUpdate update;
+    WAYBILL_CHECK(cluster.GetState().FillUpdate(cursor, &update).ok());
+    state.counters["bytes"] = double(update.SerializeAsString().size());
+  }
+}
+BENCHMARK(BenchmarkSnapshot)->Arg(20'000)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace waybill
+
+BENCHMARK_MAIN();

@@ -1,0 +1,229 @@
+// Requests to healthy coordinators.
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/coordinator_fixture.h"
+
+namespace waybill {
+namespace {
+
+using testing::HasSubstr;
+
+class CoordinatorTest : public CoordinatorFixture {
+ protected:
+  template <typename Response>
+  using Results = std::deque<std::optional<StatusOr<Response>>>;
+
+  template <typename Request, typename Response>
+  void StartCall(Method<Request, Response> method, const Request& request,
+                 Results<Response>& results) {
+    tasks_.Spawn(World::StoreResult(rpc_.Call(method, {GetAppender().address}, request, 10s),
+                                    results.emplace_back()));
+  }
+};
+
+TEST_F(CoordinatorTest, NeverInitializesByItself) {
+  StartAllCoordinators();
+  CrashCoordinator(hosts_[2]);
+  for (const Status& status :
+       {CallAny(kRegisterMethod, {}).status(), CallAny(kCommitMethod, {}).status(),
+        CallAny(kSyncMethod, {}).status(), CallAny(kClusterStatusMethod, {}).status()}) {
+    EXPECT_TRUE(IsRetryable(status));
+    EXPECT_THAT(status.ToString(), HasSubstr("not initialized"));
+  }
+  EXPECT_EQ(CallAny(kInitMethod, MakeInitRequest(1, 2)).status().code(),
+            StatusCode::kInvalidArgument);
+  EXPECT_EQ(store_.GetContents().head, LogHead{});
+}
+
+TEST_F(CoordinatorTest, RefusesOptionsThatTheLogCannotHold) {
+  const google::protobuf::LogSilencer silencer;
+  for (const auto& [name, address] : {std::pair("", "a:1"), {"a", ""}, {"\xff", "a:1"}}) {
+    Coordinator coordinator(hosts_[0].process.GetRuntime(), hosts_[0].log,
+                            {.name = name, .listen_address = "a:1", .advertised_address = address},
+                            nullptr);
+    EXPECT_EQ(coordinator.Start().code(), StatusCode::kInvalidArgument);
+  }
+}
+
+TEST_F(CoordinatorTest, OneOfConcurrentInitsWins) {
+  StartAllCoordinators();
+  Results<proto::InitResponse> results;
+  proto::InitRequest request = MakeInitRequest(1, 3);
+  for (const Host& host : hosts_) {
+    request.set_cluster_id(request.cluster_id() + 1);
+    tasks_.Spawn(World::StoreResult(rpc_.Call(kInitMethod, {host.address}, request, 10s),
+                                    results.emplace_back()));
+  }
+  world_.RunFor(2s);
+  request.set_cluster_id(log_state_.GetTopology()->GetClusterId());
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    EXPECT_EQ(results[index]->status().code(),
+              &hosts_[index] == &GetAppender() ? StatusCode::kOk : StatusCode::kFailedPrecondition);
+    EXPECT_EQ(CallHost(hosts_[index], kInitMethod, request).status(), OkStatus());
+  }
+}
+
+TEST_F(CoordinatorTest, AllCoordinatorsRegisterAndServeThroughOneAppender) {
+  StartCluster();
+  for (const Host& host : hosts_) {
+    EXPECT_EQ(log_state_.GetTopology()->FindProcessByName(host.process.GetName())->rpc_address(),
+              host.address);
+    const auto response = CallHost(host, kCommitMethod, MakeInsert(shards_[0])).value();
+    EXPECT_EQ(response.outcome(), proto::COMMIT_OUTCOME_COMMITTED);
+    EXPECT_EQ(response.header().rpc_address(), GetAppender().address);
+    shards_[0].ApplyUpdate(response.update());
+  }
+  EXPECT_EQ(log_state_.GetHistoryRunCount(), 1);
+  EXPECT_FALSE(world_.GetCounters().contains("log.guard_failure"));
+}
+
+TEST_F(CoordinatorTest, WaitingRequestsShareAnAppend) {
+  StartCluster(20);
+  LogIndex previous_index = log_state_.GetIndex();
+  Results<proto::CommitResponse> commits;
+  for (const ShardView& shard : shards_) StartCall(kCommitMethod, MakeInsert(shard), commits);
+  world_.RunFor(1s);
+  for (const auto& result : commits) {
+    EXPECT_EQ(result->value().outcome(), proto::COMMIT_OUTCOME_COMMITTED);
+  }
+  EXPECT_LE(log_state_.GetIndex() - previous_index, 3);
+
+  previous_index = log_state_.GetIndex();
+  Results<proto::SyncResponse> syncs;
+  for (int index = 0; index < 10; ++index) {
+    StartCall(kSyncMethod, MakeSync(proto::SYNC_MODE_PERIODIC), syncs);
+    world_.RunFor(4ms);
+  }
+  world_.RunFor(1s);
+  for (const auto& result : syncs) EXPECT_TRUE(result->value().is_current());
+  EXPECT_EQ(log_state_.GetIndex() - previous_index, 1);
+}
+
+TEST_F(CoordinatorTest, RefusalAlsoNeedsAGuardedWrite) {
+  StartCluster();
+  const proto::CommitRequest request = MakeInsert(shards_[0]);
+  CommitInserts(1);
+  store_.SetAvailable(false);
+  EXPECT_TRUE(IsRetryable(CallAny(kCommitMethod, request).status()));
+  store_.SetAvailable(true);
+  world_.RunFor(1s);
+  const proto::CommitResponse response = CallAny(kCommitMethod, request).value();
+  EXPECT_EQ(response.outcome(), proto::COMMIT_OUTCOME_CONFLICT);
+  EXPECT_EQ(response.update().edits_size(), 1);
+}
+
+TEST_F(CoordinatorTest, FollowerAnswersReachIndexOnlyOnceItHasReachedIt) {
+  StartCluster();
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_REACH_INDEX);
+  GetFollower().log.SetReachable(false);
+  CommitInserts(1);
+  request.set_min_index(log_state_.GetIndex());
+  proto::SyncResponse response = CallHost(GetFollower(), kSyncMethod, request).value();
+  EXPECT_EQ(response.updates(0).edits_size(), 1);
+
+  GetFollower().log.SetReachable(true);
+  world_.RunFor(1s);
+  GetAppender().process.Pause();
+  response = CallHost(GetFollower(), kSyncMethod, request).value();
+  EXPECT_FALSE(response.is_current());
+  EXPECT_EQ(response.updates(0).edits_size(), 1);
+  EXPECT_EQ(log_state_.GetIndex(), request.min_index());
+}
+
+TEST_F(CoordinatorTest, SupersededSenderReceivesTheTopology) {
+  StartCluster();
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_REACH_INDEX);
+  request.set_topology_version(UINT64_MAX);
+  EXPECT_FALSE(CallAny(kSyncMethod, request)->has_topology());
+  RegisterNode(1);
+  EXPECT_GT(Topology(CallAny(kSyncMethod, request)->topology()).FindProcess(1)->incarnation(),
+            request.sender().incarnation());
+}
+
+TEST_F(CoordinatorTest, SupersededCoordinatorExits) {
+  StartCluster();
+  for (const char* name : {"third", "first"}) {
+    Host& original = *std::ranges::find(hosts_, std::string(name) + ":1", &Host::address);
+    Host& replacement = hosts_.emplace_back(store_, world_.AddProcess(std::string(name) + "-new"));
+    StartCoordinator(replacement, name);
+    world_.RunFor(2s);
+    EXPECT_THAT(original.fatal_error.ToString(), HasSubstr("superseded"));
+    EXPECT_EQ(replacement.fatal_error, OkStatus());
+    CommitInserts(1);
+  }
+}
+
+TEST_F(CoordinatorTest, CoordinatorWithANodesNameExits) {
+  StartCluster();
+  Host& host = hosts_.emplace_back(store_, world_.AddProcess("fourth"));
+  StartCoordinator(host, "node-1");
+  world_.RunFor(1s);
+  EXPECT_THAT(host.fatal_error.ToString(), HasSubstr("belongs to a node"));
+}
+
+TEST_F(CoordinatorTest, StatusHasLivenessTotalsAndTheHaltReason) {
+  StartCluster();
+  StartHeartbeats(1);
+  CommitInserts(3);
+  proto::RegisterRequest request = MakeRegisterRequest(*topology_, "node-2");
+  request.mutable_process()->set_id(3);
+  const Status refusal = CallAny(kRegisterMethod, request).status();
+  EXPECT_EQ(refusal.code(), StatusCode::kFailedPrecondition);
+  world_.RunFor(3s);
+
+  const auto status = CallHost(GetFollower(), kClusterStatusMethod, {}).value();
+  ASSERT_EQ(status.nodes_size(), 3);
+  EXPECT_TRUE(status.nodes(0).is_up() && status.nodes(0).reports(0).is_caught_up());
+  EXPECT_FALSE(status.nodes(1).is_up());
+  EXPECT_EQ(status.nodes(1).halt_reason(), GetMessage(refusal));
+  EXPECT_EQ(status.shards(0).part_count(), 3);
+  EXPECT_EQ(status.shards(0).row_count(), 30);
+  EXPECT_EQ(status.shards(1).writer_node_id(), topology_->FindShard(2)->replicas(0).node_id());
+  RegisterNode(2);
+  EXPECT_EQ(CallAny(kClusterStatusMethod, {})->nodes(1).halt_reason(), "");
+}
+
+TEST_F(CoordinatorTest, SnapshotsArePacedAndCommitsPassThem) {
+  StartCluster();
+  AddParts(shards_[1], 10'000);
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.mutable_cursors(1)->clear_version();
+  Results<proto::SyncResponse> results;
+  for (int index = 0; index < 30; ++index) StartCall(kSyncMethod, request, results);
+  CommitInserts(2);
+  EXPECT_FALSE(results[10].has_value());
+  world_.RunFor(2s);
+  EXPECT_EQ(results[10]->value().updates(1).snapshot().entries_size(), 10'000);
+  EXPECT_EQ(results.back()->status().code(), StatusCode::kResourceExhausted);
+}
+
+TEST_F(CoordinatorTest, SnapshotsOfManyShardsAreSpreadOverResponses) {
+  StartCluster(3);
+  for (ShardView& shard : shards_) {
+    AddParts(shard, 9000);
+    shard = {shard.id};
+  }
+  proto::SyncResponse response = CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE)).value();
+  EXPECT_EQ(response.updates(2).version(), 0);
+  for (const int index : {0, 1}) shards_[index].ApplyUpdate(response.updates(index));
+  response = CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE)).value();
+  EXPECT_EQ(response.updates(2).snapshot().entries_size(), 9000);
+}
+
+TEST_F(CoordinatorTest, ClientFollowsTheResponseHeaderAndLearnsAddresses) {
+  StartCluster();
+  CoordinatorClient client(node_process_.GetRuntime(), rpc_, {GetFollower().address});
+  const auto send_sync = [&] {
+    return world_.RunTask(client.Call(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE))).status();
+  };
+  EXPECT_EQ(send_sync(), OkStatus());
+  CrashCoordinator(GetFollower());
+  EXPECT_EQ(send_sync(), OkStatus());
+  CrashCoordinator(GetAppender());
+  EXPECT_TRUE(IsRetryable(send_sync()));
+  client.UpdateAddresses(log_state_.GetTopology()->GetMessage());
+  EXPECT_EQ(send_sync(), OkStatus());
+}
+
+}  // namespace
+}  // namespace waybill

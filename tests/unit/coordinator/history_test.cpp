@@ -1,0 +1,141 @@
+// Forks and regressions of the log.
+#include <gmock/gmock.h>
+
+#include "coordinator/log_follower.h"
+#include "unit/coordinator/coordinator_fixture.h"
+
+namespace waybill {
+namespace {
+
+class HistoryTest : public CoordinatorFixture {
+ protected:
+  // Leaves the nodes and the coordinators ahead of backup_.
+  void SetUp() override {
+    StartCluster();
+    CommitInserts(2);
+    backup_ = store_.GetContents();
+    backup_shards_ = shards_;
+    CommitInserts(10);
+    world_.RunFor(1s);
+    store_.SetObserver(nullptr);
+  }
+
+  void RestartFromBackup() {
+    for (Host& host : hosts_) CrashCoordinator(host);
+    store_.RestoreContents(backup_);
+    StartAllCoordinators();
+  }
+
+  // Writes past the nodes' position, as a node that saw none of the lost records.
+  void ForkLog() {
+    std::swap(shards_, backup_shards_);
+    CommitInserts(20);
+    std::swap(shards_, backup_shards_);
+  }
+
+  void ExpectFrozen(const Status& first_error) {
+    const LogHead head = store_.GetContents().head;
+    for (const Status& error :
+         {first_error, CallAny(kCommitMethod, MakeInsert(shards_[0])).status(),
+          CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_PERIODIC)).status()}) {
+      EXPECT_TRUE(IsRetryable(error) && IsFrozenError(error)) << error;
+    }
+    // Also for a node whose own position is valid.
+    EXPECT_TRUE(IsFrozenError(CallAny(kCommitMethod, MakeInsert(backup_shards_[1])).status()));
+    EXPECT_THAT(CallAny(kClusterStatusMethod, {}).value().freeze_reason(),
+                testing::HasSubstr("frozen"));
+    EXPECT_EQ(store_.GetContents().head, head);
+  }
+
+  LogContents backup_;
+  std::vector<ShardView> backup_shards_;
+};
+
+TEST_F(HistoryTest, AppenderNoticesARegressedHead) {
+  store_.RestoreContents(backup_);
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(shards_[0])).status());
+}
+
+TEST_F(HistoryTest, FollowerNoticesAnErasedLogWhenItTakesOver) {
+  CrashCoordinator(GetAppender());
+  store_.RestoreContents({});
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(shards_[0])).status());
+  EXPECT_EQ(store_.GetContents().head, LogHead{});
+}
+
+TEST_F(HistoryTest, PositionBeyondTheHeadFreezes) {
+  RestartFromBackup();
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(shards_[0])).status());
+}
+
+TEST_F(HistoryTest, PositionFromAnotherHistoryFreezes) {
+  RestartFromBackup();
+  ForkLog();
+  world_.RunFor(1s);
+  ExpectFrozen(CallHost(hosts_[2], kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX)).status());
+}
+
+TEST_F(HistoryTest, RegistrationIsAWitnessToo) {
+  RestartFromBackup();
+  proto::RegisterRequest request = MakeRegisterRequest(*topology_, "node-1");
+  request.set_cluster_id(kTestClusterId);
+  *request.add_cursors() = shards_[0].MakeCursor();
+  ExpectFrozen(CallAny(kRegisterMethod, request).status());
+}
+
+TEST_F(HistoryTest, FollowerNeverAppliesRecordsOfAnotherHistory) {
+  hosts_[1].process.Pause();
+  hosts_[2].process.Pause();
+  CrashCoordinator(hosts_[0]);
+  store_.RestoreContents(backup_);
+  StartCoordinator(hosts_[0]);
+  shards_ = backup_shards_;
+  const auto expect_freeze_on_resume = [&](Host& host) {
+    host.process.Resume();
+    world_.RunFor(3s);
+    const auto response = CallHost(host, kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX));
+    EXPECT_TRUE(IsFrozenError(response.status())) << response.status();
+  };
+  CommitInserts(20);
+  expect_freeze_on_resume(hosts_[1]);
+  CommitInserts(200);  // Trims the log, so that the other follower restores a checkpoint.
+  expect_freeze_on_resume(hosts_[2]);
+}
+
+TEST_F(HistoryTest, RestoringTheLatestDataEndsTheFreeze) {
+  const LogContents latest = store_.GetContents();
+  store_.RestoreContents(backup_);
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(shards_[0])).status());
+  backup_ = latest;
+  RestartFromBackup();
+  CommitInserts(1);
+  EXPECT_EQ(shards_[0].manifest.GetEntries().size(), 13);
+}
+
+TEST_F(HistoryTest, TokenBeyondTheHeadDoesNotFreeze) {
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_REACH_INDEX);
+  request.set_min_index(UINT64_MAX);
+  EXPECT_TRUE(CallAny(kSyncMethod, request).value().is_current());
+  EXPECT_EQ(CallAny(kClusterStatusMethod, {}).value().freeze_reason(), "");
+}
+
+TEST_F(HistoryTest, NodeOfAnotherClusterDoesNotFreeze) {
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.mutable_cursors(0)->mutable_position()->set_history_id(99);
+  RpcClient foreign_rpc(node_process_.GetRuntime());
+  foreign_rpc.SetCluster(kTestClusterId + 1, kMinClusterVersion);
+  const auto response = world_.RunTask(foreign_rpc.Call(kSyncMethod, {"first:1"}, request, 1s));
+  EXPECT_EQ(response.status().code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(CallAny(kClusterStatusMethod, {}).value().freeze_reason(), "");
+}
+
+TEST_F(HistoryTest, CorruptCheckpointStopsTheCoordinator) {
+  CommitInserts(100);
+  backup_ = store_.GetContents();
+  backup_.pages.at("shard/1/0")[20] ^= 1;
+  RestartFromBackup();
+  for (const Host& host : hosts_) EXPECT_EQ(host.fatal_error.code(), StatusCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace waybill
