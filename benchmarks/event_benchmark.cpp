@@ -1,0 +1,88 @@
+// Parsing and rendering of batches of 1,000 events of about 330 bytes.
+#include <benchmark/benchmark.h>
+
+#include <random>
+
+#include "event/batch_parser.h"
+#include "event/event_renderer.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kEventCount = 1000;
+// Enough distinct batches that the branch predictor cannot learn them.
+constexpr int kBatchCount = 16;
+
+std::string MakeEvent(std::mt19937_64& random, std::string_view extra_members) {
+  const auto choose = [&](const std::vector<std::string_view>& choices) {
+    return choices[random() % choices.size()];
+  };
+  const auto draw_decimal = [&](int64_t min, int64_t max, double divisor) {
+    return double(min + int64_t(random() % (max - min))) / divisor;
+  };
+  const std::string_view country = choose({"DE", "FR", "IN", "US"});
+  const std::string_view city = choose({"Elmport", "Zelgate", "Westbury", "Ash", "New Harbor"});
+  return fmt::format(
+      R"({{"shipment_id":"{}","event_time":"2026-03-05T13:{:02}:{:02}.{:03}Z",)"
+      R"("event_id":"{:016x}----{:016x}","status":"{}","carrier":"{}","customer_id":"C{:05}",)"
+      R"("facility":"{}-{:04}","city":"{}","country":"{}","description":"{} {}",)"
+      R"("latitude":{},"longitude":{},"weight_kg":{}{}}})",
+      random() >> (8 + random() % 16), random() % 60, random() % 60, random() % 1000, random(),
+      random(), choose({"in_transit", "sorted", "departed", "out_for_delivery"}),
+      choose({"UPS", "FedEx", "Royal Mail"}), random() % 5000, country, random() % 10000, city,
+      country, choose({"In transit via", "Sorted at", "Left on a trailer from"}), city,
+      draw_decimal(-900'000, 900'000, 1e4), draw_decimal(-1'800'000, 1'800'000, 1e4),
+      draw_decimal(1, 6000, 1e2), extra_members);
+}
+
+std::vector<std::string> MakeBatches(BatchFormat format, std::string_view extra_members) {
+  std::mt19937_64 random(1);
+  std::vector<std::string> batches(kBatchCount);
+  for (std::string& batch : batches) {
+    std::vector<std::string> events(kEventCount);
+    for (std::string& event : events) event = MakeEvent(random, extra_members);
+    batch = format == BatchFormat::kJson ? fmt::format("[{}]", fmt::join(events, ","))
+                                         : fmt::format("{}\n", fmt::join(events, "\n"));
+  }
+  return batches;
+}
+
+void ReportTimePerEvent(benchmark::State& state) {
+  state.counters["per_event"] = {
+      kEventCount, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+}
+
+void MeasureParsing(benchmark::State& state, BatchFormat format, std::string_view extra_members) {
+  const std::vector<std::string> batches = MakeBatches(format, extra_members);
+  size_t index = 0;
+  for ([[maybe_unused]] const auto iteration : state) {
+    const auto batch = ParseBatch(batches[index++ % kBatchCount], {.format = format});
+    WAYBILL_CHECK(batch.ok() && batch->row_count == kEventCount);
+  }
+  ReportTimePerEvent(state);
+}
+
+void MeasureRendering(benchmark::State& state) {
+  std::vector<std::string> batches = MakeBatches(BatchFormat::kNdjson, "");
+  for (std::string& batch : batches) batch = ParseBatch(batch).value().rows;
+  size_t index = 0;
+  std::string output;
+  for ([[maybe_unused]] const auto iteration : state) {
+    output.clear();
+    for (const RowView row : SplitRows(batches[index++ % kBatchCount]))
+      AppendEventJson(row, output);
+    benchmark::DoNotOptimize(output.data());
+  }
+  ReportTimePerEvent(state);
+}
+
+BENCHMARK_CAPTURE(MeasureParsing, ndjson, BatchFormat::kNdjson, "");
+BENCHMARK_CAPTURE(MeasureParsing, json_array, BatchFormat::kJson, "");
+BENCHMARK_CAPTURE(MeasureParsing, extra_fields, BatchFormat::kNdjson,
+                  R"(,"zone":4,"note":"door \"B\"","sensor":{"value":4.25,"unit":"CEL"})");
+BENCHMARK(MeasureRendering);
+
+}  // namespace
+}  // namespace waybill
+
+BENCHMARK_MAIN();

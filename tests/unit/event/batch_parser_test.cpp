@@ -1,0 +1,107 @@
+#include "event/batch_parser.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "event/row.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const BatchOptions kJson{.format = BatchFormat::kJson};
+
+std::string MakeEvent(std::string_view id, std::string_view description = "") {
+  return fmt::format(R"({{"shipment_id":"{}","event_time":1772716680000,"description":"{}"}})", id,
+                     description);
+}
+
+std::vector<std::string> ListIds(const StatusOr<ParsedBatch>& batch) {
+  if (!batch.ok()) return {std::string(GetMessage(batch.status()))};
+  std::vector<std::string> ids;
+  for (const RowView row : SplitRows(batch->rows)) ids.emplace_back(row.GetShipmentId());
+  EXPECT_EQ(ids.size(), batch->row_count);
+  return ids;
+}
+
+TEST(BatchParserTest, IgnoresByteOrderMarkCrlfAndBlankLines) {
+  const std::string text = "\xef\xbb\xbf" + MakeEvent("a") + "\r\n\r\n \t\n " + MakeEvent("b");
+  EXPECT_THAT(ListIds(ParseBatch(text)), ElementsAre("a", "b"));
+  EXPECT_THAT(ListIds(ParseBatch(text + "\n\nx")), ElementsAre(StartsWith("line 6: ")));
+}
+
+TEST(BatchParserTest, AcceptsEmptyBatches) {
+  EXPECT_THAT(ListIds(ParseBatch("")), ElementsAre());
+  EXPECT_THAT(ListIds(ParseBatch("\n\r\n")), ElementsAre());
+  EXPECT_THAT(ListIds(ParseBatch(" [\n] ", kJson)), ElementsAre());
+}
+
+TEST(BatchParserTest, ParsesAnObjectOrAnArray) {
+  const std::string event = MakeEvent("b", R"(],{\"\\)");
+  EXPECT_THAT(ListIds(ParseBatch("\n" + event + "\n", kJson)), ElementsAre("b"));
+  EXPECT_THAT(ListIds(ParseBatch("[" + MakeEvent("a") + " ,\n" + event + "]", kJson)),
+              ElementsAre("a", "b"));
+}
+
+TEST(BatchParserTest, NamesTheLineAndIndexOfAnArrayElement) {
+  const std::string text = "[\n{\"shipment_id\":1,\n\"event_time\":1772716680000},\n{}\n]";
+  EXPECT_THAT(ListIds(ParseBatch(text, kJson)),
+              ElementsAre(StartsWith("line 4, array index 1: field \"shipment_id\"")));
+}
+
+TEST(BatchParserTest, RefusesBrokenFraming) {
+  const std::string event = MakeEvent("a");
+  for (const char* pattern : {"[{0}", "[{0},", "[{0},]", "[,{0}]", "[{0} {0}]", "[{0}]]", "{0},",
+                              "[{0}}}", "7", "[[{0}]]", "[{0},7]"}) {
+    EXPECT_EQ(ParseBatch(fmt::format(fmt::runtime(pattern), event), kJson).status().code(),
+              StatusCode::kInvalidArgument)
+        << pattern;
+  }
+  EXPECT_THAT(ListIds(ParseBatch(event + "\n" + event, kJson)),
+              ElementsAre(HasSubstr("application/x-ndjson")));
+  EXPECT_THAT(ListIds(ParseBatch(event + event)), ElementsAre(HasSubstr("text follows")));
+}
+
+TEST(BatchParserTest, ReportsInvalidEvents) {
+  const std::string text = fmt::format("{{\"a\":\"\xff\n{}\n\n{{}}\n{{\"a\":{{}}\n{}\n{}\n7",
+                                       MakeEvent("a"), MakeEvent("b"), MakeEvent("c"));
+  const auto batch = ParseBatch(text, {.should_report_invalid = true});
+  ASSERT_THAT(ListIds(batch), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(batch->rejected,
+              ElementsAre(FieldsAre(0, 1, std::nullopt, StartsWith("line 1: invalid JSON")),
+                          FieldsAre(2, 4, "shipment_id", HasSubstr("required")),
+                          FieldsAre(3, 5, std::nullopt, HasSubstr("invalid JSON")),
+                          FieldsAre(6, 8, std::nullopt, HasSubstr("expected a JSON object"))));
+  EXPECT_EQ(batch->GetEventIndex(0), 1);
+  EXPECT_EQ(batch->GetEventIndex(1), 4);
+  EXPECT_EQ(batch->GetEventIndex(2), 5);
+}
+
+TEST(BatchParserTest, LimitsTheEventSize) {
+  const std::string padding(kMaxEventSize - MakeEvent("a").size(), 'x');
+  EXPECT_THAT(ListIds(ParseBatch(MakeEvent("a", padding) + "\r\n")), ElementsAre("a"));
+  EXPECT_EQ(ParseBatch(MakeEvent("ab", padding)).status().code(), StatusCode::kOutOfRange);
+}
+
+TEST(BatchParserTest, LimitsTheRejectedEvents) {
+  std::string text;
+  for (size_t index = 0; index < kMaxRejectedEvents; ++index) text += "{}\n";
+  const BatchOptions options{.should_report_invalid = true};
+  EXPECT_EQ(ParseBatch(text, options).value().rejected.size(), kMaxRejectedEvents);
+  EXPECT_EQ(ParseBatch(text + "{}", options).status().code(), StatusCode::kOutOfRange);
+}
+
+TEST(BatchParserTest, LimitsTheGrowthOfABatch) {
+  std::string event = R"({"shipment_id":1,"event_time":1772716680000,"a":[1)";
+  for (int index = 0; index < 15'000; ++index) event += ",1e64";
+  std::string text;
+  for (int index = 0; index < 70; ++index) text += event + "]}\n";
+  EXPECT_THAT(ListIds(ParseBatch(text)), ElementsAre(HasSubstr("the batch exceeds")));
+}
+
+}  // namespace
+}  // namespace waybill

@@ -1,0 +1,99 @@
+#include "gateway/cluster_json.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "manifest/proto_conversion.h"
+
+namespace waybill {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+class ClusterJsonTest : public testing::Test {
+ protected:
+  // One healthy shard, and one coordinator.
+  ClusterJsonTest() {
+    proto::Topology& topology = *status_.mutable_topology();
+    proto::Shard& shard = *topology.add_shards();
+    shard.set_id(7);
+    ToProto(HashRange{}, shard.mutable_hash_range());
+    for (NodeId id = 1; id <= 4; ++id) {
+      proto::Process& process = *topology.add_processes();
+      process.set_id(id);
+      process.set_name(fmt::format("p{}", id));
+      process.set_rpc_address(fmt::format("p{}:1", id));
+      process.set_role(id == 4 ? proto::ROLE_COORDINATOR : proto::ROLE_NODE);
+      if (id == 4) continue;
+      shard.add_replicas()->set_node_id(id);
+      proto::NodeStatus& node = *status_.add_nodes();
+      node.set_node_id(id);
+      node.set_is_up(true);
+      node.add_reports()->set_shard_id(7);
+      node.mutable_reports(0)->set_is_caught_up(true);
+    }
+    status_.mutable_header()->set_rpc_address("p4:1");
+    proto::ShardStatus& totals = *status_.add_shards();
+    totals.set_shard_id(7);
+    totals.set_row_count(12);
+    totals.set_writer_node_id(2);
+  }
+
+  Json GetValue(const std::string& pointer) const {
+    return RenderClusterStatus(status_).at(Json::json_pointer(pointer));
+  }
+
+  proto::ClusterStatusResponse status_;
+};
+
+TEST_F(ClusterJsonTest, DescribesAHealthyCluster) {
+  EXPECT_EQ(GetValue("/healthy"), true);
+  EXPECT_EQ(GetValue("/nodes").size(), 3);
+  EXPECT_EQ(GetValue("/nodes/0/state"), "up");
+  EXPECT_EQ(GetValue("/coordinators/0/active"), true);
+  EXPECT_EQ(GetValue("/shards/0/writer"), "p2");
+  EXPECT_EQ(GetValue("/shards/0/row_count"), 12);
+  EXPECT_EQ(GetValue("/shards/0/hash_range/last"), "ffffffffffffffff");
+  EXPECT_EQ(GetValue("/shards/0/replicas/2/state"), "ready");
+  EXPECT_EQ(GetValue("/operations"), Json::array());
+}
+
+TEST_F(ClusterJsonTest, NeedsTwoReadyReplicasToBeWritable) {
+  status_.mutable_nodes(0)->set_is_up(false);
+  EXPECT_EQ(GetValue("/shards/0/replicas/0/state"), "down");
+  EXPECT_EQ(GetValue("/healthy"), false);
+  EXPECT_EQ(GetValue("/shards/0/writable"), true);
+  status_.mutable_nodes(0)->set_halt_reason("foreign directory");
+  status_.mutable_nodes(1)->clear_reports();
+  EXPECT_EQ(GetValue("/shards/0/replicas/0/state"), "halted");
+  EXPECT_EQ(GetValue("/shards/0/replicas/1/state"), "catching_up");
+  EXPECT_EQ(GetValue("/shards/0/writable"), false);
+}
+
+TEST_F(ClusterJsonTest, NamesUnavailableParts) {
+  proto::ReplicaReport& report = *status_.mutable_nodes(2)->mutable_reports(0);
+  report.set_missing_part_count(1);
+  ToProto(PartId{1, 2}, report.add_unavailable_parts());
+  EXPECT_EQ(GetValue("/healthy"), false);
+  EXPECT_EQ(GetValue("/shards/0/replicas/2/unavailable_parts/0"), FormatPartId({1, 2}));
+}
+
+TEST_F(ClusterJsonTest, ReportsAFreeze) {
+  status_.set_freeze_reason("the log has forked");
+  EXPECT_EQ(GetValue("/healthy"), false);
+  EXPECT_EQ(GetValue("/shards/0/writable"), false);
+}
+
+TEST(PartListJsonTest, HasPathsOnlyForAChosenNode) {
+  proto::ListPartsResponse list;
+  list.add_parts()->set_path("/data/part");
+  list.add_parts()->mutable_entry()->set_checksum(255);
+  EXPECT_EQ(RenderPartList(list, true)["parts"][0]["path"], "/data/part");
+  EXPECT_EQ(RenderPartList(list, true)["parts"][1].at("path"), nullptr);
+  EXPECT_EQ(RenderPartList(list, false)["parts"][0].at("path"), nullptr);
+  EXPECT_EQ(RenderPartList(list, false)["parts"][1]["checksum"], "00000000000000ff");
+}
+
+}  // namespace
+}  // namespace waybill
