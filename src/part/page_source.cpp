@@ -93,7 +93,7 @@ void PageSource::StorePage(CacheSlot& slot, std::shared_ptr<const void> page,
 StatusOr<std::shared_ptr<const File>> PageSource::OpenFile(ReadMode mode) const {
   if (auto file = FindValue<File>(file_slot_)) return file;
   if (mode == ReadMode::kCachedOnly) return MakeWouldBlockError();
-  ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenPartFile(file_));
+  ASSIGN_OR_RETURN(std::shared_ptr<const File> file, OpenPartFile(file_));
   ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   if (size != description_.info.byte_count) {
     return MakeCorruptionError("file has {} bytes, expected {}", size,
