@@ -22,9 +22,9 @@ class JobRunner {
   }
 
  private:
-  static const Status& GetStatus(const Status& status) { return status; }
+  static Status GetStatus(const Status& status) { return status; }
   template <typename Value>
-  static const Status& GetStatus(const StatusOr<Value>& result) {
+  static Status GetStatus(const StatusOr<Value>& result) {
     return result.status();
   }
 

@@ -51,7 +51,7 @@ StatusOr<RecoveredJournal> DecodeJournal(std::string_view bytes) {
   for (const proto::PartId& id : record.retired_parts()) retired_parts.insert(FromProto(id));
 
   while (!reader.IsAtEnd()) {
-    const Status status = ReadMetadataRecord(MetadataMagic::kJournal, reader, record);
+    Status status = ReadMetadataRecord(MetadataMagic::kJournal, reader, record);
     if (absl::IsUnimplemented(status)) return status;
     if (!status.ok() || !record.has_edit() || GetIdentity(record) != journal.identity) break;
     if (!journal.manifest.ApplyEdit(record.edit()).ok()) break;

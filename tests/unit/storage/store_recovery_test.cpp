@@ -129,6 +129,26 @@ TEST_F(StoreRecoveryTest, QuarantinesDamageOnlyAfterMaintenanceStarts) {
   EXPECT_FALSE(disk.TakeSnapshot().files.contains(path));
 }
 
+TEST_F(StoreRecoveryTest, KeepsSegmentUntilItsRecordIsQuarantined) {
+  for (const bool is_damaged : {false, true}) {
+    SCOPED_TRACE(is_damaged);
+    const PartPointer record_part = MakeTestPart(1 + is_damaged);
+    ASSERT_OK(AddDurably(record_part));
+    const auto [path, offset] = FindRecord(record_part);
+    if (is_damaged) disk.CorruptByte(path, offset);
+    RestartAfterPowerLoss();
+
+    disk.GetOptions().capacity_bytes = 0;
+    if (!is_damaged) store->QuarantinePart(record_part->GetInfo().id, {});
+    RunMaintenance();
+    EXPECT_THAT(ListFiles("segments"), ElementsAre(path));
+    disk.GetOptions() = {};
+    RunMaintenance();
+    EXPECT_THAT(ListQuarantine(), SizeIs(1 + is_damaged));
+    EXPECT_FALSE(disk.TakeSnapshot().files.contains(path));
+  }
+}
+
 TEST_F(StoreRecoveryTest, NeverAppendsToRecoveredSegment) {
   ASSERT_OK(AddDurably(part));
   const std::string path = FindRecord(part).first;
