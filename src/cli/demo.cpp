@@ -136,7 +136,7 @@ Status RunDemo(const DemoOptions& options, OutputFormat format) {
     ASSIGN_OR_RETURN(up_options.shape.base_port, FindFreeBasePort());
   }
   ASSIGN_OR_RETURN(up_options.directory, CreateTemporaryDirectory());
-  const Status status = RunScenario(up_options, options.duration, format);
+  Status status = RunScenario(up_options, options.duration, format);
   RETURN_IF_ERROR(RemoveCluster(up_options.directory));
   PrintDiagnostic("==> Stopped the cluster and removed its directory");
   return status;

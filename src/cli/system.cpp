@@ -76,6 +76,13 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", parent_path);
 }
 
+void ReserveStandardDescriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    // open returns the lowest free descriptor. Writes to it still fail, as if it were closed.
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
+  }
+}
+
 Status RaiseDescriptorLimit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("read", "RLIMIT_NOFILE");

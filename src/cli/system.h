@@ -49,6 +49,9 @@ enum class Durability : uint8_t { kPageCache, kSynced };
 // Readers see either the old or the new contents.
 Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability);
 
+// Occupies each closed standard descriptor, so that no data file can receive a log line.
+void ReserveStandardDescriptors();
+
 // Raises the soft limit on open descriptors to the hard limit.
 Status RaiseDescriptorLimit();
 

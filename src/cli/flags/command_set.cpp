@@ -4,6 +4,7 @@
 
 #include "cli/flags/command_line.h"
 #include "cli/flags/config_file.h"
+#include "cli/system.h"
 #include "common/version.h"
 
 namespace waybill {
@@ -116,6 +117,7 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
 }
 
 int RunCommandLine(int argument_count, const char* const* arguments) {
+  ReserveStandardDescriptors();
   CommandSet commands;
   AddLocalCommands(commands);
   AddClientCommands(commands);

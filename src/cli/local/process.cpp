@@ -211,7 +211,7 @@ std::optional<std::string> FindExecutable(const std::string& name) {
   }
   for (const std::filesystem::path directory : directories) {
     std::error_code error;
-    const std::filesystem::path path = std::filesystem::absolute(directory / name, error);
+    std::string path = std::filesystem::absolute(directory / name, error);
     if (std::filesystem::is_regular_file(path, error) && access(path.c_str(), X_OK) == 0) {
       return path;
     }
