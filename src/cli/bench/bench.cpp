@@ -88,7 +88,7 @@ std::vector<std::string> ListNodeUrls(const nlohmann::json& cluster) {
   for (const nlohmann::json& node : cluster.value("nodes", nlohmann::json::array())) {
     if (!node.is_object()) continue;
     const nlohmann::json url = node.value("http_url", nlohmann::json());
-    if (url.is_string() && url != "" && node.value("state", nlohmann::json()) == "up") {
+    if (url.is_string() && node.value("state", nlohmann::json()) == "up") {
       urls.push_back(url);
     }
   }
@@ -332,7 +332,7 @@ class BenchRun {
   uint64_t preload_batch_count_ = 0;
   uint32_t write_thread_count_ = 0;
   uint32_t lookup_thread_count_ = 0;
-  std::optional<Workload> workload_;
+  std::optional<BenchWorkload> workload_;
   RequestRecorder preload_writes_;
   RequestRecorder writes_;
   RequestRecorder lookups_;

@@ -41,9 +41,9 @@ bool IsEqual(simdjson::dom::object actual, const GeneratedEvent& expected) {
   return texts.all() && numbers.all();
 }
 
-void ReportEvent(Workload& workload, ErrorLog::Kind kind, std::string_view problem,
+void ReportEvent(BenchWorkload& workload, ErrorLog::Kind kind, std::string_view problem,
                  uint64_t index) {
-  const EventGenerator& generator = workload.generator;
+  const BenchEventGenerator& generator = workload.generator;
   workload.errors.RecordWrongAnswer(
       kind, fmt::format("{}: event {} of shipment {}", problem, index,
                         generator.FormatShipmentId(generator.GetShipment(index))));
@@ -107,8 +107,8 @@ void AnswerChecker::CheckTimeline(uint64_t shipment, TimePoint required_time,
     return ReportMalformed("timeline", body);
   }
 
-  const EventGenerator::IndexList indexes = workload_.generator.ListEventIndexes(shipment);
-  std::bitset<EventGenerator::kEventsPerShipment> is_returned;
+  const BenchEventGenerator::IndexList indexes = workload_.generator.ListEventIndexes(shipment);
+  std::bitset<BenchEventGenerator::kEventsPerShipment> is_returned;
   int64_t previous_time_us = std::numeric_limits<int64_t>::min();
   for (const simdjson::dom::element event : events) {
     const std::optional<uint64_t> index = CheckEvent(event);
@@ -143,7 +143,7 @@ std::optional<uint64_t> AnswerChecker::CheckExportLine(std::string_view line) {
   return CheckEvent(event);
 }
 
-ExportChecker::ExportChecker(Workload& workload)
+ExportChecker::ExportChecker(BenchWorkload& workload)
     : workload_(workload), checker_(workload), is_exported_(workload.ledger.GetEventCount()) {}
 
 void ExportChecker::AddBytes(std::string_view bytes) {

@@ -16,11 +16,11 @@
 namespace waybill {
 
 // What the threads of a run share.
-struct Workload {
-  Workload(const GeneratorConfig& config, uint64_t batch_count, uint32_t batch_size)
+struct BenchWorkload {
+  BenchWorkload(const GeneratorConfig& config, uint64_t batch_count, uint32_t batch_size)
       : generator(config), ledger(batch_count, batch_size) {}
 
-  EventGenerator generator;
+  BenchEventGenerator generator;
   Ledger ledger;
   ErrorLog errors;
 };
@@ -28,7 +28,7 @@ struct Workload {
 // Records each wrong answer in the workload's error log. Use one for each thread.
 class AnswerChecker {
  public:
-  explicit AnswerChecker(Workload& workload) : workload_(workload) {}
+  explicit AnswerChecker(BenchWorkload& workload) : workload_(workload) {}
 
   // Each body is that of a 200 response.
 
@@ -45,7 +45,7 @@ class AnswerChecker {
   std::optional<uint64_t> CheckEvent(simdjson::dom::element event);
   void ReportMalformed(std::string_view subject, std::string_view text);
 
-  Workload& workload_;
+  BenchWorkload& workload_;
   simdjson::dom::parser parser_;
   GeneratedEvent expected_;
 };
@@ -53,7 +53,7 @@ class AnswerChecker {
 // Checks that one export, made after the last write, holds each acknowledged event exactly once.
 class ExportChecker {
  public:
-  explicit ExportChecker(Workload& workload);
+  explicit ExportChecker(BenchWorkload& workload);
 
   // bytes may end anywhere in a line.
   void AddBytes(std::string_view bytes);
@@ -65,7 +65,7 @@ class ExportChecker {
  private:
   void CheckLine(std::string_view line);
 
-  Workload& workload_;
+  BenchWorkload& workload_;
   AnswerChecker checker_;
   std::vector<bool> is_exported_;  // By event index.
   uint64_t exported_count_ = 0;

@@ -24,7 +24,7 @@ struct JourneyStep {
   std::string_view status;
   std::string_view description;
 };
-constexpr std::array<JourneyStep, EventGenerator::kEventsPerShipment> kJourney = {{
+constexpr std::array<JourneyStep, BenchEventGenerator::kEventsPerShipment> kJourney = {{
     {"label_created", "Booked"},
     {"picked_up", "Collected"},
     {"arrived", "At origin"},
@@ -106,25 +106,27 @@ void GeneratedEvent::AppendJson(std::string& output) const {
   output += '}';
 }
 
-EventGenerator::EventGenerator(const GeneratorConfig& config)
+BenchEventGenerator::BenchEventGenerator(const GeneratorConfig& config)
     : config_(config), shipment_id_prefix_(fmt::format("{:012X}-", HashValue(kRun, 0) >> 16)) {}
 
-uint64_t EventGenerator::HashValue(uint64_t stream, uint64_t value) const {
+uint64_t BenchEventGenerator::HashValue(uint64_t stream, uint64_t value) const {
   return ComputeChecksum(GetValueBytes(std::array{config_.seed, stream, value}));
 }
 
 // Event i goes to slot i % live_shipment_count, and each slot holds one shipment after another.
 // Slots start at different steps, so that shipments begin and end at a steady rate.
-EventGenerator::Position EventGenerator::GetPosition(uint64_t index) const {
+BenchEventGenerator::Position BenchEventGenerator::GetPosition(uint64_t index) const {
   const uint64_t slot = index % config_.live_shipment_count;
   const uint64_t slot_step = index / config_.live_shipment_count + slot % kEventsPerShipment;
   return {slot_step / kEventsPerShipment * config_.live_shipment_count + slot,
           slot_step % kEventsPerShipment};
 }
 
-uint64_t EventGenerator::GetShipment(uint64_t index) const { return GetPosition(index).shipment; }
+uint64_t BenchEventGenerator::GetShipment(uint64_t index) const {
+  return GetPosition(index).shipment;
+}
 
-EventGenerator::IndexList EventGenerator::ListEventIndexes(uint64_t shipment) const {
+BenchEventGenerator::IndexList BenchEventGenerator::ListEventIndexes(uint64_t shipment) const {
   const uint64_t slot = shipment % config_.live_shipment_count;
   const uint64_t first_step = shipment / config_.live_shipment_count * kEventsPerShipment;
   const uint64_t skipped_steps = slot % kEventsPerShipment;
@@ -136,15 +138,15 @@ EventGenerator::IndexList EventGenerator::ListEventIndexes(uint64_t shipment) co
   return indexes;
 }
 
-std::string EventGenerator::FormatShipmentId(uint64_t shipment) const {
+std::string BenchEventGenerator::FormatShipmentId(uint64_t shipment) const {
   return shipment_id_prefix_ + fmt::format_int(shipment).c_str();
 }
 
-bool EventGenerator::IsOwnShipmentId(std::string_view shipment_id) const {
+bool BenchEventGenerator::IsOwnShipmentId(std::string_view shipment_id) const {
   return shipment_id.starts_with(shipment_id_prefix_);
 }
 
-void EventGenerator::GenerateEvent(uint64_t index, GeneratedEvent& event) const {
+void BenchEventGenerator::GenerateEvent(uint64_t index, GeneratedEvent& event) const {
   auto& [shipment_id, event_time, event_id, status, carrier, customer_id, facility, city, country,
          description] = event.texts;
   auto& [latitude, longitude, weight_kg] = event.numbers;
@@ -183,7 +185,7 @@ void EventGenerator::GenerateEvent(uint64_t index, GeneratedEvent& event) const 
   longitude = (location.longitude_e4 - 53 * facility_number) / 1e4;
 }
 
-std::string EventGenerator::GenerateBatch(uint64_t first_index, uint64_t end_index) const {
+std::string BenchEventGenerator::GenerateBatch(uint64_t first_index, uint64_t end_index) const {
   constexpr size_t kMaxLineSize = 384;
   std::string batch;
   batch.reserve((end_index - first_index) * kMaxLineSize);
@@ -196,7 +198,7 @@ std::string EventGenerator::GenerateBatch(uint64_t first_index, uint64_t end_ind
   return batch;
 }
 
-std::optional<uint64_t> EventGenerator::ParseEventId(std::string_view event_id) const {
+std::optional<uint64_t> BenchEventGenerator::ParseEventId(std::string_view event_id) const {
   if (event_id.size() != kEventIdSize) return std::nullopt;
   char buffer[kEventIdSize];
   const std::string_view digits(buffer, std::ranges::remove_copy(event_id, buffer, '-').out);
@@ -209,7 +211,7 @@ std::optional<uint64_t> EventGenerator::ParseEventId(std::string_view event_id) 
   return index;
 }
 
-std::string EventGenerator::FormatEarliestTime() const {
+std::string BenchEventGenerator::FormatEarliestTime() const {
   std::string text;
   AssignTime(text, config_.first_time_us - kMaxLatenessUs);
   return text;

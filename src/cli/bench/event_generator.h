@@ -37,12 +37,12 @@ struct GeneratorConfig {
 };
 
 // Thread-safe.
-class EventGenerator {
+class BenchEventGenerator {
  public:
   static constexpr uint64_t kEventsPerShipment = 12;
   using IndexList = absl::InlinedVector<uint64_t, kEventsPerShipment>;
 
-  explicit EventGenerator(const GeneratorConfig& config);
+  explicit BenchEventGenerator(const GeneratorConfig& config);
 
   // Overwrites event. Reusing one object avoids allocations.
   void GenerateEvent(uint64_t index, GeneratedEvent& event) const;

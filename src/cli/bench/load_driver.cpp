@@ -13,7 +13,7 @@ constexpr Duration kBatchLeadTime = 2ms;
 class LoadDriver {
  public:
   LoadDriver(Runtime& runtime, const BenchOptions& options, const Schedule& schedule,
-             Workload& workload, RequestRecorder& recorder, HttpClient& client)
+             BenchWorkload& workload, RequestRecorder& recorder, HttpClient& client)
       : runtime_(runtime),
         options_(options),
         schedule_(schedule),
@@ -115,7 +115,7 @@ class LoadDriver {
   Runtime& runtime_;
   const BenchOptions& options_;
   const Schedule& schedule_;
-  Workload& workload_;
+  BenchWorkload& workload_;
   RequestRecorder& recorder_;
   HttpClient& client_;
   AnswerChecker checker_;
@@ -128,7 +128,7 @@ class LoadDriver {
 }  // namespace
 
 Task<Status> DriveLoad(Runtime& runtime, const BenchOptions& options, Schedule schedule,
-                       Workload& workload, RequestRecorder& recorder) {
+                       BenchWorkload& workload, RequestRecorder& recorder) {
   HttpClientOptions client_options{
       .endpoints = options.endpoints,
       .attempt_timeout = options.attempt_timeout,

@@ -28,6 +28,6 @@ struct Schedule {
 // Sends the requests of schedule, records their outcomes and checks their answers. It uses
 // options.endpoints as they are. The references must outlive the task.
 Task<Status> DriveLoad(Runtime& runtime, const BenchOptions& options, Schedule schedule,
-                       Workload& workload, RequestRecorder& recorder);
+                       BenchWorkload& workload, RequestRecorder& recorder);
 
 }  // namespace waybill

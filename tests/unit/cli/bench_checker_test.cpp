@@ -60,7 +60,7 @@ class BenchCheckerTest : public testing::Test {
     EXPECT_FALSE(workload_.errors.GetSamples().empty());
   }
 
-  Workload workload_{kConfig, 12, kBatchSize};
+  BenchWorkload workload_{kConfig, 12, kBatchSize};
   AnswerChecker checker_{workload_};
 };
 
@@ -153,8 +153,8 @@ TEST_F(BenchCheckerTest, TokenCoversExactlyTheBatchesRecordedBeforeIt) {
 TEST_F(BenchCheckerTest, AcceptsAnExportWithUnacknowledgedEventsAndOtherRuns) {
   GeneratorConfig other_config = kConfig;
   ++other_config.seed;
-  EXPECT_EQ(CheckExport(EventGenerator(other_config).GenerateBatch(0, 50) + MakeExport(0, 100)),
-            96);
+  EXPECT_EQ(
+      CheckExport(BenchEventGenerator(other_config).GenerateBatch(0, 50) + MakeExport(0, 100)), 96);
   EXPECT_EQ(GetWrongAnswerCount(), 0);
 }
 
@@ -173,7 +173,7 @@ TEST_F(BenchCheckerTest, FindsEachKindOfWrongExport) {
 }
 
 TEST(EventGeneratorTest, ShipmentsPartitionTheEvents) {
-  const EventGenerator generator(kConfig);
+  const BenchEventGenerator generator(kConfig);
   std::set<uint64_t> indexes;
   for (uint64_t shipment = 0; shipment < 10 * kBatchSize; ++shipment) {
     for (const uint64_t index : generator.ListEventIndexes(shipment)) {
@@ -189,9 +189,9 @@ TEST(EventGeneratorTest, EventsHaveTheStandardSizeAndLateness) {
   GeneratorConfig config = kConfig;
   config.late_percent = 2;
   config.live_shipment_count = 500'000;
-  const EventGenerator generator(config);
+  const BenchEventGenerator generator(config);
   const std::string batch = generator.GenerateBatch(0, kEventCount);
-  EXPECT_EQ(batch, EventGenerator(config).GenerateBatch(0, kEventCount));
+  EXPECT_EQ(batch, BenchEventGenerator(config).GenerateBatch(0, kEventCount));
   EXPECT_NEAR(double(batch.size()) / kEventCount, 330, 5);
 
   int late_count = 0;

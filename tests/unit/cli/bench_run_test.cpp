@@ -104,12 +104,12 @@ class LoadDriverTest : public testing::Test {
   SimulatedProcess& driver_process_ = world_.AddProcess("driver");
   Runtime& runtime_ = driver_process_.GetRuntime();
   BenchOptions options_{.endpoints = {"node:80"}};
-  Workload workload_{{.first_time_us = kSimulatedEpochUs,
-                      .events_per_second = 500,
-                      .live_shipment_count = 100,
-                      .late_percent = 2},
-                     kBatchCount,
-                     kBatchSize};
+  BenchWorkload workload_{{.first_time_us = kSimulatedEpochUs,
+                           .events_per_second = 500,
+                           .live_shipment_count = 100,
+                           .late_percent = 2},
+                          kBatchCount,
+                          kBatchSize};
   RequestRecorder writes_;
   RequestRecorder lookups_;
   Duration elapsed_{};
