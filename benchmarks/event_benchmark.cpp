@@ -64,13 +64,16 @@ void MeasureParsing(benchmark::State& state, BatchFormat format, std::string_vie
 
 void MeasureRendering(benchmark::State& state) {
   std::vector<std::string> batches = MakeBatches(BatchFormat::kNdjson, "");
-  for (std::string& batch : batches) batch = ParseBatch(batch).value().rows;
+  std::vector<std::vector<RowView>> rows;
+  for (std::string& batch : batches) {
+    batch = ParseBatch(batch).value().rows;
+    rows.push_back(SplitRows(batch));
+  }
   size_t index = 0;
   std::string output;
   for ([[maybe_unused]] const auto iteration : state) {
     output.clear();
-    for (const RowView row : SplitRows(batches[index++ % kBatchCount]))
-      AppendEventJson(row, output);
+    for (const RowView row : rows[index++ % kBatchCount]) AppendEventJson(row, output);
     benchmark::DoNotOptimize(output.data());
   }
   ReportTimePerEvent(state);

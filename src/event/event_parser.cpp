@@ -1,7 +1,6 @@
 #include "event/event_parser.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "event/event_limits.h"
 #include "event/json_number.h"
@@ -22,22 +21,41 @@ constexpr auto kFieldNames = [] {
   return names;
 }();
 
-// Returns kFieldNames.size() for an extra field.
-size_t FindFieldIndex(std::string_view key, size_t expected_index) {
-  if (expected_index < kFieldNames.size() && kFieldNames[expected_index] == key) {
-    return expected_index;
-  }
-  return std::ranges::find(kFieldNames, key) - kFieldNames.begin();
+// Compares two overlapping words, which covers up to 16 bytes without a call to memcmp.
+template <typename Word>
+bool HaveEqualEnds(std::string_view left, std::string_view right) {
+  const size_t offset = left.size() - sizeof(Word);
+  return LoadValue<Word>(left.data()) == LoadValue<Word>(right.data()) &&
+         LoadValue<Word>(left.data() + offset) == LoadValue<Word>(right.data() + offset);
 }
 
-// simdjson 3.0's get_double misreads numbers below 1 that have more than 19 digits.
-Status ReadDouble(const JsonValue& value, double& number) {
-  const std::string_view token = value.token;
-  if (!ParseJsonNumber(token)) return MakeTypeError("a number", value);
-  if (std::from_chars(token.data(), token.data() + token.size(), number).ec != std::errc()) {
-    return MakeTypeError("a number within the range of a double", value);
+static_assert(std::ranges::all_of(kFieldNames, [](std::string_view name) {
+  return name.size() >= sizeof(uint32_t) && name.size() <= 2 * sizeof(uint64_t);
+}));
+
+bool IsFieldName(std::string_view key, std::string_view name) {
+  if (key.size() != name.size()) return false;
+  return key.size() >= sizeof(uint64_t) ? HaveEqualEnds<uint64_t>(key, name)
+                                        : HaveEqualEnds<uint32_t>(key, name);
+}
+
+// Returns kFieldNames.size() for an extra field.
+size_t FindFieldIndex(std::string_view key, size_t expected_index) {
+  if (expected_index < kFieldNames.size() && IsFieldName(key, kFieldNames[expected_index])) {
+    return expected_index;
   }
-  return OkStatus();
+  size_t index = 0;
+  while (index < kFieldNames.size() && !IsFieldName(key, kFieldNames[index])) ++index;
+  return index;
+}
+
+Status ReadDouble(const JsonValue& value, double& number) {
+  if (const auto parsed = ParseJsonDouble(value.token)) {
+    number = *parsed;
+    return OkStatus();
+  }
+  return MakeTypeError(
+      ParseJsonNumber(value.token) ? "a number within the range of a double" : "a number", value);
 }
 
 }  // namespace
@@ -74,8 +92,10 @@ Status EventParser::ParseEvent(std::string_view text, std::string& rows, size_t 
   invalid_field_.reset();
   RETURN_IF_ERROR(
       reader_.ReadDocument(text, readable_size, [this](std::string_view key, JsonValue& value) {
-        const Status status = ReadField(key, value);
-        return status.ok() ? OkStatus() : AttributeError(key, status);
+        Status status = ReadField(key, value);
+        if (!status.ok()) [[unlikely]]
+          status = AttributeError(key, status);
+        return status;
       }));
   return FinishRow(rows);
 }

@@ -33,8 +33,8 @@ class EventParser {
   const std::optional<std::string>& GetInvalidField() const { return invalid_field_; }
 
  private:
-  Status ReadField(std::string_view key, JsonValue& value);
-  Status ReadKnownField(size_t field_index, JsonValue& value);
+  [[gnu::always_inline]] inline Status ReadField(std::string_view key, JsonValue& value);
+  [[gnu::always_inline]] inline Status ReadKnownField(size_t field_index, JsonValue& value);
   Status ReadEventTime(JsonValue& value);
   Status FinishRow(std::string& rows);
   Status AttributeError(std::string_view key, const Status& status);

@@ -1,10 +1,6 @@
 #include "event/event_renderer.h"
 
-#include <fmt/compile.h>
-
-#include <cmath>
-#include <utility>
-
+#include "event/json_number.h"
 #include "event/json_text.h"
 #include "event/timestamp.h"
 
@@ -21,13 +17,6 @@ char* StoreText(char* destination, std::string_view text) {
 
 char* StoreKey(char* destination, std::string_view key) {
   return StoreText(StoreText(StoreText(destination, ",\""), key), "\":");
-}
-
-// Stores the shortest text that parses as the same double.
-char* StoreDouble(char* destination, double number) {
-  // Many JSON libraries read -0 as the integer 0.
-  if (number == 0 && std::signbit(number)) return StoreText(destination, "-0.0");
-  return fmt::format_to(destination, FMT_COMPILE("{}"), number);
 }
 
 }  // namespace
@@ -53,7 +42,7 @@ void AppendEventJson(RowView row, std::string& output) {
 #pragma unroll
   for (size_t index = 0; index < kNumberFieldNames.size(); ++index) {
     if (fields.presence_mask & GetNumberFieldBit(index)) {
-      end = StoreDouble(StoreKey(end, kNumberFieldNames[index]), fields.numbers[index]);
+      end = StoreJsonDouble(StoreKey(end, kNumberFieldNames[index]), fields.numbers[index]);
     }
   }
   if (extra_size != 0) end = StoreText(StoreText(end, ","), fields.extra_fields);

@@ -1,9 +1,14 @@
 #include "event/json_number.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
 #include <cstdlib>
+#include <utility>
 
 namespace waybill {
 namespace {
@@ -12,6 +17,12 @@ namespace {
 constexpr int64_t kMaxTrailingZeros = 64;
 constexpr int64_t kMaxLeadingZeros = 6;
 constexpr int64_t kSaturatedExponent = 1000 * kMaxDecimalExponent;
+
+// A double holds every integer of this many digits, and these powers of ten, exactly. So their
+// quotient is the correctly rounded value of the decimal that they spell.
+constexpr size_t kMaxExactDigits = 15;
+constexpr std::array<double, kMaxExactDigits> kPowersOfTen = {
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14};
 
 bool ConsumeCharacter(std::string_view& text, char expected) {
   if (!text.starts_with(expected)) return false;
@@ -45,6 +56,47 @@ void AppendWithPoint(std::string_view digits, size_t point_index, std::string& o
   output += digits.substr(point_index);
 }
 
+// Handles the usual numbers, with few digits and no exponent, in one pass.
+std::optional<double> ParseShortDecimal(std::string_view token) {
+  if (token.empty() || token.size() > kMaxExactDigits) return std::nullopt;
+  const bool is_negative = token[0] == '-';
+  token.remove_prefix(is_negative);
+  int64_t significand = 0;
+  size_t point_index = token.size();
+  for (size_t index = 0; index < token.size(); ++index) {
+    if (absl::ascii_isdigit(token[index])) {
+      significand = significand * 10 + (token[index] - '0');
+    } else if (token[index] != '.' || std::exchange(point_index, index) != token.size()) {
+      return std::nullopt;
+    }
+  }
+  if (point_index == 0 || token.back() == '.' || (token[0] == '0' && point_index > 1)) {
+    return std::nullopt;
+  }
+  const size_t fraction_size = token.size() - std::min(point_index + 1, token.size());
+  return std::copysign(double(significand) / kPowersOfTen[fraction_size], -int(is_negative));
+}
+
+// Handles the usual numbers, below 10^9 and with up to six decimals. Returns null for the others.
+char* StoreShortDecimal(char* destination, double number) {
+  constexpr uint32_t kScale = 1'000'000;
+  const double magnitude = std::abs(number);
+  if (!(magnitude > 0 && magnitude < 1e9)) return nullptr;
+  // NOLINTNEXTLINE(bugprone-incorrect-roundings): the next line checks the result.
+  const auto scaled = int64_t(magnitude * kScale + 0.5);
+  if (double(scaled) / kScale != magnitude) return nullptr;
+  *destination = '-';
+  destination += number < 0;
+  destination = fmt::format_to(destination, FMT_COMPILE("{}"), uint32_t(scaled / kScale));
+  const auto fraction = uint32_t(scaled % kScale);
+  if (fraction == 0) return destination;
+  // The leading 1 pads the fraction with zeros, and the point then overwrites it.
+  char* end = fmt::format_to(destination, FMT_COMPILE("{}"), kScale + fraction);
+  *destination = '.';
+  while (end[-1] == '0') --end;
+  return end;
+}
+
 }  // namespace
 
 std::optional<JsonNumber> ParseJsonNumber(std::string_view token) {
@@ -63,6 +115,24 @@ std::optional<JsonNumber> ParseJsonNumber(std::string_view token) {
   }
   if (!token.empty()) return std::nullopt;
   return number;
+}
+
+// simdjson 3.0's get_double misreads numbers below 1 that have more than 19 digits.
+std::optional<double> ParseJsonDouble(std::string_view token) {
+  if (const auto number = ParseShortDecimal(token)) return number;
+  double number = 0;
+  if (!ParseJsonNumber(token) ||
+      std::from_chars(token.data(), token.data() + token.size(), number).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+char* StoreJsonDouble(char* destination, double number) {
+  if (char* const end = StoreShortDecimal(destination, number)) return end;
+  // Many JSON libraries read -0 as the integer 0.
+  if (number == 0 && std::signbit(number)) return std::copy_n("-0.0", 4, destination);
+  return fmt::format_to(destination, FMT_COMPILE("{}"), number);
 }
 
 Decimal NormalizeNumber(const JsonNumber& number) {

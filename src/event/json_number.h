@@ -10,6 +10,7 @@ namespace waybill {
 
 // The largest magnitude of a number's exponent in scientific notation.
 inline constexpr int64_t kMaxDecimalExponent = 999'999'999;
+inline constexpr size_t kMaxDoubleTextSize = 24;
 
 // The components of a number as it was spelled. The views borrow from the token.
 struct JsonNumber {
@@ -28,6 +29,13 @@ struct Decimal {
 
 // Returns nothing unless all of token is a number of RFC 8259.
 std::optional<JsonNumber> ParseJsonNumber(std::string_view token);
+
+// Returns the nearest double, or nothing if token is not a number or is beyond a double's range.
+std::optional<double> ParseJsonDouble(std::string_view token);
+
+// Stores a short number, of at most kMaxDoubleTextSize bytes, that parses as the same double.
+// Returns the address after it.
+char* StoreJsonDouble(char* destination, double number);
 
 Decimal NormalizeNumber(const JsonNumber& number);
 

@@ -1,5 +1,7 @@
 #include "event/json_reader.h"
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -42,8 +44,8 @@ Status JsonReader::StartDocument(std::string_view text, size_t readable_size,
     text = {padded_copy_.data(), text.size()};
   }
   text_ = text;
-  has_escapes_ = text.find('\\') != std::string_view::npos;
-  if (has_escapes_) {
+  FindNextEscape(0);
+  if (MayHaveEscape(text)) {
     if (unescaped_strings_.size() < padded_size) unescaped_strings_.resize(padded_size);
     unescaped_end_ = reinterpret_cast<uint8_t*>(unescaped_strings_.data());
   }
@@ -65,9 +67,13 @@ Status JsonReader::FinishDocument() {
                    TruncateText(text_.substr(location == nullptr ? 0 : location - text_.data())));
 }
 
+void JsonReader::FindNextEscape(size_t offset) {
+  next_escape_ = text_.data() + std::min(text_.find('\\', offset), text_.size());
+}
+
 Status JsonReader::UnescapeString(simdjson::ondemand::raw_json_string raw_string,
                                   std::string_view& text) {
-  if (text.find('\\') == std::string_view::npos) return OkStatus();
+  FindNextEscape(text.data() + text.size() - text_.data());
   std::string_view unescaped;
   if (parser_.unescape(raw_string, unescaped_end_).get(unescaped)) {
     return MakeError(StatusCode::kInvalidArgument,

@@ -68,7 +68,7 @@ class JsonReader {
     simdjson::ondemand::raw_json_string raw_string;
     if (value.handle.get_raw_json_string().get(raw_string)) return MakeTypeError("a string", value);
     text = {value.token.data() + 1, value.token.size() - 2};
-    return has_escapes_ ? UnescapeString(raw_string, text) : OkStatus();
+    return MayHaveEscape(text) ? UnescapeString(raw_string, text) : OkStatus();
   }
 
  private:
@@ -90,7 +90,7 @@ class JsonReader {
       const char* key_end = value.token.data() - 2;
       while (*key_end != '"') --key_end;
       std::string_view key(field.key().raw(), key_end);
-      if (has_escapes_) RETURN_IF_ERROR(UnescapeString(field.key(), key));
+      if (MayHaveEscape(key)) RETURN_IF_ERROR(UnescapeString(field.key(), key));
       RETURN_IF_ERROR(visit(key, value));
     }
     return OkStatus();
@@ -99,15 +99,19 @@ class JsonReader {
   Status StartDocument(std::string_view text, size_t readable_size,
                        simdjson::ondemand::object& object);
   Status FinishDocument();
-  // Replaces text, the contents of raw_string, if it has an escape.
+  bool MayHaveEscape(std::string_view text) const {
+    return next_escape_ < text.data() + text.size();
+  }
+  void FindNextEscape(size_t offset);
+  // Replaces text, the contents of raw_string.
   Status UnescapeString(simdjson::ondemand::raw_json_string raw_string, std::string_view& text);
 
   simdjson::ondemand::parser parser_;
   simdjson::ondemand::document document_;
   std::string_view text_;
   std::string padded_copy_;
-  bool has_escapes_ = false;
-  std::string unescaped_strings_;  // Never grows within a document, so that views stay valid.
+  const char* next_escape_ = nullptr;  // The first backslash not yet read, or the end of text_.
+  std::string unescaped_strings_;      // Never grows within a document, so that views stay valid.
   uint8_t* unescaped_end_ = nullptr;
 };
 
