@@ -33,7 +33,8 @@ class LoadDriver {
       while (in_flight_count_ >= max_in_flight_count) co_await request_finished_.Wait();
       if (is_closed_loop && !first_failure_.ok()) co_return first_failure_;
       const TimePoint due_time = is_closed_loop ? clock.GetTime() : GetDueTime(number);
-      if (due_time - lead_time > clock.GetTime()) co_await SleepUntil(clock, due_time - lead_time);
+      // This suspends even when the request is overdue, so that a backlog starves no socket.
+      co_await SleepUntil(clock, due_time - lead_time);
       requests_.Spawn(RunRequest(number, due_time));
     }
     while (in_flight_count_ > 0) co_await request_finished_.Wait();
