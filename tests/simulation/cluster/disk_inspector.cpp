@@ -48,6 +48,17 @@ DurableParts FindDurableParts(const SimulatedDisk& disk) {
   return parts;
 }
 
+DurableParts FindQuarantinedParts(const SimulatedDisk& disk) {
+  DurableParts parts;
+  for (const auto& [path, bytes] : disk.GetDurableFiles()) {
+    const SplitPath split_path(path);
+    if (split_path.directory_name != kQuarantineDirectoryName) continue;
+    const std::string_view name = split_path.file_name;
+    if (const auto id = ParsePartId(name.substr(0, name.rfind('-')))) parts.emplace(*id, bytes);
+  }
+  return parts;
+}
+
 StoredFiles ListStoredFiles(const SimulatedDisk& disk) {
   StoredFiles files;
   for (const auto& [path, bytes] : disk.TakeSnapshot().files) {

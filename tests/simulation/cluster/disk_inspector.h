@@ -18,6 +18,8 @@ using DurableParts = std::multimap<PartId, std::string_view>;
 
 // The part files and intact segment records that would survive a power loss now.
 DurableParts FindDurableParts(const SimulatedDisk& disk);
+// The durable quarantine files whose name starts with a part id.
+DurableParts FindQuarantinedParts(const SimulatedDisk& disk);
 
 struct StoredFiles {
   std::vector<PartId> part_ids;

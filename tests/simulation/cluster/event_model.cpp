@@ -14,6 +14,7 @@ std::string ModelEvent::Describe() const {
 
 ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   ModelEvent& event = events_.emplace_back();
+  event.index = events_.size() - 1;
   AppendRow(fields, event.bytes);
   const bool is_new = events_by_bytes_.emplace(event.bytes, &event).second;
   WAYBILL_CHECK(is_new);

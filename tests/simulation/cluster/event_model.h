@@ -23,6 +23,7 @@ struct ModelEvent {
   bool IsCommitted() const { return commit_version != 0; }
   std::string Describe() const;
 
+  size_t index = 0;  // In EventModel::GetEvents.
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;

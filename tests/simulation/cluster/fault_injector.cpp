@@ -149,7 +149,8 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd(
           [&options] { options.capacity_bytes = DiskOptions().capacity_bytes; });
     case FaultKind::kDiskWipe:
-      return ReplaceDisk(node, {});
+      ReplaceDisk(node, {});
+      return;
     case FaultKind::kDiskRollback:
       return ScheduleFaultEnd(
           [this, &node, snapshot = disk.TakeSnapshot()] { ReplaceDisk(node, snapshot); });
@@ -168,19 +169,23 @@ void FaultInjector::PartitionServers() {
   for (Server* server : first_side) CutLinks(*server, second_side);
 }
 
-void FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
-  if (!manifest_checker_.CanWipeDisk(node)) return;
+bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
+  if (!manifest_checker_.CanWipeDisk(node)) return false;
   spdlog::info("replacing the disk of {} with {} files", node.GetName(), contents.files.size());
   world_.IncrementCounter(contents.files.empty() ? "disk.wiped" : "disk.rolled_back");
   node.process.LosePower();
   node.process.GetDisk().RestoreSnapshot(contents);
   manifest_checker_.RecordDiskWipe(node);
+  return true;
 }
 
 void FaultInjector::CorruptPartFile(Server& node) {
   const std::vector<PartId> ids = manifest_checker_.ListFullyReplicatedParts(node);
   if (ids.empty()) return;
   const std::string path = GetPartFilePath(random_.DrawElement(ids));
+  // One copy of each part at most: a replica with a corrupt file may still have an intact segment
+  // record, which it no longer uses.
+  if (std::ranges::count(corruptions_, path, &Corruption::path) != 0) return;
   SimulatedDisk& disk = node.process.GetDisk();
   const auto files = disk.GetDurableFiles();
   const auto file = files.find(path);

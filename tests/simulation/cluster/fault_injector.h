@@ -16,6 +16,9 @@ class FaultInjector {
   void StopFaults();
   // Makes node unavailable in a random way, until StopFaults.
   void DisableNode(Server& node);
+  // Powers node off and replaces its disk's contents. Returns false, and does nothing, if the other
+  // replicas could not restore everything.
+  bool ReplaceDisk(Server& node, const DiskSnapshot& contents);
 
  private:
   struct Corruption {
@@ -30,7 +33,6 @@ class FaultInjector {
   void InjectServerFault(FaultKind kind, Server& server);
   void PartitionServers();
   void InjectDiskFault(FaultKind kind, Server& node);
-  void ReplaceDisk(Server& node, const DiskSnapshot& contents);
   void CorruptPartFile(Server& node);
   void UndoUndetectedCorruption();
   void CutLinks(Server& server, const std::vector<Server*>& peers);

@@ -50,6 +50,11 @@ const ManifestChecker::ShardState& ManifestChecker::GetShardForHash(uint64_t has
   return shard->second;
 }
 
+const ManifestChecker::CommittedPart* ManifestChecker::FindCommittedPart(PartId id) const {
+  const auto part = parts_.find(id);
+  return part == parts_.end() ? nullptr : &part->second;
+}
+
 void ManifestChecker::CheckLivePartsAreDurable() {
   for (const auto& [shard_id, shard] : shards_) {
     const DurablePartsByReplica disks = ReadDisks(shard);
@@ -90,7 +95,7 @@ bool ManifestChecker::CanWipeDisk(const Server& node) {
     if (!shard.HasReplicaOn(node)) continue;
     if (std::ranges::any_of(shard.replicas, is_other_emptied_replica)) return false;
     const DurablePartsByReplica disks = ReadDisks(shard);
-    for (const CommittedPart* part : std::views::values(shard.live_parts)) {
+    for (const auto& [id, part] : shard.live_parts) {
       const auto has_other_copy = [&](const auto& disk) {
         return disk.first != &node && HasCopy(disk.second, *part);
       };
@@ -109,19 +114,37 @@ std::vector<PartId> ManifestChecker::ListFullyReplicatedParts(const Server& node
   for (const auto& [shard_id, shard] : shards_) {
     if (!shard.HasReplicaOn(node)) continue;
     const DurablePartsByReplica disks = ReadDisks(shard);
-    for (const CommittedPart* part : std::views::values(shard.live_parts)) {
+    for (const auto& [id, part] : shard.live_parts) {
       const auto has_copy = [&](const auto& disk) { return HasCopy(disk.second, *part); };
-      if (std::ranges::all_of(disks, has_copy)) ids.push_back(part->entry.part.id);
+      if (std::ranges::all_of(disks, has_copy)) ids.push_back(id);
     }
   }
   return ids;
 }
 
-std::optional<std::string> ManifestChecker::FindDivergence() const {
-  for (const Server* node : cluster_.GetNodes()) {
-    if (const auto divergence = FindNodeDivergence(*node)) {
-      return fmt::format("{} {}", node->GetName(), *divergence);
+std::optional<std::string> ManifestChecker::FindMissingPart(const Server& node) const {
+  const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
+  for (const auto& [shard_id, shard] : shards_) {
+    if (!shard.HasReplicaOn(node)) continue;
+    for (const auto& [id, part] : shard.live_parts) {
+      if (!HasCopy(durable_parts, *part)) return fmt::format("lacks the live part {}", id);
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> ManifestChecker::FindGarbage(const Server& node) const {
+  const StoredFiles files = ListStoredFiles(node.process.GetDisk());
+  for (const PartId id : files.part_ids) {
+    const auto lists_part = [&](const ShardState& shard) {
+      return shard.HasReplicaOn(node) && shard.live_parts.contains(id);
+    };
+    if (std::ranges::any_of(shards_, lists_part, &decltype(shards_)::value_type::second)) continue;
+    return fmt::format("keeps the {} part {}", parts_.contains(id) ? "retired" : "uncommitted", id);
+  }
+  if (!files.temporary_paths.empty()) return "keeps " + files.temporary_paths.front();
+  if (files.segment_count > kMaxIdleSegmentCount) {
+    return fmt::format("keeps {} segments", files.segment_count);
   }
   return std::nullopt;
 }
@@ -213,7 +236,7 @@ const ManifestChecker::CommittedPart* ManifestChecker::LoadPart(
   const PartId id = entry.part.id;
   std::shared_ptr<const Part> part;
   for (const auto& [server, durable_parts] : disks) {
-    for (const std::string_view bytes : std::views::values(GetCopies(durable_parts, id))) {
+    for (const auto& [copy_id, bytes] : GetCopies(durable_parts, id)) {
       if (part != nullptr) break;
       const auto opened = Part::OpenFromMemory(std::string(bytes));
       if (opened.ok() && (*opened)->GetInfo() == entry.part) part = *opened;
@@ -271,28 +294,6 @@ ManifestChecker::DurablePartsByReplica ManifestChecker::ReadDisks(const ShardSta
     disks.emplace_back(replica, FindDurableParts(replica->process.GetDisk()));
   }
   return disks;
-}
-
-std::optional<std::string> ManifestChecker::FindNodeDivergence(const Server& node) const {
-  const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
-  std::set<PartId> live_ids;
-  for (const auto& [shard_id, shard] : shards_) {
-    if (!shard.HasReplicaOn(node)) continue;
-    for (const auto& [id, part] : shard.live_parts) {
-      if (!HasCopy(durable_parts, *part)) return fmt::format("lacks the live part {}", id);
-      live_ids.insert(id);
-    }
-  }
-  const StoredFiles files = ListStoredFiles(node.process.GetDisk());
-  for (const PartId id : files.part_ids) {
-    if (live_ids.contains(id)) continue;
-    return fmt::format("keeps the {} part {}", parts_.contains(id) ? "retired" : "uncommitted", id);
-  }
-  if (!files.temporary_paths.empty()) return "keeps " + files.temporary_paths.front();
-  if (files.segment_count > kMaxIdleSegmentCount) {
-    return fmt::format("keeps {} segments", files.segment_count);
-  }
-  return std::nullopt;
 }
 
 }  // namespace waybill

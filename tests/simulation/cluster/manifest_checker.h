@@ -33,6 +33,8 @@ class ManifestChecker {
   // Empty before Init.
   const std::map<ShardId, ShardState>& GetShards() const { return shards_; }
   const ShardState& GetShardForHash(uint64_t hash) const;
+  // Null unless the part is or was in a manifest.
+  const CommittedPart* FindCommittedPart(PartId id) const;
 
   // Checks that each live part would survive a power loss on two replicas.
   void CheckLivePartsAreDurable();
@@ -47,8 +49,9 @@ class ManifestChecker {
   // The live parts of node's shards of which every replica has an intact, durable copy.
   std::vector<PartId> ListFullyReplicatedParts(const Server& node) const;
 
-  // Describes a live part that a replica lacks, or a file that no manifest explains.
-  std::optional<std::string> FindDivergence() const;
+  // Each describes one such case on node, or returns nothing.
+  std::optional<std::string> FindMissingPart(const Server& node) const;
+  std::optional<std::string> FindGarbage(const Server& node) const;
 
  private:
   struct DiskWipe {
@@ -67,7 +70,6 @@ class ManifestChecker {
                                 LogIndex version, const DurablePartsByReplica& disks);
   void CheckPartIsDurable(const CommittedPart& part, const DurablePartsByReplica& disks);
   static DurablePartsByReplica ReadDisks(const ShardState& shard);
-  std::optional<std::string> FindNodeDivergence(const Server& node) const;
 
   World& world_;
   SimulatedCluster& cluster_;

@@ -83,6 +83,7 @@ FaultOptions DrawFaultOptions(Random& random, const Scenario& scenario) {
   options.max_duration = random.DrawChoice<Duration>({100ms, 600ms, 3s});
   options.starts_before_init = random.DrawBool(0.2);
   options.has_quorum_loss_phase = random.DrawBool(0.25);
+  options.has_reseeding_phase = random.DrawBool(0.25);
   options.network.long_latency_probability = random.DrawChoice({0.0, 0.0, 0.001, 0.01});
   options.network.reset_probability = random.DrawChoice({0.0, 0.0, 0.0005, 0.005});
   options.workers.long_job_delay_probability = random.DrawChoice({0.0, 0.005, 0.05});

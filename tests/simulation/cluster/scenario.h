@@ -43,6 +43,7 @@ struct FaultOptions {
   Duration max_duration{};
   bool starts_before_init = false;
   bool has_quorum_loss_phase = false;
+  bool has_reseeding_phase = false;
   // These apply for as long as faults are injected.
   NetworkOptions network;
   WorkerOptions workers;

@@ -1,6 +1,7 @@
 #include "simulation/cluster/simulation.h"
 
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/replica_checker.h"
 #include "simulation/cluster/simulation_logger.h"
 #include "simulation/cluster/workload.h"
 
@@ -22,15 +23,17 @@ class Simulation {
         scenario_(DrawScenario(world.GetRandom())),
         cluster_(world, scenario_, verdict_),
         manifest_checker_(world, cluster_, model_, verdict_),
+        replica_checker_(cluster_, manifest_checker_, model_, verdict_),
         workload_(world, scenario_, cluster_, model_, manifest_checker_, verdict_),
         fault_injector_(world, scenario_, cluster_, manifest_checker_) {}
 
   std::optional<Violation> Run() {
     spdlog::info("{}", DescribeScenario(scenario_));
     world_.IncrementCounter(scenario_.HasFaults() ? "run.with_faults" : "run.without_faults");
-    for (const auto phase : {&Simulation::StartCluster, &Simulation::RunWorkload,
-                             &Simulation::CheckQuorumLoss, &Simulation::CheckFinalWrites,
-                             &Simulation::CheckConvergence, &Simulation::CheckFinalContents}) {
+    for (const auto phase :
+         {&Simulation::StartCluster, &Simulation::RunWorkload, &Simulation::CheckQuorumLoss,
+          &Simulation::CheckFinalWrites, &Simulation::CheckConvergence, &Simulation::CheckReseeding,
+          &Simulation::CheckFinalContents}) {
       if (!verdict_.GetViolation()) (this->*phase)();
     }
     return verdict_.GetViolation();
@@ -53,6 +56,7 @@ class Simulation {
     while (world_.GetElapsedTime() < end_time && !verdict_.GetViolation()) {
       RunFor(kDiskCheckInterval);
       manifest_checker_.CheckLivePartsAreDurable();
+      replica_checker_.CheckNoEventIsDeleted();
     }
     workload_.StopClients();
     fault_injector_.StopFaults();
@@ -137,14 +141,51 @@ class Simulation {
   }
 
   void CheckConvergence() {
+    WaitUntilNoNodeHas(&ManifestChecker::FindMissingPart);
+    // A file that could not be read or removed is left for the next start.
+    bool has_restarted_node = false;
+    for (Server* node : cluster_.GetNodes()) {
+      const uint64_t io_error_count = node->process.GetDisk().GetIoErrorCount();
+      world_.IncrementCounter("disk.io_error", io_error_count);
+      if (io_error_count == 0 || !manifest_checker_.FindGarbage(*node)) continue;
+      node->process.Crash();
+      cluster_.StartServer(*node);
+      has_restarted_node = true;
+    }
+    if (has_restarted_node) {
+      WaitUntilReady();
+      CheckFinalWrites();  // A recovered insert part stays until the next commit decides its
+                           // outcome.
+    }
+    WaitUntilNoNodeHas(&ManifestChecker::FindGarbage);
+    manifest_checker_.CheckLivePartsAreDurable();
+    replica_checker_.CheckNoEventIsDeleted();
+  }
+
+  // A node that starts with an empty disk is complete at the instant that it reports ready.
+  void CheckReseeding() {
+    if (!scenario_.faults.has_reseeding_phase) return;
+    Server& node = *world_.GetRandom().DrawElement(cluster_.GetNodes());
+    if (!fault_injector_.ReplaceDisk(node, {})) return;
+    world_.IncrementCounter("run.reseeding");
+    cluster_.StartServer(node);
+    Require(
+        "recovery", [&] { return node.node->IsReady(); }, kRecoveryTimeout,
+        "the emptied node is not ready");
+    replica_checker_.CheckNodeIsComplete(node);
+  }
+
+  void WaitUntilNoNodeHas(std::optional<std::string> (ManifestChecker::*find_defect)(const Server&)
+                              const) {
     const Duration deadline = world_.GetElapsedTime() + kConvergenceTimeout;
-    while (!verdict_.GetViolation()) {
-      const std::optional<std::string> divergence = manifest_checker_.FindDivergence();
-      if (!divergence) return;
-      if (world_.GetElapsedTime() >= deadline) {
-        verdict_.ReportLivenessViolation("convergence", "{}", *divergence);
+    for (const Server* node : cluster_.GetNodes()) {
+      while (const auto defect = (manifest_checker_.*find_defect)(*node)) {
+        if (world_.GetElapsedTime() >= deadline) {
+          verdict_.ReportLivenessViolation("convergence", "{} {}", node->GetName(), *defect);
+        }
+        if (verdict_.GetViolation()) return;
+        RunFor(kDiskCheckInterval);
       }
-      RunFor(kDiskCheckInterval);
     }
   }
 
@@ -208,6 +249,7 @@ class Simulation {
   EventModel model_;
   SimulatedCluster cluster_;
   ManifestChecker manifest_checker_;
+  ReplicaChecker replica_checker_;
   Workload workload_;
   FaultInjector fault_injector_;
   TaskScope init_request_;

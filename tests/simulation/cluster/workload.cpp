@@ -8,6 +8,7 @@ namespace {
 // A request that takes longer, including any pause of its node, is unbounded.
 constexpr Duration kMaxRequestDuration = 20s;
 constexpr DurationRange kRetryDelay = {1ms, 300ms};
+constexpr Duration kSlowWriteDuration = 100ms;
 constexpr int kMaxReadAttemptCount = 2;
 
 }  // namespace
@@ -86,7 +87,7 @@ Task<> Workload::RunRandomWrite() {
 Task<> Workload::RunRandomRead() {
   proto::ReadOptions options = DrawReadOptions();
   if (random_.DrawBool(0.6)) {
-    co_await ReadTimeline(generator_.DrawShipmentId(), std::move(options));
+    co_await ReadTimeline(nullptr, generator_.DrawShipmentId(), std::move(options));
   } else if (random_.DrawBool(0.6)) {
     co_await ReadLatestRows(std::move(options));
   } else if (random_.DrawBool(0.8)) {
@@ -99,26 +100,36 @@ Task<> Workload::RunRandomRead() {
 Task<> Workload::WriteAndReadBack(EventList batch, Duration delay) {
   co_await SleepFor(cluster_.GetClientClock(), delay);
   const ModelEvent& event = *random_.DrawElement(batch);
+  const Duration start_time = world_.GetElapsedTime();
   co_await WriteWithRetries(nullptr, batch, random_.DrawChoice<Duration>({0s, 500ms, 2s}));
-  if (event.acknowledgements.empty() || random_.DrawBool(0.5)) co_return;
+  if (event.acknowledgements.empty()) co_return;
+  // A slow write is often the first one after a failover, which some replica has missed.
+  const bool is_slow = world_.GetElapsedTime() - start_time > kSlowWriteDuration;
+  if (random_.DrawBool(is_slow ? 0.3 : 0.02)) {
+    for (Server* node : cluster_.GetNodes()) requests_.Spawn(ReadBack(node, event));
+  } else if (random_.DrawBool(0.3)) {
+    co_await ReadBack(nullptr, event);
+  }
+}
 
-  // The earliest instant at which each kind of read must see the write.
+// Reads at the earliest instant at which the chosen kind of read must see event.
+Task<> Workload::ReadBack(Server* node, const ModelEvent& event) {
   proto::ReadOptions options;
-  Duration read_delay = 1us;
-  if (random_.DrawBool(0.5)) {
+  Duration delay = 1us;
+  if (random_.DrawBool(0.4)) {
+    delay += 1s;
+  } else if (random_.DrawBool(0.5)) {
+    options.set_consistency(proto::CONSISTENCY_STRONG);
+  } else {
     options.set_token_index(event.acknowledgements.back().token_index);
     options.set_consistency(
         random_.DrawChoice({proto::CONSISTENCY_BOUNDED, proto::CONSISTENCY_STALE}));
-  } else if (random_.DrawBool(0.6)) {
-    options.set_consistency(proto::CONSISTENCY_STRONG);
-  } else {
-    read_delay += 1s;
   }
-  co_await SleepFor(cluster_.GetClientClock(), read_delay);
-  co_await ReadTimeline(std::string(event.GetRow().GetShipmentId()), std::move(options));
+  co_await SleepFor(cluster_.GetClientClock(), delay);
+  co_await ReadTimeline(node, std::string(event.GetRow().GetShipmentId()), std::move(options));
 }
 
-Task<> Workload::ReadTimeline(std::string shipment_id, proto::ReadOptions options) {
+Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::ReadOptions options) {
   const OrderedEvents& scope = model_.GetShipmentEvents(shipment_id);
   ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(),
                       "timeline of " + shipment_id);
@@ -129,7 +140,7 @@ Task<> Workload::ReadTimeline(std::string shipment_id, proto::ReadOptions option
   request.set_limit(random_.DrawBool(0.7) ? 1000 : 1 + scope.size() / random_.DrawInteger(1, 4));
   while (true) {
     const auto page = co_await SendRead<proto::TimelineResponse>(
-        "timeline", nullptr, [request](Router& router) { return router.ReadTimeline(request); });
+        "timeline", node, [request](Router& router) { return router.ReadTimeline(request); });
     if (!page) co_return;
     checker.CheckPage(scope, request.is_descending(), page->rows(), !page->has_more());
     if (verdict_.GetViolation()) co_return;

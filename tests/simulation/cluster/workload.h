@@ -33,7 +33,8 @@ class Workload {
   Task<> RunRandomWrite();
   Task<> RunRandomRead();
   Task<> WriteAndReadBack(EventList batch, Duration delay);
-  Task<> ReadTimeline(std::string shipment_id, proto::ReadOptions options);
+  Task<> ReadBack(Server* node, const ModelEvent& event);
+  Task<> ReadTimeline(Server* node, std::string shipment_id, proto::ReadOptions options);
   Task<> ReadLatestRows(proto::ReadOptions options);
   Task<> CountRows(proto::ReadOptions options);
 

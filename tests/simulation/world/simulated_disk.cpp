@@ -277,6 +277,7 @@ DiskSnapshot SimulatedDisk::TakeSnapshot() const {
 }
 
 void SimulatedDisk::RestoreSnapshot(const DiskSnapshot& snapshot) {
+  ++restore_count_;
   directories_ = snapshot.directories;
   files_.clear();
   for (const auto& [path, bytes] : snapshot.files) {
@@ -332,7 +333,7 @@ Status SimulatedDisk::BeginMutation(const std::string& path) {
   }
   RETURN_IF_ERROR(BeginAccess(path));
   if (const auto error = injected_errors_.extract(mutation_count_++)) {
-    scheduler_.IncrementCounter("disk.io_error");
+    ++io_error_count_;
     return AddContext(error.mapped(), path);
   }
   return WaitForDevice(path);
@@ -341,7 +342,7 @@ Status SimulatedDisk::BeginMutation(const std::string& path) {
 Status SimulatedDisk::WaitForDevice(const std::string& path) {
   if (scheduler_.GetRunningOwner() == &owner_ && !owner_.is_running_job) ++event_loop_wait_count_;
   if (!scheduler_.GetRandom().DrawBool(options_.io_error_probability)) return OkStatus();
-  scheduler_.IncrementCounter("disk.io_error");
+  ++io_error_count_;
   return MakeError(StatusCode::kInternal, "{}: {}", path, kIoErrorMessage);
 }
 

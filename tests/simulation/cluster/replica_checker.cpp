@@ -1,0 +1,46 @@
+#include "simulation/cluster/replica_checker.h"
+
+namespace waybill {
+
+void ReplicaChecker::CheckNoEventIsDeleted() {
+  for (const Server* node : cluster_.GetNodes()) {
+    const SimulatedDisk& disk = node->process.GetDisk();
+    DurableParts parts = FindDurableParts(disk);
+    parts.merge(FindQuarantinedParts(disk));
+    Observation current{disk.GetRestoreCount(), FindHeldEvents(parts)};
+    Observation& previous = previous_observations_[node->GetName()];
+    if (previous.restore_count != current.restore_count) previous.is_held.clear();
+    for (size_t index = 0; index < previous.is_held.size(); ++index) {
+      if (!previous.is_held[index] || current.is_held[index]) continue;
+      const ModelEvent& event = model_.GetEvents()[index];
+      verdict_.ReportSafetyViolation("deletion", "{} deleted its last copy of {}, in parts [{}]",
+                                     node->GetName(), event.Describe(),
+                                     fmt::join(event.part_ids, " "));
+    }
+    previous = std::move(current);
+  }
+}
+
+void ReplicaChecker::CheckNodeIsComplete(const Server& node) {
+  const std::vector<bool> is_held = FindHeldEvents(FindDurableParts(node.process.GetDisk()));
+  for (const ModelEvent& event : model_.GetEvents()) {
+    if (event.IsCommitted() && !is_held[event.index] &&
+        manifest_checker_.GetShardForHash(event.GetRow().GetHash()).HasReplicaOn(node)) {
+      verdict_.ReportSafetyViolation("catch-up", "{} is ready without {}", node.GetName(),
+                                     event.Describe());
+    }
+  }
+}
+
+std::vector<bool> ReplicaChecker::FindHeldEvents(const DurableParts& parts) {
+  std::vector<bool> is_held(model_.GetEvents().size());
+  for (const auto& [id, bytes] : parts) {
+    const ManifestChecker::CommittedPart* const part = manifest_checker_.FindCommittedPart(id);
+    // A corrupt copy counts, because it must be quarantined and not deleted.
+    if (part == nullptr || part->bytes.size() != bytes.size()) continue;
+    for (const ModelEvent* event : part->visible_events) is_held[event->index] = true;
+  }
+  return is_held;
+}
+
+}  // namespace waybill

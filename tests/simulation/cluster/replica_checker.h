@@ -1,0 +1,35 @@
+#pragma once
+
+#include "simulation/cluster/manifest_checker.h"
+
+namespace waybill {
+
+// Checks which committed events each node's disk holds, in live and retired parts alike.
+class ReplicaChecker {
+ public:
+  ReplicaChecker(SimulatedCluster& cluster, const ManifestChecker& manifest_checker,
+                 EventModel& model, Verdict& verdict)
+      : cluster_(cluster), manifest_checker_(manifest_checker), model_(model), verdict_(verdict) {}
+
+  // Reconciliation destroys no data: each event that a disk held at the previous call is still on
+  // it, perhaps in another part or in quarantine, unless that disk was replaced meanwhile.
+  void CheckNoEventIsDeleted();
+  // Checks that node holds every committed event of its shards.
+  void CheckNodeIsComplete(const Server& node);
+
+ private:
+  struct Observation {
+    uint64_t restore_count = 0;
+    std::vector<bool> is_held;  // By ModelEvent::index.
+  };
+
+  std::vector<bool> FindHeldEvents(const DurableParts& parts);
+
+  SimulatedCluster& cluster_;
+  const ManifestChecker& manifest_checker_;
+  EventModel& model_;
+  Verdict& verdict_;
+  std::map<std::string, Observation> previous_observations_;  // By node name.
+};
+
+}  // namespace waybill
