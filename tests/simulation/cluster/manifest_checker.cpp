@@ -71,15 +71,21 @@ void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration st
     const ShardState& shard = GetShardForHash(event->GetRow().GetHash());
     DurablePartsByReplica& disks = disks_by_shard[shard.id];
     if (disks.empty()) disks = ReadDisks(shard);
-    const size_t copy_count = std::ranges::count_if(disks, [&](const auto& disk) {
-      return std::ranges::any_of(event->part_ids,
-                                 [&](PartId id) { return HasCopy(disk.second, parts_.at(id)); });
-    });
+    const size_t copy_count = std::ranges::count_if(
+        disks, [&](const auto& disk) { return HasEvent(disk.second, *event); });
     if (copy_count < kRequiredCopyCount) {
       verdict_.ReportSafetyViolation("durability", "{} was acknowledged with {} durable copies",
                                      event->Describe(), copy_count);
     }
   }
+}
+
+std::vector<Server*> ManifestChecker::ListReplicasWithout(const ModelEvent& event) const {
+  std::vector<Server*> replicas = GetShardForHash(event.GetRow().GetHash()).replicas;
+  std::erase_if(replicas, [&](const Server* replica) {
+    return HasEvent(FindDurableParts(replica->process.GetDisk()), event);
+  });
+  return replicas;
 }
 
 bool ManifestChecker::CanWipeDisk(const Server& node) {
@@ -286,6 +292,11 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part,
     verdict_.ReportSafetyViolation("durability", "part {} of version {:#x} is durable only on [{}]",
                                    part.entry.part.id, part.version, fmt::join(holders, " "));
   }
+}
+
+bool ManifestChecker::HasEvent(const DurableParts& parts, const ModelEvent& event) const {
+  return std::ranges::any_of(event.part_ids,
+                             [&](PartId id) { return HasCopy(parts, parts_.at(id)); });
 }
 
 ManifestChecker::DurablePartsByReplica ManifestChecker::ReadDisks(const ShardState& shard) {

@@ -41,6 +41,8 @@ class ManifestChecker {
   // Checks that two replicas durably hold each of events, which a write that began at start_time
   // has just acknowledged. It can differ from the check above only after a wipe.
   void CheckEventsAreDurable(const EventList& events, Duration start_time);
+  // The replicas of the shard of event that have no durable copy of it.
+  std::vector<Server*> ListReplicasWithout(const ModelEvent& event) const;
 
   // Whether each shard on node would still be complete, and have at most one emptied replica.
   bool CanWipeDisk(const Server& node);
@@ -69,6 +71,7 @@ class ManifestChecker {
   const CommittedPart* LoadPart(const ShardState& shard, const ManifestEntry& entry,
                                 LogIndex version, const DurablePartsByReplica& disks);
   void CheckPartIsDurable(const CommittedPart& part, const DurablePartsByReplica& disks);
+  bool HasEvent(const DurableParts& parts, const ModelEvent& event) const;
   static DurablePartsByReplica ReadDisks(const ShardState& shard);
 
   World& world_;

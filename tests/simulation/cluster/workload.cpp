@@ -8,7 +8,8 @@ namespace {
 // A request that takes longer, including any pause of its node, is unbounded.
 constexpr Duration kMaxRequestDuration = 20s;
 constexpr DurationRange kRetryDelay = {1ms, 300ms};
-constexpr Duration kSlowWriteDuration = 100ms;
+// Without faults, the third replica has synced a part this long after the acknowledgement.
+constexpr Duration kReplicationDelay = 10ms;
 constexpr int kMaxReadAttemptCount = 2;
 
 }  // namespace
@@ -100,32 +101,36 @@ Task<> Workload::RunRandomRead() {
 Task<> Workload::WriteAndReadBack(EventList batch, Duration delay) {
   co_await SleepFor(cluster_.GetClientClock(), delay);
   const ModelEvent& event = *random_.DrawElement(batch);
-  const Duration start_time = world_.GetElapsedTime();
   co_await WriteWithRetries(nullptr, batch, random_.DrawChoice<Duration>({0s, 500ms, 2s}));
   if (event.acknowledgements.empty()) co_return;
-  // A slow write is often the first one after a failover, which some replica has missed.
-  const bool is_slow = world_.GetElapsedTime() - start_time > kSlowWriteDuration;
-  if (random_.DrawBool(is_slow ? 0.3 : 0.02)) {
-    for (Server* node : cluster_.GetNodes()) requests_.Spawn(ReadBack(node, event));
-  } else if (random_.DrawBool(0.3)) {
-    co_await ReadBack(nullptr, event);
+  if (random_.DrawBool(0.3))
+    requests_.Spawn(ReadBack(nullptr, event, random_.DrawElement(kReadBackKinds)));
+
+  // A wrong answer is most likely from a replica that has missed the write.
+  co_await SleepFor(cluster_.GetClientClock(), kReplicationDelay);
+  for (Server* node : manifest_checker_.ListReplicasWithout(event)) {
+    if (!node->IsRunning()) continue;
+    for (const ReadBackKind kind : kReadBackKinds) {
+      if (random_.DrawBool(0.5)) requests_.Spawn(ReadBack(node, event, kind));
+    }
   }
 }
 
-// Reads at the earliest instant at which the chosen kind of read must see event.
-Task<> Workload::ReadBack(Server* node, const ModelEvent& event) {
+// Reads at the earliest instant at which this kind of read must see event.
+Task<> Workload::ReadBack(Server* node, const ModelEvent& event, ReadBackKind kind) {
+  const Acknowledgement& acknowledgement = event.acknowledgements.back();
+  Duration read_time = acknowledgement.time + 1us;
   proto::ReadOptions options;
-  Duration delay = 1us;
-  if (random_.DrawBool(0.4)) {
-    delay += 1s;
-  } else if (random_.DrawBool(0.5)) {
+  if (kind == ReadBackKind::kBounded) {
+    read_time += 1s;
+  } else if (kind == ReadBackKind::kStrong) {
     options.set_consistency(proto::CONSISTENCY_STRONG);
   } else {
-    options.set_token_index(event.acknowledgements.back().token_index);
+    options.set_token_index(acknowledgement.token_index);
     options.set_consistency(
         random_.DrawChoice({proto::CONSISTENCY_BOUNDED, proto::CONSISTENCY_STALE}));
   }
-  co_await SleepFor(cluster_.GetClientClock(), delay);
+  co_await SleepFor(cluster_.GetClientClock(), read_time - world_.GetElapsedTime());
   co_await ReadTimeline(node, std::string(event.GetRow().GetShipmentId()), std::move(options));
 }
 

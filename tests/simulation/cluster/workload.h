@@ -29,11 +29,15 @@ class Workload {
   Task<bool> ExportEvents(Server* node, proto::ReadOptions options);
 
  private:
+  enum class ReadBackKind : uint8_t { kToken, kStrong, kBounded };
+  static constexpr std::array kReadBackKinds = {ReadBackKind::kToken, ReadBackKind::kStrong,
+                                                ReadBackKind::kBounded};
+
   Task<> RunClient(Duration mean_interval, Task<> (Workload::*make_request)());
   Task<> RunRandomWrite();
   Task<> RunRandomRead();
   Task<> WriteAndReadBack(EventList batch, Duration delay);
-  Task<> ReadBack(Server* node, const ModelEvent& event);
+  Task<> ReadBack(Server* node, const ModelEvent& event, ReadBackKind kind);
   Task<> ReadTimeline(Server* node, std::string shipment_id, proto::ReadOptions options);
   Task<> ReadLatestRows(proto::ReadOptions options);
   Task<> CountRows(proto::ReadOptions options);
