@@ -50,7 +50,7 @@ def build_timeline_path(shipment_id):
 class Api:
     """send_request and the post_ methods make one attempt; the others retry as a client would."""
 
-    def __init__(self, url):
+    def __init__(self, url: str) -> None:
         self.url = url
 
     def open_connection(self):
@@ -74,7 +74,7 @@ class Api:
     def post_events(self, events, **parameters):
         return self.post_body(encode_ndjson(events).encode(), **parameters)
 
-    def is_ready(self):
+    def is_ready(self) -> bool:
         try:
             return self.send_request("GET", "/readyz").status_code == 200
         except ConnectionError:

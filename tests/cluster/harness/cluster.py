@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 from pathlib import Path
+from typing import Any
 
 from harness.api import Api
 from harness.commands import run_waybill, run_waybill_json
@@ -15,41 +16,41 @@ LOG_TAIL_LINE_COUNT = 25
 
 
 class Cluster:
-    def __init__(self, directory, base_port):
+    def __init__(self, directory: Path, base_port: int) -> None:
         self.directory = directory
         self.base_port = base_port
 
-    def run_command(self, *arguments, **options):
+    def run_command(self, *arguments: object, **options: Any) -> Any:
         return run_waybill(*arguments, "--dir", self.directory, **options)
 
-    def run_json_command(self, *arguments, **options):
+    def run_json_command(self, *arguments: object, **options: Any) -> Any:
         return run_waybill_json(*arguments, "--dir", self.directory, **options)
 
-    def bring_up(self, *flags, **options):
+    def bring_up(self, *flags: object, **options: Any) -> Any:
         return self.run_command("local", "up", "--base-port", self.base_port, *flags, **options)
 
-    def exists(self):
+    def exists(self) -> bool:
         return (self.directory / "cluster.json").exists()
 
-    def list_processes(self, role=None):
+    def list_processes(self, role: str | None = None) -> dict[str, Any]:
         """Return the entries of `local list` by name."""
         processes = self.run_json_command("local", "list")["processes"]
         return {entry["name"]: entry for entry in processes if role in (None, entry["role"])}
 
-    def get_pids(self):
+    def get_pids(self) -> dict[str, int]:
         """Return the pid of each running process by name."""
         return {name: entry["pid"] for name, entry in self.list_processes().items() if entry["pid"]}
 
-    def get_api(self, node_name="node-0"):
+    def get_api(self, node_name: str = "node-0") -> Api:
         return Api(self.list_processes()[node_name]["http_url"])
 
-    def get_status(self):
+    def get_status(self) -> Any:
         return self.run_json_command("status")
 
-    def list_replica_nodes(self, shard_index):
+    def list_replica_nodes(self, shard_index: int) -> list[str]:
         return [replica["node"] for replica in self.get_status()["shards"][shard_index]["replicas"]]
 
-    def get_replica_state(self, node_name):
+    def get_replica_state(self, node_name: str) -> str:
         [state] = [
             replica["state"]
             for shard in self.get_status()["shards"]
@@ -58,25 +59,25 @@ class Cluster:
         ]
         return state
 
-    def send_signal(self, signal_number, *names):
+    def send_signal(self, signal_number: int, *names: str) -> None:
         pids = self.get_pids()
         for name in names:
             os.kill(pids[name], signal_number)
 
-    def kill_processes(self, *names):
+    def kill_processes(self, *names: str) -> None:
         self.send_signal(signal.SIGKILL, *names)
         wait_until(lambda: self.get_pids().keys().isdisjoint(names), f"the exit of {names}")
 
-    def start_processes(self, *names):
+    def start_processes(self, *names: str) -> None:
         self.run_command("local", "start", *names)
 
-    def wait_until_healthy(self):
+    def wait_until_healthy(self) -> None:
         # Readiness comes first, because the status may still describe a node's previous run.
         for name, node in self.list_processes("node").items():
             wait_until(Api(node["http_url"]).is_ready, f"the readiness of {name}")
         wait_until(lambda: self.get_status()["healthy"], "a healthy cluster")
 
-    def print_log_tails(self):
+    def print_log_tails(self) -> None:
         for name, process in self.list_processes().items():
             log_path = Path(process["log_file"])
             if process["role"] != "etcd" and log_path.exists():

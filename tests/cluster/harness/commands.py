@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 from pathlib import Path
+from typing import Any
 
 from harness.waiting import TIMEOUT_SECONDS
 
@@ -47,13 +48,13 @@ class BackgroundCommand:
         self.stdout_path = stdout_path
         self.stderr_path = stderr_path
 
-    def read_stdout(self):
+    def read_stdout(self) -> str:
         return self.stdout_path.read_text()
 
-    def read_stderr(self):
+    def read_stderr(self) -> str:
         return self.stderr_path.read_text()
 
-    def is_running(self):
+    def is_running(self) -> bool:
         return self.process.poll() is None
 
     def wait_for_exit(self, expected_exit_code=0):
@@ -85,5 +86,7 @@ def start_command(output_prefix, command_line, environment=None):
             process.kill()
 
 
-def start_waybill(output_prefix, *arguments, environment=None):
+def start_waybill(
+    output_prefix: Path, *arguments: object, environment: dict[str, Any] | None = None
+) -> contextlib.AbstractContextManager[BackgroundCommand]:
     return start_command(output_prefix, [BINARY_PATH, *arguments], environment)

@@ -3,10 +3,13 @@
 import contextlib
 import random
 import socket
+from collections.abc import Iterator
 
 RANGE_SIZE = 100
 # Below the ephemeral ports, and outside the default ports of `local up` and `demo`.
 BASE_PORTS = [*range(16000, 20000, RANGE_SIZE), *range(24000, 28000, RANGE_SIZE)]
+LARGE_RANGE_SIZE = 500
+LARGE_BASE_PORTS = list(range(28000, 32500, LARGE_RANGE_SIZE))
 
 
 def listen_on_port(port):
@@ -22,10 +25,12 @@ def is_port_free(port):
 
 
 @contextlib.contextmanager
-def reserve_ports():
-    """Yield the first of RANGE_SIZE - 1 free ports. A listener on the last port is the lock."""
-    for base_port in random.sample(BASE_PORTS, len(BASE_PORTS)):
-        lock_port = base_port + RANGE_SIZE - 1
+def reserve_ports(is_large: bool = False) -> Iterator[int]:
+    """Yield the first port of a free range. A listener on its last port is the lock."""
+    range_size = LARGE_RANGE_SIZE if is_large else RANGE_SIZE
+    base_ports = LARGE_BASE_PORTS if is_large else BASE_PORTS
+    for base_port in random.sample(base_ports, len(base_ports)):
+        lock_port = base_port + range_size - 1
         try:
             lock = listen_on_port(lock_port)
         except OSError:
@@ -34,4 +39,4 @@ def reserve_ports():
             if all(map(is_port_free, range(base_port, lock_port))):
                 yield base_port
                 return
-    raise RuntimeError(f"no range of {RANGE_SIZE} ports is free")
+    raise RuntimeError(f"no range of {range_size} ports is free")

@@ -1,12 +1,18 @@
 """Bounded waits. A timeout only ends a test that would hang; it is not a latency assertion."""
 
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 TIMEOUT_SECONDS = 120
 POLL_INTERVAL_SECONDS = 0.05
 
+Result = TypeVar("Result")
 
-def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
+
+def wait_until(
+    condition: Callable[[], Result], description: str, timeout_seconds: float = TIMEOUT_SECONDS
+) -> Result:
     """Return the first truthy result of condition(), or fail after timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds
     while not (result := condition()):

@@ -1,0 +1,69 @@
+"""Samples the CPU time and memory of a local cluster's processes from /proc."""
+
+import collections
+import os
+import re
+import time
+from pathlib import Path
+
+from harness.cluster import Cluster
+
+MIB = 1 << 20
+CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PEAK_RSS_PATTERN = re.compile(r"^VmHWM:\s*(\d+) kB", re.MULTILINE)
+
+
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = fields[11:13]
+    return (int(user_ticks) + int(system_ticks)) / CLOCK_TICKS_PER_SECOND
+
+
+def read_peak_rss_mib(pid: int) -> float:
+    match = PEAK_RSS_PATTERN.search(Path(f"/proc/{pid}/status").read_text())
+    return int(match[1]) / 1024 if match else 0  # A zombie has no VmHWM.
+
+
+class ResourceSampler:
+    """A process that exits is charged up to its last sample, and a new one from its start."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.cpu_seconds_by_pid: dict[int, float] = {}
+        self.cpu_seconds_by_role: dict[str, float] = collections.defaultdict(float)
+        self.peak_rss_mib_by_role: dict[str, float] = collections.defaultdict(float)
+        self.peak_etcd_database_mib = 0.0
+        self.take_sample()
+        self.cpu_seconds_by_role.clear()
+        self.first_sample_time: float = self.last_sample_time
+
+    def take_sample(self) -> None:
+        for process in self.cluster.list_processes().values():
+            if process["pid"] is None:
+                continue
+            try:
+                self.sample_process(process["pid"], process["role"], Path(process["data_dir"]))
+            except (FileNotFoundError, ProcessLookupError):
+                continue  # It exited after it was listed, or has not created its files yet.
+        self.last_sample_time = time.monotonic()
+
+    def sample_process(self, pid: int, role: str, data_directory: Path) -> None:
+        cpu_seconds = read_cpu_seconds(pid)
+        self.cpu_seconds_by_role[role] += cpu_seconds - self.cpu_seconds_by_pid.get(pid, 0)
+        self.cpu_seconds_by_pid[pid] = cpu_seconds
+        self.peak_rss_mib_by_role[role] = max(
+            self.peak_rss_mib_by_role[role], read_peak_rss_mib(pid)
+        )
+        if role == "etcd":
+            database_mib = (data_directory / "member/snap/db").stat().st_size / MIB
+            self.peak_etcd_database_mib = max(self.peak_etcd_database_mib, database_mib)
+
+    def get_summary(self) -> dict[str, object]:
+        elapsed_seconds = self.last_sample_time - self.first_sample_time
+        cores = {role: cpu / elapsed_seconds for role, cpu in self.cpu_seconds_by_role.items()}
+        cores["total"] = sum(cores.values())
+        return {
+            "cores": {role: round(value, 2) for role, value in cores.items()},
+            "peak_rss_mib": {role: round(rss) for role, rss in self.peak_rss_mib_by_role.items()},
+            "etcd_database_mib": round(self.peak_etcd_database_mib, 1),
+        }

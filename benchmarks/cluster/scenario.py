@@ -1,0 +1,266 @@
+"""Runs `waybill bench --verify` on a temporary local cluster, with timed steps beside it.
+
+    arguments = create_parser(__doc__).parse_args()
+    with open_scenario(arguments) as scenario:
+        scenario.start_cluster()
+        steps = [Step(10, "kill node-0", lambda: scenario.cluster.kill_processes("node-0"))]
+        scenario.report_result("kill", scenario.run_load(steps))
+
+Progress goes to standard error. Each result is a line of text and a line of JSON on standard
+output. The exit code is 1 if a request failed or an answer was wrong; latency is only reported.
+WAYBILL_BINARY selects a binary other than build/waybill.
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import dataclasses
+import json
+import math
+import re
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Collection, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.commands import BackgroundCommand, start_waybill
+from harness.ports import reserve_ports
+from harness.waiting import wait_until
+from resource_usage import ResourceSampler
+
+STANDARD_EVENTS_PER_SECOND = 500_000 / 48  # For each shard.
+STANDARD_LOOKUPS_PER_SECOND = 30_000 / 48
+SAMPLE_INTERVAL_SECONDS = 1
+PRELOAD_TIMEOUT_SECONDS = 1800
+PROGRESS_PATTERN = re.compile(
+    r"^ *(\d+) s +(\d+) events/s, p99 +([\d.]+) ms +\d+ lookups/s, p99 +([\d.]+) ms", re.MULTILINE
+)
+
+Result = dict[str, Any]
+
+
+@dataclasses.dataclass(frozen=True)
+class Step:
+    """An action that starts start_seconds into the load, or when the previous step has ended."""
+
+    start_seconds: float
+    description: str
+    action: Callable[[], object]
+
+
+def print_progress(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)
+
+
+def create_parser(
+    description: str | None,
+    shard_count: int = 4,
+    duration_seconds: int = 120,
+    preload_seconds: float = 30,
+) -> argparse.ArgumentParser:
+    """Return a parser with the flags of every scenario. The parameters are their defaults."""
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_flag = parser.add_argument
+    add_flag("--shards", type=int, default=shard_count, help="each has three nodes")
+    add_flag("--duration", type=int, default=duration_seconds, help="seconds of timed load")
+    add_flag("--load-factor", type=float, default=1, help="multiple of the standard load")
+    add_flag("--preload-seconds", type=float, default=preload_seconds, help="of the same load")
+    add_flag("--no-verify", action="store_true", help="skip the export that checks every event")
+    add_flag("--temp-dir", type=Path, default=tempfile.gettempdir(), help="parent of the data")
+    add_flag("--log-dir", type=Path, help="directory that receives a copy of every log")
+    return parser
+
+
+def format_latencies(summary: Result) -> str:
+    return (
+        f"p99 {summary['p99_ms']:.1f} ms, worst 10 s p99 {summary['worst_10s_p99_ms']:.1f} ms, "
+        f"longest wait {summary['longest_wait_ms']:.0f} ms"
+    )
+
+
+def format_result(name: str, result: Result) -> str:
+    writes, lookups = result["writes"], result["lookups"]
+    return (
+        f"{name}: {result['shards']} shards, {result['events_per_second']:.0f} events/s; "
+        f"ack {format_latencies(writes)}; lookup {format_latencies(lookups)}; "
+        f"{result['cores']['total']:.1f} cores, node RSS {result['peak_rss_mib']['node']} MiB; "
+        f"{writes['retries'] + lookups['retries']} retries, "
+        f"{writes['failures'] + lookups['failures']} failures, "
+        f"{result['wrong_answers']['total']} wrong answers"
+    )
+
+
+def parse_timeline(progress_text: str) -> list[Result]:
+    return [
+        {"second": int(second), "events": int(events), "ack": float(ack), "lookup": float(lookup)}
+        for second, events, ack, lookup in PROGRESS_PATTERN.findall(progress_text)
+    ]
+
+
+def add_step_latencies(step_records: list[Result], timeline: list[Result]) -> None:
+    """Add the highest one-second p99 between the start of each step and that of the next."""
+    starts = [record["start_seconds"] for record in step_records] + [math.inf]
+    for record, next_start in zip(step_records, starts[1:], strict=True):
+        seconds = [
+            row for row in timeline if record["start_seconds"] < row["second"] <= next_start + 1
+        ]
+        for kind in ("ack", "lookup"):
+            record[f"worst_1s_{kind}_p99_ms"] = max((row[kind] for row in seconds), default=None)
+
+
+class Scenario:
+    def __init__(self, arguments: argparse.Namespace, directory: Path, base_port: int) -> None:
+        self.arguments = arguments
+        self.directory = directory
+        self.cluster = Cluster(directory / "cluster", base_port)
+        self.run_count = 0
+        self.is_successful = True
+
+    def start_cluster(self, *up_flags: object, node_settings: str = "") -> None:
+        """node_settings is the content of node.toml."""
+        self.cluster.directory.mkdir(exist_ok=True)
+        if node_settings:
+            (self.cluster.directory / "node.toml").write_text(node_settings)
+        print_progress(f"starting {self.arguments.shards} shards in {self.cluster.directory}")
+        self.cluster.bring_up("--shards", self.arguments.shards, *up_flags)
+
+    def build_bench_arguments(self, excluded_nodes: Collection[str]) -> list[str]:
+        arguments = self.arguments
+        scale = arguments.shards * arguments.load_factor
+        nodes = self.cluster.list_processes("node")
+        urls = [node["http_url"] for name, node in nodes.items() if name not in excluded_nodes]
+        return [
+            *("bench", "--json", "--no-discover", f"--endpoint={','.join(urls)}"),
+            *([] if arguments.no_verify else ["--verify"]),
+            f"--duration={arguments.duration}",
+            f"--events-per-second={round(STANDARD_EVENTS_PER_SECOND * scale)}",
+            f"--lookups-per-second={round(STANDARD_LOOKUPS_PER_SECOND * scale)}",
+            f"--preload={round(STANDARD_EVENTS_PER_SECOND * scale * arguments.preload_seconds)}",
+        ]
+
+    def run_load(
+        self,
+        steps: Sequence[Step] = (),
+        excluded_nodes: Collection[str] = (),
+        bench_flags: Sequence[str] = (),
+    ) -> Result:
+        """Return the result of `waybill bench`, with resource usage, steps and a timeline.
+
+        The driver sends nothing to excluded_nodes, which should name every node that a step pauses.
+        """
+        self.run_count += 1
+        arguments = [*self.build_bench_arguments(excluded_nodes), *bench_flags]
+        with start_waybill(self.directory / f"bench-{self.run_count}", *arguments) as bench:
+            start_time = wait_for_timed_phase(bench)
+            end_time = start_time + self.arguments.duration
+            with sample_resources(self.cluster, end_time) as sampler:
+                step_records = [run_step(step, start_time, end_time) for step in steps]
+                wait_until(
+                    lambda: time.monotonic() >= end_time or not bench.is_running(),
+                    "the end of the load",
+                    math.inf,
+                )
+            part_counts = [shard["part_count"] for shard in self.cluster.get_status()["shards"]]
+            print_progress("the load has ended; waiting for the driver")
+            bench.process.wait()
+        if not bench.read_stdout():
+            raise RuntimeError(f"waybill bench printed no result:\n{bench.read_stderr()[-2000:]}")
+        result: Result = json.loads(bench.read_stdout())
+        self.is_successful &= result["successful"]
+        timeline = parse_timeline(bench.read_stderr())
+        add_step_latencies(step_records, timeline)
+        return {
+            **result,
+            **sampler.get_summary(),
+            "parts_per_shard": {"min": min(part_counts), "max": max(part_counts)},
+            "steps": step_records,
+            "timeline": timeline,
+        }
+
+    def report_result(self, name: str, result: Result, **measurements: object) -> None:
+        """Print a result of run_load, and the scenario's own measurements."""
+        suffix = "".join(f"; {key} {value}" for key, value in measurements.items())
+        print(format_result(name, result) + suffix)
+        print(json.dumps({"scenario": name, **measurements, **result}), flush=True)
+
+    def copy_logs(self, log_directory: Path) -> None:
+        log_directory.mkdir(parents=True, exist_ok=True)
+        for path in self.cluster.directory.glob("*/log"):
+            shutil.copy(path, log_directory / f"{path.parent.name}.log")
+        for path in self.directory.glob("bench-*"):
+            shutil.copy(path, log_directory)
+
+
+def wait_for_timed_phase(bench: BackgroundCommand) -> float:
+    """Wait for the end of the preload, and return the monotonic start time of the timed load."""
+
+    def read_timeline() -> list[Result]:
+        if not bench.is_running():
+            raise RuntimeError(f"waybill bench exited early:\n{bench.read_stderr()[-2000:]}")
+        return parse_timeline(bench.read_stderr())
+
+    timeline = wait_until(read_timeline, "the end of the preload", PRELOAD_TIMEOUT_SECONDS)
+    print_progress("the timed load has started")
+    return time.monotonic() - int(timeline[-1]["second"])
+
+
+def run_step(step: Step, start_time: float, end_time: float) -> Result:
+    time.sleep(max(0, start_time + step.start_seconds - time.monotonic()))
+    step_start_time = time.monotonic()
+    print_progress(f"{step_start_time - start_time:6.1f} s  {step.description}")
+    step.action()
+    if time.monotonic() > end_time:
+        raise RuntimeError(f"step '{step.description}' ended after the load; raise --duration")
+    return {
+        "description": step.description,
+        "start_seconds": round(step_start_time - start_time, 2),
+        "duration_seconds": round(time.monotonic() - step_start_time, 2),
+    }
+
+
+@contextlib.contextmanager
+def sample_resources(cluster: Cluster, end_time: float) -> Iterator[ResourceSampler]:
+    sampler = ResourceSampler(cluster)
+    stop_event = threading.Event()
+
+    def sample_until_stopped() -> None:
+        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS) and time.monotonic() < end_time:
+            sampler.take_sample()
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        future = executor.submit(sample_until_stopped)
+        try:
+            yield sampler
+        finally:
+            stop_event.set()
+        future.result()
+    sampler.take_sample()
+
+
+@contextlib.contextmanager
+def open_scenario(arguments: argparse.Namespace) -> Iterator[Scenario]:
+    """Yield a Scenario whose cluster has not started. Afterwards, stop it and delete its data."""
+    # The cluster's processes are detached, so they must also be stopped on SIGTERM.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with (
+        tempfile.TemporaryDirectory(prefix="waybill-scenario-", dir=arguments.temp_dir) as path,
+        reserve_ports(is_large=True) as base_port,
+    ):
+        scenario = Scenario(arguments, Path(path), base_port)
+        try:
+            yield scenario
+        finally:
+            if scenario.cluster.exists():
+                scenario.cluster.run_command("local", "down")
+            if arguments.log_dir:
+                scenario.copy_logs(arguments.log_dir)
+    if not scenario.is_successful:
+        sys.exit("a request failed or an answer was wrong; see error_samples in the result")
