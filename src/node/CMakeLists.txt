@@ -1,1 +1,1 @@
-waybill_add_layer(node waybill_query waybill_gateway)
+waybill_add_layer(node waybill_query waybill_repair)

@@ -77,6 +77,11 @@ Status MakeCorruptionError(fmt::format_string<Arguments...> format, Arguments&&.
   return MakeError(StatusCode::kDataLoss, format, std::forward<Arguments>(arguments)...);
 }
 
+// Whether a read failed because of the stored copy: corruption or an I/O error.
+inline bool IsDamage(const Status& status) {
+  return status.code() == StatusCode::kDataLoss || status.code() == StatusCode::kInternal;
+}
+
 // Fails with kUnimplemented unless this binary reads and writes format_version.
 Status CheckPartFormatVersion(uint16_t format_version);
 

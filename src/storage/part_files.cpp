@@ -175,7 +175,21 @@ uint64_t PartFiles::CountQuarantineEntries(ShardId shard_id) const {
                                [&](const auto& entry) { return entry.second == shard_id; });
 }
 
+Task<StatusOr<std::vector<QuarantineEntry>>> PartFiles::ListQuarantineEntries() {
+  return RunOnWorker(runtime_.workers, Lane::kMetadata,
+                     [quarantine = quarantine_] { return quarantine.ListEntries(); });
+}
+
+Task<bool> PartFiles::WaitForQuarantineMoves(TimePoint deadline) {
+  return request_completed_.WaitUntil(
+      runtime_.clock, deadline, [this, last_number = last_request_number_] {
+        return pending_request_numbers_.empty() || *pending_request_numbers_.begin() > last_number;
+      });
+}
+
 Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
+  const uint64_t request_number = ++last_request_number_;
+  pending_request_numbers_.insert(request_number);
   // Only moving a file conflicts with the other operations on the id.
   std::vector<PartId> ids;
   if (!request.bytes && request.part_id != PartId{}) ids.push_back(request.part_id);
@@ -196,6 +210,8 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
     // Holding queue_ticket limits the total retry rate, however many requests are waiting.
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
   }
+  pending_request_numbers_.erase(request_number);
+  request_completed_.NotifyAll();
 }
 
 Task<Status> PartFiles::AddQuarantineEntry(const QuarantineRequest& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <string>
@@ -57,6 +58,9 @@ class PartFiles {
   // Runs in the background, and retries until it succeeds.
   void ScheduleQuarantine(QuarantineRequest request);
   uint64_t CountQuarantineEntries(ShardId shard_id) const;
+  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
+  // Returns whether the requests that were scheduled before the call are complete by deadline.
+  Task<bool> WaitForQuarantineMoves(TimePoint deadline);
 
   // Until this call, scheduled quarantine requests only wait.
   void StartMaintenance();
@@ -88,6 +92,9 @@ class PartFiles {
   absl::btree_map<PartId, Removal> removals_;
   Signal removal_scheduled_;
   absl::btree_map<std::string, ShardId> quarantine_shards_;  // By entry id.
+  uint64_t last_request_number_ = 0;
+  absl::btree_set<uint64_t> pending_request_numbers_;
+  Signal request_completed_;
   TaskScope tasks_;
 };
 

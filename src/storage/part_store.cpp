@@ -228,6 +228,14 @@ uint64_t PartStore::CountQuarantinedParts(ShardId shard_id) const {
   return files_->CountQuarantineEntries(shard_id);
 }
 
+Task<StatusOr<std::vector<QuarantineEntry>>> PartStore::ListQuarantineEntries() {
+  return files_->ListQuarantineEntries();
+}
+
+Task<bool> PartStore::WaitForQuarantineMoves(TimePoint deadline) {
+  return files_->WaitForQuarantineMoves(deadline);
+}
+
 const PartStore::Entry* PartStore::FindReadableEntry(PartId id) const {
   const auto found = entries_.find(id);
   return found != entries_.end() && found->second.is_readable ? &found->second : nullptr;

@@ -89,6 +89,11 @@ class PartStore {
   // Deleted parts that a restart could find again, such as those in a segment that is still in use.
   std::vector<PartId> ListResidualParts() const;
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
+  // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.
+  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
+  // Returns whether every move that was scheduled before the call, including those of the damage
+  // that Open found, is durable by deadline. No move runs before StartMaintenance.
+  Task<bool> WaitForQuarantineMoves(TimePoint deadline);
 
  private:
   struct PartState;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "part/block_codec.h"
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+// Reads the rows that still verify from a part file that may be damaged or truncated. All methods
+// block. An I/O error counts as damage; a resource error and an unknown format are returned.
+class PartSalvager {
+ public:
+  // Locates the blocks. Where an index page is damaged, it searches the bytes for block entries.
+  static StatusOr<std::shared_ptr<PartSalvager>> Open(FileSystem& file_system,
+                                                      const std::string& path);
+
+  // Empty if the footer is damaged.
+  const std::optional<PartDescription>& GetDescription() const { return description_; }
+
+  // Returns the concatenated rows of the next intact blocks, stopping once they reach target_bytes.
+  // The result is empty at the end.
+  StatusOr<std::string> ReadRows(size_t target_bytes);
+
+  // The rows that ReadRows has returned.
+  uint64_t GetReadRowCount() const { return read_row_count_; }
+  // Valid at the end. It is a lower bound if the footer is damaged.
+  uint64_t GetUnreadableRowCount() const;
+
+ private:
+  PartSalvager(std::unique_ptr<File> file, uint64_t file_size)
+      : file_(std::move(file)), file_size_(file_size) {}
+
+  Status LocateBlocks(FileSystem& file_system, const std::string& path);
+  Status SearchBlockEntries(uint64_t begin_offset, uint64_t end_offset);
+  Status DecodeBlock(const IndexEntry& block);
+
+  const std::unique_ptr<File> file_;
+  const uint64_t file_size_;
+  std::optional<PartDescription> description_;
+  std::vector<IndexEntry> blocks_;
+  uint64_t searched_block_bytes_ = 0;
+
+  size_t next_block_index_ = 0;
+  uint64_t read_end_offset_ = 0;  // The end of the last intact block.
+  uint64_t read_row_count_ = 0;
+  uint64_t damaged_row_count_ = 0;
+  BlockScratch scratch_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,72 @@
+#include "repair/quarantine_restore.h"
+
+#include "part/part_salvager.h"
+
+namespace waybill {
+namespace {
+
+// A batch covers a narrow hash range, so one shard commits all of it beside its live writes.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr Duration kRetryDelay = 100ms;
+
+Status CheckOrigin(const QuarantineEntry& entry, const std::optional<PartDescription>& description,
+                   ClusterId cluster_id) {
+  if (description && description->cluster_id != cluster_id) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "entry {} belongs to cluster {:016x}, not {:016x}; restoring it needs "
+                     "--allow-foreign",
+                     entry.id, description->cluster_id, cluster_id);
+  }
+  // A shard id proves that one of this cluster's replicas owned the part.
+  if (description || entry.record.cause.shard_id != 0) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "entry {} has no intact footer, so its cluster is unknown; restoring it needs "
+                   "--allow-foreign",
+                   entry.id);
+}
+
+Task<Status> WriteBatch(Clock& clock, std::string rows, Duration retry_timeout,
+                        const RowWriter& write_rows, RestoreCounts& counts) {
+  const TimePoint deadline = clock.GetTime() + retry_timeout;
+  while (true) {
+    const WriteResult result = co_await write_rows(rows);
+    counts.inserted_count += result.inserted_count;
+    counts.duplicate_count += result.duplicate_count;
+    counts.token_index = std::max(counts.token_index, result.token_index);
+    if (!IsRetryable(result.error) || clock.GetTime() >= deadline) co_return result.error;
+    const std::vector<RowView> sent_rows = SplitRows(rows);
+    std::string unsaved_rows;
+    for (const uint32_t index : result.unsaved_indexes) unsaved_rows += sent_rows[index].GetBytes();
+    rows = std::move(unsaved_rows);
+    co_await SleepFor(clock, kRetryDelay);
+  }
+}
+
+}  // namespace
+
+Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
+                                                     RestoreOptions options, RowWriter write_rows) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartSalvager> salvager,
+                      co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                           [&file_system = runtime.file_system, path = entry.path] {
+                                             return PartSalvager::Open(file_system, path);
+                                           }));
+  RestoreCounts counts{.is_footer_intact = salvager->GetDescription().has_value()};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::string rows,
+                        co_await RunOnWorker(runtime.workers, Lane::kBackground, [salvager] {
+                          return salvager->ReadRows(kBatchBytes);
+                        }));
+    if (rows.empty()) break;
+    if (!options.allows_foreign) {
+      CO_RETURN_IF_ERROR(CheckOrigin(entry, salvager->GetDescription(), options.cluster_id));
+    }
+    CO_RETURN_IF_ERROR(co_await WriteBatch(runtime.clock, std::move(rows), options.retry_timeout,
+                                           write_rows, counts));
+    if (options.on_progress) options.on_progress(counts);
+  }
+  counts.unreadable_count = salvager->GetUnreadableRowCount();
+  co_return counts;
+}
+
+}  // namespace waybill

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "gateway/router_writes.h"
+#include "storage/quarantine.h"
+
+namespace waybill {
+
+// Inserts a concatenation of rows, as Router::WriteRows does.
+using RowWriter = std::function<Task<WriteResult>(std::string rows)>;
+
+struct RestoreCounts {
+  uint64_t inserted_count = 0;
+  uint64_t duplicate_count = 0;
+  uint64_t unreadable_count = 0;  // A lower bound unless is_footer_intact.
+  bool is_footer_intact = false;
+  LogIndex token_index = 0;
+};
+
+struct RestoreOptions {
+  ClusterId cluster_id = 0;
+  // Also restores the rows of another cluster, and those whose cluster cannot be determined.
+  bool allows_foreign = false;
+  // A batch is retried after a retryable error for this long.
+  Duration retry_timeout = 30s;
+  // If set, it is called after each batch.
+  std::function<void(const RestoreCounts&)> on_progress;
+};
+
+// Inserts the rows of entry that still verify, in bounded batches, and leaves the entry unchanged.
+// It is safe to repeat, also after an error. Fails before any insert with kFailedPrecondition for
+// rows that need options.allows_foreign, and with kUnimplemented for an unknown part format.
+Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
+                                                     RestoreOptions options, RowWriter write_rows);
+
+}  // namespace waybill
