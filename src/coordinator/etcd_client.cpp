@@ -82,10 +82,11 @@ struct EtcdClient::Attempt {
 class EtcdClient::CompletionQueue {
  public:
   ~CompletionQueue() {
-    queue_.Shutdown();
     while (WaitForAttempt() != nullptr) {
     }
   }
+
+  void RequestShutdown() { queue_.Shutdown(); }
 
   void StartAttempt(const std::shared_ptr<Attempt>& attempt, grpc::GenericStub& stub,
                     const char* method, const grpc::ByteBuffer& request) {
@@ -128,7 +129,6 @@ class EtcdClient::HedgedCall {
     attempt->start_time = now;
     client_.completion_queue_->StartAttempt(attempt, client_.members_[attempt->member_index].stub,
                                             method_, request_);
-    if (client_.running_attempt_count_++ == 0) client_.tasks_.Spawn(client_.ReceiveCompletions());
   }
 
   // Returns null if there is none.
@@ -157,9 +157,10 @@ EtcdClient::EtcdClient(Runtime& runtime, std::vector<std::string> endpoints)
     grpc::GenericStub stub(CreateChannel(endpoint));
     members_.push_back({std::move(endpoint), std::move(stub)});
   }
+  tasks_.Spawn(ReceiveCompletions());
 }
 
-EtcdClient::~EtcdClient() = default;
+EtcdClient::~EtcdClient() { completion_queue_->RequestShutdown(); }
 
 Task<Status> EtcdClient::CallMethod(const char* method, const MessageLite& request,
                                     MessageLite& response, AdaptiveTimeout& timeout) {
@@ -229,15 +230,16 @@ Task<StatusOr<size_t>> EtcdClient::CallMembers(size_t first_member_index, const 
 }
 
 // The event loop sends a request itself, so a response's way from the worker is the only thread
-// switch that a call waits for.
+// switch that a call waits for. The worker also waits between calls, because gRPC completes a
+// reconnection only while some thread polls.
 Task<> EtcdClient::ReceiveCompletions() {
-  do {
+  while (true) {
     const std::shared_ptr<Attempt> attempt =
         co_await RunOnWorker(runtime_.workers, Lane::kSync,
                              [queue = completion_queue_] { return queue->WaitForAttempt(); });
     attempt->is_finished = true;
     attempt_finished_.NotifyAll();
-  } while (--running_attempt_count_ > 0);
+  }
 }
 
 }  // namespace waybill::internal

@@ -33,6 +33,7 @@ class AdaptiveTimeout {
   Duration timeout_;
 };
 
+// Occupies one thread of Lane::kSync for its lifetime.
 class EtcdClient {
  public:
   EtcdClient(Runtime& runtime, std::vector<std::string> endpoints);
@@ -64,7 +65,6 @@ class EtcdClient {
   std::vector<Member> members_;
   size_t preferred_member_index_ = 0;
   std::shared_ptr<CompletionQueue> completion_queue_;
-  size_t running_attempt_count_ = 0;
   Signal attempt_finished_;
   TaskScope tasks_;
 };
