@@ -14,8 +14,6 @@ namespace {
 
 // An idle connection keeps at most this much memory for its send queue.
 constexpr size_t kMaxIdleQueueCapacity = 4 * kKiB;
-// A caller may be waiting for a queue of this size to drain, even if one write takes all of it.
-constexpr size_t kMinDrainNotificationSize = 16 * kKiB;
 // Bounds how long one sender keeps the other connections waiting.
 constexpr int kMaxReadsPerEvent = 4;
 
@@ -95,7 +93,6 @@ void TcpStream::SendBytes(std::string_view bytes) {
     send_queue_.erase(0, std::exchange(sent_byte_count_, 0));
   }
   send_queue_.append(bytes);
-  if (GetQueuedByteCount() >= kMinDrainNotificationSize) should_notify_drain_ = true;
   ScheduleService();
 }
 
