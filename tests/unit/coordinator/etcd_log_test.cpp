@@ -1,0 +1,262 @@
+// Runs against real etcd processes.
+#include "coordinator/etcd_log.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "common/hash.h"
+#include "coordinator/etcd_client.h"
+#include "proto/etcd.pb.h"
+#include "runtime/event_loop.h"
+#include "support/etcd_cluster.h"
+
+namespace waybill {
+namespace {
+
+// Only a hang should exceed it.
+constexpr Duration kTestTimeout = 60s;
+
+std::string MakeRecord(LogIndex index) { return fmt::format("record {}", index); }
+
+class EtcdLogTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(loop_.RunTask(WaitForLeader())); }
+
+  Task<bool> WaitForLeader() {
+    const TimePoint deadline = clock_.GetTime() + kTestTimeout;
+    while (clock_.GetTime() < deadline) {
+      if ((co_await log_.ReadCheckpoint()).ok()) co_return true;
+    }
+    co_return false;
+  }
+
+  LogAppend MakeAppend(std::vector<CheckpointPage> pages = {}) const {
+    return {head_, head_.index + 1, MakeRecord(head_.index + 1), std::move(pages)};
+  }
+
+  // Retries until the outcome is known, as a coordinator does.
+  Task<> AppendRecord(LogAppend append) {
+    const LogHead expected_head{append.index, ComputeChecksum(append.record)};
+    const TimePoint deadline = clock_.GetTime() + kTestTimeout;
+    for (int attempt_count = 0; clock_.GetTime() < deadline; ++attempt_count) {
+      const StatusOr<AppendResult> result = co_await log_.Append(append);
+      if (!result.ok()) continue;
+      EXPECT_TRUE(result->is_appended || attempt_count > 0);
+      EXPECT_EQ(result->head, expected_head);
+      head_ = result->head;
+      co_return;
+    }
+    ADD_FAILURE() << "record " << append.index << " was not appended";
+  }
+
+  void AppendRecords(int count) {
+    for (; count > 0 && !HasFailure(); --count) loop_.RunTask(AppendRecord(MakeAppend()));
+  }
+
+  // Reads up to head_, which a lagging member may take a while to reach.
+  void ExpectRecordsFrom(LogIndex first_index) {
+    const TimePoint deadline = clock_.GetTime() + kTestTimeout;
+    for (LogIndex index = first_index; index <= head_.index;) {
+      ASSERT_LT(clock_.GetTime(), deadline);
+      for (const StoredRecord& record :
+           loop_.RunTask(log_.ReadRecords(index)).value_or(std::vector<StoredRecord>())) {
+        ASSERT_EQ(record.index, index);
+        ASSERT_EQ(record.bytes, MakeRecord(index++));
+      }
+    }
+  }
+
+  Task<> AppendPageUpdates(int page_count) {
+    while (!HasFailure()) {
+      const std::string value = std::to_string(head_.index + 1);
+      co_await AppendRecord(
+          MakeAppend({{"000", value}, {fmt::format("{:03}", page_count - 1), value}}));
+    }
+  }
+
+  EtcdCluster cluster_;
+  EventLoop loop_;
+  Clock& clock_ = loop_.GetRuntime().clock;
+  EtcdLog log_{loop_.GetRuntime(), cluster_.GetEndpoints()};
+  LogHead head_;
+};
+
+TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
+  EXPECT_EQ(loop_.RunTask(log_.ReadCheckpoint()).value().head, LogHead{});
+  EXPECT_TRUE(loop_.RunTask(log_.ReadRecords(1)).value().empty());
+  const AppendResult early = loop_.RunTask(log_.Append({{1, 1}, 2, "early"})).value();
+  EXPECT_FALSE(early.is_appended);
+  EXPECT_EQ(early.head, LogHead{});
+
+  AppendRecords(1);
+  const LogAppend repeated = MakeAppend();
+  AppendRecords(1);
+  const LogHead forked_head{head_.index, head_.record_checksum + 1};
+  for (LogAppend append : {LogAppend{{}, 1, "new log"}, repeated, {forked_head, 3, "fork"}}) {
+    append.pages = {{"key", "value"}};
+    const AppendResult result = loop_.RunTask(log_.Append(append)).value();
+    EXPECT_FALSE(result.is_appended);
+    EXPECT_EQ(result.head, head_);
+  }
+  EXPECT_TRUE(loop_.RunTask(log_.ReadCheckpoint()).value().pages.empty());
+  ExpectRecordsFrom(1);
+}
+
+TEST_F(EtcdLogTest, ReadsInBoundedStepsAndTrims) {
+  const LogIndex first_index = LogIndex{3} << kEpochShift;
+  loop_.RunTask(AppendRecord({{}, first_index, MakeRecord(first_index)}));
+  AppendRecords(100);
+  ExpectRecordsFrom(first_index);
+  EXPECT_LT(loop_.RunTask(log_.ReadRecords(0)).value().size(), 100);
+
+  LogAppend append = MakeAppend();
+  append.trim_before = first_index + 90;
+  loop_.RunTask(AppendRecord(append));
+  ExpectRecordsFrom(append.trim_before);
+  EXPECT_EQ(loop_.RunTask(log_.ReadRecords(0)).value().at(0).index, append.trim_before);
+}
+
+TEST_F(EtcdLogTest, StoresAndDeletesBinaryPagesUpToTheAppendLimits) {
+  std::map<std::string, std::string> expected_pages;
+  for (int round = 0; round < 6; ++round) {
+    LogAppend append = MakeAppend();
+    const size_t value_size =
+        (LogAppend::kMaxByteCount - append.record.size()) / LogAppend::kMaxPageCount - 3;
+    for (size_t index = 0; index < LogAppend::kMaxPageCount; ++index) {
+      const std::string key = {char(255 - round), char(index), '\0'};
+      append.pages.push_back({key, expected_pages[key] = std::string(value_size, char(index))});
+    }
+    loop_.RunTask(AppendRecord(append));
+  }
+  loop_.RunTask(AppendRecord(MakeAppend({{expected_pages.begin()->first, ""}})));
+  expected_pages.erase(expected_pages.begin());
+
+  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  EXPECT_EQ(checkpoint.head, head_);
+  EXPECT_EQ(checkpoint.pages.size(), expected_pages.size());
+  for (const auto& [key, value] : checkpoint.pages) ASSERT_TRUE(expected_pages.at(key) == value);
+}
+
+TEST_F(EtcdLogTest, ReadsACheckpointAtOneRevisionDuringAppends) {
+  constexpr int kPageCount = 200;
+  for (int index = 0; index < kPageCount; ++index) {
+    loop_.RunTask(AppendRecord(MakeAppend({{fmt::format("{:03}", index), "initial"}})));
+  }
+  TaskScope appender;
+  appender.Spawn(AppendPageUpdates(kPageCount));
+  while (head_.index < kPageCount + 100 && !HasFailure()) {
+    const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+    if (checkpoint.head.index == kPageCount) continue;
+    ASSERT_EQ(checkpoint.pages.size(), kPageCount);
+    ASSERT_EQ(checkpoint.pages.front().value, std::to_string(checkpoint.head.index));
+    ASSERT_EQ(checkpoint.pages.back().value, std::to_string(checkpoint.head.index));
+  }
+}
+
+TEST_F(EtcdLogTest, SurvivesKillingEachMember) {
+  for (size_t index = 0; index < EtcdCluster::kMemberCount; ++index) {
+    AppendRecords(10);
+    cluster_.KillMember(index);
+    AppendRecords(10);
+    ExpectRecordsFrom(1);
+    cluster_.StartMember(index);
+  }
+}
+
+TEST_F(EtcdLogTest, SurvivesPausingEachMember) {
+  for (size_t index = 0; index < EtcdCluster::kMemberCount; ++index) {
+    AppendRecords(10);
+    cluster_.PauseMember(index);
+    AppendRecords(10);
+    ExpectRecordsFrom(1);
+    cluster_.ResumeMember(index);
+  }
+}
+
+Task<> ResumeMembersAfter(Clock& clock, Duration delay, EtcdCluster& cluster) {
+  co_await SleepFor(clock, delay);
+  for (size_t index = 0; index < EtcdCluster::kMemberCount; ++index) cluster.ResumeMember(index);
+}
+
+// Every member receives the transaction, and only one copy passes the guard. AppendRecord checks
+// that the call reports success whichever copy is answered first.
+TEST_F(EtcdLogTest, RecognizesItsOwnWriteAmongHedgedAttempts) {
+  for (int round = 0; round < 15; ++round) {
+    AppendRecords(5);
+    for (size_t index = 0; index < EtcdCluster::kMemberCount; ++index) cluster_.PauseMember(index);
+    TaskScope scope;
+    scope.Spawn(ResumeMembersAfter(clock_, 180ms, cluster_));
+    AppendRecords(1);
+  }
+  ExpectRecordsFrom(1);
+}
+
+TEST_F(EtcdLogTest, FailsWithoutAQuorumAndRecovers) {
+  AppendRecords(3);
+  cluster_.KillMember(0);
+  cluster_.KillMember(1);
+  const Status status = loop_.RunTask(log_.Append(MakeAppend())).status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+
+  cluster_.StartMember(1);
+  ASSERT_TRUE(loop_.RunTask(WaitForLeader()));
+  const StatusOr<AppendResult> settled = loop_.RunTask(log_.Append(MakeAppend()));
+  ASSERT_TRUE(settled.ok()) << settled.status();
+  EXPECT_EQ(settled->head.index, 4);
+  head_ = settled->head;
+  ExpectRecordsFrom(1);
+}
+
+TEST_F(EtcdLogTest, CompactsOnlyTheHistoryBeyondTheRetention) {
+  internal::EtcdClient client(loop_.GetRuntime(), cluster_.GetEndpoints());
+  internal::AdaptiveTimeout timeout(kTestTimeout, kTestTimeout);
+  etcd::RangeRequest request;
+  request.set_key("waybill/v1/head");
+  request.set_revision(2);  // The first write.
+  etcd::RangeResponse response;
+  const auto append_and_read_history = [&](Duration retention, const auto& should_continue) {
+    EtcdLog log(loop_.GetRuntime(), cluster_.GetEndpoints(), {20ms, retention});
+    Status status;
+    while (status.ok() && should_continue()) {
+      const StatusOr<AppendResult> result = loop_.RunTask(log.Append(MakeAppend()));
+      if (!result.ok()) continue;
+      head_ = result->head;
+      status =
+          loop_.RunTask(client.CallMethod("/etcdserverpb.KV/Range", request, response, timeout));
+    }
+    return status;
+  };
+
+  EXPECT_TRUE(append_and_read_history(1h, [&] { return head_.index < 100; }).ok());
+  const TimePoint deadline = clock_.GetTime() + kTestTimeout;
+  const Status status = append_and_read_history(100ms, [&] { return clock_.GetTime() < deadline; });
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("compacted"));
+  ExpectRecordsFrom(1);
+}
+
+TEST(EtcdLogWithoutServerTest, NamesTheEndpointInItsError) {
+  const ReservedPort port;
+  EventLoop loop;
+  EtcdLog log(loop.GetRuntime(), {port.GetAddress()});
+  const Status status = loop.RunTask(log.ReadRecords(1)).status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.ToString(), testing::HasSubstr(port.GetAddress()));
+}
+
+TEST(AdaptiveTimeoutTest, FollowsTheLatencyWithinItsBounds) {
+  internal::AdaptiveTimeout timeout(600ms, 4800ms);
+  timeout.RecordLatency(3ms);
+  EXPECT_EQ(timeout.GetHedgeDelay(), 50ms);
+  timeout.RecordLatency(100ms);
+  EXPECT_EQ(timeout.GetHedgeDelay(), 200ms);
+  timeout.RecordTimeout();
+  timeout.RecordTimeout();
+  EXPECT_EQ(timeout.GetTimeout(), 4800ms);
+  for (int count = 0; count < 3; ++count) timeout.RecordLatency(3ms);
+  EXPECT_EQ(timeout.GetTimeout(), 600ms);
+}
+
+}  // namespace
+}  // namespace waybill

@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "unit/rpc/rpc_fixture.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kDetectionTime = ProbeOptions{}.probe_delay + ProbeOptions{}.probe_timeout;
+
+class FailureDetectionTest : public RpcTest {
+ protected:
+  FailureDetectionTest() { EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk); }
+
+  bool WaitUntilReachable(Duration timeout) {
+    return world_.RunUntil([&] { return client_.IsReachable(kAddress); }, timeout);
+  }
+
+  uint64_t CountEventsDuring(Duration duration) {
+    const uint64_t initial_count = world_.GetEventCount();
+    world_.RunFor(duration);
+    return world_.GetEventCount() - initial_count;
+  }
+};
+
+TEST_F(FailureDetectionTest, SlowReplyIsNotAFailure) {
+  EXPECT_EQ(RunForCode(CallEcho("", 30s)), StatusCode::kOk);
+}
+
+TEST_F(FailureDetectionTest, SlowUploadIsNotAFailure) {
+  world_.GetNetworkOptions().latency = {5ms, 5ms};
+  const Duration start_time = world_.GetElapsedTime();
+  EXPECT_EQ(RunForCode(CallEcho(std::string(30 * kMiB, 'x'))), StatusCode::kOk);
+  EXPECT_GT(world_.GetElapsedTime() - start_time, 4 * kDetectionTime);
+}
+
+TEST_F(FailureDetectionTest, IdleConnectionCausesNoEvents) {
+  world_.RunFor(1s);
+  EXPECT_EQ(CountEventsDuring(10min), 0);
+}
+
+TEST_F(FailureDetectionTest, PausedServerIsUnreachableUntilItResumes) {
+  server_process_.Pause();
+  const auto& reply = SpawnCall(CallEcho("before"));
+  world_.RunFor(kDetectionTime - 1ms);
+  EXPECT_FALSE(reply.has_value());
+  world_.RunFor(5ms);
+  EXPECT_EQ(reply.value().status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(SpawnCall(CallEcho()).value().status().code(), StatusCode::kUnavailable);
+  EXPECT_FALSE(WaitUntilReachable(5s));
+
+  server_process_.Resume();
+  ASSERT_TRUE(WaitUntilReachable(10ms));
+  EXPECT_EQ(world_.RunTask(CallEcho("after")).value().rows(), "after");
+}
+
+TEST_F(FailureDetectionTest, AbandonedCallsDetectASilentServer) {
+  server_process_.Pause();
+  for (Duration time{}; time <= kDetectionTime; time += 10ms) {
+    std::ignore = CallEcho();
+    world_.RunFor(10ms);
+  }
+  EXPECT_FALSE(client_.IsReachable(kAddress));
+}
+
+TEST_F(FailureDetectionTest, PausedClientDoesNotSuspectTheServer) {
+  world_.GetNetworkOptions().latency = {2ms, 10ms};
+  for (Duration pause_time = 1ms; pause_time < 2 * kDetectionTime; pause_time += 3ms) {
+    const auto& reply = SpawnCall(CallEcho("", 3s));
+    world_.RunFor(pause_time);
+    // Both pause, so that no probe reply is waiting when the client's overdue timer fires.
+    client_process_.Pause();
+    server_process_.Pause();
+    world_.RunFor(1s);
+    client_process_.Resume();
+    world_.RunFor(20ms);
+    server_process_.Resume();
+    ASSERT_TRUE(world_.RunUntil([&] { return reply.has_value(); }));
+    ASSERT_TRUE(reply->ok()) << reply->status();
+  }
+}
+
+TEST_F(FailureDetectionTest, CrashFailsCallsAtOnceAndARestartIsNoticedSoon) {
+  const auto& reply = SpawnCall(CallEcho("", 1s));
+  world_.RunFor(5ms);
+  server_.reset();
+  server_process_.Crash();
+  world_.RunFor(5ms);
+  EXPECT_EQ(reply.value().status().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(reply->status().ToString(), testing::HasSubstr(kAddress));
+  EXPECT_FALSE(WaitUntilReachable(5min));
+
+  StartServer();
+  ASSERT_TRUE(WaitUntilReachable(210ms));
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk);
+}
+
+TEST_F(FailureDetectionTest, OneWayPartitionIsDetectedAndHeals) {
+  World::CutOneWayLink(server_process_, client_process_);
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kUnavailable);
+  EXPECT_FALSE(WaitUntilReachable(10s));
+  world_.HealAllLinks();
+  ASSERT_TRUE(WaitUntilReachable(3s));
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk);
+}
+
+TEST_F(FailureDetectionTest, SilentConnectionIsReplaced) {
+  // The paused process keeps the old connection open and silent; another takes over its address.
+  server_process_.Pause();
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kUnavailable);
+  ASSERT_TRUE(server_->Listen("server:2").ok());
+  RpcServer successor(world_.AddProcess("successor").GetRuntime());
+  ASSERT_TRUE(successor.Listen(kAddress).ok());
+  EXPECT_FALSE(WaitUntilReachable(1s));
+  EXPECT_TRUE(WaitUntilReachable(1500ms));
+}
+
+TEST_F(FailureDetectionTest, AnotherNodeAtTheAddressDoesNotMakeItReachable) {
+  recipient_node_id_ = 5;
+  server_.reset();
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kUnavailable);
+  StartServer();
+  server_->SetIdentity(0, 6);
+  EXPECT_FALSE(WaitUntilReachable(5s));
+  const Status status = world_.RunTask(CallEcho()).status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.ToString(), testing::ContainsRegex("node 5 .* node 6"));
+
+  recipient_node_id_ = 6;
+  std::ignore = CallEcho();
+  ASSERT_TRUE(WaitUntilReachable(210ms));
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk);
+}
+
+TEST_F(FailureDetectionTest, UnusedAddressStopsBeingProbed) {
+  server_.reset();
+  EXPECT_GT(CountEventsDuring(2min), 100);
+  EXPECT_EQ(CountEventsDuring(2min), 0);
+  StartServer();
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk);
+}
+
+TEST_F(FailureDetectionTest, EveryCallEndsWithItsOwnReplyOrARetryableErrorUnderFaults) {
+  world_.GetNetworkOptions().reset_probability = 0.01;
+  world_.GetNetworkOptions().long_latency_probability = 0.01;
+  for (int index = 0; index < 5000; ++index) {
+    SpawnCall(CallEcho(std::to_string(index), index % 7 * 10ms, 200ms));
+    world_.RunFor(2ms);
+  }
+  world_.RunFor(1s);
+  for (size_t index = 0; index < replies_.size(); ++index) {
+    const Reply& reply = replies_[index].value();
+    ASSERT_TRUE(reply.ok() ? reply->rows() == std::to_string(index) : IsRetryable(reply.status()));
+  }
+  EXPECT_GT(CountReplies(StatusCode::kOk), 0);
+  EXPECT_GT(CountReplies(StatusCode::kUnavailable), 0);
+}
+
+}  // namespace
+}  // namespace waybill

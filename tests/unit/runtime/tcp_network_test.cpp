@@ -1,0 +1,185 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+
+#include "common/bytes.h"
+#include "runtime/event_loop.h"
+#include "support/reserved_port.h"
+
+namespace waybill {
+namespace {
+
+using testing::HasSubstr;
+
+// Records the callbacks of one connection.
+struct Endpoint : ConnectionHandler {
+  Endpoint(std::unique_ptr<Connection> stream, Signal& changed)
+      : connection(std::move(stream)), changed(changed) {
+    connection->SetHandler(this);
+  }
+  void HandleData(std::string_view bytes) override {
+    received.append(bytes);
+    if (should_close_on_data) connection.reset();
+    changed.NotifyAll();
+  }
+  void HandleClose(const Status& cause) override {
+    EXPECT_FALSE(close_cause.has_value());
+    close_cause = cause;
+    changed.NotifyAll();
+  }
+  void HandleDrain() override {
+    ++drain_count;
+    changed.NotifyAll();
+  }
+
+  std::unique_ptr<Connection> connection;
+  Signal& changed;
+  bool should_close_on_data = false;
+  std::string received;
+  std::optional<Status> close_cause;
+  int drain_count = 0;
+};
+
+class TcpNetworkTest : public testing::Test {
+ protected:
+  StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address) {
+    return network_.Listen(address, [this](std::unique_ptr<Connection> connection) {
+      servers_.emplace_back(std::move(connection), changed_);
+      changed_.NotifyAll();
+    });
+  }
+  Endpoint& Connect(const std::string& address) {
+    return clients_.emplace_back(network_.Connect(address), changed_);
+  }
+  std::pair<Endpoint&, Endpoint&> ConnectPair() {
+    Endpoint& client = Connect(port_.GetAddress());
+    WAYBILL_CHECK(RunUntil([&] { return !servers_.empty(); }));
+    return {client, servers_.front()};
+  }
+  bool RunUntil(std::function<bool()> predicate, Duration timeout = 60s) {
+    Clock& clock = loop_.GetRuntime().clock;
+    return loop_.RunTask(
+        changed_.WaitUntil(clock, clock.GetTime() + timeout, std::move(predicate)));
+  }
+
+  ReservedPort port_;
+  EventLoop loop_;
+  Network& network_ = loop_.GetRuntime().network;
+  Signal changed_;
+  std::deque<Endpoint> clients_;
+  std::deque<Endpoint> servers_;
+  std::unique_ptr<Listener> listener_ = Listen(port_.GetAddress()).value();
+};
+
+TEST_F(TcpNetworkTest, SendsBytesQueuedBeforeAHostNameIsResolved) {
+  ReservedPort port;
+  const std::string address = fmt::format("localhost:{}", port.GetNumber());
+  const auto listener = Listen(address).value();
+  Endpoint& client = Connect(address);
+  client.connection->SendBytes("one ");
+  client.connection->SendBytes("two");
+  EXPECT_EQ(client.connection->GetQueuedByteCount(), 7);
+  ASSERT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].received == "one two"; }));
+  servers_[0].connection->SendBytes("reply");
+  EXPECT_TRUE(RunUntil([&] { return client.received == "reply"; }));
+}
+
+TEST_F(TcpNetworkTest, AppliesBackpressureAndReportsTheDrain) {
+  auto [client, server] = ConnectPair();
+  server.connection->SetReadingEnabled(false);
+  std::string expected;
+  while (expected.size() < 64 * kMiB) AppendValue(expected, loop_.GetRuntime().random());
+  client.connection->SendBytes(std::string_view(expected).substr(0, 48 * kMiB));
+  EXPECT_FALSE(RunUntil([&] { return !server.received.empty() || client.drain_count > 0; }, 50ms));
+  EXPECT_GT(client.connection->GetQueuedByteCount(), 0);
+
+  server.connection->SetReadingEnabled(true);
+  ASSERT_TRUE(RunUntil([&] { return server.received.size() > 25 * kMiB; }));
+  client.connection->SendBytes(std::string_view(expected).substr(48 * kMiB));
+  ASSERT_TRUE(RunUntil([&] { return server.received.size() == expected.size(); }));
+  EXPECT_TRUE(server.received == expected);
+  EXPECT_GE(client.drain_count, 1);
+  EXPECT_EQ(client.connection->GetQueuedByteCount(), 0);
+}
+
+TEST_F(TcpNetworkTest, DeliversTheLastWriteAndTheCloseOnlyWhileReading) {
+  auto [client, server] = ConnectPair();
+  client.connection->SetReadingEnabled(false);
+  server.connection->SendBytes("last");
+  server.connection.reset();
+  EXPECT_FALSE(RunUntil([&] { return client.close_cause || !client.received.empty(); }, 50ms));
+  client.connection->SetReadingEnabled(true);
+  ASSERT_TRUE(RunUntil([&] { return client.close_cause.has_value(); }));
+  EXPECT_EQ(client.received, "last");
+  EXPECT_FALSE(server.close_cause.has_value());
+}
+
+TEST_F(TcpNetworkTest, HandlerMayDestroyItsConnection) {
+  auto [client, server] = ConnectPair();
+  server.should_close_on_data = true;
+  client.connection->SendBytes(std::string(32 * kMiB, 'x'));
+  ASSERT_TRUE(RunUntil([&] { return client.close_cause.has_value(); }));
+  EXPECT_EQ(client.close_cause->code(), StatusCode::kUnavailable);
+  EXPECT_LT(server.received.size(), kMiB);
+}
+
+TEST_F(TcpNetworkTest, ReportsConnectFailuresAsynchronously) {
+  listener_.reset();
+  Endpoint& refused = Connect(port_.GetAddress());
+  Endpoint& malformed = Connect("127.0.0.1:port");
+  Endpoint& destroyed = Connect(port_.GetAddress());
+  destroyed.connection.reset();
+  EXPECT_FALSE(refused.close_cause || malformed.close_cause);
+  ASSERT_TRUE(RunUntil([&] { return refused.close_cause && malformed.close_cause; }));
+  EXPECT_THAT(refused.close_cause->ToString(), HasSubstr("refused"));
+  EXPECT_THAT(malformed.close_cause->ToString(), HasSubstr("\"127.0.0.1:port\" is not HOST:PORT"));
+  EXPECT_FALSE(destroyed.close_cause.has_value());
+}
+
+TEST_F(TcpNetworkTest, ListensAgainOnlyAfterTheListenerIsDestroyed) {
+  EXPECT_THAT(Listen(port_.GetAddress()).status().ToString(), HasSubstr(port_.GetAddress()));
+  ConnectPair().second.connection.reset();
+  listener_.reset();
+  EXPECT_TRUE(Listen(port_.GetAddress()).ok());
+}
+
+TEST_F(TcpNetworkTest, RejectsMalformedListenAddresses) {
+  for (const char* address : {"", "127.0.0.1", "127.0.0.1:", ":1", "127.0.0.1:65536"}) {
+    EXPECT_EQ(Listen(address).status().code(), StatusCode::kInvalidArgument) << address;
+  }
+}
+
+TEST_F(TcpNetworkTest, OpensEverySocketCloseOnExec) {
+  ConnectPair();
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor <= STDERR_FILENO || !entry.is_socket()) continue;
+    ++socket_count;
+    EXPECT_EQ(fcntl(descriptor, F_GETFD), FD_CLOEXEC);
+  }
+  EXPECT_EQ(socket_count, 4);  // With the listener and the reserved port.
+}
+
+TEST_F(TcpNetworkTest, AcceptsAgainAfterTheDescriptorLimitWasReached) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the sanitizer's vptr check needs free descriptors for a pipe";
+#endif
+  Connect(port_.GetAddress()).connection->SendBytes("request");
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit low_limit{3, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const bool has_accepted = RunUntil([&] { return !servers_.empty(); }, 120ms);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_FALSE(has_accepted);
+  EXPECT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].received == "request"; }));
+}
+
+}  // namespace
+}  // namespace waybill
