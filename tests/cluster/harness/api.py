@@ -4,6 +4,7 @@ import dataclasses
 import http.client
 import json
 import urllib.parse
+from typing import Any
 
 from harness.events import decode_ndjson, encode_ndjson
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -80,7 +81,7 @@ class Api:
         except ConnectionError:
             return False
 
-    def save_events(self, events, **parameters):
+    def save_events(self, events: list[dict[str, Any]], **parameters: object) -> Any:
         return retry_request(lambda: self.post_events(events, **parameters)).parse_json()
 
     def get_response(self, path, **parameters):
