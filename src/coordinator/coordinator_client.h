@@ -18,9 +18,11 @@ class CoordinatorClient {
   template <typename Request, typename Response>
   Task<StatusOr<Response>> Call(Method<Request, Response> method, Request request) {
     const std::string first_address = preferred_address_;
+    ++sent_request_count_;
     StatusOr<Response> result = co_await rpc_.Call(method, {first_address}, request, kTimeout);
     if (IsRetryable(result.status())) {
       for (const std::string& address : ListOtherAddresses(first_address)) {
+        ++sent_request_count_;
         StatusOr<Response> other = co_await rpc_.Call(method, {address}, request, kTimeout);
         if (!IsRetryable(other.status()) || rpc_.IsReachable(address)) result = std::move(other);
         if (!IsRetryable(result.status())) break;
@@ -36,6 +38,8 @@ class CoordinatorClient {
   // as a last resort.
   void UpdateAddresses(const proto::Topology& topology);
 
+  uint64_t GetSentRequestCount() const { return sent_request_count_; }
+
  private:
   // A failed coordinator is detected by probes. This only has to outlast a forward that times out
   // and the takeover that follows.
@@ -47,6 +51,7 @@ class CoordinatorClient {
   const std::vector<std::string> configured_addresses_;
   std::vector<std::string> registered_addresses_;
   std::string preferred_address_;
+  uint64_t sent_request_count_ = 0;
 };
 
 }  // namespace waybill

@@ -19,11 +19,13 @@ void FillShardStatus(const proto::Shard& shard, const ShardMetadata& state,
 
 }  // namespace
 
-void NodeTracker::RecordHeartbeat(const proto::Process& process, const Reports& reports) {
+void NodeTracker::RecordHeartbeat(const proto::Process& process,
+                                  const proto::SyncRequest& request) {
   Heartbeat& heartbeat = heartbeats_[process.id()];
   heartbeat.incarnation = process.incarnation();
   heartbeat.time = clock_.GetTime();
-  heartbeat.reports = reports;
+  heartbeat.reports = request.reports();
+  heartbeat.sent_request_count = request.sent_request_count();
 }
 
 void NodeTracker::SetHaltReason(const proto::Process& process, std::string reason) {
@@ -58,6 +60,7 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) 
     node.set_node_id(process.id());
     if (const Heartbeat* heartbeat = FindRecentHeartbeat(process)) {
       node.set_is_up(true);
+      node.set_sent_request_count(heartbeat->sent_request_count);
       *node.mutable_reports() = heartbeat->reports;
     }
     const auto reason = halt_reasons_.find(process.id());

@@ -12,12 +12,10 @@ namespace waybill {
 // Liveness and progress of the storage nodes. It is kept in memory only.
 class NodeTracker {
  public:
-  using Reports = google::protobuf::RepeatedPtrField<proto::ReplicaReport>;
-
   explicit NodeTracker(const Clock& clock) : clock_(clock) {}
 
   // process is an element of the topology, which bounds the number of entries.
-  void RecordHeartbeat(const proto::Process& process, const Reports& reports);
+  void RecordHeartbeat(const proto::Process& process, const proto::SyncRequest& request);
   void SetHaltReason(const proto::Process& process, std::string reason);
 
   // Whether every node that has ever registered is up.
@@ -28,7 +26,8 @@ class NodeTracker {
   struct Heartbeat {
     LogIndex incarnation = 0;
     TimePoint time;
-    Reports reports;
+    google::protobuf::RepeatedPtrField<proto::ReplicaReport> reports;
+    uint64_t sent_request_count = 0;
   };
   struct HaltReason {
     LogIndex incarnation = 0;  // A later registration makes the reason obsolete.

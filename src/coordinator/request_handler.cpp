@@ -109,7 +109,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   const bool is_periodic = request.mode() == proto::SYNC_MODE_PERIODIC;
   // Before the write, so that liveness is known while etcd is unreachable.
   if (const proto::Process* sender = FindSender(request.sender()); sender && is_periodic) {
-    node_tracker_.RecordHeartbeat(*sender, request.reports());
+    node_tracker_.RecordHeartbeat(*sender, request);
   }
   const auto command = [&](RecordBuilder& builder) {
     for (const proto::ShardCursor& cursor : request.cursors()) {

@@ -56,6 +56,8 @@ class StatusRenderer {
         entry["state"] = node.is_up() ? "up" : "down";
         entry["http_url"] = MakeOptionalText(process.http_url());
         entry["halt_reason"] = MakeOptionalText(node.halt_reason());
+        const uint64_t request_count = node.sent_request_count();
+        entry["coordinator_requests"] = request_count == 0 ? Json() : Json(request_count);
       } else {
         entry["active"] = process.rpc_address() == status_.header().rpc_address();
       }

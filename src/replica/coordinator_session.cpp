@@ -69,6 +69,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   FillSender(request.mutable_sender());
   request.set_mode(mode);
   request.set_min_index(min_index);
+  request.set_sent_request_count(client_.GetSentRequestCount());
   request.set_topology_version(context_.topology->GetVersion());
   for (const ShardState* shard : shards_) {
     shard->FillCursor(request.add_cursors());

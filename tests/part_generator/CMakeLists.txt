@@ -1,0 +1,3 @@
+add_executable(waybill_part_generator main.cpp day_generator.cpp)
+target_include_directories(waybill_part_generator PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(waybill_part_generator PRIVATE waybill_cli)

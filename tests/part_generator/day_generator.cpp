@@ -1,0 +1,118 @@
+#include "part_generator/day_generator.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+#include "cli/system.h"
+#include "event/event_renderer.h"
+#include "part/part.h"
+#include "runtime/posix_file_system.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+// These keep a part within one disk block, and leave few slices empty.
+constexpr uint64_t kMeanShipmentsPerPart = 6;
+constexpr size_t kMaxShipmentsPerPart = 8;
+constexpr std::array<std::string_view, 2> kStatuses = {"picked_up", "delivered"};
+constexpr size_t kStatusFieldIndex = 1;
+static_assert(kStringFieldNames[kStatusFieldIndex] == "status");
+
+// Returns the shipment ids of each slice that has any.
+std::map<HashRange, std::vector<std::string>> ChooseShipments(HashRange shard_range, int64_t day) {
+  const uint64_t slice_width =
+      std::bit_floor((shard_range.last - shard_range.first) / kMinSlicesPerDay);
+  const uint64_t candidate_count = UINT64_MAX / slice_width * kMeanShipmentsPerPart;
+  std::map<HashRange, std::vector<std::string>> shipments;
+  const std::string prefix = fmt::format("history-{}-", day);
+  std::string shipment_id = prefix;
+  for (uint64_t number = 0; number < candidate_count; ++number) {
+    shipment_id.replace(prefix.size(), std::string::npos, fmt::format_int(number).c_str());
+    const uint64_t hash = HashShipmentId(shipment_id);
+    if (!shard_range.Contains(hash)) continue;
+    const uint64_t offset_mask = slice_width - 1;
+    auto& slice = shipments[shard_range.Intersect({hash & ~offset_mask, hash | offset_mask})];
+    if (slice.size() < kMaxShipmentsPerPart) slice.push_back(shipment_id);
+  }
+  return shipments;
+}
+
+// The events lie near both ends of the day, so a part's time range spans the day as a full one's.
+std::string EncodeRows(const std::vector<std::string>& shipment_ids, int64_t day) {
+  std::string rows;
+  for (const std::string& shipment_id : shipment_ids) {
+    for (size_t index = 0; index < kStatuses.size(); ++index) {
+      RowFields fields{
+          .shipment_id = shipment_id,
+          .time_us = day * kMicrosecondsPerDay + int64_t(index) * (kMicrosecondsPerDay - 1),
+          .presence_mask = GetStringFieldBit(kStatusFieldIndex)};
+      fields.strings[kStatusFieldIndex] = kStatuses[index];
+      AppendRow(fields, rows);
+    }
+  }
+  return rows;
+}
+
+StatusOr<std::shared_ptr<const Part>> BuildPart(const PartIdentity& identity,
+                                                std::string_view encoded_rows) {
+  std::vector<RowView> rows = SplitRows(encoded_rows);
+  std::ranges::sort(rows);
+  return Part::OpenFromMemory(EncodePart(identity, rows));
+}
+
+Status WritePartFiles(const Part& part, const std::vector<std::string>& directories) {
+  constexpr size_t kCopyCount = 2;
+  const std::string name = FormatPartFileName(part.GetInfo().id);
+  for (size_t index = 0; index < directories.size(); ++index) {
+    const std::string path = JoinPath(directories[index], name);
+    if (index < kCopyCount) {
+      ASSIGN_OR_RETURN(const auto file, PosixFileSystem().OpenFile(path, OpenMode::kTruncate));
+      RETURN_IF_ERROR(file->WriteAt(0, part.GetMemoryBytes()));
+    } else if (link(JoinPath(directories[kCopyCount - 1], name).c_str(), path.c_str()) != 0) {
+      return MakeSystemError("link", path);
+    }
+  }
+  return OkStatus();
+}
+
+std::string FormatTimeline(const std::string& shipment_id, int64_t day) {
+  const std::string rows = EncodeRows({shipment_id}, day);
+  std::string json;
+  for (const RowView row : SplitRows(rows)) {
+    json += json.empty() ? '[' : ',';
+    AppendEventJson(row, json);
+  }
+  return json + ']';
+}
+
+}  // namespace
+
+StatusOr<GeneratedDay> GenerateDay(const DayPlan& plan) {
+  GeneratedDay generated;
+  PartIdentity identity = plan.insert_identity;
+  identity.id.serial |= uint64_t(PartOrigin::kMerge);
+  std::string all_rows;
+  std::vector<std::string> first_shipment_ids;
+  for (const auto& [slice, shipment_ids] : ChooseShipments(identity.hash_range, plan.day)) {
+    if (generated.parts.size() == plan.max_part_count) break;
+    identity.id.serial += 2;  // The next sequence number.
+    identity.hash_range = slice;
+    const std::string rows = EncodeRows(shipment_ids, plan.day);
+    ASSIGN_OR_RETURN(const auto part, BuildPart(identity, rows));
+    RETURN_IF_ERROR(WritePartFiles(*part, plan.part_directories));
+    generated.parts.push_back(part->GetInfo());
+    first_shipment_ids.push_back(shipment_ids.front());
+    all_rows += rows;
+  }
+  ASSIGN_OR_RETURN(const auto insert, BuildPart(plan.insert_identity, all_rows));
+  generated.insert = insert->GetInfo();
+  generated.sample_timeline =
+      FormatTimeline(first_shipment_ids[uint64_t(plan.day) % first_shipment_ids.size()], plan.day);
+  return generated;
+}
+
+}  // namespace waybill

@@ -1,0 +1,243 @@
+// Gives every replica of a local cluster a history of many small parts, far faster than ingest can.
+// The nodes must be stopped and the coordinators running. It registers under the nodes' names,
+// writes part files into their directories, and commits an insert and a merge for each day.
+//
+// Prints, for each shard, its part and row counts and the timeline of one shipment of each day.
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/local/local_cluster.h"
+#include "coordinator/coordinator_client.h"
+#include "manifest/manifest.h"
+#include "manifest/topology.h"
+#include "part_generator/day_generator.h"
+#include "runtime/event_loop.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kRequestTimeout = 60s;
+constexpr size_t kMaxPartCount = 100'000;
+
+std::vector<std::string> ListCoordinatorAddresses(const LocalCluster& cluster) {
+  std::vector<std::string> addresses;
+  for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kCoordinator)) {
+    addresses.push_back(process.GetRpcAddress());
+  }
+  return addresses;
+}
+
+void AddEntry(const PartInfo& part, proto::CommitRequest& request) {
+  ToProto(ManifestEntry{.part = part, .visible_range = part.hash_range}, request.add_added());
+}
+
+class HistoryLoader {
+ public:
+  HistoryLoader(Runtime& runtime, const LocalCluster& cluster, size_t part_count)
+      : runtime_(runtime),
+        cluster_(cluster),
+        part_count_(part_count),
+        today_(GetDay(runtime.clock.GetWallTimeUs())),
+        rpc_(runtime),
+        coordinators_(runtime, rpc_, ListCoordinatorAddresses(cluster)) {}
+
+  Task<StatusOr<Json>> LoadHistory() {
+    CO_RETURN_IF_ERROR(co_await RegisterNodes());
+    const auto& shards = topology_->GetMessage().shards();
+    std::vector<Future<StatusOr<Json>>> results(shards.size());
+    TaskScope tasks;
+    for (int index = 0; index < shards.size(); ++index) {
+      tasks.Spawn(StoreResult(LoadShard(shards[index]), results[index]));
+    }
+    Json summaries = Json::array();
+    for (const auto& result : results) {
+      CO_ASSIGN_OR_RETURN(Json summary, co_await result.TakeValue());
+      summaries.push_back(std::move(summary));
+    }
+    co_return Json{{"shards", std::move(summaries)}};
+  }
+
+ private:
+  static Task<> StoreResult(Task<StatusOr<Json>> task, Future<StatusOr<Json>> result) {
+    result.SetValue(co_await task);
+  }
+
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallWithRetries(Method<Request, Response> method, Request request) {
+    const TimePoint deadline = runtime_.clock.GetTime() + kRequestTimeout;
+    while (true) {
+      auto response = co_await coordinators_.Call(method, request);
+      if (!IsRetryable(response.status()) || runtime_.clock.GetTime() > deadline)
+        co_return response;
+      co_await SleepFor(runtime_.clock, kRetryDelay);
+    }
+  }
+
+  // A part id names its creator's incarnation, so the nodes' last ones could repeat an id.
+  Task<Status> RegisterNodes() {
+    CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status,
+                        co_await CallWithRetries(kClusterStatusMethod, {}));
+    rpc_.SetCluster(status.topology().cluster_id(), status.topology().cluster_version());
+    for (const proto::Process& process : status.topology().processes()) {
+      if (process.role() != proto::ROLE_NODE) continue;
+      if (!cluster_.GetHandle(GetLocalProcess(process)).IsStopped()) {
+        co_return MakeError(StatusCode::kFailedPrecondition, "{} is running; stop every node first",
+                            process.name());
+      }
+    }
+    for (const proto::Process& process : status.topology().processes()) {
+      if (process.role() != proto::ROLE_NODE) continue;
+      proto::RegisterRequest request;
+      *request.mutable_process() = process;
+      request.mutable_process()->set_registration_nonce(runtime_.random() | 1);
+      CO_ASSIGN_OR_RETURN(const proto::RegisterResponse response,
+                          co_await CallWithRetries(kRegisterMethod, request));
+      topology_.emplace(response.topology());
+    }
+    co_return OkStatus();
+  }
+
+  const LocalProcess& GetLocalProcess(const proto::Process& process) const {
+    return *cluster_.GetLayout().FindProcess(process.name());
+  }
+
+  // Ordered by rack, so that the first rack's files are never hard links.
+  std::vector<std::string> ListPartDirectories(const proto::Shard& shard) const {
+    std::vector<const proto::Process*> nodes;
+    for (const auto& replica : shard.replicas()) {
+      nodes.push_back(topology_->FindProcess(replica.node_id()));
+    }
+    std::ranges::sort(nodes, {}, [](const proto::Process* node) { return node->rack(); });
+    std::vector<std::string> directories;
+    directories.reserve(nodes.size());
+    for (const proto::Process* node : nodes) {
+      directories.push_back(
+          JoinPath(cluster_.GetDataDirectory(GetLocalProcess(*node)), kPartsDirectoryName));
+    }
+    return directories;
+  }
+
+  // Returns a request without parts, from the shard's first replica, with every replica as holder.
+  proto::CommitRequest MakeCommitRequest(const proto::Shard& shard) const {
+    proto::CommitRequest request;
+    const proto::Process& sender = *topology_->FindProcess(shard.replicas(0).node_id());
+    request.mutable_sender()->set_node_id(sender.id());
+    request.mutable_sender()->set_incarnation(sender.incarnation());
+    for (const auto& replica : shard.replicas()) {
+      proto::Holder& holder = *request.add_holders();
+      holder.set_replica_id(replica.replica_id());
+      holder.set_incarnation(topology_->FindProcess(replica.node_id())->incarnation());
+    }
+    request.mutable_cursor()->set_shard_id(shard.id());
+    return request;
+  }
+
+  Task<StatusOr<Manifest>> FetchManifest(const proto::Shard& shard) {
+    proto::SyncRequest request;
+    request.set_mode(proto::SYNC_MODE_IMMEDIATE);
+    request.add_cursors()->set_shard_id(shard.id());
+    CO_ASSIGN_OR_RETURN(const auto response, co_await CallWithRetries(kSyncMethod, request));
+    co_return Manifest(response.updates(0).snapshot());
+  }
+
+  Task<Status> CommitEdit(proto::CommitRequest request, Manifest& manifest) {
+    request.mutable_cursor()->set_version(manifest.GetVersion());
+    CO_ASSIGN_OR_RETURN(const auto response, co_await CallWithRetries(kCommitMethod, request));
+    if (response.outcome() != proto::COMMIT_OUTCOME_COMMITTED) {
+      co_return MakeError(StatusCode::kAborted, "the coordinator answered {}",
+                          proto::CommitOutcome_Name(response.outcome()));
+    }
+    if (response.update().has_snapshot()) manifest = Manifest(response.update().snapshot());
+    for (const auto& edit : response.update().edits()) CO_RETURN_IF_ERROR(manifest.ApplyEdit(edit));
+    co_return OkStatus();
+  }
+
+  Task<Status> CommitDay(const proto::Shard& shard, const GeneratedDay& day, Manifest& manifest) {
+    proto::CommitRequest insert = MakeCommitRequest(shard);
+    ToProto(manifest.GetHead(), insert.mutable_expected_head());
+    AddEntry(day.insert, insert);
+    CO_RETURN_IF_ERROR(co_await CommitEdit(std::move(insert), manifest));
+
+    proto::CommitRequest merge = MakeCommitRequest(shard);
+    ToProto(*manifest.FindEntry(day.insert.id), merge.add_inputs());
+    for (const PartInfo& part : day.parts) AddEntry(part, merge);
+    co_return co_await CommitEdit(std::move(merge), manifest);
+  }
+
+  Task<StatusOr<Json>> LoadShard(const proto::Shard& shard) {
+    CO_ASSIGN_OR_RETURN(Manifest manifest, co_await FetchManifest(shard));
+    if (!manifest.GetEntries().empty()) {
+      co_return MakeError(StatusCode::kFailedPrecondition, "shard {} has {} parts, expected none",
+                          shard.id(), manifest.GetEntries().size());
+    }
+    const proto::Incarnation sender = MakeCommitRequest(shard).sender();
+    DayPlan plan{.insert_identity = {.cluster_id = topology_->GetClusterId(),
+                                     .hash_range = FromProto(shard.hash_range()),
+                                     .format_version = topology_->GetFormats().part},
+                 .day = today_,
+                 .part_directories = ListPartDirectories(shard)};
+    uint64_t row_count = 0;
+    Json timelines = Json::array();
+    while (manifest.GetEntries().size() < part_count_) {
+      --plan.day;
+      plan.max_part_count = part_count_ - manifest.GetEntries().size();
+      plan.insert_identity.id =
+          PartId::Make(sender.node_id(), sender.incarnation(), next_sequence_, PartOrigin::kInsert);
+      next_sequence_ += kMaxPartsPerDay + 1;
+      CO_ASSIGN_OR_RETURN(const GeneratedDay day,
+                          co_await RunOnWorker(runtime_.workers, Lane::kRead,
+                                               [plan] { return GenerateDay(plan); }));
+      CO_RETURN_IF_ERROR(co_await CommitDay(shard, day, manifest));
+      row_count += day.insert.row_count;
+      timelines.push_back(Json::parse(day.sample_timeline));
+    }
+    co_return Json{{"id", shard.id()},
+                   {"part_count", manifest.GetEntries().size()},
+                   {"row_count", row_count},
+                   {"timelines", std::move(timelines)}};
+  }
+
+  Runtime& runtime_;
+  const LocalCluster& cluster_;
+  const size_t part_count_;
+  const int64_t today_;
+  RpcClient rpc_;
+  CoordinatorClient coordinators_;
+  std::optional<Topology> topology_;
+  uint64_t next_sequence_ = 0;
+};
+
+Status RunGenerator(const std::string& directory, size_t part_count) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   LocalCluster::Open(directory, LocalCluster::Access::kExclusive));
+  EventLoop loop;
+  HistoryLoader loader(loop.GetRuntime(), cluster, part_count);
+  ASSIGN_OR_RETURN(const Json summary, loop.RunTask(loader.LoadHistory()));
+  fmt::print("{}\n", summary.dump());
+  return OkStatus();
+}
+
+}  // namespace
+}  // namespace waybill
+
+int main(int argument_count, char** arguments) try {
+  CLI::App app("Gives every replica of a local cluster, whose nodes are stopped, many parts");
+  std::string directory;
+  size_t part_count = 0;
+  app.add_option("--dir", directory, "Directory of the local cluster")->required();
+  app.add_option("--parts", part_count, "Parts for each replica")
+      ->required()
+      ->check(CLI::Range(size_t{1}, waybill::kMaxPartCount));
+  CLI11_PARSE(app, argument_count, arguments);
+  const waybill::Status status = waybill::RunGenerator(directory, part_count);
+  if (!status.ok()) fmt::print(stderr, "error: {}\n", status);
+  return status.ok() ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return 1;
+}
