@@ -45,7 +45,7 @@ SimulationResult ReadChildResult(const Child& child, int wait_status) {
                                   : fmt::format("exit status {}", WEXITSTATUS(wait_status));
     return {.violation = Violation{ViolationKind::kLiveness, "the run ended abnormally: " + cause}};
   }
-  std::rewind(child.result_file);
+  WAYBILL_CHECK(std::fseek(child.result_file, 0, SEEK_SET) == 0);
   const nlohmann::json json = nlohmann::json::parse(child.result_file);
   SimulationResult result{.trace_hash = json["trace_hash"], .counters = json["counters"]};
   if (json.contains("violation")) result.violation = {json["violation"][0], json["violation"][1]};

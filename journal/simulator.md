@@ -1,0 +1,93 @@
+# The simulator: what it checks, and what it found
+
+## Problem
+
+The failures that lose data need two or three faults within a few milliseconds, and a cluster of
+real processes rarely reaches them and never replays them. The first simulator run passed 299 of
+300 seeds with no safety violation, so the main question became whether the checks could fail.
+
+Timings are from a 32-core machine with a load average of up to 75, and are noisy.
+
+## Design choices
+
+These were reasoned, not measured against their alternatives.
+
+- **Check the disks at each append, not only the answers after a crash.** A missing sync loses data
+  only if two replicas lose power at the right moment. Comparing the synced bytes with the log at
+  the instant of the append needs no fault at all: it catches that mutation in 200 of 200 seeds.
+- **Scan the synced bytes with `ScanSegment`,** instead of running the whole recovery on a copy of
+  the disk at each commit. Injected power losses exercise the real recovery.
+- **Jobs are atomic, and a crash can be armed at the Nth file operation.** Real threads would cost
+  the replay. The price is that data races are out of reach.
+- **One child process for each seed,** so that an abort or an endless loop names its seed.
+- **Mutations are text substitutions at build time,** linked ahead of the static library, so the
+  production code has no test switches.
+
+## Can the checks fail?
+
+The three permanent mutations, 200 seeds each:
+
+| mutation | seeds with a safety violation |
+|---|---|
+| no segment sync | 200 |
+| one holder | 178 |
+| no head check | 39 (29 `exactly once`, 6 `durability`, 4 `manifest`) |
+
+Fifteen more were tried once, for up to 1,000 seeds. Four passed the first checker, and one still passes.
+
+| mutation | first checker | after the changes below |
+|---|---|---|
+| token ignored; strong read treated as bounded; missing part skipped by a read | caught within 16 seeds | not rerun |
+| no sync of a merge output; no directory sync at publication | caught within 16 seeds | not rerun |
+| no recheck of duplicates before a commit | caught within 16 seeds | not rerun |
+| duplicates acknowledged without confirmation | seed 51 | not rerun |
+| a holder's incarnation not checked | seed 81 | not rerun |
+| fresh as of the reply, not the request | seed 540 | seed 483 |
+| no sync of recovered segments | not run | seed 211 |
+| retired part deleted before its replacement is held | **missed** | within 16 seeds |
+| caught up without fetching | **missed** | within 16 seeds |
+| staleness bound of 1.2 s | **missed**, also at 1.5 s | seed 78 |
+| agreement round ignores the versions of the peers | **missed** | seed 848 |
+| a coordinator always answers that it is current | not run | **missed** |
+
+- Early deletion and early readiness harm nothing until a second fault. They got checks of their
+  own: a node never loses its last copy of an event, and an emptied node is complete when ready.
+- Reading each write back through a random node almost never asks the replica that missed it.
+  Reading slow writes back through every node did not catch the 1.2 s bound either. What worked is
+  to look at the disks 10 ms after the acknowledgement and aim reads at the replicas without it.
+- The last mutation should need a token read and a strong read on one node, with a lagging
+  coordinator. It was not pursued.
+
+A temporary exit in the production code showed that, of 100 seeds, 76 recycle a segment, 61 spill a
+part and 47 replace a known manifest with a snapshot.
+
+## Production bugs
+
+No seed has shown a safety violation in the production code.
+
+1. **Two writers without any fault** (12 of 2,000 seeds). Just after start-up, a replica that had
+   heard from the writer still counted it as unreachable until its own next heartbeat succeeded, and
+   took over. The head check decided the race, and the loser's part went to quarantine. Fixed in
+   a9ff58a.
+2. **An unlisted part that hit an I/O error at start-up was never examined again** (4 of 1,500
+   seeds), and stayed on disk. Fixed in a9ff58a. A staged file whose removal fails still stays until
+   the next start, by design, so the garbage check may restart a node that had I/O errors.
+3. **A rare remainder of the first** (1 of 20,000 seeds: 11834 at 03a1b44). Two replicas of an empty
+   shard took over 5 ms apart. The cause is inferred: the first one's `can_commit` had just become
+   true, and it committed before it announced that. It costs one quarantined part. Open when this
+   was written.
+
+## False alarms
+
+- The corruption fault damaged two or three copies of one part in 6 of 8,000 seeds, because a
+  released segment record made a replica with a corrupt file look intact. It now corrupts each part
+  at most once. The same record then misled the deletion check, which now counts a corrupt copy as
+  held. That is also stricter, since such a copy must be quarantined.
+- After the restart in the garbage check, recovered insert parts stayed on disk. That is correct:
+  their outcome is unknown until the next commit, so the check now writes once more.
+
+## Cost
+
+20,000 seeds took 44 core-minutes, for 32 simulated hours, 737 million scheduler events, 2.5 million
+commits and 570,000 faults. The profile is flat; `malloc` and `free` lead with about 18%. 400 seeds
+were clean under AddressSanitizer and UndefinedBehaviorSanitizer.
