@@ -33,7 +33,7 @@ The three permanent mutations, 200 seeds each:
 | one holder | 178 |
 | no head check | 39 (29 `exactly once`, 6 `durability`, 4 `manifest`) |
 
-Fifteen more were tried once, for up to 1,000 seeds. Four passed the first checker, and one still passes.
+Fifteen more were tried once, for up to 1,000 seeds. The checker missed five, and still misses one.
 
 | mutation | first checker | after the changes below |
 |---|---|---|
@@ -89,5 +89,5 @@ No seed has shown a safety violation in the production code.
 ## Cost
 
 20,000 seeds took 44 core-minutes, for 32 simulated hours, 737 million scheduler events, 2.5 million
-commits and 570,000 faults. The profile is flat; `malloc` and `free` lead with about 18%. 400 seeds
+commits and 580,000 faults. The profile is flat; `malloc` and `free` lead with about 18%. 400 seeds
 were clean under AddressSanitizer and UndefinedBehaviorSanitizer.
