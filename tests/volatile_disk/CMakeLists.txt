@@ -1,0 +1,15 @@
+# The programs of tests/cluster/test_power_loss.py.
+pkg_check_modules(fuse REQUIRED IMPORTED_TARGET fuse3)
+add_executable(waybill_volatile_disk main.cpp)
+target_link_libraries(waybill_volatile_disk PRIVATE CLI11::CLI11 PkgConfig::fuse)
+
+# Defines the executable waybill_<name>: waybill with the mutations in the remaining arguments.
+function(waybill_add_variant name)
+  list(TRANSFORM ARGN PREPEND mutation_ OUTPUT_VARIABLE mutations)
+  add_executable(waybill_${name} ${PROJECT_SOURCE_DIR}/src/cli/main.cpp)
+  target_link_libraries(waybill_${name} PRIVATE ${mutations} waybill_cli)
+  set_target_properties(waybill_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+endfunction()
+
+waybill_add_variant(no_segment_sync no_segment_sync)
+waybill_add_variant(no_part_sync no_merge_output_sync no_fetched_part_sync)
