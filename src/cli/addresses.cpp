@@ -36,6 +36,15 @@ Status ValidateAddress(std::string_view flag, std::string_view address) {
                    "{} must be HOST:PORT with a port from 1 to 65535, got '{}'", flag, address);
 }
 
+Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints) {
+  for (std::string_view endpoint : endpoints) {
+    constexpr std::string_view kScheme = "http://";
+    if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
+    RETURN_IF_ERROR(ValidateAddress("--etcd", endpoint));
+  }
+  return OkStatus();
+}
+
 StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,
                                                const std::string& listen_address,
                                                std::string_view advertise_flag,

@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 
@@ -10,6 +11,9 @@ namespace waybill {
 
 // Fails unless address is "HOST:PORT" with a port from 1 to 65535. Errors name flag.
 Status ValidateAddress(std::string_view flag, std::string_view address);
+
+// Validates the values of --etcd, each "HOST:PORT" or "http://HOST:PORT".
+Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints);
 
 // Returns the address that other machines use for a listener: advertised_address, or else
 // listen_address. Fails if the result is a wildcard address.

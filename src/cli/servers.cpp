@@ -14,7 +14,6 @@
 #include "runtime/event_loop.h"
 
 namespace waybill {
-namespace {
 
 Status PrepareProcess(const std::string& log_level) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -23,6 +22,8 @@ Status PrepareProcess(const std::string& log_level) {
   spdlog::set_level(spdlog::level::from_str(log_level));
   return RaiseDescriptorLimit();
 }
+
+namespace {
 
 // After a failed sync or a lost incarnation, no further event may be handled.
 [[noreturn]] void ExitOnFatalError(const Status& error) {
@@ -70,18 +71,14 @@ Status RunCoordinator(CoordinatorConfig config) {
   ASSIGN_OR_RETURN(options.advertised_address,
                    ResolveAdvertisedAddress("--listen", options.listen_address, "--advertise",
                                             options.advertised_address));
-  for (std::string_view endpoint : config.etcd_endpoints) {
-    constexpr std::string_view kScheme = "http://";
-    if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
-    RETURN_IF_ERROR(ValidateAddress("--etcd", endpoint));
-  }
+  RETURN_IF_ERROR(ValidateEtcdEndpoints(config.etcd_endpoints));
   RETURN_IF_ERROR(PrepareProcess(config.log_level));
   spdlog::info("starting coordinator {}: version={} pid={} rpc={} etcd={}", options.name,
                GetBinaryVersion(), getpid(), options.advertised_address,
                fmt::join(config.etcd_endpoints, ","));
 
   EventLoop loop;
-  EtcdLog log(loop.GetRuntime(), std::move(config.etcd_endpoints));
+  EtcdLog log(loop.GetRuntime(), config.etcd_endpoints);
   Coordinator coordinator(loop.GetRuntime(), log, std::move(options), ExitOnFatalError);
   return ServeUntilTerminated(loop, coordinator);
 }

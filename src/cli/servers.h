@@ -24,6 +24,9 @@ struct CoordinatorConfig {
   std::string log_level = "info";
 };
 
+// Sets up the log and the descriptor limit of a server.
+Status PrepareProcess(const std::string& log_level);
+
 // These return OK at SIGTERM or SIGINT, and an error if the server cannot start. A later fatal
 // error is logged, and ends the process with exit code 1.
 Status RunNode(NodeConfig config);

@@ -40,6 +40,7 @@ class Coordinator::Implementation {
     }
     AddMethod(kInitMethod, &RequestHandler::HandleInit);
     AddMethod(kRegisterMethod, &RequestHandler::HandleRegister);
+    AddMethod(kRemoveCoordinatorMethod, &RequestHandler::HandleRemoveCoordinator);
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
     AddMethod(kSyncMethod, &RequestHandler::HandleSync);
     AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
@@ -89,10 +90,13 @@ class Coordinator::Implementation {
     }
     spdlog::info("registered as coordinator {:?} in incarnation {}", options_.name, *incarnation);
     while (GetIncarnation(*GetTopology()) <= *incarnation) co_await topology_changed_.Wait();
-    follower_.StopWithFatalError(MakeError(
-        StatusCode::kFailedPrecondition,
-        "incarnation {} of coordinator {:?} was superseded by the process at {:?}", *incarnation,
-        options_.name, GetTopology()->FindProcessByName(options_.name)->rpc_address()));
+    const proto::Process& successor = *GetTopology()->FindProcessByName(options_.name);
+    follower_.StopWithFatalError(
+        MakeError(StatusCode::kFailedPrecondition, "incarnation {} of coordinator {:?} was {}",
+                  *incarnation, options_.name,
+                  successor.role() == proto::ROLE_REMOVED
+                      ? "removed from the cluster"
+                      : fmt::format("superseded by the process at {:?}", successor.rpc_address())));
   }
 
   // Goes the way of any other request, so that a healthy appender keeps its role.

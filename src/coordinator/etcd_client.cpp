@@ -18,12 +18,16 @@ constexpr int kMaxResponseSize = 128 * kMiB;
 // The pause after as many errors as there are members.
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kStatusTimeout = 600ms;
+constexpr size_t kMaxCachedMemberCount = 16;
 
-std::shared_ptr<grpc::Channel> CreateChannel(std::string_view endpoint) {
+std::string_view ExtractAddress(std::string_view endpoint) {
   constexpr std::string_view kScheme = "http://";
   if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
   if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
+  return endpoint;
+}
 
+std::shared_ptr<grpc::Channel> CreateChannel(std::string_view address) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxResponseSize);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -38,7 +42,7 @@ std::shared_ptr<grpc::Channel> CreateChannel(std::string_view endpoint) {
   // Replaces a connection that a partition has stalled. etcd refuses pings more often than 5 s.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
-  return grpc::CreateCustomChannel(fmt::format("dns:///{}", endpoint),
+  return grpc::CreateCustomChannel(fmt::format("dns:///{}", address),
                                    grpc::InsecureChannelCredentials(), arguments);
 }
 
@@ -51,6 +55,12 @@ bool ParseResponse(const grpc::ByteBuffer& buffer, MessageLite& response) {
   grpc::Slice slice;
   return buffer.DumpToSingleSlice(&slice).ok() &&
          response.ParseFromArray(slice.begin(), int(slice.size()));
+}
+
+// etcd also uses RESOURCE_EXHAUSTED for overload.
+bool IsQuotaError(const grpc::Status& status) {
+  return status.error_code() == grpc::RESOURCE_EXHAUSTED &&
+         status.error_message().ends_with("database space exceeded");
 }
 
 }  // namespace
@@ -69,7 +79,12 @@ struct EtcdClient::Member {
 
 // One request to one member. Its call and the completion queue share it.
 struct EtcdClient::Attempt {
-  size_t member_index = 0;
+  std::string DescribeFailure() const {
+    return fmt::format("{}: {}", member->endpoint,
+                       status.ok() ? "malformed response" : status.error_message());
+  }
+
+  std::shared_ptr<Member> member;
   TimePoint start_time;
   bool is_finished = false;  // Until then, gRPC may write status and response.
   grpc::ClientContext context;
@@ -113,22 +128,17 @@ class EtcdClient::CompletionQueue {
 // The attempts of one call. Destruction cancels those that still run.
 class EtcdClient::HedgedCall {
  public:
-  HedgedCall(EtcdClient& client, size_t member_index, const char* method,
-             const MessageLite& request)
-      : client_(client),
-        next_member_index_(member_index),
-        method_(method),
-        request_(SerializeRequest(request)) {}
+  HedgedCall(EtcdClient& client, const char* method, const MessageLite& request)
+      : client_(client), method_(method), request_(SerializeRequest(request)) {}
   ~HedgedCall() {
     for (const auto& attempt : attempts_) attempt->context.TryCancel();
   }
 
-  void StartAttempt(TimePoint now) {
+  void StartAttempt(std::shared_ptr<Member> member, TimePoint now) {
     const auto& attempt = attempts_.emplace_back(std::make_shared<Attempt>());
-    attempt->member_index = next_member_index_++ % client_.members_.size();
+    attempt->member = std::move(member);
     attempt->start_time = now;
-    client_.completion_queue_->StartAttempt(attempt, client_.members_[attempt->member_index].stub,
-                                            method_, request_);
+    client_.completion_queue_->StartAttempt(attempt, attempt->member->stub, method_, request_);
   }
 
   // Returns null if there is none.
@@ -144,64 +154,108 @@ class EtcdClient::HedgedCall {
 
  private:
   EtcdClient& client_;
-  size_t next_member_index_;
   const char* const method_;
   const grpc::ByteBuffer request_;
   std::vector<std::shared_ptr<Attempt>> attempts_;
 };
 
-EtcdClient::EtcdClient(Runtime& runtime, std::vector<std::string> endpoints)
+EtcdClient::EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints)
     : runtime_(runtime), completion_queue_(std::make_shared<CompletionQueue>()) {
-  WAYBILL_CHECK(!endpoints.empty());
-  for (std::string& endpoint : endpoints) {
-    grpc::GenericStub stub(CreateChannel(endpoint));
-    members_.push_back({std::move(endpoint), std::move(stub)});
-  }
+  SetEndpoints(endpoints);
   tasks_.Spawn(ReceiveCompletions());
 }
 
 EtcdClient::~EtcdClient() { completion_queue_->RequestShutdown(); }
 
+bool EtcdClient::SetEndpoints(const std::vector<std::string>& endpoints) {
+  MemberList members;
+  for (const std::string& endpoint : endpoints) {
+    std::shared_ptr<Member> member = GetOrAddMember(endpoint);
+    if (std::ranges::count(members, member) == 0) members.push_back(std::move(member));
+  }
+  if (std::ranges::is_permutation(members, members_)) return false;
+  std::swap(members, members_);
+  if (!members.empty()) PreferMember(members.front());
+  return true;
+}
+
+std::vector<std::string> EtcdClient::ListEndpoints() const {
+  std::vector<std::string> endpoints;
+  endpoints.reserve(members_.size());
+  for (const auto& member : members_) endpoints.push_back(member->endpoint);
+  return endpoints;
+}
+
+std::shared_ptr<EtcdClient::Member> EtcdClient::GetOrAddMember(std::string_view endpoint) {
+  const std::string_view address = ExtractAddress(endpoint);
+  const auto cached = std::ranges::find(cached_members_, address, &Member::endpoint);
+  if (cached != cached_members_.end()) return *cached;
+  if (cached_members_.size() >= kMaxCachedMemberCount) cached_members_ = members_;
+  return cached_members_.emplace_back(std::make_shared<Member>(
+      Member{std::string(address), grpc::GenericStub(CreateChannel(address))}));
+}
+
+void EtcdClient::PreferMember(const std::shared_ptr<Member>& member) {
+  std::ranges::rotate(members_, std::ranges::find(members_, member));
+}
+
 Task<Status> EtcdClient::CallMethod(const char* method, const MessageLite& request,
                                     MessageLite& response, AdaptiveTimeout& timeout) {
-  const size_t first_index = preferred_member_index_;
-  CO_ASSIGN_OR_RETURN(const size_t member_index,
-                      co_await CallMembers(first_index, method, request, response, timeout));
+  WAYBILL_CHECK(!members_.empty());
+  const std::shared_ptr<Member> first_member = members_.front();
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Member> member,
+                      co_await CallMembers(members_, method, request, response, timeout));
   // The condition keeps a choice that PreferLeader has made meanwhile.
-  if (member_index != first_index) preferred_member_index_ = member_index;
+  if (member != first_member) PreferMember(member);
   co_return OkStatus();
 }
 
+Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
+                                      const MessageLite& request, MessageLite& response,
+                                      Duration timeout) {
+  Clock& clock = runtime_.clock;
+  const TimePoint deadline = clock.GetTime() + timeout;
+  HedgedCall call(*this, method, request);
+  call.StartAttempt(GetOrAddMember(endpoint), clock.GetTime());
+  while (clock.GetTime() < deadline) {
+    co_await attempt_finished_.WaitUntil(clock, deadline);
+    const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt();
+    if (attempt == nullptr) continue;
+    if (attempt->status.ok() && ParseResponse(attempt->response, response)) co_return OkStatus();
+    co_return MakeError(StatusCode::kUnavailable, "{} failed at {}", method,
+                        attempt->DescribeFailure());
+  }
+  co_return MakeError(StatusCode::kDeadlineExceeded, "{} did not complete {} within {} ms",
+                      endpoint, method, timeout / 1ms);
+}
+
 Task<> EtcdClient::PreferLeader() {
-  const etcd::StatusRequest request;
   etcd::StatusResponse response;
-  AdaptiveTimeout timeout(kStatusTimeout, kStatusTimeout);
-  const size_t first_index = preferred_member_index_;
-  for (size_t offset = 0; offset < members_.size(); ++offset) {
-    const StatusOr<size_t> member_index = co_await CallMembers(
-        first_index + offset, "/etcdserverpb.Maintenance/Status", request, response, timeout);
-    if (!member_index.ok()) co_return;
-    if (response.leader_id() == response.header().member_id()) {
-      preferred_member_index_ = *member_index;
+  for (const std::shared_ptr<Member>& member : MemberList(members_)) {
+    const Status status = co_await CallEndpoint(member->endpoint, kEtcdStatusMethod,
+                                                etcd::StatusRequest(), response, kStatusTimeout);
+    if (status.ok() && response.leader_id() == response.header().member_id()) {
+      PreferMember(member);
       co_return;
     }
   }
 }
 
-Task<StatusOr<size_t>> EtcdClient::CallMembers(size_t first_member_index, const char* method,
-                                               const MessageLite& request, MessageLite& response,
-                                               AdaptiveTimeout& timeout) {
+Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
+    MemberList members, const char* method, const MessageLite& request, MessageLite& response,
+    AdaptiveTimeout& timeout) {
   Clock& clock = runtime_.clock;
-  HedgedCall call(*this, first_member_index, method, request);
+  HedgedCall call(*this, method, request);
   TimePoint now = clock.GetTime();
   const Duration time_limit = timeout.GetTimeout();
   const TimePoint deadline = now + time_limit;
   TimePoint next_attempt_time = now;
+  size_t attempt_count = 0;
   size_t error_count = 0;
   std::string last_error = "no member answered";
   while (now < deadline) {
     if (now >= next_attempt_time) {
-      call.StartAttempt(now);
+      call.StartAttempt(members[attempt_count++ % members.size()], now);
       next_attempt_time = now + timeout.GetHedgeDelay();
     }
     co_await attempt_finished_.WaitUntil(clock, std::min(next_attempt_time, deadline));
@@ -210,16 +264,18 @@ Task<StatusOr<size_t>> EtcdClient::CallMembers(size_t first_member_index, const 
       const grpc::Status& status = attempt->status;
       if (status.ok() && ParseResponse(attempt->response, response)) {
         timeout.RecordLatency(now - attempt->start_time);
-        co_return attempt->member_index;
+        co_return attempt->member;
       }
-      last_error = fmt::format("{}: {}", members_[attempt->member_index].endpoint,
-                               status.ok() ? "malformed response" : status.error_message());
+      last_error = attempt->DescribeFailure();
+      if (IsQuotaError(status)) {
+        co_return MakeError(StatusCode::kResourceExhausted, "etcd's quota is full: {}", last_error);
+      }
       // OUT_OF_RANGE: the request names a revision that is compacted or does not exist.
       if (status.error_code() == grpc::INVALID_ARGUMENT ||
           status.error_code() == grpc::OUT_OF_RANGE) {
         co_return MakeError(StatusCode::kUnavailable, "etcd refused {}: {}", method, last_error);
       }
-      const bool is_round_complete = ++error_count % members_.size() == 0;
+      const bool is_round_complete = ++error_count % members.size() == 0;
       next_attempt_time = std::min(next_attempt_time, is_round_complete ? now + kRetryDelay : now);
     }
   }

@@ -1,4 +1,4 @@
-// gRPC calls to an etcd cluster. Internal to EtcdLog.
+// gRPC calls to an etcd cluster.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -10,6 +10,10 @@
 #include "runtime/runtime.h"
 
 namespace waybill::internal {
+
+inline constexpr char kEtcdTxnMethod[] = "/etcdserverpb.KV/Txn";
+inline constexpr char kEtcdStatusMethod[] = "/etcdserverpb.Maintenance/Status";
+inline constexpr char kEtcdMemberListMethod[] = "/etcdserverpb.Cluster/MemberList";
 
 // Follows the latency of one kind of call: short while etcd is fast, so that a lost request is
 // repeated soon, and longer while it is slow, so that repeats do not add to the overload.
@@ -36,14 +40,26 @@ class AdaptiveTimeout {
 // Occupies one thread of Lane::kSync for its lifetime.
 class EtcdClient {
  public:
-  EtcdClient(Runtime& runtime, std::vector<std::string> endpoints);
+  // Each endpoint is "HOST:PORT" or "http://HOST:PORT". Only CallEndpoint works without any.
+  EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints);
   ~EtcdClient();
+
+  // Replaces the members that later calls use, and returns whether they have changed.
+  bool SetEndpoints(const std::vector<std::string>& endpoints);
+  // The member that the next call tries first comes first.
+  std::vector<std::string> ListEndpoints() const;
 
   // Sends request to the member that answered last. After each error or hedge delay it also sends
   // it to the next member, and the first response wins, so request must be idempotent. method is a
-  // gRPC path with static storage; the references must outlive the task.
+  // gRPC path with static storage; the references must outlive the task. Fails at once with
+  // kResourceExhausted if etcd's quota is full; the request may have applied all the same.
   Task<Status> CallMethod(const char* method, const google::protobuf::MessageLite& request,
                           google::protobuf::MessageLite& response, AdaptiveTimeout& timeout);
+
+  // Makes one attempt at endpoint, which need not be one of the members.
+  Task<Status> CallEndpoint(std::string endpoint, const char* method,
+                            const google::protobuf::MessageLite& request,
+                            google::protobuf::MessageLite& response, Duration timeout);
 
   // Makes later calls start at etcd's leader, which saves the forwarding of each write.
   Task<> PreferLeader();
@@ -54,16 +70,20 @@ class EtcdClient {
   class HedgedCall;
   class CompletionQueue;
 
-  // Returns the index of the member that answered.
-  Task<StatusOr<size_t>> CallMembers(size_t first_member_index, const char* method,
-                                     const google::protobuf::MessageLite& request,
-                                     google::protobuf::MessageLite& response,
-                                     AdaptiveTimeout& timeout);
+  using MemberList = std::vector<std::shared_ptr<Member>>;
+
+  // Tries members in their order, and returns the one that answered.
+  Task<StatusOr<std::shared_ptr<Member>>> CallMembers(MemberList members, const char* method,
+                                                      const google::protobuf::MessageLite& request,
+                                                      google::protobuf::MessageLite& response,
+                                                      AdaptiveTimeout& timeout);
+  std::shared_ptr<Member> GetOrAddMember(std::string_view endpoint);
+  void PreferMember(const std::shared_ptr<Member>& member);
   Task<> ReceiveCompletions();
 
   Runtime& runtime_;
-  std::vector<Member> members_;
-  size_t preferred_member_index_ = 0;
+  MemberList members_;         // The preferred one is first.
+  MemberList cached_members_;  // The ones used lately, so that their connections are reused.
   std::shared_ptr<CompletionQueue> completion_queue_;
   Signal attempt_finished_;
   TaskScope tasks_;

@@ -1,20 +1,15 @@
 #include "coordinator/etcd_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <deque>
 
 #include "common/hash.h"
-#include "coordinator/etcd_client.h"
+#include "coordinator/etcd_maintenance.h"
 #include "proto/etcd.pb.h"
 
 namespace waybill {
 namespace {
 
 constexpr char kRangeMethod[] = "/etcdserverpb.KV/Range";
-constexpr char kTxnMethod[] = "/etcdserverpb.KV/Txn";
-constexpr char kCompactMethod[] = "/etcdserverpb.KV/Compact";
 
 constexpr std::string_view kHeadKey = "waybill/v1/head";
 constexpr std::string_view kRecordPrefix = "waybill/v1/record/";
@@ -133,19 +128,20 @@ etcd::RangeRequest BuildScan(std::string_view prefix, std::string first_key) {
 
 class EtcdLog::Implementation {
  public:
-  Implementation(Runtime& runtime, std::vector<std::string> endpoints, EtcdLogOptions options)
-      : runtime_(runtime), options_(options), client_(runtime, std::move(endpoints)) {
-    tasks_.Spawn(RunMaintenance());
-  }
+  Implementation(Runtime& runtime, const std::vector<std::string>& endpoints,
+                 EtcdLogOptions options)
+      : runtime_(runtime), client_(runtime, endpoints), maintenance_(runtime, client_, options) {}
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) {
     const LogHead new_head{append.index, ComputeChecksum(append.record)};
     const std::string append_id = fmt::format("{:016x}", runtime_.random());
     const etcd::TxnRequest request = BuildTransaction(std::move(append), new_head, append_id);
     etcd::TxnResponse response;
-    CO_RETURN_IF_ERROR(co_await client_.CallMethod(kTxnMethod, request, response, append_timeout_));
-    latest_revision_ = response.header().revision();
-    has_appended_ = true;
+    const Status status =
+        co_await client_.CallMethod(internal::kEtcdTxnMethod, request, response, append_timeout_);
+    maintenance_.RecordAppendResult(status);
+    CO_RETURN_IF_ERROR(status);
+    maintenance_.RecordRevision(response.header().revision());
     if (!response.succeeded()) co_return InterpretFailedGuard(response, new_head, append_id);
     co_return AppendResult{.is_appended = true, .head = new_head};
   }
@@ -154,7 +150,7 @@ class EtcdLog::Implementation {
     const etcd::RangeRequest request = BuildScan(kRecordPrefix, MakeRecordKey(first_index));
     etcd::RangeResponse response;
     CO_RETURN_IF_ERROR(co_await client_.CallMethod(kRangeMethod, request, response, read_timeout_));
-    latest_revision_ = response.header().revision();
+    maintenance_.RecordRevision(response.header().revision());
     std::vector<StoredRecord> records;
     for (const etcd::KeyValue& entry : response.entries()) {
       CO_ASSIGN_OR_RETURN(StoredRecord record, ParseRecord(entry));
@@ -189,48 +185,17 @@ class EtcdLog::Implementation {
   }
 
  private:
-  // Every coordinator samples the revision, so that compaction continues after a takeover, but only
-  // the appender acts.
-  Task<> RunMaintenance() {
-    const size_t retained_count = options_.history_retention / options_.compaction_interval + 1;
-    std::deque<int64_t> revisions;
-    while (true) {
-      co_await SleepFor(runtime_.clock, options_.compaction_interval);
-      revisions.push_back(latest_revision_);
-      if (revisions.size() > retained_count) revisions.pop_front();
-      if (!std::exchange(has_appended_, false)) continue;
-      co_await client_.PreferLeader();
-      if (revisions.size() == retained_count) co_await CompactHistory(revisions.front());
-    }
-  }
-
-  Task<> CompactHistory(int64_t revision) {
-    if (revision == 0 || revision == compacted_revision_) co_return;
-    etcd::CompactionRequest request;
-    request.set_revision(revision);
-    etcd::CompactionResponse response;
-    const Status status =
-        co_await client_.CallMethod(kCompactMethod, request, response, compaction_timeout_);
-    // The next step covers this one, and another coordinator may have been first.
-    if (!status.ok()) spdlog::debug("compaction to revision {} failed: {}", revision, status);
-    compacted_revision_ = revision;
-  }
-
   Runtime& runtime_;
-  const EtcdLogOptions options_;
   internal::EtcdClient client_;
   internal::AdaptiveTimeout append_timeout_{kMinTimeout, kMaxTimeout};
   internal::AdaptiveTimeout read_timeout_{kMinTimeout, kMaxTimeout};
   internal::AdaptiveTimeout page_timeout_{kMaxTimeout / 2, 4 * kMaxTimeout};
-  internal::AdaptiveTimeout compaction_timeout_{kMaxTimeout / 2, kMaxTimeout};
-  int64_t latest_revision_ = 0;
-  int64_t compacted_revision_ = 0;
-  bool has_appended_ = false;  // Since the last maintenance step.
-  TaskScope tasks_;
+  internal::EtcdMaintenance maintenance_;
 };
 
-EtcdLog::EtcdLog(Runtime& runtime, std::vector<std::string> endpoints, EtcdLogOptions options)
-    : implementation_(std::make_unique<Implementation>(runtime, std::move(endpoints), options)) {}
+EtcdLog::EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints,
+                 EtcdLogOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, endpoints, options)) {}
 
 EtcdLog::~EtcdLog() = default;
 

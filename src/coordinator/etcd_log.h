@@ -13,6 +13,7 @@ struct EtcdLogOptions {
   // How often the appender compacts etcd's history, and looks for etcd's leader.
   Duration compaction_interval = 1s;
   // How long overwritten values stay readable. A ReadCheckpoint that takes longer may fail.
+  // It is halved each time that etcd's quota fills up.
   Duration history_retention = 30s;
 };
 
@@ -22,8 +23,9 @@ struct EtcdLogOptions {
 class EtcdLog : public CoordinationLog {
  public:
   // endpoints holds at least one "HOST:PORT" or "http://HOST:PORT". The first one is the co-located
-  // member. The members need not be running yet.
-  EtcdLog(Runtime& runtime, std::vector<std::string> endpoints, EtcdLogOptions options = {});
+  // member. The members need not be running yet. Once one answers, etcd's member list replaces
+  // endpoints.
+  EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints, EtcdLogOptions options = {});
   ~EtcdLog() override;
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) override;

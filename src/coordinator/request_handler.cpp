@@ -81,6 +81,25 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
   co_return response;
 }
 
+Task<StatusOr<proto::RemoveCoordinatorResponse>> RequestHandler::HandleRemoveCoordinator(
+    proto::RemoveCoordinatorRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  Decision<bool> decision;
+  const auto command = [&](RecordBuilder& builder) {
+    decision = builder.AddCoordinatorRemoval(request);
+    return decision.has_value();
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(kRemoveCoordinatorMethod, request,
+                                                           Urgency::kImmediate, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  CO_RETURN_IF_ERROR(decision->status());
+  proto::RemoveCoordinatorResponse response;
+  FillHeader(response.mutable_header());
+  co_return response;
+}
+
 Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::CommitRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
   Decision<proto::CommitOutcome> decision;

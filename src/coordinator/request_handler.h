@@ -13,6 +13,8 @@ class RequestHandler {
 
   Task<StatusOr<proto::InitResponse>> HandleInit(proto::InitRequest request);
   Task<StatusOr<proto::RegisterResponse>> HandleRegister(proto::RegisterRequest request);
+  Task<StatusOr<proto::RemoveCoordinatorResponse>> HandleRemoveCoordinator(
+      proto::RemoveCoordinatorRequest request);
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::CommitRequest request);
   Task<StatusOr<proto::SyncResponse>> HandleSync(proto::SyncRequest request);
   Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(

@@ -101,6 +101,27 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
   return true;
 }
 
+Decision<bool> RecordBuilder::AddCoordinatorRemoval(
+    const proto::RemoveCoordinatorRequest& request) {
+  if (registered_names_.contains(request.name()) ||
+      registered_names_.contains(request.replacement_name())) {
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(CheckCoordinatorRemoval(*state_.GetTopology(), request));
+  const proto::Process& logged = *state_.GetTopology()->FindProcessByName(request.name());
+  if (logged.role() == proto::ROLE_REMOVED) return false;
+  if (!ReserveBytes(kMaxProcessSize)) return std::nullopt;
+
+  // The new incarnation supersedes the running process, which therefore exits.
+  proto::Process& tombstone = *record_.add_processes();
+  tombstone.set_id(logged.id());
+  tombstone.set_name(logged.name());
+  tombstone.set_role(proto::ROLE_REMOVED);
+  tombstone.set_incarnation(index_);
+  registered_names_.insert(logged.name());
+  return true;
+}
+
 Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitRequest& request) {
   const Topology& topology = *state_.GetTopology();
   const NodeId sender_id = request.sender().node_id();

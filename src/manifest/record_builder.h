@@ -32,6 +32,8 @@ class RecordBuilder {
   void AddInitialTopology(const proto::Topology& topology);
   // The value is false if the expected incarnation is wrong.
   Decision<bool> AddRegistration(const proto::RegisterRequest& request);
+  // The value is false if the coordinator is removed already.
+  Decision<bool> AddCoordinatorRemoval(const proto::RemoveCoordinatorRequest& request);
   Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
 
   // Checks cursor against the state's history, and remembers the first mismatch.

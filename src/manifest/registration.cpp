@@ -61,6 +61,11 @@ Status CheckProcessIdentity(const Topology& topology, const proto::Process& proc
   if (process.id() != 0 && (logged == nullptr || logged->id() != process.id())) {
     return MakeProcessIdError(topology, process);
   }
+  if (logged != nullptr && logged->role() == proto::ROLE_REMOVED) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "{:?} was removed from the cluster, and its name cannot be used again",
+                     process.name());
+  }
   if (logged != nullptr && logged->role() != process.role()) {
     return MakeError(
         StatusCode::kFailedPrecondition,
@@ -74,6 +79,23 @@ Status CheckProcessIdentity(const Topology& topology, const proto::Process& proc
         "the binary of {0:?} supports cluster versions {1} to {2}, but the cluster has "
         "version {3}; start a binary that supports version {3}",
         process.name(), process.min_cluster_version(), process.max_cluster_version(), version);
+  }
+  return OkStatus();
+}
+
+Status CheckCoordinatorRemoval(const Topology& topology,
+                               const proto::RemoveCoordinatorRequest& request) {
+  const proto::Process* process = topology.FindProcessByName(request.name());
+  const proto::Process* replacement = topology.FindProcessByName(request.replacement_name());
+  if (process != nullptr && process->role() == proto::ROLE_REMOVED) return OkStatus();
+  if (process == nullptr || replacement == nullptr) {
+    return MakeError(StatusCode::kNotFound, "the cluster has no coordinator named {:?}",
+                     process == nullptr ? request.name() : request.replacement_name());
+  }
+  if (process == replacement || process->role() != proto::ROLE_COORDINATOR ||
+      replacement->role() != proto::ROLE_COORDINATOR) {
+    return MakeError(StatusCode::kInvalidArgument, "{:?} and {:?} are not two current coordinators",
+                     request.name(), request.replacement_name());
   }
   return OkStatus();
 }

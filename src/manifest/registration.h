@@ -23,4 +23,9 @@ Status CheckRegisterRequest(const Topology& topology, const proto::RegisterReque
 // Fails with kFailedPrecondition if the id, role or versions of process contradict topology.
 Status CheckProcessIdentity(const Topology& topology, const proto::Process& process);
 
+// Fails with kNotFound or kInvalidArgument unless request names a removed process, or two
+// registered coordinators.
+Status CheckCoordinatorRemoval(const Topology& topology,
+                               const proto::RemoveCoordinatorRequest& request);
+
 }  // namespace waybill

@@ -23,6 +23,8 @@ inline constexpr Method<proto::CommitRequest, proto::CommitResponse> kCommitMeth
 inline constexpr Method<proto::SyncRequest, proto::SyncResponse> kSyncMethod{4};
 inline constexpr Method<proto::ClusterStatusRequest, proto::ClusterStatusResponse>
     kClusterStatusMethod{5};
+inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
+    kRemoveCoordinatorMethod{400};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};

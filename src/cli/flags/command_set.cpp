@@ -122,6 +122,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddLocalCommands(commands);
   AddClientCommands(commands);
   AddServerCommands(commands);
+  AddEtcdCommands(commands);
   return commands.Run(argument_count, arguments);
 }
 

@@ -67,6 +67,7 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
                          std::vector<std::string>& values, const std::string& description);
 
 void AddServerCommands(CommandSet& commands);
+void AddEtcdCommands(CommandSet& commands);  // After AddServerCommands.
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);
 

@@ -12,7 +12,7 @@ constexpr int64_t kMaxCount = 2000;
 struct ProcessFlags {
   std::string directory;
   std::vector<std::string> names;
-  std::string binary_path;
+  StartOptions start;
 };
 
 void AddDirectoryFlag(CLI::App& command, std::string& directory) {
@@ -52,7 +52,7 @@ void AddProcessCommands(CommandSet& commands, CLI::App& local) {
       [&](OutputFormat format) { return RunLocalDown(flags.directory, format); });
   CLI::App& start =
       commands.AddCommand(local, "start", "Start processes by name", [&](OutputFormat format) {
-        return RunLocalStart(flags.directory, flags.names, flags.binary_path, format);
+        return RunLocalStart(flags.directory, flags.names, flags.start, format);
       });
   CLI::App& stop = commands.AddCommand(
       local, "stop", "Stop processes by name",
@@ -66,7 +66,9 @@ void AddProcessCommands(CommandSet& commands, CLI::App& local) {
   for (CLI::App* command : {&down, &start, &stop, &list}) {
     AddDirectoryFlag(*command, flags.directory);
   }
-  AddBinaryFlag(start, flags.binary_path);
+  AddBinaryFlag(start, flags.start.binary_path);
+  start.add_flag("--force-start", flags.start.should_force_etcd_start,
+                 "Start these etcd members without a quorum although another is absent");
 }
 
 void AddDemoCommand(CommandSet& commands) {

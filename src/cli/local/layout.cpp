@@ -114,6 +114,49 @@ StatusOr<ClusterLayout> PlanLayout(const ClusterShape& shape, ClusterId cluster_
   return layout;
 }
 
+std::string GetEtcdName(std::string_view coordinator_name) {
+  constexpr std::string_view kPrefix = "coordinator-";
+  if (coordinator_name.starts_with(kPrefix)) coordinator_name.remove_prefix(kPrefix.size());
+  return fmt::format("etcd-{}", coordinator_name);
+}
+
+StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& layout,
+                                                        const std::string& old_name,
+                                                        const std::string& new_name) {
+  const LocalProcess* coordinator = layout.FindProcess(new_name);
+  const LocalProcess* member = layout.FindProcess(GetEtcdName(new_name));
+  if (coordinator != nullptr && coordinator->role == ProcessRole::kCoordinator &&
+      member != nullptr) {
+    return std::vector{*coordinator, *member};
+  }
+  const LocalProcess* old_coordinator = layout.FindProcess(old_name);
+  if (old_coordinator == nullptr || old_coordinator->role != ProcessRole::kCoordinator) {
+    return MakeError(StatusCode::kNotFound,
+                     "the cluster has no coordinator named {:?}; see `waybill local list`",
+                     old_name);
+  }
+  // The name becomes a directory name.
+  const auto is_allowed = [](char byte) { return std::isalnum(uint8_t(byte)) != 0 || byte == '-'; };
+  if (coordinator != nullptr || member != nullptr || !std::ranges::all_of(new_name, is_allowed)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{:?} and {:?} must be unused names of letters, digits and hyphens", new_name,
+                     GetEtcdName(new_name));
+  }
+  const uint64_t port =
+      std::ranges::max(layout.processes, {}, &LocalProcess::rpc_port).rpc_port + 1;
+  if (port + 2 * kPortsPerProcess > std::min(layout.base_port + kMaxPortCount, kMaxPort + 1)) {
+    return MakeError(StatusCode::kOutOfRange, "the cluster's ports end at {}", port - 1);
+  }
+  std::vector<LocalProcess> host = {*old_coordinator, {.role = ProcessRole::kEtcd}};
+  for (size_t index = 0; index < host.size(); ++index) {
+    host[index].name = index == 0 ? new_name : GetEtcdName(new_name);
+    host[index].rack = old_coordinator->rack;
+    host[index].http_port = port + index * kPortsPerProcess;
+    host[index].rpc_port = host[index].http_port + 1;
+  }
+  return host;
+}
+
 Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape) {
   RETURN_IF_ERROR(CheckFlagMatches("--shards", shape.shard_count, layout.shard_count));
   RETURN_IF_ERROR(CheckFlagMatches("--racks", shape.rack_count, layout.rack_count));

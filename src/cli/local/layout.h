@@ -60,6 +60,15 @@ struct ClusterLayout {
 // Assigns names, racks and consecutive ports. The first node's HTTP port is the base port.
 StatusOr<ClusterLayout> PlanLayout(const ClusterShape& shape, ClusterId cluster_id);
 
+// Returns the name of the etcd member that shares a host with a coordinator.
+std::string GetEtcdName(std::string_view coordinator_name);
+
+// Returns the coordinator new_name and then its etcd member: those of layout, or else new ones with
+// unused ports, in the rack of the coordinator old_name.
+StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& layout,
+                                                        const std::string& old_name,
+                                                        const std::string& new_name);
+
 // Fails if a value that shape sets differs from the layout's.
 Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape);
 

@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <iterator>
 
-#include "cli/etcd_command.h"
+#include "cli/etcd/etcd_command.h"
 #include "cli/init.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
@@ -44,22 +44,12 @@ StatusOr<std::string> GetAbsolutePath(const std::string& path) {
   return (absolute_path.has_filename() ? absolute_path : absolute_path.parent_path()).string();
 }
 
-StatusOr<std::string> FindEtcd() {
-  if (auto path = FindExecutable("etcd")) return *path;
-  return MakeError(StatusCode::kNotFound,
-                   "etcd is not in PATH; install it with `apt-get install etcd-server`");
-}
-
 // An empty binary_path names the current executable.
 StatusOr<std::string> FindWaybill(const std::string& binary_path) {
   ASSIGN_OR_RETURN(std::string path,
                    GetAbsolutePath(binary_path.empty() ? "/proc/self/exe" : binary_path));
   if (FindExecutable(path)) return path;
   return MakeError(StatusCode::kNotFound, "the binary {} is not an executable file", path);
-}
-
-EtcdMember DescribeEtcdMember(const LocalProcess& process) {
-  return {process.name, process.GetHttpUrl(), "http://" + process.GetRpcAddress()};
 }
 
 std::vector<std::string> ListRpcAddresses(const LocalCluster::ProcessList& processes) {
@@ -107,9 +97,9 @@ StatusOr<LocalCluster> LocalCluster::BringUp(const UpOptions& options) {
 
   // etcd comes first, because its election takes longest.
   const ProcessList processes(cluster.layout_.processes.rbegin(), cluster.layout_.processes.rend());
-  RETURN_IF_ERROR(cluster.StartProcesses(processes, options.binary_path));
+  RETURN_IF_ERROR(cluster.StartProcesses(processes, {options.binary_path}));
   const auto check_progress = cluster.MakeProgressCheck(processes, options.stop_flag);
-  cluster.lock_ = FileDescriptor();
+  cluster.ReleaseLock();
   RETURN_IF_ERROR(WaitUntilReady(cluster.layout_, options.timeout, check_progress));
   return cluster;
 }
@@ -170,7 +160,8 @@ StatusOr<std::vector<std::string>> LocalCluster::ListEndpoints() const {
                    "no node of {} is running; start them with `waybill local up`", directory_);
 }
 
-Status LocalCluster::StartProcesses(const ProcessList& processes, const std::string& binary_path) {
+Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOptions& options) {
+  const std::string& binary_path = options.binary_path;
   // Everything is checked before anything starts.
   std::vector<SpawnOptions> spawns;
   for (const LocalProcess& selected : processes) {
@@ -184,6 +175,9 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const std::str
     }
     RETURN_IF_ERROR(CheckPortsAreFree({&process, 1}));
     ASSIGN_OR_RETURN(spawns.emplace_back(), BuildSpawnOptions(process));
+    if (options.should_force_etcd_start && process.role == ProcessRole::kEtcd) {
+      spawns.back().arguments.emplace_back("--force-start");
+    }
     RETURN_IF_ERROR(CreateDirectories(GetDataDirectory(process)));
   }
   if (!binary_path.empty()) RETURN_IF_ERROR(SaveLayout());
@@ -203,6 +197,24 @@ Status LocalCluster::StopProcesses(const ProcessList& processes) const {
     status.Update(waybill::StopProcesses({&member, 1}, kEtcdGracePeriod));
   }
   return status;
+}
+
+Status LocalCluster::AddProcesses(const ProcessList& processes) {
+  for (const LocalProcess& process : processes) {
+    if (layout_.FindProcess(process.name) == nullptr) layout_.processes.push_back(process);
+  }
+  return SaveLayout();
+}
+
+Status LocalCluster::RemoveProcesses(const std::vector<std::string>& names) {
+  ProcessList remaining;
+  ProcessList removed;
+  for (const LocalProcess& process : layout_.processes) {
+    (std::ranges::count(names, process.name) == 0 ? remaining : removed).push_back(process);
+  }
+  RETURN_IF_ERROR(StopProcesses(removed));
+  layout_.processes = std::move(remaining);
+  return SaveLayout();
 }
 
 Status LocalCluster::AcquireLock() {
@@ -238,7 +250,7 @@ Status LocalCluster::Initialize(const UpOptions& options) {
   const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
   ProcessList processes = SelectByRole(ProcessRole::kEtcd);
   processes.insert(processes.end(), coordinators.begin(), coordinators.end());
-  RETURN_IF_ERROR(StartProcesses(processes, options.binary_path));
+  RETURN_IF_ERROR(StartProcesses(processes, {options.binary_path}));
   const InitOptions init_options{.coordinator_addresses = ListRpcAddresses(coordinators),
                                  .cluster_id = layout_.cluster_id,
                                  .shard_count = layout_.shard_count,
@@ -251,43 +263,43 @@ Status LocalCluster::Initialize(const UpOptions& options) {
 }
 
 StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& process) const {
-  const bool is_etcd = process.role == ProcessRole::kEtcd;
-  ASSIGN_OR_RETURN(std::string executable_path,
-                   is_etcd ? FindEtcd() : FindWaybill(process.binary_path));
-  return SpawnOptions{
-      .executable_path = std::move(executable_path),
-      .arguments = BuildArguments(process),
-      .environment = is_etcd ? BuildEtcdEnvironment(GetEnvironment()) : GetEnvironment(),
-      .working_directory = GetProcessDirectory(process),
-      .log_path = GetLogPath(process),
-      .pid_path = GetPidPath(process),
-      .should_exit_with_parent = should_exit_with_parent_};
+  if (process.role == ProcessRole::kEtcd) RETURN_IF_ERROR(FindEtcd().status());
+  ASSIGN_OR_RETURN(std::string executable_path, FindWaybill(process.binary_path));
+  return SpawnOptions{.executable_path = std::move(executable_path),
+                      .arguments = BuildArguments(process),
+                      .environment = GetEnvironment(),
+                      .working_directory = GetProcessDirectory(process),
+                      .log_path = GetLogPath(process),
+                      .pid_path = GetPidPath(process),
+                      .should_exit_with_parent = should_exit_with_parent_};
 }
 
 std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& process) const {
   const ProcessList etcd_members = SelectByRole(ProcessRole::kEtcd);
-  if (process.role == ProcessRole::kEtcd) {
-    EtcdConfig config{.member = DescribeEtcdMember(process),
-                      .data_directory = GetDataDirectory(process),
-                      .cluster_token = fmt::format("waybill-{:016x}", layout_.cluster_id)};
-    std::ranges::transform(etcd_members, std::back_inserter(config.initial_members),
-                           DescribeEtcdMember);
-    return BuildEtcdArguments(config);
-  }
-
   const std::string role(GetRoleName(process.role));
-  const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
-  std::vector<std::string> arguments = {role, "--name=" + process.name, "--rack=" + process.rack,
-                                        "--listen=" + process.GetRpcAddress()};
-  if (process.role == ProcessRole::kNode) {
-    arguments.push_back("--http-listen=" + process.GetHttpAddress());
+  std::vector<std::string> arguments = {role, "--name=" + process.name};
+  if (process.role != ProcessRole::kCoordinator) {
     arguments.push_back("--data-dir=" + GetDataDirectory(process));
+  }
+  if (process.role == ProcessRole::kEtcd) {
+    arguments.push_back("--listen=" + process.GetHttpAddress());
+    arguments.push_back("--peer-listen=" + process.GetRpcAddress());
+    arguments.push_back(
+        fmt::format("--members={}", fmt::join(ListRpcAddresses(etcd_members), ",")));
+  } else {
+    arguments.push_back("--rack=" + process.rack);
+    arguments.push_back("--listen=" + process.GetRpcAddress());
+  }
+  if (process.role == ProcessRole::kNode) {
+    const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
+    arguments.push_back("--http-listen=" + process.GetHttpAddress());
     arguments.push_back(
         fmt::format("--coordinators={}", fmt::join(ListRpcAddresses(coordinators), ",")));
-  } else {
+  } else if (process.role == ProcessRole::kCoordinator) {
     // coordinator-N prefers etcd-N, as if they shared a machine.
     const size_t first_index =
-        std::ranges::find(coordinators, process.name, &LocalProcess::name) - coordinators.begin();
+        std::ranges::find(etcd_members, GetEtcdName(process.name), &LocalProcess::name) -
+        etcd_members.begin();
     std::vector<std::string> urls(etcd_members.size());
     for (size_t index = 0; index < urls.size(); ++index) {
       urls[index] = etcd_members[(first_index + index) % urls.size()].GetHttpUrl();

@@ -23,6 +23,11 @@ struct UpOptions {
   const std::atomic<bool>* stop_flag = nullptr;
 };
 
+struct StartOptions {
+  std::string binary_path;  // If it is not empty, it also applies to later starts.
+  bool should_force_etcd_start = false;
+};
+
 class LocalCluster {
  public:
   using ProcessList = std::vector<LocalProcess>;
@@ -50,10 +55,19 @@ class LocalCluster {
   // The URLs of the nodes that are running and not paused. Fails if there is none.
   StatusOr<std::vector<std::string>> ListEndpoints() const;
 
-  // These two need Access::kExclusive, and skip the processes that are already in the requested
-  // state. A binary_path that is not empty also applies to later starts.
-  Status StartProcesses(const ProcessList& processes, const std::string& binary_path);
+  // These four need Access::kExclusive, and skip the processes that are already in the requested
+  // state.
+  Status StartProcesses(const ProcessList& processes, const StartOptions& options);
   Status StopProcesses(const ProcessList& processes) const;
+  Status AddProcesses(const ProcessList& processes);
+  // Stops the processes and takes them out of the layout. Their directories remain.
+  Status RemoveProcesses(const std::vector<std::string>& names);
+  // Leaves only Access::kRead.
+  void ReleaseLock() { lock_ = FileDescriptor(); }
+
+  // The check fails once stop_flag is set or one of processes has exited.
+  std::function<Status()> MakeProgressCheck(const ProcessList& processes,
+                                            const std::atomic<bool>* stop_flag) const;
 
  private:
   explicit LocalCluster(std::string directory) : directory_(std::move(directory)) {}
@@ -69,9 +83,6 @@ class LocalCluster {
   Status Initialize(const UpOptions& options);
   StatusOr<SpawnOptions> BuildSpawnOptions(const LocalProcess& process) const;
   std::vector<std::string> BuildArguments(const LocalProcess& process) const;
-  // The check fails once stop_flag is set or one of processes has exited.
-  std::function<Status()> MakeProgressCheck(const ProcessList& processes,
-                                            const std::atomic<bool>* stop_flag) const;
 
   std::string directory_;  // Absolute.
   ClusterLayout layout_;

@@ -71,10 +71,10 @@ Status RunLocalDown(const std::string& directory, OutputFormat format) {
 }
 
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
-                     const std::string& binary_path, OutputFormat format) {
+                     const StartOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
   ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
-  RETURN_IF_ERROR(cluster.StartProcesses(processes, binary_path));
+  RETURN_IF_ERROR(cluster.StartProcesses(processes, options));
   return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
 }
 

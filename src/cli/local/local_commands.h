@@ -12,7 +12,7 @@ namespace waybill {
 Status RunLocalUp(const UpOptions& options, OutputFormat format);
 Status RunLocalDown(const std::string& directory, OutputFormat format);
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
-                     const std::string& binary_path, OutputFormat format);
+                     const StartOptions& options, OutputFormat format);
 Status RunLocalStop(const std::string& directory, const std::vector<std::string>& names,
                     OutputFormat format);
 Status RunLocalList(const std::string& directory, OutputFormat format);

@@ -164,6 +164,15 @@ StatusOr<ProcessHandle> SpawnProcess(const SpawnOptions& options) {
   return ProcessHandle{pid, stat->start_time_ticks};
 }
 
+Status ReplaceProcess(const std::string& executable_path, std::vector<std::string> arguments,
+                      std::vector<std::string> environment) {
+  arguments.insert(arguments.begin(), executable_path);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execve(executable_path.c_str(), BuildPointerArray(arguments).data(),
+         BuildPointerArray(environment).data());
+  return MakeSystemError("execute", executable_path);
+}
+
 ProcessHandle ReadPidFile(const std::string& path) {
   std::istringstream fields(ReadWholeFile(path).value_or(""));
   ProcessHandle process;

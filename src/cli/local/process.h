@@ -47,6 +47,10 @@ struct SpawnOptions {
 // crash of the caller leaves no untracked process.
 StatusOr<ProcessHandle> SpawnProcess(const SpawnOptions& options);
 
+// Runs the program in this process, with only the standard descriptors. Returns only an error.
+Status ReplaceProcess(const std::string& executable_path, std::vector<std::string> arguments,
+                      std::vector<std::string> environment);
+
 // Returns an empty handle if the file is missing, malformed or from an earlier boot.
 ProcessHandle ReadPidFile(const std::string& path);
 

@@ -1,0 +1,50 @@
+// How an etcd member is configured for the coordinators' log.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "coordinator/etcd_admin.h"
+
+namespace waybill {
+
+struct EtcdConfig {
+  std::string name;
+  std::string data_directory;
+  // Each address is "HOST:PORT". An empty advertised address is derived from the listen address.
+  std::string client_listen_address = "127.0.0.1:2379";
+  std::string client_advertised_address;
+  std::string peer_listen_address = "127.0.0.1:2380";
+  std::string peer_advertised_address;
+  // The peer addresses at which the launcher first looks for the other members.
+  std::vector<std::string> member_addresses;
+  uint64_t quota_mib = 4096;
+  // Whether to start without a quorum although a member is absent.
+  bool should_force_start = false;
+
+  std::string GetPeerUrl() const;
+};
+
+// What etcd does with an empty data directory. It ignores this if the directory has a log.
+struct EtcdInitialCluster {
+  // The existing members, including this one. Empty: this member forms a new cluster by itself.
+  EtcdMembers members;
+  // Determines the id of a new cluster.
+  uint64_t token = 0;
+};
+
+// Returns the URL of a member's "HOST:PORT".
+std::string MakeEtcdUrl(std::string_view address);
+
+// The arguments that follow the program name.
+std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
+                                            const EtcdInitialCluster& initial_cluster);
+
+// environment and the result hold "NAME=VALUE" strings.
+std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment);
+
+// Returns the path of the etcd executable.
+StatusOr<std::string> FindEtcd();
+
+}  // namespace waybill

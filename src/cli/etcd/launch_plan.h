@@ -1,0 +1,64 @@
+// Decides how an etcd member may start. Performs no I/O.
+//
+// A directory does not show whether it is an old copy, so any one starting member is assumed to
+// have forgotten entries that it had acknowledged. journal/etcd-launcher.md has the argument.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/etcd_admin.h"
+#include "proto/etcd_directory.pb.h"
+
+namespace waybill {
+
+// What answers at a peer URL. At most one of the two is set, and neither if the peer is absent.
+struct EtcdPeer {
+  std::optional<etcd::DirectorySummary> directory;  // From a launcher that is waiting.
+  std::optional<EtcdMembers> members;               // From a running etcd, as it has applied them.
+
+  bool IsPresent() const { return directory || members; }
+};
+
+struct LaunchInput {
+  std::string peer_url;
+  std::vector<std::string> configured_peer_urls;
+  std::map<std::string, EtcdPeer> peers;  // By peer URL. This launcher is one of them.
+  bool should_force_start = false;
+
+  const etcd::DirectorySummary& GetDirectory() const { return *peers.at(peer_url).directory; }
+};
+
+enum class LaunchAction : uint8_t {
+  kWait,
+  kHalt,
+  kRemoveSelf,  // Archives the directory, and removes the member at this peer URL.
+  kAddSelf,     // Adds a learner with this peer URL.
+  // These three start etcd. The last two archive the directory first.
+  kResume,
+  kJoin,
+  kBootstrap,
+};
+
+struct LaunchPlan {
+  LaunchAction action = LaunchAction::kWait;
+  std::string reason;
+  EtcdMembers members;  // For kJoin and kRemoveSelf.
+  // A leader remembers how much of the log a member has acknowledged, and never sends it again. A
+  // new leader asks the member.
+  bool needs_new_leader = false;
+};
+
+// For when the other members have committed an entry while this one was not running. current is
+// their membership after that entry.
+LaunchPlan PlanLaunchWithQuorum(const LaunchInput& input, const etcd::MemberListResponse& current);
+
+// For when no running member is a leader.
+LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input);
+
+// Returns the latest membership that the peers know between them.
+EtcdMembers MergeMemberships(const std::map<std::string, EtcdPeer>& peers);
+
+}  // namespace waybill

@@ -1,0 +1,23 @@
+// The data directory of an etcd member that is not running.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "coordinator/etcd_admin.h"
+#include "proto/etcd_directory.pb.h"
+
+namespace waybill {
+
+// Reads the write-ahead log and the latest snapshot, and changes nothing. Proven corruption gives
+// the state DAMAGED, and an I/O error fails the call.
+StatusOr<etcd::DirectorySummary> ReadMemberDirectory(const std::string& path);
+
+// Makes the directory empty for etcd. Its contents move to the subdirectory "previous-member",
+// where they replace those of the last call.
+Status ArchiveMemberDirectory(const std::string& path);
+
+// Parses the answer to GET /members at a running member's peer URL.
+StatusOr<EtcdMembers> ParseMemberList(std::string_view text);
+
+}  // namespace waybill

@@ -1,0 +1,258 @@
+#include "cli/etcd/replace_coordinator.h"
+
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "cli/addresses.h"
+#include "cli/etcd/etcd_command.h"
+#include "cli/etcd/replacement_plan.h"
+#include "cli/local/local_cluster.h"
+#include "cli/run_task.h"
+#include "coordinator/coordinator_client.h"
+#include "manifest/topology.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 25ms;
+// A refusal must last this long, because an election makes a healthy member look as if it is down.
+constexpr Duration kRefusalDelay = 5s;
+
+struct HostReplacement {
+  ReplaceOptions options;
+  std::string old_member_name;
+  // If set, it is called once the new member has been accepted, and then before each step.
+  std::function<Status()> ensure_new_host_runs;
+};
+
+class Replacer {
+ public:
+  Replacer(Runtime& runtime, const HostReplacement& replacement)
+      : clock_(runtime.clock),
+        replacement_(replacement),
+        options_(replacement.options),
+        members_{replacement.old_member_name, MakeEtcdUrl(options_.new_peer_address)},
+        client_(runtime, options_.etcd_endpoints),
+        admin_(client_),
+        rpc_(runtime),
+        coordinators_(runtime, rpc_, options_.coordinator_addresses) {}
+
+  Task<Status> ReplaceHost() {
+    const TimePoint deadline = clock_.GetTime() + options_.timeout;
+    TimePoint accepted_time = clock_.GetTime();
+    while (true) {
+      const Status status = co_await RunStep();
+      if (status.ok() && is_done_) co_return OkStatus();
+      const bool is_refusal = status.code() == StatusCode::kFailedPrecondition;
+      if (!is_refusal && !status.ok() && !IsRetryable(status)) co_return status;
+      if (!is_refusal) accepted_time = clock_.GetTime();
+      if (clock_.GetTime() >= accepted_time + kRefusalDelay) {
+        co_return AddContext(status, fmt::format("refusing to replace {}", options_.old_name));
+      }
+      if (clock_.GetTime() >= deadline) {
+        co_return MakeError(StatusCode::kDeadlineExceeded,
+                            "the replacement is incomplete after {} s ({}); repeat the command to "
+                            "resume it",
+                            options_.timeout / 1.0s,
+                            status.ok() ? last_progress_ : GetMessage(status));
+      }
+      co_await SleepFor(clock_, kPollInterval);
+    }
+  }
+
+ private:
+  // Fails with kFailedPrecondition if the next step would put the quorum at risk.
+  Task<Status> RunStep() {
+    CO_ASSIGN_OR_RETURN(const EtcdClusterView view, co_await ObserveEtcd());
+    const ReplacementStep step = PlanReplacementStep(members_, view);
+    if (step.action == ReplacementAction::kRefuse) {
+      co_return absl::FailedPreconditionError(step.description);
+    }
+    const bool has_new_member = FindMemberByPeerUrl(view.members, members_.new_peer_url) != nullptr;
+    if (!has_checked_names_) CO_RETURN_IF_ERROR(co_await CheckNames(view));
+    if (has_new_member && replacement_.ensure_new_host_runs) {
+      CO_RETURN_IF_ERROR(replacement_.ensure_new_host_runs());
+    }
+    ReportProgress(step.description);
+    switch (step.action) {
+      case ReplacementAction::kAddLearner:
+        co_return co_await admin_.AddLearner(leader_endpoint_, members_.new_peer_url);
+      case ReplacementAction::kPromote:
+        co_return co_await admin_.PromoteLearner(leader_endpoint_, step.member_id);
+      case ReplacementAction::kMoveLeader:
+        co_return co_await admin_.MoveLeader(leader_endpoint_, step.member_id);
+      case ReplacementAction::kRemove:
+        co_return co_await admin_.RemoveMember(leader_endpoint_, step.member_id);
+      case ReplacementAction::kDone:
+        co_return co_await RemoveOldCoordinator();
+      default:
+        co_return OkStatus();
+    }
+  }
+
+  Task<StatusOr<EtcdClusterView>> ObserveEtcd() {
+    StatusOr<etcd::MemberListResponse> list;
+    for (const std::string& endpoint : client_.ListEndpoints()) {
+      list = co_await admin_.ListMembersAfterCommit(endpoint);
+      if (list.ok()) break;
+    }
+    if (!list.ok()) {
+      co_return MakeError(StatusCode::kFailedPrecondition,
+                          "etcd has no quorum, which any membership change needs: {}",
+                          list.status());
+    }
+    EtcdClusterView view{.members = list->members()};
+    std::vector<std::string> endpoints;
+    for (const etcd::Member& member : view.members) {
+      if (member.client_urls().empty()) continue;
+      const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(GetClientUrl(member));
+      if (!status.ok() || status->header().member_id() != member.id()) continue;
+      view.serving_ids.insert(member.id());
+      endpoints.push_back(GetClientUrl(member));
+      if (status->leader_id() != member.id()) continue;
+      view.leader_id = member.id();
+      leader_endpoint_ = GetClientUrl(member);
+    }
+    if (view.leader_id == 0) co_return absl::UnavailableError("etcd is electing a leader");
+    client_.SetEndpoints(endpoints);
+    co_return view;
+  }
+
+  Task<StatusOr<proto::Topology>> FetchTopology() {
+    CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status,
+                        co_await coordinators_.Call(kClusterStatusMethod, {}));
+    coordinators_.UpdateAddresses(status.topology());
+    co_return status.topology();
+  }
+
+  // Finds a wrong name before etcd is changed. The old coordinator may never have registered.
+  Task<Status> CheckNames(const EtcdClusterView& view) {
+    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await FetchTopology());
+    const Topology topology(std::move(message));
+    const proto::Process* old_process = topology.FindProcessByName(options_.old_name);
+    const proto::Process* new_process = topology.FindProcessByName(options_.new_name);
+    if (old_process != nullptr
+            ? old_process->role() == proto::ROLE_NODE
+            : std::ranges::count(view.members, members_.old_name, &etcd::Member::name) == 0) {
+      co_return MakeError(StatusCode::kNotFound, "the cluster has no coordinator named {:?}",
+                          options_.old_name);
+    }
+    if (new_process != nullptr && new_process->role() != proto::ROLE_COORDINATOR) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "the name {:?} belongs to a node or to a removed coordinator",
+                          options_.new_name);
+    }
+    has_checked_names_ = true;
+    co_return OkStatus();
+  }
+
+  Task<Status> RemoveOldCoordinator() {
+    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await FetchTopology());
+    const Topology topology(std::move(message));
+    if (topology.FindProcessByName(options_.new_name) == nullptr) {
+      ReportProgress(fmt::format("waiting for coordinator {:?} to register", options_.new_name));
+      co_return OkStatus();
+    }
+    if (topology.FindProcessByName(options_.old_name) != nullptr) {
+      ReportProgress(fmt::format("removing coordinator {:?}", options_.old_name));
+      proto::RemoveCoordinatorRequest request;
+      request.set_name(options_.old_name);
+      request.set_replacement_name(options_.new_name);
+      CO_RETURN_IF_ERROR((co_await coordinators_.Call(kRemoveCoordinatorMethod, request)).status());
+    }
+    is_done_ = true;
+    co_return OkStatus();
+  }
+
+  void ReportProgress(const std::string& description) {
+    last_progress_ = description;
+    if (reported_progress_.insert(description).second) PrintDiagnostic(EscapeText(description));
+  }
+
+  Clock& clock_;
+  const HostReplacement& replacement_;
+  const ReplaceOptions& options_;
+  const MemberReplacement members_;
+  internal::EtcdClient client_;
+  EtcdAdmin admin_;
+  RpcClient rpc_;
+  CoordinatorClient coordinators_;
+  std::string leader_endpoint_;
+  std::string last_progress_;
+  std::set<std::string> reported_progress_;
+  bool has_checked_names_ = false;
+  bool is_done_ = false;
+};
+
+Task<Status> ReplaceHost(Runtime& runtime, const HostReplacement& replacement) {
+  Replacer replacer(runtime, replacement);
+  co_return co_await replacer.ReplaceHost();
+}
+
+Status ReplaceLocalHost(const ReplaceOptions& options) {
+  ASSIGN_OR_RETURN(LocalCluster cluster,
+                   LocalCluster::Open(options.directory, LocalCluster::Access::kExclusive));
+  ASSIGN_OR_RETURN(const LocalCluster::ProcessList new_host,
+                   PlanCoordinatorHost(cluster.GetLayout(), options.old_name, options.new_name));
+  if (cluster.GetLayout().FindProcess(options.new_name) == nullptr) {
+    RETURN_IF_ERROR(CheckPortsAreFree(new_host));
+  }
+  HostReplacement replacement{.options = options, .old_member_name = GetEtcdName(options.old_name)};
+  replacement.options.new_peer_address = new_host.back().GetRpcAddress();
+  for (const LocalProcess& process : cluster.GetLayout().processes) {
+    if (process.role == ProcessRole::kCoordinator) {
+      replacement.options.coordinator_addresses.push_back(process.GetRpcAddress());
+    } else if (process.role == ProcessRole::kEtcd) {
+      replacement.options.etcd_endpoints.push_back(process.GetHttpUrl());
+    }
+  }
+  std::function<Status()> check_progress;
+  replacement.ensure_new_host_runs = [&] {
+    if (check_progress) return check_progress();
+    RETURN_IF_ERROR(cluster.AddProcesses(new_host));
+    RETURN_IF_ERROR(cluster.StartProcesses(new_host, {}));
+    check_progress = cluster.MakeProgressCheck(new_host, nullptr);
+    // Other processes may need a restart while the new member catches up.
+    cluster.ReleaseLock();
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(RunTask(ReplaceHost, replacement));
+  ASSIGN_OR_RETURN(cluster,
+                   LocalCluster::Open(options.directory, LocalCluster::Access::kExclusive));
+  return cluster.RemoveProcesses({options.old_name, replacement.old_member_name});
+}
+
+Status ReplaceRemoteHost(const ReplaceOptions& options) {
+  if (options.coordinator_addresses.empty() || options.etcd_endpoints.empty() ||
+      options.new_peer_address.empty()) {
+    return absl::InvalidArgumentError("give --dir, or all of --coordinators, --etcd and --peer");
+  }
+  for (const std::string& address : options.coordinator_addresses) {
+    RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
+  }
+  RETURN_IF_ERROR(ValidateEtcdEndpoints(options.etcd_endpoints));
+  RETURN_IF_ERROR(ValidateAddress("--peer", options.new_peer_address));
+  return RunTask(ReplaceHost, HostReplacement{options, options.old_name});
+}
+
+}  // namespace
+
+Status RunCoordinatorReplace(const ReplaceOptions& options, OutputFormat format) {
+  if (options.old_name == options.new_name || options.old_name.empty() ||
+      options.new_name.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "OLD and NEW must be two different names, got {:?} and {:?}", options.old_name,
+                     options.new_name);
+  }
+  RETURN_IF_ERROR(options.directory.empty() ? ReplaceRemoteHost(options)
+                                            : ReplaceLocalHost(options));
+  if (format == OutputFormat::kJson) {
+    PrintJson({{"removed", options.old_name}, {"added", options.new_name}});
+  } else {
+    PrintText(fmt::format("Replaced {} with {}.\n", EscapeText(options.old_name),
+                          EscapeText(options.new_name)));
+  }
+  return OkStatus();
+}
+
+}  // namespace waybill
