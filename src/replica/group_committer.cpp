@@ -48,18 +48,24 @@ Task<> GroupCommitter::RunCommitChain() {
     }
     TakeGroup();
     if (group_.empty()) continue;
+    peers_.SetTakingOver(!IsLastWriter());
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
     if (queue_.empty()) next_start_time += context_.options.write.group_interval;
     co_await CommitGroup();
+    peers_.SetTakingOver(false);
   }
+}
+
+bool GroupCommitter::IsLastWriter() const {
+  const PartId head = state_.GetManifest().GetHead();
+  return head.GetCreator() == context_.node_id && head.incarnation == context_.incarnation;
 }
 
 // A part built on a stale head is safe, but costs a round and ends in quarantine.
 Task<Status> GroupCommitter::PrepareToCommit() {
-  const PartId head = state_.GetManifest().GetHead();
-  const bool is_takeover =
-      head.GetCreator() != context_.node_id || head.incarnation != context_.incarnation;
+  const bool is_takeover = !IsLastWriter();
+  if (is_takeover && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
   if (is_takeover || state_.GetFreshTime() < now - kMaxManifestAge) {
     const bool is_current = co_await state_.GetChangeSignal().WaitUntil(

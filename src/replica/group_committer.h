@@ -31,6 +31,7 @@ class GroupCommitter {
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;
 
   Task<> RunCommitChain();
+  bool IsLastWriter() const;
   Task<Status> PrepareToCommit();
   void TakeGroup();
   Task<> CommitGroup();

@@ -80,6 +80,10 @@ std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
 
 NodeId PeerGroup::ChooseWriter() {
   const std::vector<NodeId> node_ids = ListCommitters(state_.GetManifest().GetHead().GetCreator());
+  for (const NodeId node_id : node_ids) {
+    const Peer* peer = FindPeer(node_id);
+    if (peer == nullptr ? is_taking_over_ : peer->is_taking_over) return node_id;
+  }
   return node_ids.empty() ? 0 : node_ids.front();
 }
 
@@ -115,21 +119,27 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     }
     RequestAgreement();
   }
-  peer->incarnation = state.incarnation();
-  peer->version = state.update().version();
-  peer->is_caught_up = state.is_caught_up();
-  peer->can_commit = state.can_commit();
+  if (state.incarnation() > peer->incarnation || state.sequence() > peer->sequence) {
+    peer->incarnation = state.incarnation();
+    peer->version = state.update().version();
+    peer->is_caught_up = state.is_caught_up();
+    peer->can_commit = state.can_commit();
+    peer->is_taking_over = state.is_taking_over();
+    peer->sequence = state.sequence();
+  }
   state_.ApplyUpdate(state.update());
   if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
   return &*peer;
 }
 
-void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) const {
+void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_shard_id(state_.GetShardId());
   state->set_replica_id(state_.GetReplicaId());
   state->set_incarnation(context_.incarnation);
   state->set_is_caught_up(state_.IsCaughtUp());
   state->set_can_commit(CheckCanCommit().ok());
+  state->set_is_taking_over(is_taking_over_);
+  state->set_sequence(++sequence_);
   state_.FillUpdate(recipient.version, state->mutable_update());
 }
 
@@ -161,17 +171,23 @@ Task<> PeerGroup::RunHeartbeats() {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
     is_agreement_requested_ = false;
-    size_t agreeing_count = 0;
-    TaskScope calls;
-    for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, agreeing_count));
-    while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
-    const bool is_agreed = was_caught_up && agreeing_count == peers_.size();
+    const bool is_agreed = co_await RunHeartbeatRound() && was_caught_up;
     if (is_agreed) state_.MarkAgreed(start_time);
     // Two replicas that keep failing each other's heartbeats must not trigger each other at once.
     co_await SleepUntil(clock, start_time + (is_agreed ? 1 : 10) * kMinHeartbeatInterval);
     co_await heartbeat_changed_.WaitUntil(clock, start_time + kHeartbeatInterval,
                                           [this] { return is_agreement_requested_; });
   }
+}
+
+Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(); }
+
+Task<bool> PeerGroup::RunHeartbeatRound() {
+  size_t agreeing_count = 0;
+  TaskScope calls;
+  for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, agreeing_count));
+  while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
+  co_return agreeing_count == peers_.size();
 }
 
 Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& agreeing_count) {

@@ -16,6 +16,8 @@ struct Peer {
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
   bool is_caught_up = false;
   bool can_commit = false;
+  bool is_taking_over = false;
+  uint64_t sequence = 0;
   // When its first message arrived while it counted as unreachable.
   std::optional<TimePoint> return_time;
 };
@@ -49,12 +51,17 @@ class PeerGroup {
   // Whether a peer that can commit has just been heard from, but has yet to answer a heartbeat.
   bool HasReturningPeer() const;
 
+  // Exchanges states with every reachable peer. If two replicas call it and then ChooseWriter, at
+  // least one sees that the other can commit or is taking over, so they choose the same writer.
+  Task<> RefreshPeers();
+  void SetTakingOver(bool is_taking_over) { is_taking_over_ = is_taking_over; }
+
   // Starts a heartbeat round soon, which may advance ShardState::GetFreshTime.
   void RequestAgreement();
 
   // Returns the sender, or an error if it is not a current replica of the shard.
   StatusOr<Peer*> AcceptState(const proto::PeerState& state);
-  void FillState(const Peer& recipient, proto::PeerState* state) const;
+  void FillState(const Peer& recipient, proto::PeerState* state);
   uint64_t ComputeMembershipDigest() const;
 
   template <typename Request, typename Response>
@@ -85,6 +92,8 @@ class PeerGroup {
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
   Task<> RunHeartbeats();
+  // Returns whether every peer agreed with this replica on the membership and the version.
+  Task<bool> RunHeartbeatRound();
   Task<> SendHeartbeat(Peer& peer, size_t& agreeing_count);
 
   NodeContext& context_;
@@ -96,6 +105,8 @@ class PeerGroup {
   Status suspension_cause_;
   TimePoint suspension_end_ = TimePoint::min();
   bool is_agreement_requested_ = false;
+  bool is_taking_over_ = false;
+  uint64_t sequence_ = 0;
 
   Signal heartbeat_changed_;
   TaskScope tasks_;
