@@ -25,6 +25,7 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.incarnation = process.incarnation();
   heartbeat.time = clock_.GetTime();
   heartbeat.reports = request.reports();
+  heartbeat.disk = request.disk();
   heartbeat.sent_request_count = request.sent_request_count();
 }
 
@@ -62,6 +63,7 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) 
       node.set_is_up(true);
       node.set_sent_request_count(heartbeat->sent_request_count);
       *node.mutable_reports() = heartbeat->reports;
+      *node.mutable_disk() = heartbeat->disk;
     }
     const auto reason = halt_reasons_.find(process.id());
     if (reason != halt_reasons_.end() && reason->second.incarnation == process.incarnation()) {

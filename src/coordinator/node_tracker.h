@@ -27,6 +27,7 @@ class NodeTracker {
     LogIndex incarnation = 0;
     TimePoint time;
     google::protobuf::RepeatedPtrField<proto::ReplicaReport> reports;
+    proto::DiskReport disk;
     uint64_t sent_request_count = 0;
   };
   struct HaltReason {

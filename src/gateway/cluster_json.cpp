@@ -12,11 +12,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Many JSON libraries cannot hold a 64-bit integer.
-std::string FormatHex(uint64_t value) { return fmt::format("{:016x}", value); }
-
-Json MakeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
-
 // Finds messages by id. An unknown id gives the default message.
 template <typename Message>
 class MessageIndex {
@@ -56,6 +51,10 @@ class StatusRenderer {
         entry["state"] = node.is_up() ? "up" : "down";
         entry["http_url"] = MakeOptionalText(process.http_url());
         entry["halt_reason"] = MakeOptionalText(node.halt_reason());
+        entry["disk_full"] = node.disk().is_full();
+        uint64_t entry_count = node.disk().unowned_entry_count();
+        for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
+        entry["quarantined_parts"] = entry_count;
         const uint64_t request_count = node.sent_request_count();
         entry["coordinator_requests"] = request_count == 0 ? Json() : Json(request_count);
       } else {
@@ -71,7 +70,11 @@ class StatusRenderer {
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       replicas.push_back(RenderReplica(shard.id(), replica.node_id()));
     }
-    const size_t ready_count = std::count_if(replicas.begin(), replicas.end(), IsReady);
+    size_t ready_count = 0;
+    for (int index = 0; index < shard.replicas_size(); ++index) {
+      const bool is_full = nodes_.FindMessage(shard.replicas(index).node_id()).disk().is_full();
+      if (IsReady(replicas[index]) && !is_full) ++ready_count;
+    }
     const proto::ShardStatus& totals = shards_.FindMessage(shard.id());
     return {{"id", shard.id()},
             {"hash_range",
@@ -95,6 +98,9 @@ class StatusRenderer {
             .FindMessage(shard_id);
     const char* const up_state = report.is_caught_up() ? "ready" : "catching_up";
     const char* const down_state = node.halt_reason().empty() ? "down" : "halted";
+    // The entries that belong to no shard count toward the node's first replica.
+    const bool is_first = !node.reports().empty() && &node.reports(0) == &report;
+    const uint64_t unowned_count = is_first ? node.disk().unowned_entry_count() : 0;
     Json unavailable_parts = Json::array();
     for (const proto::PartId& id : report.unavailable_parts()) {
       unavailable_parts.push_back(FormatPartId(FromProto(id)));
@@ -102,7 +108,7 @@ class StatusRenderer {
     return {{"node", processes_.FindMessage(node_id).name()},
             {"state", node.is_up() ? up_state : down_state},
             {"missing_parts", report.missing_part_count()},
-            {"quarantined_parts", report.quarantined_part_count()},
+            {"quarantined_parts", report.quarantined_part_count() + unowned_count},
             {"unavailable_parts", std::move(unavailable_parts)}};
   }
 
@@ -113,6 +119,10 @@ class StatusRenderer {
 };
 
 }  // namespace
+
+std::string FormatHex(uint64_t value) { return fmt::format("{:016x}", value); }
+
+Json MakeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
   const StatusRenderer renderer(status);

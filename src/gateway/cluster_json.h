@@ -8,6 +8,11 @@
 
 namespace waybill {
 
+// Many JSON libraries cannot hold a 64-bit integer.
+std::string FormatHex(uint64_t value);
+// Null for an empty text.
+nlohmann::ordered_json MakeOptionalText(const std::string& text);
+
 nlohmann::ordered_json RenderClusterStatus(const proto::ClusterStatusResponse& status);
 
 // Paths appear only if has_node, that is, if the client chose the node that listed the parts.

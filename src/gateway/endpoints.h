@@ -35,5 +35,10 @@ EndpointResult QueryEvents(EndpointCall& call);
 EndpointResult ExportEvents(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult DescribeParts(EndpointCall& call);
+EndpointResult VerifyReplicas(EndpointCall& call);
+EndpointResult ListQuarantine(EndpointCall& call);
+EndpointResult InspectQuarantineEntry(EndpointCall& call);
+EndpointResult RestoreQuarantinedRows(EndpointCall& call);
+EndpointResult PurgeQuarantine(EndpointCall& call);
 
 }  // namespace waybill

@@ -21,6 +21,11 @@ constexpr std::string_view kQueryParameters[] = {"token", "consistency", "from",
 constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
                                                   "to",    "cursor",      "timezone"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
+constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
+constexpr std::string_view kQuarantineParameters[] = {"node"};
+constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
+constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
+constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
 
 constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
 constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
@@ -43,6 +48,13 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/export", "", ExportEvents, kExportParameters, {}},
     {"GET", "/v1/cluster", "", DescribeCluster, {}, {}},
     {"GET", "/v1/parts", "", DescribeParts, kPartsParameters, {}},
+    {"POST", "/v1/verify", "", VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
+    {"GET", "/v1/quarantine", "", ListQuarantine, kQuarantineParameters, {}},
+    {"POST", "/v1/quarantine/inspect", "", InspectQuarantineEntry, kInspectParameters,
+     kJsonMediaTypes},
+    {"POST", "/v1/quarantine/restore", "", RestoreQuarantinedRows, kRestoreParameters,
+     kJsonMediaTypes},
+    {"POST", "/v1/quarantine/purge", "", PurgeQuarantine, kPurgeParameters, kJsonMediaTypes},
     {"GET", "/healthz", "", nullptr, {}, {}},
     {"GET", "/readyz", "", nullptr, {}, {}},
 });

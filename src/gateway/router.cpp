@@ -156,11 +156,7 @@ Task<StatusOr<proto::ListPartsResponse>> Router::ListParts(ShardId shard_id,
     co_return MakeError(StatusCode::kNotFound, "shard {} has no replica on a node named \"{}\"",
                         shard_id, node_name);
   }
-  if (node->rpc_address().empty()) {
-    co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);
-  }
-  auto response = co_await rpc_.Call(kListPartsMethod, {node->rpc_address(), node->id()}, request,
-                                     kScanPolicy.call_timeout);
+  auto response = co_await CallNode(kListPartsMethod, *node, request, kScanPolicy.call_timeout);
   if (!response.ok()) co_return MakeShardError(shard_id, response.status());
   co_return response;
 }

@@ -38,7 +38,21 @@ class Router {
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
+  const SharedTopology& GetTopology() const { return topology_; }
+  // Calls one node, without failover. As RpcClient::Call, it sends request before it returns.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
+                                    const Request& request, Duration timeout) {
+    if (node.rpc_address().empty()) return FailUnregistered<Response>(node.name());
+    return rpc_.Call(method, {node.rpc_address(), node.id()}, request, timeout);
+  }
+
  private:
+  template <typename Response>
+  static Task<StatusOr<Response>> FailUnregistered(std::string node_name) {
+    co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);
+  }
+
   Task<Status> AppendLatestRows(proto::LatestRequest request, std::string& rows);
   Task<Status> AddRowCount(proto::CountRequest request, uint64_t& row_count);
 

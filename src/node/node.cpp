@@ -4,8 +4,10 @@
 
 #include "gateway/gateway.h"
 #include "query/query_service.h"
+#include "repair/repair_service.h"
 #include "replica/replica_set.h"
 #include "storage/data_directory.h"
+#include "storage/job_runner.h"
 
 namespace waybill {
 namespace {
@@ -65,11 +67,13 @@ class Node::Implementation {
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
         router_(runtime, rpc_, coordinators_, topology_),
         queries_(runtime, replicas_),
+        repair_(replicas_, std::bind_front(&Router::WriteRows, &router_)),
         server_(runtime) {}
 
   Status Start() {
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
+    repair_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
       gateway_.emplace(runtime_, router_, topology_, [this] { return IsReady(); });
@@ -91,12 +95,11 @@ class Node::Implementation {
 
   // Changes no file until the coordinator has accepted the directory's identity.
   Task<Status> JoinCluster() {
-    CO_ASSIGN_OR_RETURN(
-        RecoveredDirectory recovered,
-        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
-                             [&file_system = runtime_.file_system, path = options_.data_directory] {
-                               return ReadDirectory(file_system, path);
-                             }));
+    CO_ASSIGN_OR_RETURN(RecoveredDirectory recovered,
+                        co_await RunStartUpJob(runtime_, [&file_system = runtime_.file_system,
+                                                          path = options_.data_directory] {
+                          return ReadDirectory(file_system, path);
+                        }));
     directory_ = recovered.directory;
     CO_ASSIGN_OR_RETURN(proto::Topology message, co_await RegisterProcess(MakeRegisterRequest(
                                                      options_, recovered, runtime_.random() | 1)));
@@ -112,10 +115,9 @@ class Node::Implementation {
     SetTopology(std::move(message));
 
     if (!directory_->GetIdentity()) {
-      CO_RETURN_IF_ERROR(co_await RunOnWorker(
-          runtime_.workers, Lane::kMetadata,
-          [directory = directory_, formats = topology.GetFormats(),
-           identity = NodeIdentity{topology.GetClusterId(), node_id_, options_.name}] {
+      CO_RETURN_IF_ERROR(co_await RunStartUpJob(
+          runtime_, [directory = directory_, formats = topology.GetFormats(),
+                     identity = NodeIdentity{topology.GetClusterId(), node_id_, options_.name}] {
             return directory->WriteIdentity(identity, formats);
           }));
     }
@@ -125,6 +127,7 @@ class Node::Implementation {
                                     topology.GetFormats(), options_.store, report_fatal_error));
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
                                  options_.data_directory, node_id_, incarnation_});
+    repair_.Start(*context_);
     co_await replicas_.Start(
         *context_, coordinators_,
         {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
@@ -193,6 +196,7 @@ class Node::Implementation {
   ReplicaSet replicas_;
   Router router_;
   QueryService queries_;
+  RepairService repair_;
   RpcServer server_;
   std::optional<Gateway> gateway_;
   TaskScope tasks_;

@@ -38,7 +38,7 @@ const Entry* FindEntry(const std::vector<Entry>& entries, HashRange parent_range
 }
 
 StatusOr<std::unique_ptr<File>> OpenPartFile(const PartFile& file) {
-  auto handle = file.file_system->OpenFile(file.path, OpenMode::kRead);
+  auto handle = file.file_system->OpenFile(file.path, file.open_mode);
   if (handle.status().code() == StatusCode::kNotFound)
     return MakeCorruptionError("file is missing");
   return handle;
@@ -60,8 +60,9 @@ Status PageSource::LoadDescription() {
   return OkStatus();
 }
 
-std::unique_ptr<PageSource> PageSource::MakeUncachedCopy() const {
+std::unique_ptr<PageSource> PageSource::MakeUncachedCopy(OpenMode open_mode) const {
   PartFile file = file_;
+  file.open_mode = open_mode;
   if (!IsInMemory()) {
     file.cache =
         std::make_shared<PartCache>(PartCacheLimits{.byte_count = 0, .open_file_count = 1});
@@ -69,6 +70,10 @@ std::unique_ptr<PageSource> PageSource::MakeUncachedCopy() const {
   auto copy = std::make_unique<PageSource>(std::move(file), description_);
   copy->bytes_ = bytes_;
   return copy;
+}
+
+void PageSource::CloseFile() const {
+  if (!IsInMemory()) file_.cache->EvictValue(file_slot_);
 }
 
 std::unique_lock<std::mutex> PageSource::LockSlots() const {

@@ -44,6 +44,7 @@ struct PartFile {
   FileSystem* file_system = nullptr;
   std::shared_ptr<PartCache> cache;
   std::string path;
+  OpenMode open_mode = OpenMode::kRead;
 };
 
 // A file-backed source is thread-safe. A memory-backed source keeps every page that it loads, and
@@ -62,7 +63,8 @@ class PageSource {
   const PartDescription& GetDescription() const { return description_; }
 
   // Returns a source that shares no page or descriptor with this one, and caches no file page.
-  std::unique_ptr<PageSource> MakeUncachedCopy() const;
+  std::unique_ptr<PageSource> MakeUncachedCopy(OpenMode open_mode) const;
+  void CloseFile() const;
 
   StatusOr<std::shared_ptr<const LoadedFooter>> LoadFooter(ReadMode mode) const;
   StatusOr<std::shared_ptr<const SectionList>> LoadSections(const Directory& directory,

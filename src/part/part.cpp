@@ -128,12 +128,12 @@ StatusOr<std::string> Part::ReadEncodedBytes(uint64_t offset, size_t size) const
   return bytes;
 }
 
-Status Part::VerifyChecksums() const {
-  return VerifyPart(*source_.MakeUncachedCopy(), VerificationLevel::kChecksums);
+Status Part::VerifyChecksums(OpenMode open_mode) const {
+  return VerifyPart(*source_.MakeUncachedCopy(open_mode), VerificationLevel::kChecksums);
 }
 
 Status Part::VerifyRows() const {
-  return VerifyPart(*source_.MakeUncachedCopy(), VerificationLevel::kRows);
+  return VerifyPart(*source_.MakeUncachedCopy(OpenMode::kRead), VerificationLevel::kRows);
 }
 
 }  // namespace waybill

@@ -76,10 +76,12 @@ class Part {
   StatusOr<std::string> ReadEncodedBytes(uint64_t offset, size_t size) const;
 
   // Reads every byte from the backing store, ignoring cached copies, and checks every checksum.
-  Status VerifyChecksums() const;
+  Status VerifyChecksums(OpenMode open_mode = OpenMode::kRead) const;
   // As VerifyChecksums, and decodes every row to check the order, the ranges, the index, the
   // filters, the row count and the digest.
   Status VerifyRows() const;
+  // Drops the cached descriptor, so that the next read opens the path again.
+  void CloseFile() const { source_.CloseFile(); }
 
  private:
   Status ScanShipmentBlocks(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;

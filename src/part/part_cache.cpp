@@ -6,11 +6,14 @@
 namespace waybill {
 
 CacheSlot::~CacheSlot() {
-  if (cache_ == nullptr) return;
+  if (cache_ != nullptr) cache_->EvictValue(*this);
+}
+
+void PartCache::EvictValue(CacheSlot& slot) {
   // Destroyed after the lock: it may contain slots, or close a file.
   std::shared_ptr<const void> value;
-  const auto lock = cache_->AcquireLock();
-  if (is_linked()) value = cache_->RemoveValue(*this);
+  const auto lock = AcquireLock();
+  if (slot.is_linked()) value = RemoveValue(slot);
 }
 
 PartCacheUsage PartCache::GetUsage() {

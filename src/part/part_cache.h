@@ -69,6 +69,8 @@ class PartCache {
   // An insertion into an occupied slot does nothing.
   void InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count);
   void InsertFile(CacheSlot& slot, std::shared_ptr<const void> file);
+  // Has no effect on an empty slot.
+  void EvictValue(CacheSlot& slot);
 
  private:
   friend class CacheSlot;

@@ -51,7 +51,7 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
                                            [&file_system = runtime.file_system, path = entry.path] {
                                              return PartSalvager::Open(file_system, path);
                                            }));
-  RestoreCounts counts{.is_footer_intact = salvager->GetDescription().has_value()};
+  RestoreCounts counts{.description = salvager->GetDescription()};
   while (true) {
     CO_ASSIGN_OR_RETURN(std::string rows,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground, [salvager] {
@@ -59,7 +59,7 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
                         }));
     if (rows.empty()) break;
     if (!options.allows_foreign) {
-      CO_RETURN_IF_ERROR(CheckOrigin(entry, salvager->GetDescription(), options.cluster_id));
+      CO_RETURN_IF_ERROR(CheckOrigin(entry, counts.description, options.cluster_id));
     }
     CO_RETURN_IF_ERROR(co_await WriteBatch(runtime.clock, std::move(rows), options.retry_timeout,
                                            write_rows, counts));

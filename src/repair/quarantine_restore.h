@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "gateway/router_writes.h"
+#include "part/part_info.h"
 #include "storage/quarantine.h"
 
 namespace waybill {
@@ -14,8 +16,8 @@ using RowWriter = std::function<Task<WriteResult>(std::string rows)>;
 struct RestoreCounts {
   uint64_t inserted_count = 0;
   uint64_t duplicate_count = 0;
-  uint64_t unreadable_count = 0;  // A lower bound unless is_footer_intact.
-  bool is_footer_intact = false;
+  uint64_t unreadable_count = 0;               // A lower bound if description is empty.
+  std::optional<PartDescription> description;  // Empty if the footer is damaged.
   LogIndex token_index = 0;
 };
 

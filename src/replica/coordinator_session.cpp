@@ -75,6 +75,10 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     shard->FillCursor(request.add_cursors());
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
   }
+  if (mode == proto::SYNC_MODE_PERIODIC) {
+    request.mutable_disk()->set_is_full(context_.store.GetDiskSpace().IsFull());
+    request.mutable_disk()->set_unowned_entry_count(context_.store.CountQuarantinedParts(0));
+  }
   const TimePoint send_time = context_.GetTime();
   auto response = co_await client_.Call(kSyncMethod, std::move(request));
   RecordResult(response.status());

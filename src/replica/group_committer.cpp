@@ -81,6 +81,7 @@ Task<Status> GroupCommitter::PrepareToCommit() {
     co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
                         state_.GetShardId());
   }
+  CO_RETURN_IF_ERROR(peers_.CheckDiskSpace());
   if (is_takeover && peers_.HasReturningPeer()) {
     co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is reconnecting",
                         state_.GetShardId());
@@ -148,6 +149,7 @@ Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId e
     if (state_.GetManifest().GetHead() != expected_head) break;
     spdlog::debug("shard {}: part {}: {}", state_.GetShardId(), part->GetInfo().id, status);
     if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
+    if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);
     co_await SleepFor(context_.runtime.clock, delay);
   }
   co_return state_.GetManifest().GetHead() == part->GetInfo().id;
@@ -184,8 +186,10 @@ Task<Status> GroupCommitter::StorePart(std::shared_ptr<const Part> part,
   const auto stored = state_.AddInsertPart(std::move(part), expected_head_version);
   const Status status =
       stored.ok() ? co_await context_.store.WaitUntilDurable(*stored) : stored.status();
-  // The peers can commit this part, but a writer that lacks it cannot check the next one.
-  if (status.code() == StatusCode::kResourceExhausted || status.code() == StatusCode::kInternal) {
+  // The peers can commit this part, but a writer that lacks it cannot check the next one. A
+  // full disk moves the writer role already, and must leave the replica able to commit merges.
+  if (!context_.store.GetDiskSpace().IsFull() &&
+      (status.code() == StatusCode::kResourceExhausted || status.code() == StatusCode::kInternal)) {
     peers_.SuspendCommits(status);
   }
   co_return status;

@@ -12,13 +12,13 @@ int GetTier(uint64_t row_count, size_t fan_in) {
   return tier;
 }
 
-uint64_t SumBytes(const PartIndex::PartList& parts) {
+}  // namespace
+
+uint64_t SumPartBytes(const PartIndex::PartList& parts) {
   uint64_t byte_count = 0;
   for (const LivePart* part : parts) byte_count += part->entry.part.byte_count;
   return byte_count;
 }
-
-}  // namespace
 
 PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIndex& index,
                                             const std::set<PartId>& busy_parts, TimePoint now) {
@@ -36,7 +36,7 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
       settled_days_[day_key] = stamp;
     }
     for (const PartIndex::PartList& inputs : merges) {
-      const uint64_t byte_count = SumBytes(inputs);
+      const uint64_t byte_count = SumPartBytes(inputs);
       const bool is_small = byte_count <= policy_.target_part_bytes / 2;
       if (is_small == (merge_class == MergeClass::kSmall) && byte_count < best_byte_count) {
         best_inputs = inputs;

@@ -13,6 +13,8 @@ namespace waybill {
 // keep the part count down.
 enum class MergeClass : uint8_t { kInsert, kSmall, kLarge };
 
+uint64_t SumPartBytes(const PartIndex::PartList& parts);
+
 // Chooses what to merge. Performs no I/O.
 class MergePlanner {
  public:

@@ -39,6 +39,12 @@ void Merger::Start() {
   }
 }
 
+// The writer's CPU and disk are the ones that acknowledgements wait for, so it comes last among the
+// replicas of equal health.
+std::pair<proto::Health, bool> Merger::GetRank(NodeId node_id, NodeId writer) const {
+  return {peers_.GetHealth(node_id), node_id == writer};
+}
+
 bool Merger::ShouldMerge(MergeClass merge_class) {
   const auto& insert_parts = state_.GetIndex().GetInsertParts();
   const auto oldest = std::ranges::find_if(
@@ -48,10 +54,9 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
     oldest_insert_change_time_ = context_.GetTime();
   }
 
-  // The writer's CPU and disk are the ones that acknowledgements wait for, so it comes last.
   const NodeId writer = peers_.ChooseWriter();
   std::vector<NodeId> node_ids = peers_.ListCommitters(state_.GetLastMerger());
-  std::ranges::stable_partition(node_ids, [&](NodeId node_id) { return node_id != writer; });
+  std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return GetRank(node_id, writer); });
   const auto own_position = std::ranges::find(node_ids, context_.node_id);
   if (own_position == node_ids.end()) return false;
   const auto rank = own_position - node_ids.begin();
@@ -86,6 +91,9 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
 }
 
 Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
+  // A merge only compresses better, so the inputs' size bounds the outputs'.
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      context_.store.GetDiskSpace().ReserveBytes(SumPartBytes(inputs)));
   Merge merge;
   std::vector<VisiblePart> pinned_inputs;
   for (const LivePart* input : inputs) {
@@ -94,6 +102,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
     busy_parts_.insert(input->entry.part.id);
   }
   auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs));
+  reservation.reset();
   Status status = outputs.status();
   if (status.ok()) {
     merge.outputs = *std::move(outputs);
@@ -154,8 +163,9 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   for (Peer& peer : peers_.GetPeers()) {
     if (peers_.IsUsable(peer)) checkers.push_back(&peer);
   }
-  std::ranges::stable_partition(
-      checkers, [writer = peers_.ChooseWriter()](Peer* peer) { return peer->node_id != writer; });
+  const NodeId writer = peers_.ChooseWriter();
+  std::ranges::stable_sort(checkers, {},
+                           [&](Peer* peer) { return GetRank(peer->node_id, writer); });
   HolderPoll copies(context_.runtime.clock, tasks_);
   for (Peer& peer : peers_.GetPeers()) {
     if (peers_.IsReachable(peer) && !checkers.empty() && &peer != checkers.front()) {
@@ -208,19 +218,42 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
       co_return MakeError(StatusCode::kUnavailable, "input {} is not live", input.part.id);
     }
   }
-  state_.AddPendingMerge(merge.inputs, merge.outputs);
-  for (const PartInfo& output : merge.outputs) {
-    CO_RETURN_IF_ERROR(co_await fetcher_.FetchPart(output));
-  }
+  CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
   if (!request.should_check_rows()) {
     co_return MakeError(StatusCode::kUnavailable, "the rows were not checked");
   }
-  if (const Status status = co_await CheckOutputRows(merge); !status.ok()) {
+  Status status = co_await CheckOutputRows(merge);
+  if (IsDamage(status) && co_await QuarantineDamagedCopies(merge)) {
+    CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
+    status = co_await CheckOutputRows(merge);
+  }
+  if (!status.ok()) {
     spdlog::warn("shard {}: refusing the merge output {}: {}", state_.GetShardId(),
                  merge.outputs.front().id, status);
     co_return status;
   }
   co_return co_await CheckOutputsStored(merge.outputs);
+}
+
+Task<Status> Merger::FetchOutputs(const Merge& merge) {
+  state_.AddPendingMerge(merge.inputs, merge.outputs);
+  for (const PartInfo& output : merge.outputs) {
+    CO_RETURN_IF_ERROR(co_await fetcher_.FetchPart(output));
+  }
+  co_return OkStatus();
+}
+
+Task<bool> Merger::QuarantineDamagedCopies(const Merge& merge) {
+  Scrubber& scrubber = reconciler_.GetScrubber();
+  bool is_damaged = false;
+  for (const PartInfo& output : merge.outputs) {
+    if (co_await scrubber.CheckSuspectPart(output.id)) is_damaged = true;
+  }
+  for (const ManifestEntry& input : merge.inputs) {
+    const bool is_read = input.visible_range != input.part.hash_range;
+    if (is_read && co_await scrubber.CheckSuspectPart(input.part.id)) is_damaged = true;
+  }
+  co_return is_damaged;
 }
 
 Task<Status> Merger::CheckOutputsStored(std::vector<PartInfo> outputs) {

@@ -26,6 +26,8 @@ class Merger {
     std::vector<PartInfo> outputs;
   };
 
+  // A lower rank is preferred, for merging and for checking rows.
+  std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
   bool ShouldMerge(MergeClass merge_class);
   Task<> RunMerges(MergeClass merge_class);
   Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
@@ -33,6 +35,9 @@ class Merger {
                                                      std::vector<VisiblePart> inputs);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge);
+  Task<Status> FetchOutputs(const Merge& merge);
+  // Returns whether one of the local copies that CheckOutputRows reads was damaged.
+  Task<bool> QuarantineDamagedCopies(const Merge& merge);
   Task<Status> CheckOutputsStored(std::vector<PartInfo> outputs);
   Task<Status> CheckOutputRows(const Merge& merge);
 

@@ -45,7 +45,7 @@ Task<Status> PartFetcher::FetchPart(PartInfo info) {
 
 Task<> PartFetcher::RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfer) {
   Status status;
-  if (!context_.store.HasPart(info.id)) status = co_await DownloadFromPeers(info);
+  if (!context_.store.HasPart(info.id)) status = co_await DownloadFromAnyDonor(info);
   if (status.ok()) {
     const auto stored = context_.store.FindPart(info);
     state_.AddFetchedPart(info);
@@ -56,6 +56,15 @@ Task<> PartFetcher::RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfe
   transfers_.erase(info.id);
   transfer->result = status;
   transfer->finished.NotifyAll();
+}
+
+Task<Status> PartFetcher::DownloadFromAnyDonor(PartInfo info) {
+  CO_ASSIGN_OR_RETURN(const auto reservation,
+                      context_.store.GetDiskSpace().ReserveBytes(info.byte_count));
+  const Status status = co_await DownloadFromPeers(info);
+  if (status.ok() || !co_await context_.store.FindQuarantinedCopy(info)) co_return status;
+  const Status local_status = co_await DownloadPart(nullptr, info);
+  co_return local_status.ok() ? local_status : status;
 }
 
 Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
@@ -69,10 +78,9 @@ Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
   bool may_be_supplied = false;
   for (size_t step = 0; step < peers.size(); ++step) {
     Peer& peer = peers[(first_index + step) % peers.size()];
-    // Insert parts are small, and belong in a segment.
-    error = info.id.GetOrigin() == PartOrigin::kInsert ? co_await DownloadToMemory(peer, info)
-                                                       : co_await DownloadToFile(peer, info);
+    error = co_await DownloadPart(&peer, info);
     if (error.ok()) co_return error;
+    if (error.code() == StatusCode::kDataLoss) co_await ReportCorruptCopy(peer, info.id);
     if (error.code() == StatusCode::kNotFound || error.code() == StatusCode::kDataLoss) {
       is_refused = true;
       // A peer that is ahead may have seen the part replaced.
@@ -86,22 +94,35 @@ Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
       "cannot fetch part {}: {}", info.id, error);
 }
 
-Task<Status> PartFetcher::DownloadToMemory(Peer& peer, PartInfo info) {
+Task<> PartFetcher::ReportCorruptCopy(Peer& peer, PartId id) {
+  proto::FetchPartRequest request;
+  ToProto(id, request.mutable_id());
+  request.set_is_corruption_report(true);
+  (co_await peers_.Call(kFetchPartMethod, peer, request, kChunkTimeout)).IgnoreError();
+}
+
+Task<Status> PartFetcher::DownloadPart(Peer* donor, PartInfo info) {
+  // Insert parts are small, and belong in a segment.
+  return info.id.GetOrigin() == PartOrigin::kInsert ? DownloadToMemory(donor, info)
+                                                    : DownloadToFile(donor, info);
+}
+
+Task<Status> PartFetcher::DownloadToMemory(Peer* donor, PartInfo info) {
   std::string bytes;
   while (bytes.size() < info.byte_count) {
-    CO_ASSIGN_OR_RETURN(const std::string chunk, co_await RequestChunk(peer, info, bytes.size()));
+    CO_ASSIGN_OR_RETURN(const std::string chunk, co_await RequestChunk(donor, info, bytes.size()));
     bytes += chunk;
   }
   CO_ASSIGN_OR_RETURN(auto part, Part::OpenFromMemory(std::move(bytes)));
   if (part->GetInfo() != info) {
-    co_return MakeError(StatusCode::kDataLoss, "node {} sent checksum {:#x}, expected {:#x}",
-                        peer.node_id, part->GetInfo().checksum, info.checksum);
+    co_return MakeError(StatusCode::kDataLoss, "received checksum {:#x}, expected {:#x}",
+                        part->GetInfo().checksum, info.checksum);
   }
   co_return context_.store.AddPart(std::move(part)).status();
 }
 
-Task<Status> PartFetcher::DownloadToFile(Peer& peer, PartInfo info) {
-  Status status = co_await WriteStagedFile(peer, info);
+Task<Status> PartFetcher::DownloadToFile(Peer* donor, PartInfo info) {
+  Status status = co_await WriteStagedFile(donor, info);
   if (status.ok()) co_return co_await context_.store.PublishParts({info});
   co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
                        [staging = context_.store.GetStagingArea(), info] {
@@ -111,10 +132,10 @@ Task<Status> PartFetcher::DownloadToFile(Peer& peer, PartInfo info) {
   co_return status;
 }
 
-Task<Status> PartFetcher::WriteStagedFile(Peer& peer, PartInfo info) {
+Task<Status> PartFetcher::WriteStagedFile(Peer* donor, PartInfo info) {
   const auto download = std::make_shared<StagedDownload>(context_.store.GetStagingArea(), info);
   while (download->size < info.byte_count) {
-    CO_ASSIGN_OR_RETURN(std::string chunk, co_await RequestChunk(peer, info, download->size));
+    CO_ASSIGN_OR_RETURN(std::string chunk, co_await RequestChunk(donor, info, download->size));
     CO_RETURN_IF_ERROR(co_await RunOnWorker(
         context_.runtime.workers, Lane::kBackground,
         [download, chunk = std::move(chunk)] { return download->AppendChunk(chunk); }));
@@ -122,26 +143,37 @@ Task<Status> PartFetcher::WriteStagedFile(Peer& peer, PartInfo info) {
   co_return OkStatus();
 }
 
-Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer& peer, const PartInfo& info,
+Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer* donor, const PartInfo& info,
                                                       uint64_t offset) {
-  proto::FetchPartRequest request;
-  ToProto(info.id, request.mutable_id());
-  request.set_offset(offset);
-  CO_ASSIGN_OR_RETURN(proto::FetchPartResponse response,
-                      co_await peers_.Call(kFetchPartMethod, peer, request, kChunkTimeout));
+  proto::FetchPartResponse response;
+  if (donor == nullptr) {
+    CO_ASSIGN_OR_RETURN(*response.mutable_chunk(), co_await ReadChunk(info.id, offset));
+  } else {
+    proto::FetchPartRequest request;
+    ToProto(info.id, request.mutable_id());
+    request.set_offset(offset);
+    CO_ASSIGN_OR_RETURN(response,
+                        co_await peers_.Call(kFetchPartMethod, *donor, request, kChunkTimeout));
+  }
   if (response.chunk().empty() || offset + response.chunk().size() > info.byte_count) {
-    co_return MakeError(StatusCode::kNotFound, "node {} has no intact copy", peer.node_id);
+    co_return MakeError(StatusCode::kNotFound, "node {} has no intact copy",
+                        donor == nullptr ? context_.node_id : donor->node_id);
   }
   co_return std::move(*response.mutable_chunk());
 }
 
 Task<StatusOr<std::string>> PartFetcher::ReadChunk(PartId id, uint64_t offset) {
-  const auto stored = state_.FindStoredPart(id);
-  if (!stored) co_return std::string();
-  auto read = [part = stored->part, offset, size = context_.options.fetch_chunk_bytes] {
+  std::shared_ptr<const Part> part;
+  if (const auto stored = state_.FindStoredPart(id)) {
+    part = stored->part;
+  } else if (const LivePart* missing_part = state_.GetIndex().FindPart(id)) {
+    part = co_await context_.store.FindQuarantinedCopy(missing_part->entry.part);
+  }
+  if (!part) co_return std::string();
+  auto read = [part, offset, size = context_.options.fetch_chunk_bytes] {
     return part->ReadEncodedBytes(offset, size);
   };
-  if (!stored->part->GetMemoryBytes().empty()) co_return read();
+  if (!part->GetMemoryBytes().empty()) co_return read();
   co_return co_await RunOnWorker(context_.runtime.workers, Lane::kRead, std::move(read));
 }
 

@@ -14,6 +14,7 @@ constexpr Duration kHeartbeatTimeout = 1s;
 // Covers RpcClient's longest delay between probes of an unreachable address.
 constexpr Duration kReturnTimeout = 300ms;
 constexpr Duration kSuspensionDuration = 500ms;
+constexpr Duration kDegradationDuration = 2s;
 
 }  // namespace
 
@@ -67,6 +68,36 @@ void PeerGroup::SuspendCommits(Status cause) {
   RequestAgreement();
 }
 
+Status PeerGroup::CheckDiskSpace() const {
+  std::vector<std::string_view> full_node_names;
+  size_t replica_count = 0;
+  for (const NodeId node_id : assignment_order_) {
+    const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
+    if (peer != peers_.end() && !IsUsable(*peer)) continue;
+    if (GetHealth(node_id) == proto::HEALTH_DISK_FULL) {
+      full_node_names.push_back(context_.topology->FindProcess(node_id)->name());
+    } else {
+      ++replica_count;
+    }
+  }
+  if (full_node_names.empty() || HasWriteQuorum(replica_count)) return OkStatus();
+  return MakeError(StatusCode::kResourceExhausted,
+                   "too few replicas of shard {} have space: the disk is full on {}",
+                   state_.GetShardId(), fmt::join(full_node_names, ", "));
+}
+
+void PeerGroup::MarkDegraded() {
+  if (context_.GetTime() >= degradation_end_) RequestAgreement();
+  degradation_end_ = context_.GetTime() + kDegradationDuration;
+}
+
+proto::Health PeerGroup::GetHealth(NodeId node_id) const {
+  const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
+  if (peer != peers_.end()) return peer->health;
+  if (context_.store.GetDiskSpace().IsFull()) return proto::HEALTH_DISK_FULL;
+  return context_.GetTime() < degradation_end_ ? proto::HEALTH_DEGRADED : proto::HEALTH_NORMAL;
+}
+
 std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
   std::vector<NodeId> node_ids = assignment_order_;
   // Rotating to the end, for a node that is not a replica, changes nothing.
@@ -75,6 +106,7 @@ std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
     const Peer* peer = FindPeer(node_id);
     return peer == nullptr ? !CheckCanCommit().ok() : !IsUsable(*peer) || !peer->can_commit;
   });
+  std::ranges::stable_sort(node_ids, {}, [this](NodeId node_id) { return GetHealth(node_id); });
   return node_ids;
 }
 
@@ -124,6 +156,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->version = state.update().version();
     peer->is_caught_up = state.is_caught_up();
     peer->can_commit = state.can_commit();
+    peer->health = state.health();
     peer->is_taking_over = state.is_taking_over();
     peer->sequence = state.sequence();
   }
@@ -140,6 +173,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_can_commit(CheckCanCommit().ok());
   state->set_is_taking_over(is_taking_over_);
   state->set_sequence(++sequence_);
+  state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
 }
 

@@ -18,6 +18,7 @@ struct Peer {
   bool can_commit = false;
   bool is_taking_over = false;
   uint64_t sequence = 0;
+  proto::Health health = proto::HEALTH_NORMAL;
   // When its first message arrived while it counted as unreachable.
   std::optional<TimePoint> return_time;
 };
@@ -43,7 +44,13 @@ class PeerGroup {
   Status CheckCanCommit() const;
   // Makes CheckCanCommit fail for a while, so that another replica takes over.
   void SuspendCommits(Status cause);
-  // The nodes whose replica can commit, in assignment order starting at first_node_id.
+  // Fails with kResourceExhausted if full disks keep this replica from committing an insert part.
+  Status CheckDiskSpace() const;
+  // Makes the other replicas preferred for a while. Unlike SuspendCommits, it refuses nothing.
+  void MarkDegraded();
+  // node_id is this node or a peer.
+  proto::Health GetHealth(NodeId node_id) const;
+  // The nodes whose replica can commit, by health, then in assignment order from first_node_id on.
   std::vector<NodeId> ListCommitters(NodeId first_node_id);
   // The replica that should commit inserts, or 0 if none can.
   NodeId ChooseWriter();
@@ -104,6 +111,7 @@ class PeerGroup {
 
   Status suspension_cause_;
   TimePoint suspension_end_ = TimePoint::min();
+  TimePoint degradation_end_ = TimePoint::min();
   bool is_agreement_requested_ = false;
   bool is_taking_over_ = false;
   uint64_t sequence_ = 0;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replica/reconciliation_plan.h"
 
 namespace waybill {
@@ -12,18 +14,28 @@ constexpr size_t kMaxLargeTransfers = 2;
 constexpr uint64_t kMaxSmallPartBytes = 2 * kMiB;
 // Bounds the rate of failed attempts when many parts cannot be fetched.
 constexpr size_t kMaxBusyParts = 256;
+// A replica that lacks an older part would make writes wait for it.
+constexpr Duration kMaxFetchDelay = 1s;
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kUnavailableRetryDelay = 500ms;
+constexpr Duration kLongRetryDelay = 500ms;
 // A plan costs time in proportion to the missing parts, so a long list is planned less often.
 constexpr Duration kPlanDelayPerMissingPart = 2us;
 constexpr size_t kMaxUndelayedMissingParts = 500;
 
 }  // namespace
 
-Reconciler::Reconciler(NodeContext& context, ShardState& state, PartFetcher& fetcher)
-    : context_(context), state_(state), fetcher_(fetcher) {}
+Reconciler::Reconciler(NodeContext& context, ShardState& state, PeerGroup& peers,
+                       PartFetcher& fetcher)
+    : context_(context),
+      state_(state),
+      peers_(peers),
+      fetcher_(fetcher),
+      scrubber_(context, state, peers) {}
 
-void Reconciler::Start() { tasks_.Spawn(RunReconciliation()); }
+void Reconciler::Start() {
+  tasks_.Spawn(RunReconciliation());
+  scrubber_.Start();
+}
 
 Task<> Reconciler::RunReconciliation() {
   while (true) {
@@ -36,6 +48,11 @@ Task<> Reconciler::RunReconciliation() {
                                         state_.GetVersion()));
     }
     if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
+    if (state_.IsCaughtUp() && std::ranges::any_of(plan.parts_to_fetch, [&](const LivePart* part) {
+          return context_.GetTime() - part->listed_time > kMaxFetchDelay && !part->is_unavailable;
+        })) {
+      peers_.MarkDegraded();
+    }
     StartFetches(plan.parts_to_fetch);
     if (plan.parts_to_fetch.size() > kMaxUndelayedMissingParts) {
       co_await SleepFor(context_.runtime.clock,
@@ -76,30 +93,12 @@ Task<> Reconciler::FetchPart(PartInfo info, size_t& transfer_count) {
     const bool is_unavailable = status.code() == StatusCode::kNotFound;
     if (is_unavailable) state_.MarkUnavailable(info.id);
     state_.GetChangeSignal().NotifyAll();
-    co_await SleepFor(context_.runtime.clock,
-                      is_unavailable ? kUnavailableRetryDelay : kRetryDelay);
+    co_await SleepFor(context_.runtime.clock, is_unavailable || absl::IsResourceExhausted(status)
+                                                  ? kLongRetryDelay
+                                                  : kRetryDelay);
   }
   busy_parts_.erase(info.id);
   state_.GetChangeSignal().NotifyAll();
-}
-
-void Reconciler::ReportReadError(PartId id, const Status& error) {
-  if (error.code() == StatusCode::kDataLoss && suspect_parts_.insert(id).second) {
-    tasks_.Spawn(VerifyPart(id));
-  }
-}
-
-// The report may be about a copy that has been replaced since, so it is not proof.
-Task<> Reconciler::VerifyPart(PartId id) {
-  if (const auto stored = state_.FindStoredPart(id)) {
-    const Status status =
-        co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
-                             [part = stored->part] { return part->VerifyChecksums(); });
-    if (status.code() == StatusCode::kDataLoss && state_.FindStoredPart(id) == stored) {
-      state_.QuarantinePart(id, QuarantineReason::kCorrupt, std::string(GetMessage(status)));
-    }
-  }
-  suspect_parts_.erase(id);
 }
 
 }  // namespace waybill

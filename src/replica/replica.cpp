@@ -18,7 +18,7 @@ Replica::Replica(NodeContext& context, CoordinatorSession& session, const proto:
       state_(context, shard, replica_id, std::move(journal)),
       peers_(context, state_, session),
       fetcher_(context, state_, peers_),
-      reconciler_(context, state_, fetcher_),
+      reconciler_(context, state_, peers_, fetcher_),
       writer_(context, state_, session, peers_, reconciler_),
       merger_(context, state_, session, peers_, fetcher_, reconciler_) {}
 
@@ -126,15 +126,14 @@ Task<Status> Replica::FillResponse(proto::AdoptMergeRequest request,
 Task<Status> Replica::FillResponse(proto::FetchPartRequest request,
                                    proto::FetchPartResponse& response) {
   const PartId id = FromProto(request.id());
-  auto chunk = co_await fetcher_.ReadChunk(id, request.offset());
+  StatusOr<std::string> chunk = absl::DataLossError("a peer received a corrupt copy");
+  if (!request.is_corruption_report()) chunk = co_await fetcher_.ReadChunk(id, request.offset());
   if (chunk.ok()) {
     response.set_chunk(*std::move(chunk));
-  } else if (chunk.status().code() == StatusCode::kDataLoss) {
-    reconciler_.ReportReadError(id, chunk.status());
-  } else {
-    co_return chunk.status();
+    co_return OkStatus();
   }
-  co_return OkStatus();
+  reconciler_.ReportReadError(id, chunk.status());
+  co_return absl::IsDataLoss(chunk.status()) ? OkStatus() : chunk.status();
 }
 
 // A refusal is a response, not an error, because its state tells the caller what it has missed.

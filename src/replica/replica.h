@@ -15,6 +15,7 @@ class Replica {
   void Start();
 
   ShardState& GetState() { return state_; }
+  Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
 
   // As in SnapshotProvider.
   Task<Status> WaitUntilFresh(const proto::ReadOptions& options);

@@ -33,9 +33,19 @@ struct MergePolicy {
   uint64_t min_day_row_count = 4096;
 };
 
+struct ScrubOptions {
+  // The background scrub reads at most this much, which covers 2.5 TB in 9 days. Zero disables it.
+  uint64_t bytes_per_second = 3 * kMiB;
+  // A small replica is scrubbed more slowly, so that a pass takes this long.
+  Duration min_pass_duration = 1h;
+  // The limit for `waybill verify`, and for the check of all parts after one was found damaged.
+  uint64_t verify_bytes_per_second = 100 * kMiB;
+};
+
 struct ReplicaOptions {
   WriteOptions write;
   MergePolicy merge;
+  ScrubOptions scrub;
   size_t fetch_chunk_bytes = 1 * kMiB;
 };
 

@@ -35,8 +35,9 @@ class ReplicaSet : public SnapshotProvider {
                                                  TimeRange time_range) override;
   void ReportReadError(PartId id, const Status& error) override;
 
- private:
   StatusOr<Replica*> FindReplica(ShardId shard_id) const;
+
+ private:
   StatusOr<Replica*> FindReplica(HashRange hash_range) const;
   bool IsKnownPart(PartId id) const;
   // Returns the parts that could not be read, but may be readable later.

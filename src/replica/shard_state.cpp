@@ -182,6 +182,8 @@ StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
     return MakeError(StatusCode::kUnavailable, "part {} expects head version {}, but it is {}",
                      info.id, expected_head_version, manifest_.GetHeadVersion());
   }
+  if (!context_.store.HasPart(info.id))
+    RETURN_IF_ERROR(context_.store.GetDiskSpace().CheckNotFull());
   ASSIGN_OR_RETURN(auto stored, context_.store.AddPart(std::move(part)));
   if (live == nullptr) {
     unlisted_parts_[info.id] = {.state = UnlistedPart::State::kPendingInsert,
@@ -264,6 +266,7 @@ void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string 
   if (context_.store.HasPart(id)) {
     spdlog::warn("shard {}: quarantining part {}: {}", shard_id_, id, detail);
     context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});
+    has_found_corruption_ |= reason == QuarantineReason::kCorrupt;
   }
   unlisted_parts_.erase(id);
   if (LivePart* part = index_.FindPart(id)) {

@@ -81,6 +81,7 @@ class ShardState {
   void DeleteUnlistedPart(PartId id);
   // A live part becomes missing.
   void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
+  bool HasFoundCorruption() const { return has_found_corruption_; }
 
   // The replica's standing.
 
@@ -121,6 +122,7 @@ class ShardState {
   std::set<PartId> incomplete_parts_;
   std::map<PartId, UnlistedPart> unlisted_parts_;
 
+  bool has_found_corruption_ = false;
   bool is_caught_up_ = false;
   TimePoint current_time_ = TimePoint::min();
   TimePoint agreement_time_ = TimePoint::min();

@@ -5,6 +5,7 @@
 
 #include "proto/coordinator.pb.h"
 #include "proto/node.pb.h"
+#include "proto/repair.pb.h"
 #include "proto/replica.pb.h"
 
 namespace waybill {
@@ -40,5 +41,13 @@ inline constexpr Method<proto::ReplicateRequest, proto::HoldResponse> kReplicate
 inline constexpr Method<proto::ConfirmRowsRequest, proto::HoldResponse> kConfirmRowsMethod{202};
 inline constexpr Method<proto::AdoptMergeRequest, proto::HoldResponse> kAdoptMergeMethod{203};
 inline constexpr Method<proto::FetchPartRequest, proto::FetchPartResponse> kFetchPartMethod{204};
+
+// Served by nodes, for an operator's gateway.
+inline constexpr Method<proto::VerifyRequest, proto::VerifyResponse> kVerifyMethod{300};
+inline constexpr Method<proto::ListQuarantineRequest, proto::ListQuarantineResponse>
+    kListQuarantineMethod{301};
+inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageMethod{302};
+inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineResponse>
+    kPurgeQuarantineMethod{303};
 
 }  // namespace waybill

@@ -24,6 +24,7 @@ enum class ReadMode : uint8_t {
 
 enum class OpenMode : uint8_t {
   kRead,
+  kReadDirect,   // As kRead, but from the disk: it neither uses nor fills the page cache.
   kWrite,        // Reads and writes. Creates the file if it does not exist.
   kTruncate,     // As kWrite, and empties an existing file.
   kWriteDirect,  // As kWrite, bypassing the page cache. Offsets and sizes are whole disk blocks.

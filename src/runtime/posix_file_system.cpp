@@ -177,6 +177,8 @@ int GetOpenFlags(OpenMode mode) {
   switch (mode) {
     case OpenMode::kRead:
       return O_RDONLY;
+    case OpenMode::kReadDirect:
+      return O_RDONLY | O_DIRECT;
     case OpenMode::kWrite:
       return O_RDWR | O_CREAT;
     case OpenMode::kTruncate:
@@ -191,7 +193,7 @@ int GetOpenFlags(OpenMode mode) {
 
 StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& path, OpenMode mode) {
   ASSIGN_OR_RETURN(FileDescriptor descriptor, FileDescriptor::Open(path, GetOpenFlags(mode)));
-  if (mode == OpenMode::kWriteDirect) {
+  if (mode == OpenMode::kReadDirect || mode == OpenMode::kWriteDirect) {
     return std::make_unique<DirectFile>(std::move(descriptor), path);
   }
   return std::make_unique<BufferedFile>(std::move(descriptor), path);

@@ -12,7 +12,7 @@ constexpr absl::string_view kSyncFailurePayload = "waybill/sync_failure";
 }  // namespace
 
 Status MarkSyncResult(Status status) {
-  if (!status.ok()) status.SetPayload(kSyncFailurePayload, absl::Cord());
+  if (!absl::IsResourceExhausted(status)) status.SetPayload(kSyncFailurePayload, absl::Cord());
   return status;
 }
 

@@ -12,12 +12,24 @@ namespace waybill {
 // The delay before a failed background operation is retried.
 inline constexpr Duration kStorageRetryDelay = 1s;
 
-// Marks the result of a sync, so that callers can distinguish its failure from a failed write.
+// Marks the result of a sync, so that callers can distinguish its failure from a failed write. A
+// lack of space is not marked: it fails only the operation, whose file is then discarded.
 Status MarkSyncResult(Status status);
 bool IsSyncFailure(const Status& status);
 
 StatusOr<std::string> ReadFileContents(const File& file);
 StatusOr<std::string> ReadFileContents(FileSystem& file_system, const std::string& path);
+
+// Calls operation, which returns a StatusOr, up to three times while it fails with an I/O error.
+template <typename Operation>
+auto RetryAfterIoError(Operation operation) {
+  constexpr int kMaxAttempts = 3;
+  auto result = operation();
+  for (int attempt = 1; attempt < kMaxAttempts && absl::IsInternal(result.status()); ++attempt) {
+    result = operation();
+  }
+  return result;
+}
 
 // Replaces the contents of path and syncs the file, but not its directory.
 Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::string_view bytes);

@@ -1,11 +1,31 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 
-#include "runtime/worker_pool.h"
+#include "runtime/runtime.h"
 #include "storage/file_operations.h"
 
 namespace waybill {
+
+inline Status GetStatus(const Status& status) { return status; }
+template <typename Value>
+Status GetStatus(const StatusOr<Value>& result) {
+  return result.status();
+}
+
+// As RunOnWorker, and repeats work while it fails for a lack of space, so that a node which starts
+// on a full disk waits instead of exiting. work returns a Status or a StatusOr.
+template <typename Work>
+Task<std::invoke_result_t<Work&>> RunStartUpJob(Runtime& runtime, Work work) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    auto result = co_await RunOnWorker(runtime.workers, Lane::kMetadata, work);
+    if (!absl::IsResourceExhausted(GetStatus(result))) co_return result;
+    if (is_first_attempt) spdlog::warn("waiting for space to start: {}", GetStatus(result));
+    co_await SleepFor(runtime.clock, kStorageRetryDelay);
+  }
+}
 
 // Runs the part store's worker jobs, and reports each failed sync before the job's caller resumes.
 class JobRunner {
@@ -22,12 +42,6 @@ class JobRunner {
   }
 
  private:
-  static Status GetStatus(const Status& status) { return status; }
-  template <typename Value>
-  static Status GetStatus(const StatusOr<Value>& result) {
-    return result.status();
-  }
-
   WorkerPool& workers_;
   std::function<void(const Status&)> on_sync_failure_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/journal_format.h"
 #include "storage/layout.h"
@@ -33,9 +34,9 @@ StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_sy
   for (const DirectoryEntry& entry : *entries) {
     if (!IsJournalFile(entry)) continue;
     const std::string path = JoinPath(directory, entry.name);
-    ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(file_system, path));
-    StatusOr<RecoveredJournal> journal = DecodeJournal(bytes);
-    if (absl::IsDataLoss(journal.status())) {
+    const auto bytes = RetryAfterIoError([&] { return ReadFileContents(file_system, path); });
+    StatusOr<RecoveredJournal> journal = bytes.ok() ? DecodeJournal(*bytes) : bytes.status();
+    if (IsDamage(journal.status())) {
       spdlog::warn("ignoring manifest journal {}: {}", path, journal.status());
       continue;
     }

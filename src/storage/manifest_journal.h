@@ -27,8 +27,8 @@ struct RecoveredJournal {
 };
 
 // Reads every journal in a data directory and changes nothing. Blocks. A journal is only a cache of
-// the coordinator's manifest: a damaged tail is ignored, and so is a file with a damaged snapshot.
-// An unknown format is kUnimplemented.
+// the coordinator's manifest: a damaged tail is ignored, and so is a file with a damaged snapshot
+// or a persistent I/O error. An unknown format is kUnimplemented.
 StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_system,
                                                              const std::string& data_directory);
 

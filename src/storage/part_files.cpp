@@ -40,9 +40,7 @@ PartFiles::PartFiles(Runtime& runtime, JobRunner jobs, const std::string& data_d
       staging_(runtime.file_system, cache_, JoinPath(data_directory, kStagingDirectoryName),
                cluster_id),
       quarantine_(runtime.file_system, data_directory, cluster_id, formats) {
-  for (const QuarantineEntry& entry : quarantine_entries) {
-    quarantine_shards_[entry.id] = entry.record.cause.shard_id;
-  }
+  for (const QuarantineEntry& entry : quarantine_entries) RememberEntry(entry);
 }
 
 std::string PartFiles::GetPath(PartId id) const {
@@ -171,13 +169,62 @@ void PartFiles::ScheduleQuarantine(QuarantineRequest request) {
 }
 
 uint64_t PartFiles::CountQuarantineEntries(ShardId shard_id) const {
-  return std::ranges::count_if(quarantine_shards_,
-                               [&](const auto& entry) { return entry.second == shard_id; });
+  const auto found = entry_counts_.find(shard_id);
+  return found == entry_counts_.end() ? 0 : found->second;
+}
+
+void PartFiles::RememberEntry(const QuarantineEntry& entry) {
+  ForgetEntry(entry.id);
+  known_entries_[entry.id] = {entry.record.cause.shard_id, entry.path};
+  ++entry_counts_[entry.record.cause.shard_id];
+}
+
+void PartFiles::ForgetEntry(const std::string& entry_id) {
+  const auto node = known_entries_.extract(entry_id);
+  if (!node.empty()) --entry_counts_[node.mapped().shard_id];
 }
 
 Task<StatusOr<std::vector<QuarantineEntry>>> PartFiles::ListQuarantineEntries() {
-  return RunOnWorker(runtime_.workers, Lane::kMetadata,
+  return RunOnWorker(runtime_.workers, Lane::kRead,
                      [quarantine = quarantine_] { return quarantine.ListEntries(); });
+}
+
+Task<StatusOr<QuarantineEntry>> PartFiles::FindQuarantineEntry(std::string entry_id) {
+  return RunOnWorker(runtime_.workers, Lane::kRead,
+                     [quarantine = quarantine_, entry_id = std::move(entry_id)] {
+                       return quarantine.FindEntry(entry_id);
+                     });
+}
+
+Task<Status> PartFiles::RemoveQuarantineEntries(std::vector<QuarantineEntry> entries) {
+  CO_RETURN_IF_ERROR(co_await jobs_.RunJob(Lane::kBackground, [quarantine = quarantine_, entries] {
+    return quarantine.RemoveEntries(entries);
+  }));
+  for (const QuarantineEntry& entry : entries) {
+    ForgetEntry(entry.id);
+    spdlog::info("purged {} bytes in {:?}", entry.byte_count, entry.path);
+  }
+  co_return OkStatus();
+}
+
+Task<std::shared_ptr<const Part>> PartFiles::FindQuarantinedCopy(PartInfo expected) {
+  const std::string prefix = FormatPartId(expected.id);
+  for (std::string entry_id = prefix;;) {
+    const auto next = known_entries_.upper_bound(entry_id);
+    if (next == known_entries_.end() || !next->first.starts_with(prefix)) co_return nullptr;
+    entry_id = next->first;
+    if (next->second.intact_copy) co_return next->second.intact_copy;
+    if (next->second.is_damaged) continue;
+
+    const auto part =
+        Part::OpenFromFile(runtime_.file_system, cache_, next->second.path, cluster_id_, expected);
+    const Status status = co_await RunOnWorker(runtime_.workers, Lane::kBackground,
+                                               [part] { return part->VerifyChecksums(); });
+    if (const auto found = known_entries_.find(entry_id); found != known_entries_.end()) {
+      found->second.is_damaged = absl::IsDataLoss(status);
+      if (status.ok()) co_return found->second.intact_copy = part;
+    }
+  }
 }
 
 Task<bool> PartFiles::WaitForQuarantineMoves(TimePoint deadline) {
@@ -223,7 +270,7 @@ Task<Status> PartFiles::AddQuarantineEntry(const QuarantineRequest& request) {
   };
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await jobs_.RunJob(Lane::kBackground, std::move(add_entry)));
-  quarantine_shards_[entry.id] = entry.record.cause.shard_id;
+  RememberEntry(entry);
   spdlog::warn("quarantined {} bytes as {} in {}: {:?}", entry.byte_count,
                GetQuarantineReasonName(request.cause.reason), entry.path, request.cause.detail);
   co_return OkStatus();

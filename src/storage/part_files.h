@@ -54,11 +54,16 @@ class PartFiles {
   Readers CancelRemoval(PartId id);
   // The files whose removal is not durable yet, in id order.
   std::vector<PartId> ListScheduledRemovals() const;
+  bool HasScheduledRemoval(PartId id) const { return removals_.contains(id); }
 
   // Runs in the background, and retries until it succeeds.
   void ScheduleQuarantine(QuarantineRequest request);
   uint64_t CountQuarantineEntries(ShardId shard_id) const;
   Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
+  Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
+  Task<Status> RemoveQuarantineEntries(std::vector<QuarantineEntry> entries);
+  // Returns a reader for an entry that is an intact copy of expected, or null.
+  Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
   // Returns whether the requests that were scheduled before the call are complete by deadline.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
 
@@ -70,6 +75,17 @@ class PartFiles {
     Readers readers;
     bool is_running = false;
   };
+
+  struct KnownEntry {
+    ShardId shard_id = 0;
+    std::string path;
+    // What FindQuarantinedCopy has found out, so that it reads an entry once.
+    bool is_damaged = false;
+    std::shared_ptr<const Part> intact_copy;
+  };
+
+  void RememberEntry(const QuarantineEntry& entry);
+  void ForgetEntry(const std::string& entry_id);
 
   Task<> RunRemovalLoop();
   std::vector<PartId> SelectRemovalBatch();
@@ -91,7 +107,8 @@ class PartFiles {
   OperationSequencer quarantine_queue_;  // With a single id: a first-in, first-out mutex.
   absl::btree_map<PartId, Removal> removals_;
   Signal removal_scheduled_;
-  absl::btree_map<std::string, ShardId> quarantine_shards_;  // By entry id.
+  absl::btree_map<std::string, KnownEntry> known_entries_;  // By entry id.
+  absl::btree_map<ShardId, uint64_t> entry_counts_;
   uint64_t last_request_number_ = 0;
   absl::btree_set<uint64_t> pending_request_numbers_;
   Signal request_completed_;

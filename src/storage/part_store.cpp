@@ -6,7 +6,7 @@
 
 #include "storage/layout.h"
 #include "storage/part_files.h"
-#include "storage/segment_log.h"
+#include "storage/part_store_state.h"
 #include "storage/store_recovery.h"
 
 namespace waybill {
@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxSpillBatchSize = 64;
 constexpr int kSpillChecksPerDelay = 10;
 constexpr Duration kMinSpillInterval = 10ms;
+// By this age a busy shard has merged the part, which then needs no file.
+constexpr Duration kEarlySpillDelay = 1500ms;
 
 Status MakeNotStoredError(PartId id) {
   return MakeError(StatusCode::kNotFound, "part {} is not stored on this node", id);
@@ -22,39 +24,15 @@ Status MakeNotStoredError(PartId id) {
 
 }  // namespace
 
-// Callers may keep it after the store is destroyed, so it refers to nothing in the store.
-struct PartStore::PartState : StoredPart {
-  PartId id;
-  bool is_removed = false;
-  mutable Signal changed;
-};
-
-// Shared by an entry and its running operations, so that the memory stays counted and the segment
-// stays pinned until the last of them is done. Worker jobs never hold it.
-struct PartStore::MemoryCopy {
-  MemoryCopy(size_t& total_bytes, std::shared_ptr<const Part> part, TimePoint add_time)
-      : total_bytes(total_bytes), part(std::move(part)), add_time(add_time) {
-    total_bytes += this->part->GetMemoryBytes().size();
-  }
-  MemoryCopy(const MemoryCopy&) = delete;
-  MemoryCopy& operator=(const MemoryCopy&) = delete;
-  ~MemoryCopy() { total_bytes -= part->GetMemoryBytes().size(); }
-
-  size_t& total_bytes;
-  const std::shared_ptr<const Part> part;
-  const TimePoint add_time;
-  std::shared_ptr<SegmentLog::Pin> segment_pin;
-};
-
 Task<StatusOr<std::unique_ptr<PartStore>>> PartStore::Open(
     Runtime& runtime, std::string data_directory, ClusterId cluster_id, FormatVersions formats,
     PartStoreOptions options, std::function<void(Status)> on_sync_failure) {
-  auto recover_store = [&file_system = runtime.file_system, data_directory, cluster_id, formats] {
-    return RecoverStore(file_system, data_directory, cluster_id, formats);
+  auto recover_store = [&file_system = runtime.file_system, data_directory, cluster_id, formats,
+                        wall_time_us = runtime.clock.GetWallTimeUs()] {
+    return RecoverStore(file_system, data_directory, cluster_id, formats, wall_time_us);
   };
-  CO_ASSIGN_OR_RETURN(
-      RecoveredStore recovered,
-      co_await RunOnWorker(runtime.workers, Lane::kMetadata, std::move(recover_store)));
+  CO_ASSIGN_OR_RETURN(RecoveredStore recovered,
+                      co_await RunStartUpJob(runtime, std::move(recover_store)));
   co_return std::unique_ptr<PartStore>(new PartStore(runtime, data_directory, cluster_id, formats,
                                                      options, std::move(on_sync_failure),
                                                      std::move(recovered)));
@@ -66,7 +44,8 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
     : runtime_(runtime),
       cluster_id_(cluster_id),
       options_(options),
-      on_sync_failure_(std::move(on_sync_failure)) {
+      on_sync_failure_(std::move(on_sync_failure)),
+      disk_space_(runtime, data_directory, file_bytes_) {
   const JobRunner jobs(runtime.workers, std::bind_front(&PartStore::HandleSyncFailure, this));
   segments_ =
       std::make_unique<SegmentLog>(runtime, jobs, JoinPath(data_directory, kSegmentsDirectoryName),
@@ -78,6 +57,7 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
     Entry& entry = CreateEntry(id);
     entry.may_have_file = true;
     entry.file_size = size;
+    file_bytes_ += size;
     entry.state->is_durable = true;
     entry.state->path = files_->GetPath(id);
   }
@@ -92,10 +72,10 @@ PartStore::~PartStore() = default;
 void PartStore::AdoptSegment(RecoveredSegment segment) {
   const auto pin =
       segments_->AddRecoveredSegment(segment.generation, segment.size, std::move(segment.part_ids));
-  for (const auto& part : segment.parts) {
+  for (const auto& [part, offset] : segment.parts) {
     Entry& entry = CreateEntry(part->GetInfo().id);
     AttachMemoryCopy(entry, part);
-    entry.memory_copy->segment_pin = pin;
+    entry.memory_copy->segment_record = {pin, offset};
     entry.state->is_durable = true;
   }
   for (QuarantineRequest& request : segment.rejected_records) {
@@ -108,6 +88,7 @@ void PartStore::StartMaintenance() {
   if (std::exchange(is_maintenance_started_, true)) return;
   segments_->StartMaintenance();
   files_->StartMaintenance();
+  disk_space_.StartPolling();
   tasks_.Spawn(RunSpillLoop());
 }
 
@@ -232,6 +213,10 @@ Task<StatusOr<std::vector<QuarantineEntry>>> PartStore::ListQuarantineEntries() 
   return files_->ListQuarantineEntries();
 }
 
+Task<StatusOr<QuarantineEntry>> PartStore::FindQuarantineEntry(std::string entry_id) {
+  return files_->FindQuarantineEntry(std::move(entry_id));
+}
+
 Task<bool> PartStore::WaitForQuarantineMoves(TimePoint deadline) {
   return files_->WaitForQuarantineMoves(deadline);
 }
@@ -259,6 +244,7 @@ void PartStore::EraseEntry(Entry& entry) {
     entry.replaced_parts.emplace_back(entry.state->part);
     files_->ScheduleRemoval(id, std::move(entry.replaced_parts));
   }
+  file_bytes_ -= entry.file_size;
   entry.state->is_removed = true;
   entry.state->changed.NotifyAll();
   entries_.erase(id);
@@ -287,6 +273,9 @@ void PartStore::SwitchToFile(Entry& entry) {
     entry.memory_copy.reset();
   }
   state.path = files_->GetPath(state.id);
+  entry.file_size = state.part->GetInfo().byte_count;
+  entry.file_number = ++last_file_number_;
+  file_bytes_ += entry.file_size;
   entry.is_readable = true;
 }
 
@@ -310,9 +299,9 @@ Status PartStore::BindPartInfo(const Entry& entry, const PartInfo& expected) {
 
 Task<> PartStore::WriteToSegment(std::shared_ptr<PartState> state,
                                  std::shared_ptr<MemoryCopy> copy) {
-  const auto pin = co_await segments_->AppendPart(copy->part);
-  if (pin.ok()) copy->segment_pin = *pin;
-  CompleteWrite(*state, pin.status());
+  const auto record = co_await segments_->AppendPart(copy->part);
+  if (record.ok()) copy->segment_record = *record;
+  CompleteWrite(*state, record.status());
 }
 
 Task<> PartStore::WriteToFile(std::shared_ptr<PartState> state, std::shared_ptr<MemoryCopy> copy) {
@@ -388,7 +377,8 @@ std::vector<std::shared_ptr<PartStore::PartState>> PartStore::SelectSpillBatch()
   const TimePoint now = runtime_.clock.GetTime();
   std::vector<std::shared_ptr<PartState>> states;
   for (const auto& [add_time, id] : spill_queue_) {
-    if (!is_under_pressure && now - add_time < options_.spill_delay) break;
+    const bool is_early = add_time <= early_spill_time_ && now - add_time >= kEarlySpillDelay;
+    if (!is_under_pressure && !is_early && now - add_time < options_.spill_delay) break;
     const auto& state = entries_.at(id).state;
     if (state->is_durable && !files_->HasOperation(id)) states.push_back(state);
     if (states.size() == kMaxSpillBatchSize) break;

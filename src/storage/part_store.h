@@ -11,6 +11,7 @@
 #include "common/version.h"
 #include "part/part.h"
 #include "runtime/runtime.h"
+#include "storage/disk_space_monitor.h"
 #include "storage/quarantine.h"
 #include "storage/staging_area.h"
 
@@ -37,6 +38,18 @@ struct StoredPart {
   std::string path;  // Empty until the part has a file of its own.
 };
 
+// A file in the parts directory that the store did not put there.
+struct StrayFile {
+  std::string name;
+  PartId part_id;  // Zero if name is not that of a part file.
+  StatusOr<PartDescription> description;
+};
+
+struct FileDifferences {
+  std::vector<PartId> changed_parts;  // Their files are missing, or have changed their size.
+  std::vector<StrayFile> stray_files;
+};
+
 class PartFiles;
 class SegmentLog;
 struct RecoveredSegment;
@@ -49,7 +62,8 @@ class PartStore {
  public:
   // Lists the part files without opening them, scans the segments, discards staged files, and syncs
   // what it found, because an earlier run may have died before its own sync. on_sync_failure must
-  // end the process: after a failed sync, no earlier write can be trusted.
+  // end the process: after a failed sync, no earlier write can be trusted. Waits while a full disk
+  // prevents any of this.
   static Task<StatusOr<std::unique_ptr<PartStore>>> Open(
       Runtime& runtime, std::string data_directory, ClusterId cluster_id, FormatVersions formats,
       PartStoreOptions options, std::function<void(Status)> on_sync_failure);
@@ -94,6 +108,22 @@ class PartStore {
   // Returns whether every move that was scheduled before the call, including those of the damage
   // that Open found, is durable by deadline. No move runs before StartMaintenance.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
+  // entry_id may be any text. Fails with kNotFound.
+  Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
+  // Returns a reader for a quarantine entry that is an intact copy of expected, or null.
+  Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
+  // Durably deletes listed entries. It first waits a few seconds for the segment records of their
+  // parts to be reclaimed, from which a restart would create them again.
+  Task<Status> PurgeQuarantineEntries(std::vector<QuarantineEntry> entries);
+
+  // Checks the part's file or segment record, bypassing every cache. Succeeds for a part that is
+  // not durable yet or has been removed.
+  Task<Status> VerifyPartOnDisk(std::shared_ptr<const StoredPart> part);
+  // Compares a listing of the parts directory with the store.
+  Task<StatusOr<FileDifferences>> CompareFiles();
+  void QuarantineStrayFile(const StrayFile& file, QuarantineCause cause);
+
+  DiskSpaceMonitor& GetDiskSpace() { return disk_space_; }
 
  private:
   struct PartState;
@@ -104,7 +134,8 @@ class PartStore {
     std::shared_ptr<MemoryCopy> memory_copy;  // Null once the part has a durable file.
     // Earlier Part objects of this id, whose holders also delay the removal of the file.
     std::vector<std::weak_ptr<const Part>> replaced_parts;
-    uint64_t file_size = 0;      // Of a recovered file, whose state has no Part until FindPart.
+    uint64_t file_size = 0;      // The state of a recovered file has no Part until FindPart.
+    uint64_t file_number = 0;    // Orders the creation of files. Zero for a recovered one.
     bool may_have_file = false;  // A file exists, or an operation that creates it has started.
     bool is_readable = true;     // False while a staged file is being moved.
   };
@@ -115,6 +146,7 @@ class PartStore {
   void AdoptSegment(RecoveredSegment segment);
 
   const Entry* FindReadableEntry(PartId id) const;
+  bool IsExpectedFile(PartId id) const;
   // Null if state has been removed, even if its id has been stored again.
   Entry* FindCurrentEntry(const PartState& state);
   Entry& CreateEntry(PartId id);
@@ -143,6 +175,11 @@ class PartStore {
   Status sync_failure_;
   bool is_maintenance_started_ = false;
   size_t memory_bytes_ = 0;
+  uint64_t file_bytes_ = 0;
+  uint64_t last_file_number_ = 0;
+  // The parts that were added by this time do not wait for PartStoreOptions::spill_delay.
+  TimePoint early_spill_time_ = TimePoint::min();
+  DiskSpaceMonitor disk_space_;
 
   // A MemoryCopy refers to memory_bytes_ and segments_, so its owners are declared after them.
   std::unique_ptr<SegmentLog> segments_;

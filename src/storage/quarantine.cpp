@@ -5,7 +5,7 @@
 
 #include "common/hash.h"
 #include "manifest/proto_conversion.h"
-#include "proto/storage.pb.h"
+#include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/metadata_record.h"
@@ -25,20 +25,22 @@ uint64_t HashBytes(std::string_view bytes) {
   return hash;
 }
 
-// Equals HashBytes of the file's contents.
-StatusOr<uint64_t> HashFile(const File& file, uint64_t size) {
+// Equals HashBytes of the file's contents. Sets size before it reads them.
+StatusOr<uint64_t> HashFile(FileSystem& file_system, const std::string& path, uint64_t& size) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(size, file->GetSize());
   uint64_t hash = 0;
   std::string chunk;
   for (uint64_t offset = 0; offset < size; offset += kHashChunkBytes) {
     chunk.resize(std::min(kHashChunkBytes, size - offset));
-    RETURN_IF_ERROR(file.ReadAt(offset, chunk, ReadMode::kBlocking));
+    RETURN_IF_ERROR(file->ReadAt(offset, chunk, ReadMode::kBlocking));
     hash = ComputeChecksum(chunk, hash);
   }
   return hash;
 }
 
 bool IsMissingOrDamaged(const Status& status) {
-  return absl::IsNotFound(status) || absl::IsDataLoss(status);
+  return absl::IsNotFound(status) || IsDamage(status);
 }
 
 // Indexed by QuarantineReason.
@@ -53,11 +55,7 @@ std::string EncodeRecord(const QuarantineRecord& record, ClusterId cluster_id,
                          uint16_t format_version) {
   proto::QuarantineRecord message;
   message.set_cluster_id(cluster_id);
-  ToProto(record.part_id, message.mutable_part_id());
-  message.set_shard_id(record.cause.shard_id);
-  message.set_reason(proto::QuarantineRecord::Reason(record.cause.reason));
-  message.set_detail(record.cause.detail);
-  message.set_time_us(record.time_us);
+  ToProto(record, &message);
   std::string bytes;
   AppendMetadataRecord(MetadataMagic::kQuarantine, format_version, message, bytes);
   return bytes;
@@ -81,6 +79,14 @@ std::string_view GetQuarantineReasonName(QuarantineReason reason) {
   return kReasonNames.at(size_t(reason));
 }
 
+void ToProto(const QuarantineRecord& record, proto::QuarantineRecord* message) {
+  ToProto(record.part_id, message->mutable_part_id());
+  message->set_shard_id(record.cause.shard_id);
+  message->set_reason(proto::QuarantineRecord::Reason(record.cause.reason));
+  message->set_detail(record.cause.detail);
+  message->set_time_us(record.time_us);
+}
+
 Quarantine::Quarantine(FileSystem& file_system, const std::string& data_directory,
                        ClusterId cluster_id, FormatVersions formats)
     : file_system_(&file_system),
@@ -99,10 +105,11 @@ StatusOr<QuarantineEntry> Quarantine::AddBytes(std::string_view bytes,
 StatusOr<QuarantineEntry> Quarantine::AddFile(const std::string& directory, const std::string& name,
                                               const QuarantineRecord& record) const {
   const std::string source_path = JoinPath(directory, name);
-  ASSIGN_OR_RETURN(const auto file, file_system_->OpenFile(source_path, OpenMode::kRead));
-  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  uint64_t size = 0;
+  const StatusOr<uint64_t> content_hash = HashFile(*file_system_, source_path, size);
   // An unreadable file must also leave its directory, or its part could never be replaced.
-  uint64_t hash = HashFile(*file, size).value_or(ComputeChecksum(GetValueBytes(record.time_us)));
+  if (!IsDamage(content_hash.status())) RETURN_IF_ERROR(content_hash.status());
+  uint64_t hash = content_hash.value_or(ComputeChecksum(GetValueBytes(record.time_us)));
   if (record.part_id == PartId{}) hash = ComputeChecksum(name, hash);
 
   ASSIGN_OR_RETURN(QuarantineEntry entry, PrepareEntry(hash, size, record));
@@ -118,16 +125,38 @@ StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
   for (const DirectoryEntry& file : files) {
     const auto id = RemoveSuffix(file.name, kDataSuffix);
     if (!id) continue;
-    StatusOr<QuarantineRecord> record = ReadRecord(*id);
-    if (IsMissingOrDamaged(record.status())) {
-      record =
-          QuarantineRecord{.part_id = ParsePartId(id->substr(0, id->rfind('-'))).value_or(PartId{}),
-                           .cause = {.detail = std::string(GetMessage(record.status()))}};
-    }
-    RETURN_IF_ERROR(record.status());
-    entries.push_back({std::string(*id), GetPath(*id, kDataSuffix), file.size, *std::move(record)});
+    ASSIGN_OR_RETURN(entries.emplace_back(), ReadEntry(*id, file.size));
   }
   return entries;
+}
+
+StatusOr<QuarantineEntry> Quarantine::FindEntry(std::string_view entry_id) const {
+  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectory(directory_));
+  for (const DirectoryEntry& file : files) {
+    if (RemoveSuffix(file.name, kDataSuffix) == entry_id) return ReadEntry(entry_id, file.size);
+  }
+  return MakeError(StatusCode::kNotFound, "{} has no entry {:?}", directory_, entry_id);
+}
+
+Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) const {
+  for (const QuarantineEntry& entry : entries) {
+    RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, GetPath(entry.id, kDataSuffix)));
+    RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, GetPath(entry.id, kRecordSuffix)));
+  }
+  return MarkSyncResult(file_system_->SyncDirectory(directory_));
+}
+
+StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,
+                                                uint64_t byte_count) const {
+  StatusOr<QuarantineRecord> record = ReadRecord(entry_id);
+  if (IsMissingOrDamaged(record.status())) {
+    const auto part_id = ParsePartId(entry_id.substr(0, entry_id.rfind('-')));
+    record = QuarantineRecord{.part_id = part_id.value_or(PartId{}),
+                              .cause = {.detail = std::string(GetMessage(record.status()))}};
+  }
+  RETURN_IF_ERROR(record.status());
+  return QuarantineEntry{std::string(entry_id), GetPath(entry_id, kDataSuffix), byte_count,
+                         *std::move(record)};
 }
 
 std::string Quarantine::GetPath(std::string_view entry_id, std::string_view suffix) const {
@@ -136,7 +165,8 @@ std::string Quarantine::GetPath(std::string_view entry_id, std::string_view suff
 
 StatusOr<QuarantineRecord> Quarantine::ReadRecord(std::string_view entry_id) const {
   const std::string path = GetPath(entry_id, kRecordSuffix);
-  ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file_system_, path));
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   RetryAfterIoError([&] { return ReadFileContents(*file_system_, path); }));
   StatusOr<QuarantineRecord> record = DecodeRecord(bytes);
   RETURN_IF_ERROR(AddContext(record.status(), path));
   return record;

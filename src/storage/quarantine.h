@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/version.h"
+#include "proto/storage.pb.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -26,6 +27,8 @@ struct QuarantineRecord {
   QuarantineCause cause;
   int64_t time_us = 0;  // Since the Unix epoch.
 };
+
+void ToProto(const QuarantineRecord& record, proto::QuarantineRecord* message);
 
 struct QuarantineEntry {
   std::string id;    // Derived from the part id and the bytes.
@@ -48,10 +51,15 @@ class Quarantine {
 
   // In id order. An entry whose record is missing or damaged has the reason kUnknown.
   StatusOr<std::vector<QuarantineEntry>> ListEntries() const;
+  // entry_id may be any text: it is only compared with the listed names. Fails with kNotFound.
+  StatusOr<QuarantineEntry> FindEntry(std::string_view entry_id) const;
+  // Durable. The entries must come from this quarantine, and may have been removed already.
+  Status RemoveEntries(const std::vector<QuarantineEntry>& entries) const;
 
  private:
   std::string GetPath(std::string_view entry_id, std::string_view suffix) const;
   StatusOr<QuarantineRecord> ReadRecord(std::string_view entry_id) const;
+  StatusOr<QuarantineEntry> ReadEntry(std::string_view entry_id, uint64_t byte_count) const;
   // Makes the entry's record durable, which precedes the creation of its data file.
   StatusOr<QuarantineEntry> PrepareEntry(uint64_t content_hash, uint64_t byte_count,
                                          const QuarantineRecord& record) const;

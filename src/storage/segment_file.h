@@ -24,6 +24,8 @@ class SegmentFile {
   // Durable. A missing file is not an error.
   Status RemoveFile();
 
+  uint64_t GetGeneration() const { return identity_.generation; }
+
  private:
   std::string GetPath(uint64_t generation) const;
   Status OpenFile();

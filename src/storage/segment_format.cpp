@@ -1,7 +1,5 @@
 #include "storage/segment_format.h"
 
-#include <optional>
-
 #include "common/bytes.h"
 #include "common/hash.h"
 #include "common/version.h"
@@ -43,7 +41,7 @@ void AppendHeader(const Header& header, uint64_t offset, std::string& output) {
 
 template <typename Header>
 std::optional<Header> ReadHeader(std::string_view bytes, uint64_t offset, uint32_t magic) {
-  ByteReader reader(bytes.substr(offset));
+  ByteReader reader(bytes);
   const auto header = reader.ReadValue<Header>();
   const auto checksum = reader.ReadValue<uint64_t>();
   if (reader.HasFailed() || header.magic != magic ||
@@ -84,6 +82,17 @@ void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::s
   output.resize(start + GetSegmentRecordSize(payload.size()));
 }
 
+StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes, uint64_t offset,
+                                                          uint64_t generation) {
+  const auto header = ReadHeader<RecordHeader>(bytes, offset, kRecordMagic);
+  if (!header || header->generation != generation) return std::nullopt;
+  RETURN_IF_ERROR(CheckFormatVersion(header->format_version, offset));
+  const auto payload = bytes.substr(kSegmentRecordHeaderBytes, header->payload_size);
+  const bool is_intact = payload.size() == header->payload_size &&
+                         ComputeChecksum(payload) == header->payload_checksum;
+  return SegmentRecord{header->cluster_id, header->part_id, payload, is_intact, offset};
+}
+
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation) {
   // Records describe themselves, so a damaged file header loses none of them.
   if (const auto header = ReadHeader<FileHeader>(bytes, 0, kFileMagic)) {
@@ -92,17 +101,10 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
   std::vector<SegmentRecord> records;
   uint64_t offset = kSegmentHeaderBytes;
   while (offset < bytes.size()) {
-    const auto header = ReadHeader<RecordHeader>(bytes, offset, kRecordMagic);
-    if (!header || header->generation != generation) {
-      offset += kDiskBlockSize;
-      continue;
-    }
-    RETURN_IF_ERROR(CheckFormatVersion(header->format_version, offset));
-    const auto payload = bytes.substr(offset + kSegmentRecordHeaderBytes, header->payload_size);
-    const bool is_intact = payload.size() == header->payload_size &&
-                           ComputeChecksum(payload) == header->payload_checksum;
-    records.push_back({header->cluster_id, header->part_id, payload, is_intact});
-    offset += GetSegmentRecordSize(payload.size());
+    ASSIGN_OR_RETURN(const auto record,
+                     ParseSegmentRecord(bytes.substr(offset), offset, generation));
+    if (record) records.push_back(*record);
+    offset += record ? GetSegmentRecordSize(record->payload.size()) : kDiskBlockSize;
   }
   return records;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,7 @@ struct SegmentRecord {
   PartId part_id;
   std::string_view payload;
   bool is_intact = false;  // False if the payload is truncated or fails its checksum.
+  uint64_t offset = 0;
 };
 
 constexpr uint64_t RoundUpToBlock(uint64_t size) {
@@ -44,6 +46,11 @@ std::string EncodeSegmentHeader(const SegmentIdentity& identity);
 // output holds the bytes that will be written at the file offset output_offset.
 void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
                          uint64_t output_offset, std::string& output);
+
+// Returns the record of generation that begins at the file offset offset, if its header is valid.
+// bytes holds the file from that offset on. Fails only with kUnimplemented, for an unknown format.
+StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes, uint64_t offset,
+                                                          uint64_t generation);
 
 // Returns each record of generation whose header is valid, in file order; the payloads point into
 // bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.

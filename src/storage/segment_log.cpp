@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/layout.h"
+
 namespace waybill {
 namespace {
 
@@ -14,17 +16,32 @@ uint64_t GetRecordSize(const Part& part) {
   return GetSegmentRecordSize(part.GetMemoryBytes().size());
 }
 
+Status CompareRecord(FileSystem& file_system, const std::string& path, uint64_t generation,
+                     uint64_t offset, const Part& part) {
+  const auto file = file_system.OpenFile(path, OpenMode::kReadDirect);
+  if (absl::IsNotFound(file.status())) return MakeCorruptionError("segment {} is missing", path);
+  RETURN_IF_ERROR(file.status());
+  std::string bytes(kSegmentRecordHeaderBytes + part.GetMemoryBytes().size(), '\0');
+  RETURN_IF_ERROR((*file)->ReadAt(offset, bytes, ReadMode::kBlocking));
+  ASSIGN_OR_RETURN(const auto record, ParseSegmentRecord(bytes, offset, generation));
+  if (record && record->is_intact && record->payload == part.GetMemoryBytes()) return OkStatus();
+  return MakeCorruptionError("the record at offset {} of {} is corrupt", offset, path);
+}
+
 }  // namespace
 
 class SegmentLog::Pin {
  public:
-  explicit Pin(Signal& released) : released_(released) {}
+  Pin(Signal& released, uint64_t generation) : released_(released), generation_(generation) {}
   Pin(const Pin&) = delete;
   Pin& operator=(const Pin&) = delete;
   ~Pin() { released_.NotifyAll(); }
 
+  uint64_t GetGeneration() const { return generation_; }
+
  private:
   Signal& released_;
+  const uint64_t generation_;
 };
 
 SegmentLog::SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory,
@@ -49,14 +66,37 @@ std::shared_ptr<SegmentLog::Pin> SegmentLog::AddRecoveredSegment(uint64_t genera
 
 void SegmentLog::StartMaintenance() { tasks_.Spawn(RunMaintenanceLoop()); }
 
-Task<StatusOr<std::shared_ptr<SegmentLog::Pin>>> SegmentLog::AppendPart(
-    std::shared_ptr<const Part> part) {
+Task<StatusOr<SegmentLog::PinnedRecord>> SegmentLog::AppendPart(std::shared_ptr<const Part> part) {
   PartRecords& records = records_[part->GetInfo().id];
   ++records.record_count;
   records.is_deleted = false;
   queue_.push_back({.part = std::move(part)});
   queue_changed_.NotifyAll();
   return queue_.back().result.TakeValue();
+}
+
+Task<Status> SegmentLog::VerifyRecord(PinnedRecord record, std::shared_ptr<const Part> part) {
+  const uint64_t generation = record.pin->GetGeneration();
+  const Status status =
+      co_await RunOnWorker(runtime_.workers, Lane::kBackground,
+                           [&file_system = runtime_.file_system, generation, offset = record.offset,
+                            path = JoinPath(directory_, FormatSegmentFileName(generation)), part] {
+                             return CompareRecord(file_system, path, generation, offset, *part);
+                           });
+  if (!IsDamage(status)) co_return status;
+  for (Segment& segment : sealed_) {
+    if (segment.pin.lock() == record.pin) segment.is_preallocated = false;
+  }
+  if (record.pin == active_pin_) {
+    active_->is_preallocated = false;
+    RequestSeal();
+  }
+  co_return status;
+}
+
+void SegmentLog::RequestSeal() {
+  is_seal_requested_ = true;
+  queue_changed_.NotifyAll();
 }
 
 void SegmentLog::MarkPartDeleted(PartId id) {
@@ -87,7 +127,7 @@ SegmentLog::Segment SegmentLog::MakeSegment(uint64_t generation) const {
 }
 
 std::shared_ptr<SegmentLog::Pin> SegmentLog::CreatePin(Segment& segment) {
-  auto pin = std::make_shared<Pin>(maintenance_needed_);
+  auto pin = std::make_shared<Pin>(maintenance_needed_, segment.file->GetGeneration());
   segment.pin = pin;
   return pin;
 }
@@ -99,7 +139,9 @@ void SegmentLog::ForgetRecord(PartId id) {
 
 Task<> SegmentLog::RunAppendLoop() {
   while (true) {
-    while (queue_.empty()) co_await queue_changed_.Wait();
+    while (queue_.empty() && !is_seal_requested_) co_await queue_changed_.Wait();
+    if (std::exchange(is_seal_requested_, false) && active_) SealActiveSegment();
+    if (queue_.empty()) continue;
     SelectActiveSegment();
     co_await WriteBatch();
   }
@@ -148,15 +190,14 @@ Task<> SegmentLog::WriteBatch() {
     const QueuedPart& queued = queue_.front();
     if (status.ok()) {
       active_->part_ids.push_back(queued.part->GetInfo().id);
-      queued.result.SetValue(active_pin_);
+      queued.result.SetValue(PinnedRecord{active_pin_, active_->end_offset});
+      active_->end_offset += GetRecordSize(*queued.part);
     } else {
       ForgetRecord(queued.part->GetInfo().id);
       queued.result.SetValue(status);
     }
   }
-  if (status.ok()) {
-    active_->end_offset = end_offset;
-  } else if (active_->is_preallocated || !active_->part_ids.empty()) {
+  if (!status.ok() && (active_->is_preallocated || !active_->part_ids.empty())) {
     // The blocks may be bad, so the file is neither written again nor recycled. A new file that has
     // no records is retried instead, or a failing disk would collect one file per attempt.
     spdlog::warn("closing a segment after a failed write: {}", status);

@@ -20,6 +20,10 @@ class SegmentLog {
  public:
   // Keeps a segment's records on disk while it exists. It must not outlive the log.
   class Pin;
+  struct PinnedRecord {
+    std::shared_ptr<Pin> pin;
+    uint64_t offset = 0;
+  };
 
   SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory, ClusterId cluster_id,
              uint16_t format_version, uint64_t segment_bytes);
@@ -31,7 +35,12 @@ class SegmentLog {
   void StartMaintenance();
 
   // Queues part at once. The task completes when the record is durable.
-  Task<StatusOr<std::shared_ptr<Pin>>> AppendPart(std::shared_ptr<const Part> part);
+  Task<StatusOr<PinnedRecord>> AppendPart(std::shared_ptr<const Part> part);
+  // Reads record from the disk and compares it with part. A damaged segment gets no more records.
+  Task<Status> VerifyRecord(PinnedRecord record, std::shared_ptr<const Part> part);
+  // Later parts go to another segment, so that the current one can be reclaimed.
+  void RequestSeal();
+  bool HasRecord(PartId id) const { return records_.contains(id); }
 
   // Has no effect unless a segment or the queue holds a record of id.
   void MarkPartDeleted(PartId id);
@@ -50,7 +59,7 @@ class SegmentLog {
   };
   struct QueuedPart {
     std::shared_ptr<const Part> part;
-    Future<StatusOr<std::shared_ptr<Pin>>> result;
+    Future<StatusOr<PinnedRecord>> result;
   };
   struct PartRecords {
     uint32_t record_count = 0;
@@ -83,6 +92,7 @@ class SegmentLog {
   std::deque<QueuedPart> queue_;
   std::optional<Segment> active_;
   std::shared_ptr<Pin> active_pin_;
+  bool is_seal_requested_ = false;
   std::list<Segment> sealed_;
   std::deque<Segment> spares_;
   std::shared_ptr<SegmentFile> incomplete_spare_;  // Reused by retries, so failures add no files.

@@ -10,17 +10,40 @@ namespace {
 
 // A sync alone is not enough: after an earlier run's failed sync, a cache may return bytes that it
 // no longer considers dirty. A torn write of identical bytes changes nothing.
-Status PersistRecords(File& file, std::string_view bytes, const SegmentRecord& last_record) {
+Status PersistRecords(FileSystem& file_system, const std::string& path, std::string_view bytes,
+                      const SegmentRecord& last_record) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kWrite));
   const size_t end_offset = last_record.payload.data() + last_record.payload.size() - bytes.data();
-  RETURN_IF_ERROR(file.WriteAt(0, bytes.substr(0, end_offset)));
-  return file.SyncData();
+  RETURN_IF_ERROR(file->WriteAt(0, bytes.substr(0, end_offset)));
+  return file->SyncData();
+}
+
+// An unreadable block becomes zeros.
+StatusOr<std::string> ReadReadableBlocks(FileSystem& file_system, const std::string& path,
+                                         uint64_t size) {
+  std::string bytes(size, '\0');
+  const auto file = RetryAfterIoError([&] { return file_system.OpenFile(path, OpenMode::kRead); });
+  if (absl::IsInternal(file.status())) return bytes;
+  RETURN_IF_ERROR(file.status());
+  for (uint64_t offset = 0; offset < size; offset += kDiskBlockSize) {
+    const auto block = RetryAfterIoError([&]() -> StatusOr<std::string> {
+      std::string buffer(std::min(kDiskBlockSize, size - offset), '\0');
+      RETURN_IF_ERROR((*file)->ReadAt(offset, buffer, ReadMode::kBlocking));
+      return buffer;
+    });
+    if (block.ok()) bytes.replace(offset, block->size(), *block);
+  }
+  return bytes;
 }
 
 class StoreScanner {
  public:
   StoreScanner(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
-               RecoveredStore& store)
+               const Quarantine& quarantine, int64_t wall_time_us, RecoveredStore& store)
       : file_system_(file_system),
+        quarantine_(quarantine),
+        wall_time_us_(wall_time_us),
+        staging_directory_(JoinPath(data_directory, kStagingDirectoryName)),
         parts_directory_(JoinPath(data_directory, kPartsDirectoryName)),
         segments_directory_(JoinPath(data_directory, kSegmentsDirectoryName)),
         cluster_id_(cluster_id),
@@ -45,7 +68,7 @@ class StoreScanner {
       const auto generation = ParseSegmentFileName(entry.name);
       if (generation && !entry.is_directory) {
         const std::string path = JoinPath(segments_directory_, entry.name);
-        RETURN_IF_ERROR(AddContext(ReadSegment(path, *generation), "cannot recover " + path));
+        RETURN_IF_ERROR(AddContext(ReadSegment(entry, *generation), "cannot recover " + path));
       } else {
         RejectUnknownEntry(segments_directory_, entry);
       }
@@ -65,15 +88,35 @@ class StoreScanner {
                                      .file_name = entry.name});
   }
 
-  Status ReadSegment(const std::string& path, uint64_t generation) {
-    ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kWrite));
-    ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
+  // The peers supply the parts whose records are lost.
+  Status ReplaceSegment(const std::string& name, std::string_view bytes, const Status& error) {
+    spdlog::warn("replacing a segment with its readable blocks: {}", error);
+    const std::string staged_path = JoinPath(staging_directory_, name);
+    RETURN_IF_ERROR(WriteAndSyncFile(file_system_, staged_path, bytes));
+    const QuarantineRecord record{
+        .cause = {.reason = QuarantineReason::kCorrupt, .detail = std::string(GetMessage(error))},
+        .time_us = wall_time_us_};
+    RETURN_IF_ERROR(quarantine_.AddFile(segments_directory_, name, record).status());
+    RETURN_IF_ERROR(file_system_.RenameFile(staged_path, JoinPath(segments_directory_, name)));
+    return file_system_.SyncDirectory(segments_directory_);
+  }
+
+  Status ReadSegment(const DirectoryEntry& entry, uint64_t generation) {
+    const std::string path = JoinPath(segments_directory_, entry.name);
+    auto contents = RetryAfterIoError([&] { return ReadFileContents(file_system_, path); });
+    Status io_error;
+    if (absl::IsInternal(contents.status())) {
+      io_error = contents.status();
+      contents = ReadReadableBlocks(file_system_, path, entry.size);
+    }
+    ASSIGN_OR_RETURN(const std::string bytes, std::move(contents));
     ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
     RecoveredSegment segment{.generation = generation, .size = bytes.size()};
     for (const SegmentRecord& record : records) {
+      segment.part_ids.push_back(record.part_id);
       const StatusOr<std::shared_ptr<const Part>> part = OpenRecord(record);
       if (part.ok()) {
-        RETURN_IF_ERROR(AddPart(*part, segment));
+        RETURN_IF_ERROR(AddPart(*part, record.offset, segment));
         continue;
       }
       const bool is_foreign = absl::IsFailedPrecondition(part.status());
@@ -82,7 +125,11 @@ class StoreScanner {
                    is_foreign ? QuarantineReason::kForeign : QuarantineReason::kCorrupt,
                    GetMessage(part.status()), segment);
     }
-    if (!segment.parts.empty()) RETURN_IF_ERROR(PersistRecords(*file, bytes, records.back()));
+    if (io_error.ok() && !segment.parts.empty()) {
+      io_error = PersistRecords(file_system_, path, bytes, records.back());
+    }
+    RETURN_IF_ERROR(absl::IsInternal(io_error) ? ReplaceSegment(entry.name, bytes, io_error)
+                                               : io_error);
     store_.segments.push_back(std::move(segment));
     return OkStatus();
   }
@@ -101,7 +148,8 @@ class StoreScanner {
     return part;
   }
 
-  Status AddPart(const std::shared_ptr<const Part>& part, RecoveredSegment& segment) {
+  Status AddPart(const std::shared_ptr<const Part>& part, uint64_t offset,
+                 RecoveredSegment& segment) {
     const PartId id = part->GetInfo().id;
     const auto [earlier, is_first] = record_parts_.emplace(id, part->GetInfo());
     if (!is_first && earlier->second != part->GetInfo()) {
@@ -109,10 +157,9 @@ class StoreScanner {
                    "another record has the same part id and different bytes", segment);
       return OkStatus();
     }
-    segment.part_ids.push_back(id);
     if (!is_first) return OkStatus();
     ASSIGN_OR_RETURN(const bool has_file, KeepFileIfEqual(*part));
-    if (!has_file) segment.parts.push_back(part);
+    if (!has_file) segment.parts.push_back({part, offset});
     return OkStatus();
   }
 
@@ -123,9 +170,10 @@ class StoreScanner {
     if (file == store_.file_sizes.end()) return false;
     const std::string name = FormatPartFileName(id);
     if (file->second == part.GetMemoryBytes().size()) {
-      ASSIGN_OR_RETURN(const std::string bytes,
-                       ReadFileContents(file_system_, JoinPath(parts_directory_, name)));
-      if (bytes == part.GetMemoryBytes()) return true;
+      const auto bytes = RetryAfterIoError(
+          [&] { return ReadFileContents(file_system_, JoinPath(parts_directory_, name)); });
+      if (bytes.ok() && *bytes == part.GetMemoryBytes()) return true;
+      if (!IsDamage(bytes.status())) RETURN_IF_ERROR(bytes.status());
     }
     store_.file_sizes.erase(file);
     store_.rejected_files.push_back(
@@ -147,6 +195,9 @@ class StoreScanner {
   }
 
   FileSystem& file_system_;
+  const Quarantine& quarantine_;
+  const int64_t wall_time_us_;
+  const std::string staging_directory_;
   const std::string parts_directory_;
   const std::string segments_directory_;
   const ClusterId cluster_id_;
@@ -166,7 +217,8 @@ Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory) 
 }  // namespace
 
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
-                                      ClusterId cluster_id, FormatVersions formats) {
+                                      ClusterId cluster_id, FormatVersions formats,
+                                      int64_t wall_time_us) {
   // The target directories of renames come before their sources.
   for (const std::string_view name : {kQuarantineDirectoryName, kPartsDirectoryName,
                                       kSegmentsDirectoryName, kStagingDirectoryName}) {
@@ -177,11 +229,11 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
   RETURN_IF_ERROR(file_system.SyncDirectory(data_directory));
 
   RecoveredStore store;
-  StoreScanner scanner(file_system, data_directory, cluster_id, store);
+  const Quarantine quarantine(file_system, data_directory, cluster_id, formats);
+  StoreScanner scanner(file_system, data_directory, cluster_id, quarantine, wall_time_us, store);
   RETURN_IF_ERROR(scanner.ListPartFiles());
   RETURN_IF_ERROR(scanner.ScanSegments());
-  ASSIGN_OR_RETURN(store.quarantine_entries,
-                   Quarantine(file_system, data_directory, cluster_id, formats).ListEntries());
+  ASSIGN_OR_RETURN(store.quarantine_entries, quarantine.ListEntries());
   RETURN_IF_ERROR(RemoveStagedFiles(file_system, JoinPath(data_directory, kStagingDirectoryName)));
   return store;
 }

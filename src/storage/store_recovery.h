@@ -11,13 +11,18 @@
 
 namespace waybill {
 
+struct RecoveredRecord {
+  std::shared_ptr<const Part> part;
+  uint64_t offset = 0;
+};
+
 struct RecoveredSegment {
   uint64_t generation = 0;
   uint64_t size = 0;
-  // The id of every intact record, including the duplicates of other records and of files.
+  // The id of every record, including rejected ones and the duplicates of records and of files.
   std::vector<PartId> part_ids;
   // The parts of which this segment has the copy to use.
-  std::vector<std::shared_ptr<const Part>> parts;
+  std::vector<RecoveredRecord> parts;
   // The segment must be kept until these are complete.
   std::vector<QuarantineRequest> rejected_records;
 };
@@ -30,9 +35,11 @@ struct RecoveredStore {
   std::vector<QuarantineEntry> quarantine_entries;
 };
 
-// Creates missing directories, syncs what it finds and removes staged files; it changes nothing
-// else. Opens a part file only if a segment has a record of the same id. Blocks.
+// Creates missing directories, syncs what it finds and removes staged files, and replaces a segment
+// that has a persistent I/O error with its readable blocks, quarantining the original. It changes
+// nothing else. Opens a part file only if a segment has a record of the same id. Blocks.
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
-                                      ClusterId cluster_id, FormatVersions formats);
+                                      ClusterId cluster_id, FormatVersions formats,
+                                      int64_t wall_time_us);
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 #include "cli/client/cluster_commands.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace waybill {
 namespace {
@@ -37,8 +38,27 @@ std::string FormatNodes(const Json& nodes) {
     }
     if (node.value("halt_reason", Json()).is_string())
       row.push_back(FormatCell(node, "halt_reason"));
+    if (node.value("disk_full", false)) row.emplace_back("the disk is full");
+    if (const uint64_t count = node.value("quarantined_parts", uint64_t{0}); count > 0) {
+      row.push_back(fmt::format("{} in quarantine", count));
+    }
   }
   return FormatTable(rows);
+}
+
+std::string FormatUnavailableParts(const Json& shards) {
+  std::string text;
+  for (const Json& shard : shards) {
+    std::set<std::string> part_ids;
+    for (const Json& replica : shard.at("replicas")) {
+      part_ids.merge(replica.value("unavailable_parts", std::set<std::string>()));
+    }
+    for (const std::string& part_id : part_ids) {
+      text += fmt::format("No reachable replica can supply part {} of shard {}.\n",
+                          EscapeText(part_id), shard.at("id").get<uint64_t>());
+    }
+  }
+  return text;
 }
 
 std::string FormatClusterStatus(const Json& status) {
@@ -46,6 +66,7 @@ std::string FormatClusterStatus(const Json& status) {
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
                                  status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
                                  status.at("cluster_version").get<uint64_t>());
+  text += FormatUnavailableParts(status.at("shards"));
   if (status.value("freeze_reason", Json()).is_string()) {
     text += "Commits are frozen: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
   }

@@ -54,6 +54,10 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
 
 StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target) {
   ASSIGN_OR_RETURN(const std::string body, RunTask(FetchBody, options, target));
+  return ParseJsonObject(target, body);
+}
+
+StatusOr<Json> ParseJsonObject(std::string_view target, const std::string& body) {
   Json object = Json::parse(body, nullptr, false);
   if (!object.is_object()) return MakeMalformedResponseError(target, "it is not a JSON object");
   return object;

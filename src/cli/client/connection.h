@@ -37,6 +37,8 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
 
 // Blocks. Returns the JSON object that answers a GET of target.
 StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target);
+// body is the response to target.
+StatusOr<Json> ParseJsonObject(std::string_view target, const std::string& body);
 
 // Returns target with the parameters whose values are not empty added to its query.
 std::string AddQueryParameters(

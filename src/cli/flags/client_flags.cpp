@@ -4,6 +4,8 @@
 #include "cli/client/export.h"
 #include "cli/client/get.h"
 #include "cli/client/ingest.h"
+#include "cli/client/quarantine.h"
+#include "cli/client/verify.h"
 #include "cli/flags/command_set.h"
 #include "event/event_limits.h"
 
@@ -19,9 +21,10 @@ constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 template <typename Options>
 CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
                            const std::string& description, Options& options,
-                           Status (*run)(const Options&, OutputFormat)) {
+                           Status (*run)(const Options&, OutputFormat),
+                           CLI::App* parent = nullptr) {
   CLI::App& command =
-      commands.AddCommand(commands.GetRoot(), name, description,
+      commands.AddCommand(parent != nullptr ? *parent : commands.GetRoot(), name, description,
                           [&options, run](OutputFormat format) { return run(options, format); });
   ConnectionOptions& connection = options.connection;
   CLI::Option* const endpoint = AddListFlag(command, "--endpoint", connection.endpoints,
@@ -51,6 +54,34 @@ void AddClusterCommands(CommandSet& commands) {
   CLI::App& parts = AddClientCommand(commands, "parts", "List a shard's parts", options, RunParts);
   parts.add_option("--shard", options.shard_id, "Shard id")->required();
   parts.add_option("--node", options.node_name, "Show the file paths on this node");
+}
+
+void AddRepairCommands(CommandSet& commands) {
+  auto& verify_options = commands.CreateOptions<VerifyOptions>();
+  CLI::App& verify = AddClientCommand(
+      commands, "verify", "Check every part on every replica, and heal", verify_options, RunVerify);
+  verify.add_option("--shard", verify_options.shard_id, "Shard id; by default, every shard");
+  verify.add_option("--job", verify_options.job_id, "Follow this earlier job");
+
+  CLI::App* const group =
+      commands.GetRoot().add_subcommand("quarantine", "Manage the parts that nodes have set aside");
+  group->require_subcommand(1);
+  auto& options = commands.CreateOptions<QuarantineOptions>();
+  const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
+    CLI::App& command = AddClientCommand(commands, name, description, options, run, group);
+    command.add_option("--node", options.node_name, "Node name; by default, every node");
+    command.add_option("id", options.entry_id, "Entry id");
+    return &command;
+  };
+  add_command("list", "List the entries", RunQuarantineList);
+  add_command("inspect", "Show why entries are there, and how many rows verify",
+              RunQuarantineInspect);
+  add_command("restore", "Insert the rows that verify, and keep the entries", RunQuarantineRestore)
+      ->add_flag("--allow-foreign", options.allows_foreign,
+                 "Also insert rows that belong, or may belong, to another cluster");
+  add_command("purge", "Delete entries permanently", RunQuarantinePurge)
+      ->add_flag("--all", options.is_all, "Delete every entry")
+      ->excludes("id");
 }
 
 void AddIngestCommand(CommandSet& commands) {
@@ -135,6 +166,7 @@ void AddClientCommands(CommandSet& commands) {
   AddIngestCommand(commands);
   AddReadCommands(commands);
   AddClusterCommands(commands);
+  AddRepairCommands(commands);
   AddBenchCommand(commands);
 }
 

@@ -6,8 +6,17 @@
 namespace waybill {
 namespace {
 
-constexpr int64_t kMaxCacheMib = 1 << 20;
+constexpr int64_t kMaxMib = 1 << 20;
 constexpr int64_t kMaxShardCount = 1 << 16;
+
+void AddMibFlag(CLI::App& command, const std::string& name, uint64_t& byte_count,
+                int64_t minimum_mib, const std::string& description) {
+  command
+      .add_option_function<uint64_t>(
+          name, [&byte_count](uint64_t size_mib) { byte_count = size_mib * kMiB; }, description)
+      ->check(MakeRangeValidator(minimum_mib, kMaxMib))
+      ->default_str(fmt::to_string(byte_count / kMiB));
+}
 
 void AddSharedServerFlags(CLI::App& command, ProbeOptions& probe, std::string& log_level) {
   AddDurationFlag(command, "--probe-delay-ms", probe.probe_delay, 1ms, 1,
@@ -40,13 +49,15 @@ void AddNodeCommand(CommandSet& commands) {
                      "HOST:PORT at which clients reach --http-listen");
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
-  size_t& cache_bytes = options.store.cache.byte_count;
-  command
-      .add_option_function<size_t>(
-          "--cache-mib", [&](size_t size_mib) { cache_bytes = size_mib * kMiB; },
-          "Memory for part indexes and filters")
-      ->check(MakeRangeValidator(1, kMaxCacheMib))
-      ->default_str(fmt::to_string(cache_bytes / kMiB));
+  AddMibFlag(command, "--cache-mib", options.store.cache.byte_count, 1,
+             "Memory for part indexes and filters");
+  ScrubOptions& scrub = options.replica.scrub;
+  AddMibFlag(command, "--scrub-mib-per-second", scrub.bytes_per_second, 0,
+             "Highest read rate of a replica's background scrub; 0 disables it");
+  AddDurationFlag(command, "--scrub-min-pass-seconds", scrub.min_pass_duration, 1s, 1,
+                  "Least duration of one pass of the background scrub");
+  AddMibFlag(command, "--verify-mib-per-second", scrub.verify_bytes_per_second, 1,
+             "Highest read rate of a replica's verification");
   AddSharedServerFlags(command, options.probe, config.log_level);
 }
 

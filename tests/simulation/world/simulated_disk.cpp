@@ -31,6 +31,8 @@ Status MakeCrashedError(const std::string& path) {
   return MakeError(StatusCode::kInternal, "{}: the simulated process has crashed", path);
 }
 
+bool IsReadOnly(OpenMode mode) { return mode == OpenMode::kRead || mode == OpenMode::kReadDirect; }
+
 }  // namespace
 
 struct SimulatedDisk::Inode {
@@ -92,7 +94,7 @@ class SimulatedDisk::Handle final : public File {
 
   Status WriteAt(uint64_t offset, std::string_view bytes) override {
     RETURN_IF_ERROR(CheckAccess(offset, bytes.size()));
-    WAYBILL_CHECK(mode_ != OpenMode::kRead);
+    WAYBILL_CHECK(!IsReadOnly(mode_));
     RETURN_IF_ERROR(disk_.BeginMutation(path_));
     const uint64_t end = offset + bytes.size();
     const uint64_t size = inode_->cached.size();
@@ -166,7 +168,7 @@ StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path,
     return MakeError(StatusCode::kInternal, "{}: Is a directory", path);
   }
   if (!files_.contains(name)) {
-    if (mode == OpenMode::kRead) return MakeNotFoundError(path);
+    if (IsReadOnly(mode)) return MakeNotFoundError(path);
     RETURN_IF_ERROR(CheckDirectory(GetParentPath(name)));
     RETURN_IF_ERROR(BeginMutation(path));
     ChangeEntry({.added_path = name, .inode = std::make_shared<Inode>()});

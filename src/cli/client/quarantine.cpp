@@ -1,0 +1,196 @@
+#include "cli/client/quarantine.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/client/job_polling.h"
+#include "cli/run_task.h"
+
+namespace waybill {
+namespace {
+
+// Each returns {"entries": [...], "unreachable_nodes": [...]}.
+using Operation = Task<StatusOr<Json>> (*)(Runtime&, const QuarantineOptions&);
+
+Task<StatusOr<Json>> SelectEntries(HttpClient& client, const QuarantineOptions& options) {
+  std::string target = "/v1/quarantine";
+  if (options.node_name) target += "?node=" + EncodeUrlComponent(*options.node_name);
+  CO_ASSIGN_OR_RETURN(const Json list, co_await FetchJson(client, {.target = target}));
+  Json entries = Json::array();
+  for (const Json& entry : GetArray(list, "entries")) {
+    if (!entry.is_object()) co_return MakeMalformedResponseError(target, "an entry is no object");
+    if (!options.entry_id || FormatCell(entry, "id") == *options.entry_id) entries.push_back(entry);
+  }
+  const Json& unreachable_nodes = GetArray(list, "unreachable_nodes");
+  for (const Json& node : unreachable_nodes) {
+    PrintDiagnostic(EscapeText(fmt::format("node {} did not answer: {}", FormatCell(node, "node"),
+                                           FormatCell(node, "error"))));
+  }
+  if (options.entry_id && entries.empty()) {
+    co_return MakeError(StatusCode::kNotFound,
+                        "no node that answered has the quarantine entry '{}'", *options.entry_id);
+  }
+  co_return Json{{"entries", std::move(entries)}, {"unreachable_nodes", unreachable_nodes}};
+}
+
+// Adds the result of the job to entry.
+Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target, bool allows_foreign,
+                    Json& entry) {
+  const std::string entry_id = FormatCell(entry, "id");
+  Json body = {
+      {"node", FormatCell(entry, "node")}, {"id", entry_id}, {"job", GenerateJobId(runtime)}};
+  if (allows_foreign) body["allow_foreign"] = true;
+  StatusOr<Json> result = co_await PollJob(
+      runtime, client, std::move(target), body,
+      [](const Json& progress) { return IsTrue(progress, "finished"); },
+      [&](const Json& progress) {
+        return fmt::format("entry {}: {} rows so far", entry_id,
+                           GetCount(progress, "readable") + GetCount(progress, "inserted") +
+                               GetCount(progress, "duplicates"));
+      });
+  entry.update(result.value_or(Json{{"failure", GetMessage(result.status())}}));
+  entry.erase("job");
+  entry.erase("finished");
+}
+
+Task<StatusOr<Json>> ListEntries(Runtime& runtime, const QuarantineOptions& options) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
+  co_return co_await SelectEntries(*client, options);
+}
+
+Task<StatusOr<Json>> InspectEntries(Runtime& runtime, const QuarantineOptions& options) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
+  CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
+  for (Json& entry : report["entries"]) {
+    co_await SalvageEntry(runtime, *client, "/v1/quarantine/inspect", false, entry);
+  }
+  co_return report;
+}
+
+bool HasFailed(const Json& entry) { return entry.value("failure", Json()).is_string(); }
+
+Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& options) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
+  CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
+  // Entries with one id have the same bytes, so one copy suffices.
+  std::set<std::string> restored_ids;
+  for (Json& entry : std::exchange(report["entries"], Json::array())) {
+    if (restored_ids.contains(FormatCell(entry, "id"))) continue;
+    co_await SalvageEntry(runtime, *client, "/v1/quarantine/restore", options.allows_foreign,
+                          entry);
+    if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
+    report["entries"].push_back(entry);
+  }
+  for (const char* key : {"inserted", "duplicates", "unreadable"}) {
+    uint64_t sum = 0;
+    for (const Json& entry : report["entries"]) sum += GetCount(entry, key);
+    report[key] = sum;
+  }
+  co_return report;
+}
+
+Task<StatusOr<Json>> PurgeEntries(Runtime& runtime, const QuarantineOptions& options) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
+  CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
+  std::set<std::string> node_names;
+  for (const Json& entry : std::exchange(report["entries"], Json::array())) {
+    node_names.insert(FormatCell(entry, "node"));
+  }
+  Json body = options.entry_id ? Json{{"id", *options.entry_id}} : Json{{"all", true}};
+  for (const std::string& node_name : node_names) {
+    body["node"] = node_name;
+    CO_ASSIGN_OR_RETURN(const Json purged,
+                        co_await PostJson(*client, "/v1/quarantine/purge", body));
+    for (const Json& entry : GetArray(purged, "entries")) report["entries"].push_back(entry);
+  }
+  co_return report;
+}
+
+std::string FormatList(const Json& report) {
+  std::vector<TableRow> rows = {{"ID", "NODE", "SHARD", "REASON", "SIZE", "TIME"}};
+  for (const Json& entry : report.at("entries")) {
+    rows.push_back({FormatCell(entry, "id"), FormatCell(entry, "node"), FormatCell(entry, "shard"),
+                    FormatCell(entry, "reason"), FormatByteCount(GetCount(entry, "bytes")),
+                    FormatCell(entry, "time")});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatInspection(const Json& report) {
+  std::string text;
+  for (const Json& entry : report.at("entries")) {
+    std::vector<TableRow> rows;
+    for (const auto& [key, value] : entry.items()) {
+      if (!value.is_object()) {
+        rows.push_back({key, FormatCell(entry, key)});
+        continue;
+      }
+      for (const auto& member : value.items()) {
+        rows.push_back({key + '.' + member.key(), FormatCell(value, member.key())});
+      }
+    }
+    text += (text.empty() ? "" : "\n") + FormatTable(rows);
+  }
+  return text;
+}
+
+std::string FormatRestoration(const Json& report) {
+  return fmt::format("Inserted {} new events; {} were already stored, and {} were unreadable.\n",
+                     GetCount(report, "inserted"), GetCount(report, "duplicates"),
+                     GetCount(report, "unreadable"));
+}
+
+std::string FormatPurge(const Json& report) {
+  return fmt::format("{}Purged {} entries.\n", FormatList(report), report.at("entries").size());
+}
+
+StatusOr<Json> RunAndPrint(Operation operation, const QuarantineOptions& options,
+                           OutputFormat format, std::string (*format_text)(const Json&)) {
+  ASSIGN_OR_RETURN(Json report, RunTask(operation, options));
+  format == OutputFormat::kJson ? PrintJson(report) : PrintText(format_text(report));
+  return report;
+}
+
+// Fails unless the operation succeeded on every entry that options select.
+Status CheckCompleted(const StatusOr<Json>& report, const QuarantineOptions& options) {
+  RETURN_IF_ERROR(report.status());
+  std::string details;
+  size_t failure_count = 0;
+  for (const Json& entry : report->at("entries")) {
+    if (!HasFailed(entry)) continue;
+    ++failure_count;
+    details += EscapeText(FormatCell(entry, "node") + ": " + FormatCell(entry, "failure")) + '\n';
+  }
+  if (failure_count > 0) {
+    return AttachDetail(MakeError(StatusCode::kUnavailable, "{} of {} entries failed",
+                                  failure_count, report->at("entries").size()),
+                        details);
+  }
+  const size_t unreachable_count = report->at("unreachable_nodes").size();
+  if (options.entry_id || unreachable_count == 0) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "the entries of {} unreachable nodes were skipped",
+                   unreachable_count);
+}
+
+}  // namespace
+
+Status RunQuarantineList(const QuarantineOptions& options, OutputFormat format) {
+  return RunAndPrint(ListEntries, options, format, FormatList).status();
+}
+
+Status RunQuarantineInspect(const QuarantineOptions& options, OutputFormat format) {
+  return CheckCompleted(RunAndPrint(InspectEntries, options, format, FormatInspection), options);
+}
+
+Status RunQuarantineRestore(const QuarantineOptions& options, OutputFormat format) {
+  return CheckCompleted(RunAndPrint(RestoreEntries, options, format, FormatRestoration), options);
+}
+
+Status RunQuarantinePurge(const QuarantineOptions& options, OutputFormat format) {
+  if (!options.entry_id && !options.is_all) {
+    return MakeError(StatusCode::kInvalidArgument, "purge needs an entry ID, or --all");
+  }
+  return CheckCompleted(RunAndPrint(PurgeEntries, options, format, FormatPurge), options);
+}
+
+}  // namespace waybill

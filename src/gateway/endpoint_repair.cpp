@@ -1,0 +1,153 @@
+// The endpoints for verification and the quarantine. The gateway keeps no state for them: a job
+// lives on the nodes, and a request that repeats its id returns its progress.
+#include <nlohmann/json.hpp>
+
+#include "event/json_text.h"
+#include "gateway/cursor.h"
+#include "gateway/read_request.h"
+#include "gateway/repair_json.h"
+
+namespace waybill {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Below the default attempt timeout of the command line.
+constexpr Duration kCallTimeout = 8s;
+
+// Moves the members of the JSON body to call.parameters.
+Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names) {
+  JsonReader reader;
+  return ReadJsonBody(call, reader, flag_names, [&](std::string_view key, JsonValue& value) {
+    if (value.token != "true" && value.token != "false") return MakeTypeError("a boolean", value);
+    return call.parameters.AddValue(key, std::string(value.token));
+  });
+}
+
+StatusOr<std::string> GetRequiredValue(const EndpointCall& call, std::string_view name) {
+  if (const std::string* const value = call.parameters.FindValue(name)) return *value;
+  return MakeError(StatusCode::kInvalidArgument, "parameter \"{}\" is required", name);
+}
+
+StatusOr<uint64_t> GetJobId(const EndpointCall& call) {
+  const std::string* const text = call.parameters.FindValue("job");
+  if (text == nullptr) return call.runtime.random() | 1;
+  if (const uint64_t job_id = ParseHex64(*text).value_or(0); job_id != 0) return job_id;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "parameter \"job\" is {}; expected 16 hexadecimal digits, not all zero",
+                   QuoteText(*text));
+}
+
+StatusOr<const proto::Process*> FindNode(const Topology& topology, const std::string& name) {
+  const proto::Process* const node = topology.FindProcessByName(name);
+  if (node != nullptr && node->role() == proto::ROLE_NODE) return node;
+  return MakeError(StatusCode::kNotFound, "no storage node is named {}", QuoteText(name));
+}
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> CallNamedNode(EndpointCall& call, Method<Request, Response> method,
+                                       Request request) {
+  const SharedTopology topology = call.router.GetTopology();
+  CO_ASSIGN_OR_RETURN(const std::string name, GetRequiredValue(call, "node"));
+  CO_ASSIGN_OR_RETURN(const proto::Process* const node, FindNode(*topology, name));
+  auto response = co_await call.router.CallNode(method, *node, request, kCallTimeout);
+  CO_RETURN_IF_ERROR(AddContext(response.status(), "node " + QuoteText(name)));
+  co_return response;
+}
+
+EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
+  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"allow_foreign"}));
+  proto::SalvageRequest request;
+  CO_ASSIGN_OR_RETURN(*request.mutable_entry_id(), GetRequiredValue(call, "id"));
+  CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
+  CO_ASSIGN_OR_RETURN(const size_t allows_foreign,
+                      call.parameters.GetChoice("allow_foreign", {"false", "true"}));
+  request.set_job_id(job_id);
+  request.set_should_insert(should_insert);
+  request.set_allows_foreign(allows_foreign == 1);
+  CO_ASSIGN_OR_RETURN(const auto progress, co_await CallNamedNode(call, kSalvageMethod, request));
+  Json document = RenderSalvageProgress(request, progress);
+  if (should_insert) document["token"] = FormatToken(call.cluster_id, progress.token_index());
+  co_return MakeJsonResponse(document);
+}
+
+}  // namespace
+
+EndpointResult VerifyReplicas(EndpointCall& call) {
+  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));
+  CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
+  CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
+  const SharedTopology topology = call.router.GetTopology();
+  if (shard_id && topology->FindShard(*shard_id) == nullptr) {
+    co_return MakeError(StatusCode::kNotFound, "shard {} does not exist", *shard_id);
+  }
+
+  std::vector<ReplicaVerification> replicas;
+  std::vector<Task<StatusOr<proto::VerifyResponse>>> replies;
+  proto::VerifyRequest request;
+  request.set_job_id(job_id);
+  for (const proto::Shard& shard : topology->GetMessage().shards()) {
+    if (shard_id && shard.id() != *shard_id) continue;
+    request.set_shard_id(shard.id());
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      const proto::Process& node = *topology->FindProcess(replica.node_id());
+      replicas.push_back({shard.id(), node.name(), proto::VerifyResponse()});
+      replies.push_back(call.router.CallNode(kVerifyMethod, node, request, kCallTimeout));
+    }
+  }
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index].progress = co_await replies[index];
+  }
+  co_return MakeJsonResponse(RenderVerification(job_id, replicas));
+}
+
+EndpointResult ListQuarantine(EndpointCall& call) {
+  const SharedTopology topology = call.router.GetTopology();
+  const std::string* const node_name = call.parameters.FindValue("node");
+  if (node_name != nullptr) CO_RETURN_IF_ERROR(FindNode(*topology, *node_name).status());
+
+  std::vector<std::pair<std::string, Task<StatusOr<proto::ListQuarantineResponse>>>> replies;
+  for (const proto::Process& node : topology->GetMessage().processes()) {
+    if (node.role() != proto::ROLE_NODE || (node_name != nullptr && node.name() != *node_name)) {
+      continue;
+    }
+    replies.emplace_back(node.name(),
+                         call.router.CallNode(kListQuarantineMethod, node, {}, kCallTimeout));
+  }
+  Json entries = Json::array();
+  Json unreachable_nodes = Json::array();
+  for (auto& [name, reply] : replies) {
+    const auto response = co_await reply;
+    if (!response.ok()) {
+      unreachable_nodes.push_back({{"node", name}, {"error", GetMessage(response.status())}});
+      continue;
+    }
+    for (const auto& entry : response->entries()) entries.push_back(RenderEntry(name, entry));
+  }
+  co_return MakeJsonResponse(
+      {{"entries", std::move(entries)}, {"unreachable_nodes", std::move(unreachable_nodes)}});
+}
+
+EndpointResult InspectQuarantineEntry(EndpointCall& call) { return SalvageEntry(call, false); }
+
+EndpointResult RestoreQuarantinedRows(EndpointCall& call) { return SalvageEntry(call, true); }
+
+EndpointResult PurgeQuarantine(EndpointCall& call) {
+  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"all"}));
+  CO_ASSIGN_OR_RETURN(const size_t is_all, call.parameters.GetChoice("all", {"false", "true"}));
+  const std::string* const entry_id = call.parameters.FindValue("id");
+  if ((entry_id != nullptr) == (is_all == 1)) {
+    co_return MakeError(StatusCode::kInvalidArgument, R"(expected either "id" or "all": true)");
+  }
+  proto::PurgeQuarantineRequest request;
+  entry_id != nullptr ? request.set_entry_id(*entry_id) : request.set_is_all(true);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await CallNamedNode(call, kPurgeQuarantineMethod, request));
+  Json entries = Json::array();
+  for (const auto& entry : response.entries()) {
+    entries.push_back(RenderEntry(*call.parameters.FindValue("node"), entry));
+  }
+  co_return MakeJsonResponse({{"entries", std::move(entries)}});
+}
+
+}  // namespace waybill

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "repair/quarantine_restore.h"
+#include "replica/replica_set.h"
+
+namespace waybill {
+
+// Serves the operator's requests about one node's parts: verification and the quarantine.
+class RepairService {
+ public:
+  RepairService(ReplicaSet& replicas, RowWriter write_rows);
+
+  void AddMethods(RpcServer& server);
+  // Until this call, every request gets kUnavailable.
+  void Start(NodeContext& context) { context_ = &context; }
+
+ private:
+  struct SalvageJob {
+    proto::SalvageRequest request;
+    proto::SalvageResponse progress;
+    Signal finished;
+  };
+
+  Task<StatusOr<proto::VerifyResponse>> HandleVerify(proto::VerifyRequest request);
+  Task<StatusOr<proto::ListQuarantineResponse>> HandleList();
+  Task<StatusOr<proto::SalvageResponse>> HandleSalvage(proto::SalvageRequest request);
+  Task<StatusOr<proto::PurgeQuarantineResponse>> HandlePurge(proto::PurgeQuarantineRequest request);
+
+  Status CheckStarted() const;
+  Task<StatusOr<std::vector<QuarantineEntry>>> ListEntries();
+  StatusOr<std::shared_ptr<SalvageJob>> FindOrStartJob(const proto::SalvageRequest& request);
+  Task<> RunJob(std::shared_ptr<SalvageJob> job);
+  Task<Status> SalvageEntry(SalvageJob& job);
+
+  ReplicaSet& replicas_;
+  const RowWriter write_rows_;
+  NodeContext* context_ = nullptr;
+  std::deque<std::shared_ptr<SalvageJob>> jobs_;  // Oldest first.
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

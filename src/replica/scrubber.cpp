@@ -1,0 +1,331 @@
+#include "replica/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// An I/O error is damage only if it persists.
+constexpr int kMaxReadAttempts = 3;
+constexpr Duration kReadRetryDelay = 100ms;
+
+// The id of the verification that a replica starts after it has found damage.
+constexpr uint64_t kSweepJobId = 0;
+constexpr size_t kMaxVerifications = 8;
+constexpr int kMaxReportedFindings = 100;
+// A verification is idle for this multiple of its read time, so that it slows down on a busy disk.
+constexpr int kIdleTimeFactor = 3;
+constexpr Duration kFreshnessTimeout = 5s;
+constexpr Duration kHealPollInterval = 100ms;
+// How long healing may make no progress: with parts in transit, and with only unavailable ones.
+constexpr Duration kHealTimeout = 60s;
+constexpr Duration kUnavailableTimeout = 3s;
+constexpr Duration kQuarantineMoveTimeout = 5s;
+
+constexpr Duration kMinDirectoryCheckInterval = 5s;
+constexpr Duration kDirectoryCheckIntervalPerPart = 3ms;
+
+Duration ComputeReadTime(uint64_t byte_count, uint64_t bytes_per_second) {
+  return Duration(int64_t(1e9 * double(byte_count) / double(bytes_per_second)));
+}
+
+}  // namespace
+
+Scrubber::Scrubber(NodeContext& context, ShardState& state, PeerGroup& peers)
+    : context_(context), state_(state), peers_(peers) {}
+
+void Scrubber::Start() {
+  tasks_.Spawn(RunSuspectChecks());
+  tasks_.Spawn(RunVerificationChecks());
+  tasks_.Spawn(RunDirectoryChecks());
+  if (context_.options.scrub.bytes_per_second > 0) tasks_.Spawn(RunScrub());
+  if (state_.HasFoundCorruption()) StartSweep();
+}
+
+void Scrubber::ReportReadError(PartId id, const Status& error) {
+  if (!IsDamage(error) || !state_.FindStoredPart(id)) return;
+  peers_.MarkDegraded();
+  suspect_parts_.insert(id);
+  suspect_added_.NotifyAll();
+}
+
+// A report may be about a copy that has been replaced since, so it is not proof.
+Task<bool> Scrubber::CheckSuspectPart(PartId id) {
+  co_return (co_await CheckPart(id, ReadPath::kPageCache)).value_or(false);
+}
+
+Task<> Scrubber::RunSuspectChecks() {
+  while (true) {
+    while (suspect_parts_.empty()) co_await suspect_added_.Wait();
+    const PartId id = *suspect_parts_.rbegin();
+    co_await CheckSuspectPart(id);
+    suspect_parts_.erase(id);
+  }
+}
+
+Task<StatusOr<bool>> Scrubber::CheckPart(PartId id, ReadPath path) {
+  const auto stored = state_.FindStoredPart(id);
+  for (int attempt = 1; stored != nullptr; ++attempt) {
+    const Status status = co_await ReadPart(stored, path);
+    if (status.ok() || state_.FindStoredPart(id) != stored) break;
+    if (absl::IsDataLoss(status) || (IsDamage(status) && attempt == kMaxReadAttempts)) {
+      RecordDamage(id, status);
+      co_return true;
+    }
+    if (attempt == kMaxReadAttempts) co_return status;
+    co_await SleepFor(context_.runtime.clock, kReadRetryDelay);
+  }
+  co_return false;
+}
+
+Task<Status> Scrubber::ReadPart(std::shared_ptr<const StoredPart> stored, ReadPath path) {
+  if (path == ReadPath::kDisk) return context_.store.VerifyPartOnDisk(std::move(stored));
+  return RunOnWorker(context_.runtime.workers, Lane::kBackground, [part = stored->part] {
+    // The cached descriptor may be that of a damaged file which an intact one has replaced.
+    part->CloseFile();
+    return part->VerifyChecksums();
+  });
+}
+
+void Scrubber::RecordDamage(PartId id, const Status& error) {
+  const std::string detail(GetMessage(error));
+  state_.QuarantinePart(id, QuarantineReason::kCorrupt, detail);
+  peers_.MarkDegraded();
+  bool is_checking = false;
+  for (const auto& job : verifications_) {
+    proto::VerifyResponse& progress = job->progress;
+    if (progress.is_finished()) continue;
+    is_checking = true;
+    progress.set_damaged_part_count(progress.damaged_part_count() + 1);
+    if (progress.damaged_parts_size() == kMaxReportedFindings) continue;
+    proto::DamagedPart& part = *progress.add_damaged_parts();
+    ToProto(id, part.mutable_id());
+    part.set_detail(detail);
+  }
+  if (!is_checking) StartSweep();
+}
+
+// Finds what no read would: a file that was removed or truncated under a cached descriptor.
+Task<Status> Scrubber::CheckDirectory() {
+  CO_ASSIGN_OR_RETURN(const FileDifferences differences, co_await context_.store.CompareFiles());
+  for (const PartId id : differences.changed_parts) {
+    ReportReadError(id, absl::DataLossError("the file is missing or has changed its size"));
+  }
+  for (const StrayFile& file : differences.stray_files) {
+    context_.store.QuarantineStrayFile(file, ClassifyStrayFile(file));
+    for (const auto& job : verifications_) {
+      proto::VerifyResponse& progress = job->progress;
+      if (progress.is_finished() || progress.stray_files_size() == kMaxReportedFindings ||
+          std::ranges::count(progress.stray_files(), file.name) > 0) {
+        continue;
+      }
+      progress.add_stray_files(file.name);
+    }
+  }
+  co_return OkStatus();
+}
+
+QuarantineCause Scrubber::ClassifyStrayFile(const StrayFile& file) const {
+  const std::string prefix =
+      fmt::format("the file {} appeared while the node was running", file.name);
+  if (!file.description.ok()) {
+    return {.detail = fmt::format("{}: {}", prefix, file.description.status())};
+  }
+  const Topology& topology = *context_.topology;
+  const HashRange range = file.description->info.hash_range;
+  const proto::Shard& shard =
+      topology.GetMessage().shards(int(topology.GetShardIndex(range.first)));
+  if (file.description->cluster_id == topology.GetClusterId() &&
+      FromProto(shard.hash_range()).Contains(range) &&
+      std::ranges::count(shard.replicas(), context_.node_id, &proto::ReplicaAssignment::node_id) >
+          0) {
+    return {shard.id(), QuarantineReason::kUnknown, prefix};
+  }
+  return {.reason = QuarantineReason::kForeign,
+          .detail = fmt::format("{}: it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
+                                prefix, range.first, range.last, file.description->cluster_id)};
+}
+
+Task<proto::VerifyResponse> Scrubber::RunVerification(uint64_t job_id, TimePoint deadline) {
+  std::shared_ptr<Verification> job = FindVerification(job_id);
+  if (!job) job = StartVerification(job_id);
+  co_await job->finished.WaitUntil(context_.runtime.clock, deadline,
+                                   [&] { return job->progress.is_finished(); });
+  proto::VerifyResponse response = job->progress;
+  response.set_checked_part_count(response.part_count() - job->unchecked_parts.size());
+  for (proto::DamagedPart& part : *response.mutable_damaged_parts()) {
+    const PartId id = FromProto(part.id());
+    // A part that has left the manifest is healed once what replaced it is here.
+    part.set_is_healed(state_.GetIndex().FindPart(id) != nullptr
+                           ? !state_.GetIncompleteParts().contains(id)
+                           : response.is_finished() && response.missing_part_count() == 0);
+  }
+  co_return response;
+}
+
+std::shared_ptr<Scrubber::Verification> Scrubber::FindVerification(uint64_t job_id) const {
+  const auto job = std::ranges::find_if(
+      verifications_, [&](const auto& candidate) { return candidate->job_id == job_id; });
+  return job == verifications_.end() ? nullptr : *job;
+}
+
+std::shared_ptr<Scrubber::Verification> Scrubber::StartVerification(uint64_t job_id) {
+  if (verifications_.size() == kMaxVerifications) {
+    auto evicted = std::ranges::find_if(
+        verifications_, [](const auto& job) { return job->progress.is_finished(); });
+    if (evicted == verifications_.end()) evicted = verifications_.begin();
+    (*evicted)->unchecked_parts.clear();
+    (*evicted)->progress.set_error(
+        fmt::format("{} later verifications replaced this one", kMaxVerifications));
+    verifications_.erase(evicted);
+  }
+  const auto job = verifications_.emplace_back(std::make_shared<Verification>());
+  job->job_id = job_id;
+  // The parts that arrive later are verified by their transfer.
+  for (const auto& [id, part] : state_.GetIndex().GetParts()) {
+    job->unchecked_parts.insert(job->unchecked_parts.end(), id);
+  }
+  job->progress.set_part_count(job->unchecked_parts.size());
+  unchecked_parts_changed_.NotifyAll();
+  tasks_.Spawn(CompleteVerification(job));
+  return job;
+}
+
+void Scrubber::StartSweep() {
+  spdlog::info("shard {}: checking every part, because one was damaged", state_.GetShardId());
+  std::erase(verifications_, FindVerification(kSweepJobId));
+  StartVerification(kSweepJobId);
+}
+
+Task<> Scrubber::CompleteVerification(std::shared_ptr<Verification> job) {
+  const Status status = co_await CheckAndHeal(*job);
+  proto::VerifyResponse& progress = job->progress;
+  if (!status.ok()) progress.mutable_error()->assign(GetMessage(status));
+  progress.set_is_finished(true);
+  job->finished.NotifyAll();
+  spdlog::info("shard {}: verification {:016x} checked {} parts: {} damaged, {} missing",
+               state_.GetShardId(), job->job_id, progress.part_count(),
+               progress.damaged_part_count(), progress.missing_part_count());
+}
+
+Task<Status> Scrubber::CheckAndHeal(Verification& job) {
+  Clock& clock = context_.runtime.clock;
+  const TimePoint start_time = clock.GetTime();
+  Status status = co_await CheckDirectory();
+  while (!job.unchecked_parts.empty()) co_await unchecked_parts_changed_.Wait();
+  if (!co_await state_.GetChangeSignal().WaitUntil(clock, clock.GetTime() + kFreshnessTimeout, [&] {
+        return state_.GetFreshTime() >= start_time;
+      })) {
+    status.Update(
+        absl::UnavailableError("the replica cannot confirm that its manifest is current"));
+  }
+  status.Update(co_await WaitUntilHealed(state_.GetVersion(), job.progress));
+  if (!co_await context_.store.WaitForQuarantineMoves(clock.GetTime() + kQuarantineMoveTimeout)) {
+    status.Update(absl::UnavailableError("a file has not reached the quarantine; see the log"));
+  }
+  co_return status;
+}
+
+Task<Status> Scrubber::WaitUntilHealed(LogIndex version, proto::VerifyResponse& progress) {
+  size_t min_missing_count = std::numeric_limits<size_t>::max();
+  for (TimePoint progress_time;; co_await SleepFor(context_.runtime.clock, kHealPollInterval)) {
+    size_t missing_count = 0;
+    size_t unavailable_count = 0;
+    progress.clear_missing_parts();
+    for (const PartId id : state_.GetIncompleteParts()) {
+      const LivePart& part = *state_.GetIndex().FindPart(id);
+      if (part.entry.insert_versions.first > version) continue;
+      if (++missing_count <= kMaxReportedFindings) ToProto(id, progress.add_missing_parts());
+      if (part.is_unavailable) ++unavailable_count;
+    }
+    progress.set_missing_part_count(missing_count);
+    if (missing_count == 0) co_return OkStatus();
+    if (missing_count < min_missing_count) progress_time = context_.GetTime();
+    min_missing_count = std::min(min_missing_count, missing_count);
+    const Duration timeout =
+        unavailable_count == missing_count ? kUnavailableTimeout : kHealTimeout;
+    if (context_.GetTime() - progress_time >= timeout) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "{} parts are missing, of which no reachable replica can supply {}",
+                          missing_count, unavailable_count);
+    }
+  }
+}
+
+// One read serves every verification that had started before it. The newest parts go first, because
+// writes need them.
+Task<> Scrubber::RunVerificationChecks() {
+  while (true) {
+    const std::vector jobs(verifications_.begin(), verifications_.end());
+    const auto oldest_job =
+        std::ranges::find_if(jobs, [](const auto& job) { return !job->unchecked_parts.empty(); });
+    if (oldest_job == jobs.end()) {
+      co_await unchecked_parts_changed_.Wait();
+      continue;
+    }
+    const PartId id = *(*oldest_job)->unchecked_parts.rbegin();
+    const auto stored = state_.FindStoredPart(id);
+    const uint64_t byte_count = stored ? stored->part->GetInfo().byte_count : 0;
+    const TimePoint start_time = context_.GetTime();
+    const StatusOr<bool> is_damaged = co_await CheckPart(id, ReadPath::kDisk);
+    for (const auto& job : jobs) {
+      if (job->unchecked_parts.erase(id) == 0) continue;
+      job->progress.set_checked_byte_count(job->progress.checked_byte_count() + byte_count);
+      if (!is_damaged.ok()) {
+        job->progress.set_error(fmt::format("cannot check part {}: {}", id, is_damaged.status()));
+      }
+    }
+    unchecked_parts_changed_.NotifyAll();
+    if (!stored || is_damaged.value_or(false)) continue;
+    co_await SleepUntil(
+        context_.runtime.clock,
+        start_time +
+            std::max((1 + kIdleTimeFactor) * (context_.GetTime() - start_time),
+                     ComputeReadTime(byte_count, context_.options.scrub.verify_bytes_per_second)));
+  }
+}
+
+Task<> Scrubber::RunScrub() {
+  Clock& clock = context_.runtime.clock;
+  const ScrubOptions& options = context_.options.scrub;
+  const std::map<PartId, LivePart>& parts = state_.GetIndex().GetParts();
+  const auto get_part_interval = [&] {
+    return options.min_pass_duration / std::max<int64_t>(1, std::ssize(parts));
+  };
+  co_await SleepFor(clock, get_part_interval());
+  // A node that restarts more often than a pass takes must not always check the same parts.
+  PartId next_id;
+  if (!parts.empty()) {
+    next_id = std::next(parts.begin(), int64_t(context_.runtime.random() % parts.size()))->first;
+  }
+  // A pass descends, so that new parts, which have greater ids, cannot prolong it.
+  while (true) {
+    auto part = parts.lower_bound(next_id);
+    if (part == parts.begin()) part = parts.end();
+    uint64_t byte_count = 0;
+    if (!parts.empty()) {
+      next_id = (--part)->first;
+      byte_count = part->second.entry.part.byte_count;
+      const StatusOr<bool> is_damaged = co_await CheckPart(next_id, ReadPath::kDisk);
+      if (!is_damaged.ok()) spdlog::warn("cannot scrub part {}: {}", next_id, is_damaged.status());
+    }
+    co_await SleepFor(clock, std::max(get_part_interval(),
+                                      ComputeReadTime(byte_count, options.bytes_per_second)));
+  }
+}
+
+Task<> Scrubber::RunDirectoryChecks() {
+  while (true) {
+    const int64_t part_count = std::ssize(state_.GetIndex().GetParts());
+    co_await SleepFor(
+        context_.runtime.clock,
+        std::max(kMinDirectoryCheckInterval, kDirectoryCheckIntervalPerPart * part_count));
+    if (const Status status = co_await CheckDirectory(); !status.ok()) {
+      spdlog::warn("shard {}: cannot check the part files: {}", state_.GetShardId(), status);
+    }
+  }
+}
+
+}  // namespace waybill

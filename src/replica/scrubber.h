@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "proto/repair.pb.h"
+#include "replica/peer_group.h"
+
+namespace waybill {
+
+// Finds damaged local copies and quarantines them, after which the reconciler fetches them again.
+// It checks a part after a read error, every part for a verification, and all in the background.
+class Scrubber {
+ public:
+  Scrubber(NodeContext& context, ShardState& state, PeerGroup& peers);
+
+  void Start();
+
+  // If error may be damage, checks the local copy in the background.
+  void ReportReadError(PartId id, const Status& error);
+  // Checks the local copy as a read sees it. Returns whether it was damaged, and is now missing.
+  Task<bool> CheckSuspectPart(PartId id);
+
+  // Starts the verification job_id unless it is known. Returns its progress when it ends, or at
+  // deadline.
+  Task<proto::VerifyResponse> RunVerification(uint64_t job_id, TimePoint deadline);
+
+ private:
+  enum class ReadPath : uint8_t { kPageCache, kDisk };
+
+  struct Verification {
+    uint64_t job_id = 0;
+    std::set<PartId> unchecked_parts;
+    proto::VerifyResponse progress;
+    Signal finished;
+  };
+
+  // Fails only if the check was inconclusive. Returns true if it quarantined the part.
+  Task<StatusOr<bool>> CheckPart(PartId id, ReadPath path);
+  Task<Status> ReadPart(std::shared_ptr<const StoredPart> stored, ReadPath path);
+  void RecordDamage(PartId id, const Status& error);
+  Task<Status> CheckDirectory();
+  QuarantineCause ClassifyStrayFile(const StrayFile& file) const;
+
+  std::shared_ptr<Verification> FindVerification(uint64_t job_id) const;
+  std::shared_ptr<Verification> StartVerification(uint64_t job_id);
+  void StartSweep();
+  Task<> CompleteVerification(std::shared_ptr<Verification> job);
+  Task<Status> CheckAndHeal(Verification& job);
+  Task<Status> WaitUntilHealed(LogIndex version, proto::VerifyResponse& progress);
+
+  Task<> RunSuspectChecks();
+  Task<> RunVerificationChecks();
+  Task<> RunScrub();
+  Task<> RunDirectoryChecks();
+
+  NodeContext& context_;
+  ShardState& state_;
+  PeerGroup& peers_;
+
+  std::set<PartId> suspect_parts_;
+  Signal suspect_added_;
+  std::deque<std::shared_ptr<Verification>> verifications_;  // Oldest first.
+  Signal unchecked_parts_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

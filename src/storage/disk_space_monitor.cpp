@@ -1,0 +1,84 @@
+#include "storage/disk_space_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+
+namespace waybill {
+namespace {
+
+// Holds an insert merge.
+constexpr uint64_t kMinReserveBytes = 16 * kMiB;
+// Holds the largest merge, of eight parts of twice the target size, and the smaller ones beside it.
+constexpr uint64_t kMaxReserveBytes = 4096 * kMiB;
+constexpr uint64_t kStoredBytesPerReserveByte = 4;
+// This fraction of the reserve is left to journals, segments and the quarantine. It is also the
+// hysteresis.
+constexpr uint64_t kMarginDivisor = 8;
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kLowSpacePollInterval = 100ms;
+// More than all nodes of a machine write in kPollInterval.
+constexpr uint64_t kLowSpaceBytes = kMaxReserveBytes + 4096 * kMiB;
+
+}  // namespace
+
+DiskSpaceMonitor::DiskSpaceMonitor(Runtime& runtime, std::string directory,
+                                   const uint64_t& stored_bytes)
+    : runtime_(runtime), directory_(std::move(directory)), stored_bytes_(stored_bytes) {}
+
+uint64_t DiskSpaceMonitor::ComputeReserveBytes(uint64_t stored_bytes) {
+  return std::clamp(stored_bytes / kStoredBytesPerReserveByte, kMinReserveBytes, kMaxReserveBytes);
+}
+
+void DiskSpaceMonitor::StartPolling() { tasks_.Spawn(RunPolling()); }
+
+Status DiskSpaceMonitor::CheckNotFull() const {
+  if (!is_full_) return OkStatus();
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the disk is full: {} has {} bytes available, and {} are reserved for merges",
+                   directory_, available_bytes_, ComputeReserveBytes(stored_bytes_));
+}
+
+StatusOr<DiskSpaceMonitor::Reservation> DiskSpaceMonitor::ReserveBytes(uint64_t byte_count) {
+  const uint64_t used_bytes =
+      *reserved_bytes_ + ComputeReserveBytes(stored_bytes_) / kMarginDivisor;
+  if (byte_count > available_bytes_ - std::min(available_bytes_, used_bytes)) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the disk is full: {} has {} bytes available, too few for {} more", directory_,
+                     available_bytes_, byte_count);
+  }
+  *reserved_bytes_ += byte_count;
+  return Reservation(nullptr, [reserved_bytes = reserved_bytes_, byte_count](const void*) {
+    *reserved_bytes -= byte_count;
+  });
+}
+
+Task<> DiskSpaceMonitor::RunPolling() {
+  while (true) {
+    const StatusOr<uint64_t> available_bytes =
+        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                             [&file_system = runtime_.file_system, directory = directory_] {
+                               return file_system.GetAvailableBytes(directory);
+                             });
+    if (available_bytes.ok()) SetAvailableBytes(*available_bytes);
+    co_await SleepFor(runtime_.clock,
+                      available_bytes_ < kLowSpaceBytes ? kLowSpacePollInterval : kPollInterval);
+  }
+}
+
+void DiskSpaceMonitor::SetAvailableBytes(uint64_t available_bytes) {
+  available_bytes_ = available_bytes;
+  const uint64_t reserve_bytes = ComputeReserveBytes(stored_bytes_);
+  const bool was_full = is_full_;
+  is_full_ = available_bytes < reserve_bytes + (was_full ? reserve_bytes / kMarginDivisor : 0);
+  if (is_full_ && !was_full) spdlog::warn("refusing new insert parts: {}", CheckNotFull());
+  if (!is_full_ && was_full) {
+    spdlog::info("accepting insert parts again: {} has {} bytes available", directory_,
+                 available_bytes);
+  }
+}
+
+}  // namespace waybill

@@ -1,0 +1,116 @@
+// The methods of PartStore that compare the store with the disk, and purge the quarantine.
+#include <algorithm>
+
+#include "storage/layout.h"
+#include "storage/part_files.h"
+#include "storage/part_store.h"
+#include "storage/part_store_state.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kRecordRemovalTimeout = 4s;
+constexpr Duration kRecordRemovalPollInterval = 50ms;
+
+// Omits the files that no longer exist or cannot be opened now.
+std::vector<StrayFile> DescribeStrayFiles(FileSystem& file_system, const std::string& directory,
+                                          const std::vector<std::string>& names) {
+  std::vector<StrayFile> files;
+  for (const std::string& name : names) {
+    const std::string path = JoinPath(directory, name);
+    StatusOr<PartDescription> description = Part::DescribeFile(file_system, path);
+    if (file_system.OpenFile(path, OpenMode::kRead).ok()) {
+      files.push_back({name, ParsePartFileName(name).value_or(PartId{}), std::move(description)});
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+Task<Status> PartStore::VerifyPartOnDisk(std::shared_ptr<const StoredPart> part) {
+  const Entry* entry = FindCurrentEntry(static_cast<const PartState&>(*part));
+  if (entry == nullptr || !part->is_durable) co_return OkStatus();
+  if (!entry->memory_copy) {
+    co_return co_await RunOnWorker(runtime_.workers, Lane::kBackground, [file_part = part->part] {
+      return file_part->VerifyChecksums(OpenMode::kReadDirect);
+    });
+  }
+  const std::shared_ptr<MemoryCopy> copy = entry->memory_copy;
+  co_return co_await segments_->VerifyRecord(copy->segment_record, copy->part);
+}
+
+Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
+  const uint64_t listed_file_number = last_file_number_;
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files,
+                      co_await RunOnWorker(runtime_.workers, Lane::kBackground,
+                                           [&file_system = runtime_.file_system,
+                                            directory = files_->GetDirectory()] {
+                                             return file_system.ListDirectory(directory);
+                                           }));
+  absl::btree_map<PartId, uint64_t> file_sizes;
+  std::vector<std::string> stray_names;
+  for (const DirectoryEntry& file : files) {
+    if (file.is_directory) continue;
+    const PartId id = ParsePartFileName(file.name).value_or(PartId{});
+    file_sizes.emplace(id, file.size);
+    if (!IsExpectedFile(id)) stray_names.push_back(file.name);
+  }
+
+  FileDifferences differences;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.state->path.empty() || entry.file_number > listed_file_number) continue;
+    const auto file = file_sizes.find(id);
+    if (file == file_sizes.end() || file->second != entry.file_size) {
+      differences.changed_parts.push_back(id);
+    }
+  }
+  if (stray_names.empty()) co_return differences;
+  differences.stray_files = co_await RunOnWorker(
+      runtime_.workers, Lane::kBackground,
+      [&file_system = runtime_.file_system, directory = files_->GetDirectory(), stray_names] {
+        return DescribeStrayFiles(file_system, directory, stray_names);
+      });
+  std::erase_if(differences.stray_files,
+                [this](const StrayFile& file) { return IsExpectedFile(file.part_id); });
+  co_return differences;
+}
+
+bool PartStore::IsExpectedFile(PartId id) const {
+  return id != PartId{} &&
+         (entries_.contains(id) || files_->HasOperation(id) || files_->HasScheduledRemoval(id));
+}
+
+void PartStore::QuarantineStrayFile(const StrayFile& file, QuarantineCause cause) {
+  if (IsExpectedFile(file.part_id)) return;
+  StartMaintenance();
+  files_->ScheduleQuarantine({.part_id = file.part_id,
+                              .cause = std::move(cause),
+                              .directory = files_->GetDirectory(),
+                              .file_name = file.name});
+}
+
+Task<std::shared_ptr<const Part>> PartStore::FindQuarantinedCopy(PartInfo expected) {
+  return files_->FindQuarantinedCopy(expected);
+}
+
+Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entries) {
+  // A restart would quarantine a part again while a segment has a record of it.
+  const auto has_record = [&] {
+    return std::ranges::any_of(entries, [this](const QuarantineEntry& entry) {
+      return segments_->HasRecord(entry.record.part_id);
+    });
+  };
+  Clock& clock = runtime_.clock;
+  if (has_record()) {
+    segments_->RequestSeal();
+    early_spill_time_ = clock.GetTime() + kRecordRemovalPollInterval;
+  }
+  for (const TimePoint deadline = clock.GetTime() + kRecordRemovalTimeout;
+       has_record() && clock.GetTime() < deadline;) {
+    co_await SleepFor(clock, kRecordRemovalPollInterval);
+  }
+  co_return co_await files_->RemoveQuarantineEntries(std::move(entries));
+}
+
+}  // namespace waybill
