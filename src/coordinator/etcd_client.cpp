@@ -5,6 +5,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "common/bytes.h"
 #include "proto/etcd.pb.h"
@@ -109,8 +110,9 @@ class EtcdClient::CompletionQueue {
     attempt->context.AddMetadata("hasleader", "true");
     attempt->reader = stub.PrepareUnaryCall(&attempt->context, method, request, &queue_);
     attempt->reader->StartCall();
-    attempt->reader->Finish(&attempt->response, &attempt->status,
-                            new std::shared_ptr<Attempt>(attempt));
+    auto* const tag = new std::shared_ptr<Attempt>(attempt);
+    tag_count_.fetch_add(1, std::memory_order_release);
+    attempt->reader->Finish(&attempt->response, &attempt->status, tag);
   }
 
   // Blocks, and performs gRPC's socket I/O meanwhile. Returns null only after the shutdown.
@@ -118,11 +120,14 @@ class EtcdClient::CompletionQueue {
     void* tag = nullptr;
     bool is_ok = false;
     if (!queue_.Next(&tag, &is_ok)) return nullptr;
+    tag_count_.load(std::memory_order_acquire);
     return *std::unique_ptr<std::shared_ptr<Attempt>>(static_cast<std::shared_ptr<Attempt>*>(tag));
   }
 
  private:
   grpc::CompletionQueue queue_;
+  // Orders the creation of a tag before its use. So does queue_, but ThreadSanitizer cannot see it.
+  std::atomic<uint64_t> tag_count_ = 0;
 };
 
 // The attempts of one call. Destruction cancels those that still run.
