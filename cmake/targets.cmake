@@ -12,3 +12,10 @@ function(waybill_add_layer name)
   target_include_directories(waybill_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(waybill_${name} PUBLIC ${ARGN})
 endfunction()
+
+# A sanitizer build needs only the target sanitized_tests, and runs `ctest -L sanitized`.
+add_custom_target(sanitized_tests)
+function(waybill_run_with_sanitizers test executable)
+  add_dependencies(sanitized_tests ${executable})
+  set_tests_properties(${test} PROPERTIES LABELS sanitized)
+endfunction()

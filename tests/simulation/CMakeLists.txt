@@ -11,6 +11,11 @@ set(seed_arguments --seed 1 --seeds 1000)
 add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments})
 set_tests_properties(simulator_seeds PROPERTIES TIMEOUT 1800)
 
+if(WAYBILL_SANITIZERS)
+  add_test(NAME simulator_sanitized_seeds COMMAND waybill_simulator --seed 1 --seeds 30)
+  waybill_run_with_sanitizers(simulator_sanitized_seeds waybill_simulator)
+endif()
+
 add_executable(simulator_replay_test replay_test.cpp)
 target_link_libraries(simulator_replay_test PRIVATE waybill_simulated_cluster GTest::gtest_main)
 add_test(NAME simulator_replay_test COMMAND simulator_replay_test)

@@ -8,5 +8,6 @@ foreach(layer common runtime event part manifest storage rpc coordinator replica
       waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck)
     add_test(NAME ${layer}_test COMMAND ${layer}_test)
     set_tests_properties(${layer}_test PROPERTIES TIMEOUT 900)
+    waybill_run_with_sanitizers(${layer}_test ${layer}_test)
   endif()
 endforeach()

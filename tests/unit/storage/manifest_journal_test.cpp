@@ -58,6 +58,41 @@ std::string EncodeEdit(LogIndex version, JournalIdentity identity = kIdentity,
   return EncodeJournalEdit(identity, format_version, MakeEdit(version), MakePosition(version));
 }
 
+TEST(JournalFormatTest, SnapshotRoundTripsWithArbitraryValues) {
+  using Values = std::array<uint64_t, 6>;
+  EXPECT_TRUE(rc::check([](const Values& header, const std::map<uint64_t, Values>& live_parts,
+                           const std::set<uint64_t>& retired_serials) {
+    proto::ManifestSnapshot snapshot;
+    snapshot.set_version(header[0] | 1);
+    snapshot.set_head_version(header[1]);
+    ToProto(PartId{header[2], header[3]}, snapshot.mutable_head());
+    Manifest::EntryMap entries;
+    for (const auto& [serial, values] : live_parts) {
+      const ManifestEntry entry{.part = {.id = {1, serial},
+                                         .hash_range = {values[0], values[1]},
+                                         .time_range = {int64_t(values[2]), int64_t(values[3])},
+                                         .checksum = values[4]},
+                                .visible_range = {values[0], values[5]}};
+      ToProto(entries[entry.part.id] = entry, snapshot.add_entries());
+    }
+    std::vector<PartId> retired_parts;
+    retired_parts.reserve(retired_serials.size());
+    for (const uint64_t serial : retired_serials) retired_parts.push_back({2, serial});
+    const JournalIdentity identity{header[4], ShardId(header[5]), ReplicaId(header[0])};
+
+    const RecoveredJournal journal =
+        DecodeJournal(EncodeJournalSnapshot(identity, kTestFormats.metadata, Manifest(snapshot),
+                                            MakePosition(header[1]), retired_parts))
+            .value();
+    RC_ASSERT(journal.identity == identity && journal.position.index() == header[1]);
+    RC_ASSERT(journal.manifest.GetVersion() == snapshot.version());
+    RC_ASSERT(journal.manifest.GetHeadVersion() == header[1]);
+    RC_ASSERT(journal.manifest.GetHead() == (PartId{header[2], header[3]}));
+    RC_ASSERT(bool(journal.manifest.GetEntries() == entries));
+    RC_ASSERT(bool(journal.retired_parts == retired_parts));
+  }));
+}
+
 TEST(JournalFormatTest, DamageKeepsExactlyTheRecordsBeforeIt) {
   EXPECT_TRUE(rc::check([] {
     const auto first_version = *rc::gen::inRange<LogIndex>(0, 20);
