@@ -2,8 +2,10 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 #include <cstdlib>
 
@@ -17,6 +19,7 @@ namespace waybill {
 
 Status PrepareProcess(const std::string& log_level) {
   std::signal(SIGPIPE, SIG_IGN);
+  prctl(PR_SET_NAME, program_invocation_short_name);  // ReexecuteProcess leaves the name "exe".
   spdlog::set_default_logger(spdlog::stderr_logger_mt("waybill"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(log_level));
@@ -29,6 +32,13 @@ namespace {
 [[noreturn]] void ExitOnFatalError(const Status& error) {
   spdlog::critical("{}", error);
   std::_Exit(EXIT_FAILURE);
+}
+
+// The process keeps its id, so a supervisor sees no exit.
+[[noreturn]] void RestartOrExit(const Status& error) {
+  if (!absl::IsAborted(error)) ExitOnFatalError(error);
+  spdlog::warn("restarting: {}", error);
+  ExitOnFatalError(ReexecuteProcess());
 }
 
 template <typename Server>
@@ -62,7 +72,7 @@ Status RunNode(NodeConfig config) {
                options.rpc_advertised_address, options.http_url, options.data_directory);
 
   EventLoop loop;
-  Node node(loop.GetRuntime(), std::move(options), ExitOnFatalError);
+  Node node(loop.GetRuntime(), std::move(options), RestartOrExit);
   return ServeUntilTerminated(loop, node);
 }
 

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <vector>
 
 #include "common/bytes.h"
 
@@ -81,6 +82,18 @@ void ReserveStandardDescriptors() {
     // open returns the lowest free descriptor. Writes to it still fail, as if it were closed.
     if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
   }
+}
+
+Status ReexecuteProcess() {
+  ASSIGN_OR_RETURN(std::string command_line, ReadWholeFile("/proc/self/cmdline"));
+  std::vector<char*> arguments;
+  for (size_t offset = 0; offset < command_line.size();
+       offset += std::strlen(arguments.back()) + 1) {
+    arguments.push_back(&command_line[offset]);
+  }
+  arguments.push_back(nullptr);
+  execv("/proc/self/exe", arguments.data());
+  return MakeSystemError("execute", "/proc/self/exe");
 }
 
 Status RaiseDescriptorLimit() {

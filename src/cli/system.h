@@ -52,6 +52,9 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
 // Occupies each closed standard descriptor, so that no data file can receive a log line.
 void ReserveStandardDescriptors();
 
+// Replaces the process image with the same executable and arguments. Returns only on failure.
+Status ReexecuteProcess();
+
 // Raises the soft limit on open descriptors to the hard limit.
 Status RaiseDescriptorLimit();
 

@@ -21,6 +21,9 @@ using ReplicaId = uint64_t;
 using LogIndex = uint64_t;
 inline constexpr int kEpochShift = 48;
 
+constexpr uint64_t GetEpoch(LogIndex index) { return index >> kEpochShift; }
+constexpr LogIndex GetFirstIndex(uint64_t epoch) { return epoch << kEpochShift | 1; }
+
 enum class PartOrigin : uint8_t { kInsert, kMerge };
 
 // Unique because one process owns each (node, incarnation) pair and counts its parts.

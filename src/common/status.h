@@ -9,6 +9,8 @@
 //   kDataLoss            proven corruption, and nothing else
 //   kUnimplemented       a format or message version that this binary does not support
 //   kFailedPrecondition  an identity or log history mismatch
+//   kAlreadyExists       a recovery was requested, but the log is intact
+//   kAborted             a recovery has ended the node's epoch, so the process must start again
 //   kNotFound            the named object does not exist
 //   kCancelled           a ReadMode::kCachedOnly read would block
 //   kInternal            an I/O error

@@ -54,7 +54,11 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
 
 Task<> Appender::RunLoop() {
   Clock& clock = runtime_.clock;
-  while (follower_.GetStopStatus().ok()) {
+  while (!follower_.HasFatalError()) {
+    if (!follower_.GetStopStatus().ok()) {
+      CompleteWaiters(queue_, follower_.GetStopStatus());
+      unanswered_since_.reset();
+    }
     Status status;
     if (clock.GetTime() >= GetAppendTime()) {
       status = co_await CatchUpAndAppend();
@@ -65,7 +69,7 @@ Task<> Appender::RunLoop() {
       continue;
     }
     last_access_time_ = clock.GetTime();
-    if (status.ok() || !follower_.GetStopStatus().ok()) continue;
+    if (status.ok() || follower_.HasFatalError()) continue;
     if (last_log_error_.ok()) spdlog::warn("cannot access the log: {}", status);
     last_log_error_ = status;
     co_await SleepFor(clock, kRetryDelay);
@@ -81,7 +85,9 @@ TimePoint Appender::GetAppendTime() const {
 
 TimePoint Appender::GetPollTime() const {
   if (has_unread_records_) return last_access_time_;
-  if (!IsActive()) return last_access_time_ + kFollowerPollInterval;
+  if (!IsActive() || !follower_.GetStopStatus().ok()) {
+    return last_access_time_ + kFollowerPollInterval;
+  }
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }
 
@@ -159,7 +165,6 @@ Task<Status> Appender::AppendBatch() {
   has_unread_records_ = false;
   checkpoint_writer_.ConfirmAppend();
   follower_.ApplyAppendedRecord(record, checksum);
-  if (!builder.GetHistoryMismatch().ok()) follower_.Freeze(builder.GetHistoryMismatch());
   CompleteWaiters(batch_, follower_.GetStopStatus());
   co_return OkStatus();
 }

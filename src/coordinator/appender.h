@@ -24,8 +24,7 @@ enum class Urgency : uint8_t {
 // next record.
 using Command = absl::FunctionRef<bool(RecordBuilder&)>;
 
-// The only user of the log: appends one record at a time with all waiting commands, and follows
-// the log while there are none.
+// Appends one record at a time with all waiting commands, and follows the log while there are none.
 class Appender {
  public:
   Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower,

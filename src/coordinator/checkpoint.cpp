@@ -86,7 +86,9 @@ void CheckpointWriter::ConfirmAppend() {
 
 void CheckpointWriter::UpdateRound(const ClusterState& state) {
   const LogIndex completed_index = state.GetCheckpoint().index();
-  if (round_.index() > completed_index) return;
+  // A recovery has deleted the pages of an earlier epoch's round.
+  const bool is_in_epoch = GetEpoch(round_.index()) == GetEpoch(state.GetIndex());
+  if (is_in_epoch && round_.index() > completed_index) return;
   round_.Clear();
   if (state.GetIndex() - std::max(completed_index, kFirstLogIndex) < interval_records_) return;
   round_.set_index(state.GetIndex());
@@ -122,7 +124,8 @@ StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint,
   const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
   if (std::ranges::find(checkpoint.pages, root_key, &CheckpointPage::key) ==
       checkpoint.pages.end()) {
-    return ClusterState(retained_edits_per_shard);
+    const LogIndex first_index = GetFirstIndex(GetEpoch(checkpoint.head.index));
+    return ClusterState(retained_edits_per_shard, std::max(first_index, kFirstLogIndex));
   }
   ClusterStateLoader loader(retained_edits_per_shard);
   for (const CheckpointPage& encoded : checkpoint.pages) {

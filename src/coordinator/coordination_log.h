@@ -30,10 +30,11 @@ struct LogAppend {
   static constexpr size_t kMaxByteCount = 1 << 20;
 
   LogHead expected_head;
-  LogIndex index = 0;  // expected_head.index + 1, except for the first record of an empty log.
+  LogIndex index = 0;  // expected_head.index + 1, except for the first record of an epoch.
   std::string record;
   std::vector<CheckpointPage> pages;
-  LogIndex trim_before = 0;  // If not 0, the records with a lower index are deleted.
+  LogIndex trim_before = 0;              // If not 0, the records with a lower index are deleted.
+  bool should_delete_all_pages = false;  // Requires that pages is empty.
 };
 
 struct AppendResult {

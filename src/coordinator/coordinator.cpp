@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
@@ -22,10 +23,12 @@ class Coordinator::Implementation {
         rpc_(runtime, options_.probe),
         follower_(runtime, log, options_.retained_edits_per_shard,
                   {.on_topology_change = [this] { HandleTopologyChange(); },
+                   .on_divergence = [this] { recovery_handler_.StartFreeze(); },
                    .on_fatal_error = std::move(on_fatal_error)}),
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         handler_(runtime, follower_, dispatcher_),
+        recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 
   Status Start() {
@@ -44,6 +47,7 @@ class Coordinator::Implementation {
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
     AddMethod(kSyncMethod, &RequestHandler::HandleSync);
     AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
+    recovery_handler_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
     dispatcher_.Start();
@@ -83,20 +87,28 @@ class Coordinator::Implementation {
 
   Task<> RunRegistration(proto::Process process) {
     while (GetTopology() == nullptr) co_await topology_changed_.Wait();
-    const StatusOr<LogIndex> incarnation = co_await RegisterProcess(std::move(process));
-    if (!incarnation.ok()) {
-      follower_.StopWithFatalError(incarnation.status());
-      co_return;
+    Status status;
+    while (status.ok()) status = co_await RunIncarnation(process);
+    follower_.StopWithFatalError(status);
+  }
+
+  // Returns OK when a recovery has started a later epoch, in which the process is not registered.
+  Task<Status> RunIncarnation(proto::Process process) {
+    CO_ASSIGN_OR_RETURN(const LogIndex incarnation, co_await RegisterProcess(std::move(process)));
+    spdlog::info("registered as coordinator {:?} in incarnation {}", options_.name, incarnation);
+    while (GetEpoch(follower_.GetState().GetIndex()) <= GetEpoch(incarnation)) {
+      if (GetIncarnation(*GetTopology()) > incarnation) {
+        const proto::Process& successor = *GetTopology()->FindProcessByName(options_.name);
+        co_return MakeError(
+            StatusCode::kFailedPrecondition, "incarnation {} of coordinator {:?} was {}",
+            incarnation, options_.name,
+            successor.role() == proto::ROLE_REMOVED
+                ? "removed from the cluster"
+                : fmt::format("superseded by the process at {:?}", successor.rpc_address()));
+      }
+      co_await topology_changed_.Wait();
     }
-    spdlog::info("registered as coordinator {:?} in incarnation {}", options_.name, *incarnation);
-    while (GetIncarnation(*GetTopology()) <= *incarnation) co_await topology_changed_.Wait();
-    const proto::Process& successor = *GetTopology()->FindProcessByName(options_.name);
-    follower_.StopWithFatalError(
-        MakeError(StatusCode::kFailedPrecondition, "incarnation {} of coordinator {:?} was {}",
-                  *incarnation, options_.name,
-                  successor.role() == proto::ROLE_REMOVED
-                      ? "removed from the cluster"
-                      : fmt::format("superseded by the process at {:?}", successor.rpc_address())));
+    co_return OkStatus();
   }
 
   // Goes the way of any other request, so that a healthy appender keeps its role.
@@ -131,6 +143,7 @@ class Coordinator::Implementation {
   Appender appender_;
   Dispatcher dispatcher_;
   RequestHandler handler_;
+  RecoveryHandler recovery_handler_;
   RpcServer server_;
   TaskScope tasks_;
 };

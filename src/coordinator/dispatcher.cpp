@@ -61,8 +61,8 @@ Task<> Dispatcher::MonitorAppender() {
   proto::SyncRequest ping;
   ping.set_mode(proto::SYNC_MODE_REACH_INDEX);
   ping.set_topology_version(std::numeric_limits<LogIndex>::max());
-  while (follower_.GetStopStatus().ok()) {
-    if (HasRemoteAppender()) {
+  while (!follower_.HasFatalError()) {
+    if (HasRemoteAppender() && follower_.GetStopStatus().ok()) {
       const std::string address = state_.GetAppenderAddress();
       (co_await rpc_.Call(kSyncMethod, {address}, ping, kForwardTimeout)).IgnoreError();
     }

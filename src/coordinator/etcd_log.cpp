@@ -91,6 +91,9 @@ etcd::TxnRequest BuildTransaction(LogAppend append, LogHead new_head,
     page.value.empty() ? AddDelete(request, std::move(key))
                        : AddPut(request, std::move(key), std::move(page.value));
   }
+  if (append.should_delete_all_pages) {
+    AddDelete(request, std::string(kPagePrefix), MakePrefixEnd(kPagePrefix));
+  }
   if (append.trim_before != 0) {
     AddDelete(request, MakeRecordKey(0), MakeRecordKey(std::min(append.trim_before, append.index)));
   }

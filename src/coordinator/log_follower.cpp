@@ -7,8 +7,7 @@
 namespace waybill {
 namespace {
 
-constexpr std::string_view kFrozenMessage =
-    "commits are frozen because the coordinators' log has forked or regressed";
+constexpr std::string_view kFrozenMessage = "commits are frozen";
 
 Status ApplyRecords(ClusterState& state, const std::vector<StoredRecord>& records,
                     LogIndex last_index = std::numeric_limits<LogIndex>::max()) {
@@ -35,8 +34,10 @@ LogFollower::LogFollower(Runtime& runtime, CoordinationLog& log, size_t retained
 
 Task<StatusOr<bool>> LogFollower::ReadRecords() {
   if (needs_restore_) co_return co_await ContinueRestore();
+  const LogIndex first_index =
+      divergence_.ok() ? state_.GetNextIndex() : GetFirstIndex(GetEpoch(state_.GetIndex()) + 1);
   CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
-                      co_await log_.ReadRecords(state_.GetNextIndex()));
+                      co_await log_.ReadRecords(first_index));
   if (records.empty()) co_return false;
   if (records.front().index != state_.GetNextIndex()) {
     needs_restore_ = true;
@@ -77,24 +78,35 @@ Task<StatusOr<bool>> LogFollower::ContinueRestore() {
                           "record {} was trimmed while the checkpoint was being restored",
                           next_index);
     }
-    StopOnError(ApplyRecords(*restored_state_, records, restore_head_.index));
-    CO_RETURN_IF_ERROR(stop_status_);
+    if (const Status status = ApplyRecords(*restored_state_, records, restore_head_.index);
+        !status.ok()) {
+      restored_state_.reset();
+      // The log may have been replaced between the reads.
+      if (status.code() != StatusCode::kFailedPrecondition) StopWithFatalError(status);
+      co_return status;
+    }
   }
   if (restored_state_->GetIndex() == restore_head_.index) AdoptRestoredState();
   co_return true;
 }
 
 void LogFollower::AdoptRestoredState() {
-  AdvanceState([&]() -> Status {
-    RETURN_IF_ERROR(restored_state_->CheckPosition(state_.GetPosition()));
-    state_ = *std::move(restored_state_);
-    is_loaded_ = true;
-    needs_restore_ = false;
-    return OkStatus();
-  });
+  if (GetEpoch(restored_state_->GetIndex()) > GetEpoch(state_.GetIndex())) {
+    divergence_ = OkStatus();
+  } else {
+    StopOnError(restored_state_->CheckPosition(state_.GetPosition()));
+  }
+  if (divergence_.ok()) {
+    AdvanceState([&] {
+      state_ = *std::move(restored_state_);
+      is_loaded_ = true;
+      return OkStatus();
+    });
+    spdlog::info("restored the cluster state at record {}", state_.GetIndex());
+    CheckHead(restore_head_);
+  }
+  needs_restore_ = false;
   restored_state_.reset();
-  if (is_loaded_) CheckHead(restore_head_);
-  spdlog::info("restored the cluster state at record {}", state_.GetIndex());
 }
 
 void LogFollower::ApplyAppendedRecord(const proto::LogRecord& record, uint64_t checksum) {
@@ -102,11 +114,12 @@ void LogFollower::ApplyAppendedRecord(const proto::LogRecord& record, uint64_t c
 }
 
 void LogFollower::AdvanceState(absl::FunctionRef<Status()> change) {
-  if (!stop_status_.ok()) return;
+  if (has_fatal_error_ || !divergence_.ok()) return;
   const SharedTopology previous_topology = state_.GetTopology();
   const uint64_t previous_history_id = state_.GetHistoryId();
   StopOnError(change());
-  if (!stop_status_.ok()) return;
+  if (has_fatal_error_) return;
+  UpdateStopStatus();
   last_record_time_ = runtime_.clock.GetTime();
   if (state_.GetHistoryId() != previous_history_id) run_start_time_ = last_record_time_;
   if (state_.GetTopology() != previous_topology) callbacks_.on_topology_change();
@@ -114,31 +127,40 @@ void LogFollower::AdvanceState(absl::FunctionRef<Status()> change) {
 
 void LogFollower::CheckHead(LogHead head) {
   if (head.index > state_.GetIndex() || head == GetHead()) return;
-  Freeze(MakeError(StatusCode::kFailedPrecondition,
-                   "the head in etcd is record {} with checksum {:016x}, but this coordinator has "
-                   "applied record {} with checksum {:016x}",
-                   head.index, head.record_checksum, state_.GetIndex(),
-                   state_.GetRecordChecksum()));
+  MarkDiverged(
+      MakeError(StatusCode::kFailedPrecondition,
+                "the head in etcd is record {} with checksum {:016x}, but this coordinator has "
+                "applied record {} with checksum {:016x}",
+                head.index, head.record_checksum, state_.GetIndex(), state_.GetRecordChecksum()));
 }
 
 void LogFollower::StopOnError(const Status& status) {
   if (status.code() == StatusCode::kFailedPrecondition) {
-    Freeze(status);
+    MarkDiverged(status);
   } else if (!status.ok()) {
     StopWithFatalError(status);
   }
 }
 
-void LogFollower::Freeze(const Status& cause) {
-  if (!stop_status_.ok()) return;
-  stop_status_ = MakeError(StatusCode::kUnavailable,
-                           "{}: {}; restore etcd's latest data, then restart the coordinators",
-                           kFrozenMessage, cause);
-  spdlog::error("{}", stop_status_);
+void LogFollower::MarkDiverged(const Status& cause) {
+  if (has_fatal_error_ || !divergence_.ok()) return;
+  divergence_ = cause;
+  UpdateStopStatus();
+  callbacks_.on_divergence();
+}
+
+void LogFollower::UpdateStopStatus() {
+  const std::string reason =
+      divergence_.ok() ? state_.GetFreezeReason() : MakeFreezeReason(divergence_);
+  const Status status = reason.empty()
+                            ? OkStatus()
+                            : MakeError(StatusCode::kUnavailable, "{}: {}", kFrozenMessage, reason);
+  if (std::exchange(stop_status_, status) == status) return;
+  status.ok() ? spdlog::info("commits are no longer frozen") : spdlog::error("{}", status);
 }
 
 void LogFollower::StopWithFatalError(const Status& error) {
-  if (!stop_status_.ok()) return;
+  if (std::exchange(has_fatal_error_, true)) return;
   stop_status_ = MakeError(StatusCode::kUnavailable, "the coordinator is exiting: {}", error);
   callbacks_.on_fatal_error(error);
 }

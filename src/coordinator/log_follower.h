@@ -12,12 +12,13 @@ namespace waybill {
 // Whether status, possibly relayed by another coordinator, says that commits are frozen.
 bool IsFrozenError(const Status& status);
 
-// Keeps a ClusterState at a prefix of the log. The state only ever advances along one history.
-// At most one call that returns a Task may be in progress.
+// Keeps a ClusterState at a prefix of the log. Within an epoch, the state only advances along one
+// history. At most one call that returns a Task may be in progress.
 class LogFollower {
  public:
   struct Callbacks {
     std::function<void()> on_topology_change;
+    std::function<void()> on_divergence;
     // The log is corrupt, or needs a newer binary.
     std::function<void(Status)> on_fatal_error;
   };
@@ -37,12 +38,15 @@ class LogFollower {
   Task<StatusOr<bool>> ReadRecords();
   // Applies the record that this process has appended.
   void ApplyAppendedRecord(const proto::LogRecord& record, uint64_t checksum);
-  // Freezes if head, the result of a guarded write, contradicts the state.
+  // Diverges if head, the result of a guarded write, contradicts the state.
   void CheckHead(LogHead head);
 
-  // Both are permanent. The state stops advancing, and GetStopStatus becomes a retryable error.
-  void Freeze(const Status& cause);
+  // Why the log does not continue the state, or OK. The state then waits for a later epoch.
+  const Status& GetDivergence() const { return divergence_; }
+  // Permanent.
   void StopWithFatalError(const Status& error);
+  bool HasFatalError() const { return has_fatal_error_; }
+  // A retryable error after a fatal error, a divergence or a frozen record. Otherwise OK.
   const Status& GetStopStatus() const { return stop_status_; }
 
  private:
@@ -52,6 +56,8 @@ class LogFollower {
   // Runs change, which advances the state, and then announces what has changed.
   void AdvanceState(absl::FunctionRef<Status()> change);
   void StopOnError(const Status& status);
+  void MarkDiverged(const Status& cause);
+  void UpdateStopStatus();
 
   Runtime& runtime_;
   CoordinationLog& log_;
@@ -65,6 +71,8 @@ class LogFollower {
   size_t max_read_record_count_ = 1;
   TimePoint last_record_time_;
   TimePoint run_start_time_;
+  Status divergence_;
+  bool has_fatal_error_ = false;
   Status stop_status_;
 };
 

@@ -27,6 +27,8 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.reports = request.reports();
   heartbeat.disk = request.disk();
   heartbeat.sent_request_count = request.sent_request_count();
+  // The refused process was not the one that has this name.
+  halt_reasons_.erase(process.id());
 }
 
 void NodeTracker::SetHaltReason(const proto::Process& process, std::string reason) {

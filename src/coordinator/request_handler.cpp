@@ -112,7 +112,8 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   if (forwarded) co_return *std::move(forwarded);
 
   CO_ASSIGN_OR_RETURN(const proto::CommitOutcome outcome, *decision);
-  CO_RETURN_IF_ERROR(co_await AdmitUpdate(state_.GetUpdateSize(request.cursor())));
+  CO_RETURN_IF_ERROR(
+      co_await AdmitUpdate(request.sender(), state_.GetUpdateSize(request.cursor())));
   proto::CommitResponse response;
   FillHeader(response.mutable_header());
   response.set_outcome(outcome);
@@ -131,9 +132,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
     node_tracker_.RecordHeartbeat(*sender, request);
   }
   const auto command = [&](RecordBuilder& builder) {
-    for (const proto::ShardCursor& cursor : request.cursors()) {
-      builder.CheckCursor(cursor, request.sender().node_id()).IgnoreError();
-    }
+    builder.AddSync(request);
     return true;
   };
   const Urgency urgency = is_periodic ? Urgency::kDelayable : Urgency::kImmediate;
@@ -163,7 +162,8 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
   }
   proto::ClusterStatusResponse response = node_tracker_.MakeStatus(state_);
   FillHeader(response.mutable_header());
-  if (is_frozen) response.set_freeze_reason(std::string(GetMessage(status)));
+  (is_frozen ? response.mutable_freeze_reason() : response.mutable_coordinator_error())
+      ->assign(GetMessage(status));
   co_return response;
 }
 
@@ -176,7 +176,9 @@ Status RequestHandler::CheckLoaded() const {
 Status RequestHandler::CheckInitialized() const {
   RETURN_IF_ERROR(CheckLoaded());
   if (state_.IsInitialized()) return OkStatus();
-  return absl::UnavailableError("the cluster is not initialized; run `waybill init`");
+  return absl::UnavailableError(
+      "the cluster is not initialized: the coordinators' log is empty; run `waybill init` for a "
+      "new cluster, or `waybill recover` if etcd has lost its data");
 }
 
 const proto::Process* RequestHandler::FindSender(const proto::Incarnation& sender) const {
@@ -214,7 +216,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
     is_included.push_back(total_size < kMaxSyncUpdateSize || size == 0);
     if (is_included.back()) total_size += size;
   }
-  CO_RETURN_IF_ERROR(co_await AdmitUpdate(total_size));
+  CO_RETURN_IF_ERROR(co_await AdmitUpdate(request.sender(), total_size));
 
   proto::SyncResponse response;
   FillHeader(response.mutable_header());
@@ -232,10 +234,20 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   co_return response;
 }
 
-Task<Status> RequestHandler::AdmitUpdate(size_t update_size) {
-  CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+Task<Status> RequestHandler::AdmitUpdate(const proto::Incarnation& sender, size_t update_size) {
+  CO_RETURN_IF_ERROR(CheckCanUpdate(sender));
   CO_RETURN_IF_ERROR(co_await update_pacer_.AdmitUpdate(update_size));
-  co_return follower_.GetStopStatus();
+  co_return CheckCanUpdate(sender);
+}
+
+// A running replica would delete the parts that the manifest of a later epoch lacks.
+Status RequestHandler::CheckCanUpdate(const proto::Incarnation& sender) const {
+  RETURN_IF_ERROR(follower_.GetStopStatus());
+  const uint64_t sender_epoch = GetEpoch(sender.incarnation());
+  if (sender_epoch == 0 || sender_epoch >= GetEpoch(state_.GetIndex())) return OkStatus();
+  return MakeError(StatusCode::kAborted,
+                   "the node registered in epoch {}, but a recovery has started epoch {}",
+                   sender_epoch, GetEpoch(state_.GetIndex()));
 }
 
 // A follower names the appender too, so that its callers' next commit is not forwarded.

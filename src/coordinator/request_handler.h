@@ -30,7 +30,8 @@ class RequestHandler {
   bool CanAnswerWithoutWrite(const proto::SyncRequest& request) const;
   Task<StatusOr<proto::SyncResponse>> MakeSyncResponse(const proto::SyncRequest& request,
                                                        bool is_current);
-  Task<Status> AdmitUpdate(size_t update_size);
+  Task<Status> AdmitUpdate(const proto::Incarnation& sender, size_t update_size);
+  Status CheckCanUpdate(const proto::Incarnation& sender) const;
   void FillHeader(proto::CoordinatorResponseHeader* header) const;
 
   Runtime& runtime_;

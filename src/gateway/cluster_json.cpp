@@ -6,11 +6,20 @@
 
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
+#include "manifest/topology.h"
 
 namespace waybill {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+bool CanCommit(const proto::ClusterStatusResponse& status) {
+  return status.freeze_reason().empty() && status.coordinator_error().empty();
+}
+
+const char* GetDownState(const proto::NodeStatus& node) {
+  return node.halt_reason().empty() ? "down" : "halted";
+}
 
 // Finds messages by id. An unknown id gives the default message.
 template <typename Message>
@@ -48,7 +57,7 @@ class StatusRenderer {
                     {"rpc_address", MakeOptionalText(process.rpc_address())}};
       if (role == proto::ROLE_NODE) {
         const proto::NodeStatus& node = nodes_.FindMessage(process.id());
-        entry["state"] = node.is_up() ? "up" : "down";
+        entry["state"] = node.is_up() ? "up" : GetDownState(node);
         entry["http_url"] = MakeOptionalText(process.http_url());
         entry["halt_reason"] = MakeOptionalText(node.halt_reason());
         entry["disk_full"] = node.disk().is_full();
@@ -67,8 +76,12 @@ class StatusRenderer {
 
   Json RenderShard(const proto::Shard& shard) const {
     Json replicas = Json::array();
+    Json restoring_nodes = Json::array();
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       replicas.push_back(RenderReplica(shard.id(), replica.node_id()));
+      if (IsRestoringReplica(shard, replica.replica_id())) {
+        restoring_nodes.push_back(replicas.back().at("node"));
+      }
     }
     size_t ready_count = 0;
     for (int index = 0; index < shard.replicas_size(); ++index) {
@@ -83,7 +96,8 @@ class StatusRenderer {
             {"part_count", totals.part_count()},
             {"row_count", totals.row_count()},
             {"bytes", totals.byte_count()},
-            {"writable", HasWriteQuorum(ready_count) && status_.freeze_reason().empty()},
+            {"writable", HasWriteQuorum(ready_count) && CanCommit(status_)},
+            {"restoring", std::move(restoring_nodes)},
             {"writer", MakeOptionalText(processes_.FindMessage(totals.writer_node_id()).name())},
             {"replicas", std::move(replicas)}};
   }
@@ -97,7 +111,6 @@ class StatusRenderer {
         MessageIndex<proto::ReplicaReport>(node.reports(), &proto::ReplicaReport::shard_id)
             .FindMessage(shard_id);
     const char* const up_state = report.is_caught_up() ? "ready" : "catching_up";
-    const char* const down_state = node.halt_reason().empty() ? "down" : "halted";
     // The entries that belong to no shard count toward the node's first replica.
     const bool is_first = !node.reports().empty() && &node.reports(0) == &report;
     const uint64_t unowned_count = is_first ? node.disk().unowned_entry_count() : 0;
@@ -106,7 +119,7 @@ class StatusRenderer {
       unavailable_parts.push_back(FormatPartId(FromProto(id)));
     }
     return {{"node", processes_.FindMessage(node_id).name()},
-            {"state", node.is_up() ? up_state : down_state},
+            {"state", node.is_up() ? up_state : GetDownState(node)},
             {"missing_parts", report.missing_part_count()},
             {"quarantined_parts", report.quarantined_part_count() + unowned_count},
             {"unavailable_parts", std::move(unavailable_parts)}};
@@ -127,7 +140,8 @@ Json MakeOptionalText(const std::string& text) { return text.empty() ? Json() : 
 Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
   const StatusRenderer renderer(status);
   Json shards = Json::array();
-  bool is_healthy = status.freeze_reason().empty() && !status.topology().shards().empty();
+  bool is_healthy = CanCommit(status) && !status.topology().shards().empty() &&
+                    !HasRestoringReplicas(status.topology());
   for (const proto::Shard& shard : status.topology().shards()) {
     shards.push_back(renderer.RenderShard(shard));
     for (const Json& replica : shards.back().at("replicas")) {
@@ -138,6 +152,7 @@ Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
           {"cluster_version", status.topology().cluster_version()},
           {"healthy", is_healthy},
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},
+          {"coordinator_error", MakeOptionalText(status.coordinator_error())},
           {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
           {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},
           {"shards", std::move(shards)},

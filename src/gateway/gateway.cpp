@@ -152,10 +152,13 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
     co_return MakeErrorResponse(status);
   }
   if (route->handler == nullptr) co_return AnswerProbe(path);
-  if (const Status status = CheckTopology(topology_); !status.ok()) {
-    co_return MakeErrorResponse(status);
+  // The cluster status explains why a node cannot register, so it must not need a registration.
+  if (route->handler != DescribeCluster) {
+    if (const Status status = CheckTopology(topology_); !status.ok()) {
+      co_return MakeErrorResponse(status);
+    }
+    call.cluster_id = topology_->GetClusterId();
   }
-  call.cluster_id = topology_->GetClusterId();
   StatusOr<ServerResponse> response = co_await route->handler(call);
   co_return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
 }

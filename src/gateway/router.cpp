@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "gateway/direct_status.h"
+
 namespace waybill {
 namespace {
 
@@ -42,6 +44,10 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
 Router::~Router() = default;
 
 void Router::SetLocalNodeId(NodeId node_id) { reader_.SetLocalNodeId(node_id); }
+
+void Router::SetStoredTopology(const proto::Topology& topology) {
+  stored_topology_ = std::make_shared<const Topology>(topology);
+}
 
 Task<WriteResult> Router::WriteRows(std::string rows) { return writer_.WriteRows(std::move(rows)); }
 
@@ -132,7 +138,10 @@ Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportReques
 }
 
 Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus() {
-  return coordinators_.Call(kClusterStatusMethod, proto::ClusterStatusRequest());
+  auto response = co_await coordinators_.Call(kClusterStatusMethod, proto::ClusterStatusRequest());
+  const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
+  if (response.ok() || !CheckTopology(topology).ok()) co_return response;
+  co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());
 }
 
 Task<StatusOr<proto::ListPartsResponse>> Router::ListParts(ShardId shard_id,

@@ -22,6 +22,8 @@ class Router {
 
   // Makes reads prefer the replicas of this node.
   void SetLocalNodeId(NodeId node_id);
+  // Lets GetClusterStatus find the nodes before this one has registered.
+  void SetStoredTopology(const proto::Topology& topology);
 
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows);
@@ -34,6 +36,7 @@ class Router {
   // ExportResponse::next until it is absent.
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request);
 
+  // Asks the nodes if no coordinator answers.
   Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus();
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
@@ -59,6 +62,7 @@ class Router {
   RpcClient& rpc_;
   CoordinatorClient& coordinators_;
   const SharedTopology& topology_;
+  SharedTopology stored_topology_;
   WriteRouter writer_;
   ReplicaReader reader_;
 };

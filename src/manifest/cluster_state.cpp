@@ -15,6 +15,7 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
   index_ = record.index();
   record_checksum_ = checksum;
   appender_address_ = record.appender_address();
+  freeze_reason_ = record.freeze_reason();
   first_retained_index_ = record.first_retained_index();
 
   if (history_.empty() || record.history_id() != GetHistoryId()) {
@@ -29,6 +30,7 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
     }
   }
   if (!record.processes().empty()) ApplyProcesses(record);
+  if (!record.restored_replica_ids().empty()) ApplyRestoredReplicas(record);
   for (const proto::ShardEffect& effect : record.shards()) {
     RETURN_IF_ERROR(ApplyShardEffect(effect, is_replay));
   }
@@ -95,6 +97,19 @@ void ClusterState::ApplyProcesses(const proto::LogRecord& record) {
     }
     processes[index] = process;
     MarkPage({proto::PAGE_KIND_PROCESSES, 0, process.id() / kProcessesPerPage});
+  }
+  MarkPage({proto::PAGE_KIND_TOPOLOGY});
+  topology_ = std::make_shared<Topology>(std::move(message));
+}
+
+void ClusterState::ApplyRestoredReplicas(const proto::LogRecord& record) {
+  proto::Topology message = topology_->GetMessage();
+  message.set_version(index_);
+  for (proto::Shard& shard : *message.mutable_shards()) {
+    auto& ids = *shard.mutable_restoring_replica_ids();
+    for (const ReplicaId id : record.restored_replica_ids()) {
+      ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
+    }
   }
   MarkPage({proto::PAGE_KIND_TOPOLOGY});
   topology_ = std::make_shared<Topology>(std::move(message));

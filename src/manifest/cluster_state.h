@@ -19,9 +19,9 @@ class ClusterState {
   static constexpr uint32_t kProcessesPerPage = 128;
   static constexpr uint32_t kHistoryRunsPerPage = 1024;
 
-  // The state of an empty log.
-  explicit ClusterState(size_t retained_edits_per_shard = 0)
-      : retained_edits_per_shard_(retained_edits_per_shard) {}
+  // The state of an empty log, whose first record will have first_index.
+  explicit ClusterState(size_t retained_edits_per_shard = 0, LogIndex first_index = kFirstLogIndex)
+      : retained_edits_per_shard_(retained_edits_per_shard), first_index_(first_index) {}
 
   // Decodes and applies the next record. Fails with kFailedPrecondition, changing nothing, if the
   // record does not follow the last one. After any other error the state must not be used.
@@ -41,9 +41,10 @@ class ClusterState {
   const std::string& GetAppenderAddress() const { return appender_address_; }
   LogIndex GetFirstRetainedIndex() const { return first_retained_index_; }
   uint64_t GetEntryDigest() const { return entry_digest_; }
+  const std::string& GetFreezeReason() const { return freeze_reason_; }
   proto::LogPosition GetPosition() const;
 
-  LogIndex GetNextIndex() const { return index_ == 0 ? kFirstLogIndex : index_ + 1; }
+  LogIndex GetNextIndex() const { return index_ == 0 ? first_index_ : index_ + 1; }
   size_t GetHistoryRunCount() const { return history_.size(); }
 
   // Null until the cluster is initialized.
@@ -79,13 +80,16 @@ class ClusterState {
   Status CheckSuccession(const proto::LogRecord& record) const;
   Status SetTopology(proto::Topology message);
   void ApplyProcesses(const proto::LogRecord& record);
+  void ApplyRestoredReplicas(const proto::LogRecord& record);
   Status ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay);
   void MarkPage(PageId id) { page_change_indexes_[id] = index_; }
 
   size_t retained_edits_per_shard_;
+  LogIndex first_index_;
   LogIndex index_ = 0;
   uint64_t record_checksum_ = 0;
   std::string appender_address_;
+  std::string freeze_reason_;
   LogIndex first_retained_index_ = 0;
   uint64_t entry_digest_ = 0;
   LogIndex restore_index_ = 0;

@@ -13,6 +13,13 @@ StatusOr<proto::LogRecord> DecodeRecord(std::string_view bytes) {
   return record;
 }
 
+std::string MakeFreezeReason(const Status& cause) {
+  return fmt::format(
+      "the coordinators' log was erased, has regressed or has forked ({}); nothing is deleted; run "
+      "`waybill recover` to rebuild it from the replicas",
+      cause);
+}
+
 Status CheckLogFormat(uint32_t format_version) {
   if (format_version == 0) return absl::DataLossError("a log record or page has no format version");
   if (format_version > kMaxReadableFormats.log_record) {

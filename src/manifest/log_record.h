@@ -11,7 +11,7 @@
 
 namespace waybill {
 
-inline constexpr LogIndex kFirstLogIndex = LogIndex{1} << kEpochShift | 1;
+inline constexpr LogIndex kFirstLogIndex = GetFirstIndex(1);
 
 struct PageId {
   proto::PageKind kind = proto::PAGE_KIND_ROOT;
@@ -21,11 +21,19 @@ struct PageId {
   auto operator<=>(const PageId&) const = default;
 };
 
+// The head that the first record of an epoch, at index, gives to a shard.
+inline PartId MakeInitialHead(LogIndex index, ShardId shard_id) {
+  return PartId::Make(0, index, shard_id, PartOrigin::kInsert);
+}
+
 // A term of LogRecord::entry_digest. It also selects the entry's checkpoint page.
 inline uint64_t HashPartId(PartId id) { return ComputeChecksum(GetValueBytes(id)); }
 
 // Fails with kDataLoss or kUnimplemented.
 StatusOr<proto::LogRecord> DecodeRecord(std::string_view bytes);
+
+// The LogRecord::freeze_reason for cause, the proof of a fork or a regression.
+std::string MakeFreezeReason(const Status& cause);
 
 // Checks the format_version of a record or page.
 Status CheckLogFormat(uint32_t format_version);

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxEditHeaderSize = 80;
 constexpr size_t kMaxEntrySize = 176;
 constexpr size_t kMaxPartIdSize = 24;
+constexpr size_t kMaxReplicaIdSize = 16;
 constexpr size_t kMaxProcessSize = 5 * kMaxProcessTextSize + 80;
 
 constexpr size_t GetMaxCommitSize(size_t added_count, size_t input_count) {
@@ -59,8 +60,7 @@ void RecordBuilder::AddInitialTopology(const proto::Topology& topology) {
   if (CanFinish()) return;
   *record_.mutable_initial_topology() = topology;
   for (const proto::Shard& shard : topology.shards()) {
-    ToProto(PartId::Make(0, index_, shard.id(), PartOrigin::kInsert),
-            GetEdit(shard.id(), 0).mutable_head());
+    ToProto(MakeInitialHead(index_, shard.id()), GetEdit(shard.id(), 0).mutable_head());
   }
 }
 
@@ -164,13 +164,41 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   return proto::COMMIT_OUTCOME_COMMITTED;
 }
 
-Status RecordBuilder::CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id) {
-  const Status status = state_.CheckCursor(cursor);
-  if (!status.ok()) {
-    history_mismatch_.Update(AddContext(
-        status, fmt::format("node {} has seen a record that is not in the log", sender_id)));
+void RecordBuilder::AddSync(const proto::SyncRequest& request) {
+  const proto::Incarnation& sender = request.sender();
+  for (const proto::ShardCursor& cursor : request.cursors()) {
+    CheckCursor(cursor, sender.node_id()).IgnoreError();
   }
+  // The only evidence of a node that has registered, but has not yet received a manifest.
+  if (sender.incarnation() > state_.GetIndex()) {
+    AddHistoryMismatch(
+        MakeError(StatusCode::kFailedPrecondition, "incarnation {} is beyond the log's head {}",
+                  sender.incarnation(), state_.GetIndex()),
+        sender.node_id());
+  }
+  for (const proto::ReplicaReport& report : request.reports()) {
+    if (!report.has_restored_quarantine()) continue;
+    const proto::Shard* shard = state_.GetTopology()->FindShard(report.shard_id());
+    const auto* replica = shard == nullptr ? nullptr : FindAssignment(*shard, sender.node_id());
+    // A report that does not fit is repeated with the next sync.
+    if (replica != nullptr && IsRestoringReplica(*shard, replica->replica_id()) &&
+        IsCurrent(sender.node_id(), sender.incarnation()) && ReserveBytes(kMaxReplicaIdSize)) {
+      record_.add_restored_replica_ids(replica->replica_id());
+    }
+  }
+}
+
+Status RecordBuilder::CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id) {
+  // A recovery has replaced that history.
+  if (GetEpoch(cursor.position().index()) < GetEpoch(index_)) return OkStatus();
+  const Status status = state_.CheckCursor(cursor);
+  if (!status.ok()) AddHistoryMismatch(status, sender_id);
   return status;
+}
+
+void RecordBuilder::AddHistoryMismatch(const Status& mismatch, NodeId sender_id) {
+  history_mismatch_.Update(AddContext(
+      mismatch, fmt::format("node {} has seen a record that is not in the log", sender_id)));
 }
 
 bool RecordBuilder::ReserveBytes(size_t byte_count) {
@@ -234,6 +262,7 @@ proto::LogRecord RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonce
     record_.Clear();
     edits_.clear();
     entry_digest_change_ = 0;
+    record_.set_freeze_reason(MakeFreezeReason(history_mismatch_));
   }
   const proto::Topology& topology =
       state_.IsInitialized() ? state_.GetTopology()->GetMessage() : record_.initial_topology();

@@ -35,10 +35,10 @@ class RecordBuilder {
   // The value is false if the coordinator is removed already.
   Decision<bool> AddCoordinatorRemoval(const proto::RemoveCoordinatorRequest& request);
   Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
+  // Checks what the sender has seen, and records the replicas that have restored their quarantine.
+  void AddSync(const proto::SyncRequest& request);
 
-  // Checks cursor against the state's history, and remembers the first mismatch.
-  Status CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id);
-  // If not OK, the record has no effects, and appending it proves a fork or a regression.
+  // If not OK, the record has no effects, and freezes the log.
   const Status& GetHistoryMismatch() const { return history_mismatch_; }
 
   // False if there is no cluster that the record could belong to.
@@ -47,6 +47,9 @@ class RecordBuilder {
                                 const std::string& appender_address);
 
  private:
+  // Checks cursor against the state's history, and remembers the first mismatch.
+  Status CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id);
+  void AddHistoryMismatch(const Status& mismatch, NodeId sender_id);
   bool ReserveBytes(size_t byte_count);
   bool IsCurrent(NodeId node_id, LogIndex incarnation) const;
   size_t CountHolders(const proto::CommitRequest& request, const proto::Shard& shard) const;

@@ -18,6 +18,23 @@ Status MakeProcessIdError(const Topology& topology, const proto::Process& proces
       process.name(), named ? fmt::format("has id {}", named->id()) : "is not in this cluster");
 }
 
+Status CheckReplicaOwner(const Topology& topology, const proto::Process& process,
+                         const proto::ReplicaIdentity& replica) {
+  const proto::Shard* shard = topology.FindShard(replica.shard_id());
+  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, process.id());
+  if (replica.cluster_id() == topology.GetClusterId() && assignment != nullptr &&
+      assignment->replica_id() == replica.replica_id()) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "the data directory holds the journal of replica {} of shard {} of cluster {:016x}, which "
+      "cluster {:016x} does not assign to {:?}; move that journal away, or start the process with "
+      "its own data directory or an empty one",
+      replica.replica_id(), replica.shard_id(), replica.cluster_id(), topology.GetClusterId(),
+      process.name());
+}
+
 }  // namespace
 
 Status CheckProcessText(const proto::Process& process) {
@@ -50,8 +67,13 @@ Status CheckRegisterRequest(const Topology& topology, const proto::RegisterReque
     return MakeError(StatusCode::kFailedPrecondition,
                      "the data directory of {:?} belongs to cluster {:016x}, but the coordinators "
                      "serve cluster {:016x}; correct the coordinator addresses, or start the "
-                     "process with its own data directory or an empty one",
+                     "process with its own data directory or an empty one; if `waybill init` was "
+                     "run after etcd lost its data, erase etcd again, restart the coordinators "
+                     "and run `waybill recover`",
                      process.name(), request.cluster_id(), topology.GetClusterId());
+  }
+  for (const proto::ReplicaIdentity& replica : request.replicas()) {
+    RETURN_IF_ERROR(CheckReplicaOwner(topology, process, replica));
   }
   return OkStatus();
 }

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxProcessTextSize = 255;
 Status CheckProcessText(const proto::Process& process);
 
 // Fails with kInvalidArgument if request is malformed, and with kFailedPrecondition if its data
-// directory belongs to another cluster.
+// directory belongs to another cluster or holds another node's replica.
 Status CheckRegisterRequest(const Topology& topology, const proto::RegisterRequest& request);
 
 // Fails with kFailedPrecondition if the id, role or versions of process contradict topology.

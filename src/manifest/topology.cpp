@@ -45,4 +45,20 @@ size_t Topology::GetShardIndex(uint64_t hash) const {
   return std::ranges::lower_bound(last_hashes_, hash) - last_hashes_.begin();
 }
 
+const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id) {
+  const auto assignment =
+      std::ranges::find(shard.replicas(), node_id, &proto::ReplicaAssignment::node_id);
+  return assignment == shard.replicas().end() ? nullptr : &*assignment;
+}
+
+bool IsRestoringReplica(const proto::Shard& shard, ReplicaId replica_id) {
+  return std::ranges::count(shard.restoring_replica_ids(), replica_id) > 0;
+}
+
+bool HasRestoringReplicas(const proto::Topology& topology) {
+  return std::ranges::any_of(topology.shards(), [](const proto::Shard& shard) {
+    return !shard.restoring_replica_ids().empty();
+  });
+}
+
 }  // namespace waybill

@@ -37,6 +37,13 @@ class Topology {
   std::vector<uint64_t> last_hashes_;
 };
 
+// Null if shard has no replica on the node.
+const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id);
+
+bool IsRestoringReplica(const proto::Shard& shard, ReplicaId replica_id);
+// Whether a recovery is waiting for a replica of any shard.
+bool HasRestoringReplicas(const proto::Topology& topology);
+
 // The newest topology that a node has received; null until the node has registered. A coroutine
 // copies the pointer to keep its version alive across a suspension.
 using SharedTopology = std::shared_ptr<const Topology>;

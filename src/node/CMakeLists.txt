@@ -1,1 +1,1 @@
-waybill_add_layer(node waybill_query waybill_repair)
+waybill_add_layer(node waybill_query waybill_recovery)

@@ -4,10 +4,13 @@
 
 #include "gateway/gateway.h"
 #include "query/query_service.h"
+#include "recovery/shard_restore.h"
+#include "recovery/survey_service.h"
 #include "repair/repair_service.h"
 #include "replica/replica_set.h"
 #include "storage/data_directory.h"
 #include "storage/job_runner.h"
+#include "storage/stored_topology.h"
 
 namespace waybill {
 namespace {
@@ -18,12 +21,14 @@ constexpr Duration kMaxRegistrationDelay = 400ms;
 struct RecoveredDirectory {
   std::shared_ptr<DataDirectory> directory;
   std::vector<RecoveredJournal> journals;
+  proto::StoredTopology topology;
 };
 
 StatusOr<RecoveredDirectory> ReadDirectory(FileSystem& file_system, const std::string& path) {
   RecoveredDirectory recovered;
   ASSIGN_OR_RETURN(recovered.directory, DataDirectory::Open(file_system, path));
   ASSIGN_OR_RETURN(recovered.journals, ReadManifestJournals(file_system, path));
+  ASSIGN_OR_RETURN(recovered.topology, ReadStoredTopology(file_system, path));
   return recovered;
 }
 
@@ -45,8 +50,10 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
   process.set_id(identity->node_id);
   request.set_cluster_id(identity->cluster_id);
   for (const RecoveredJournal& journal : recovered.journals) {
-    // Another cluster's position would look like a fork of this cluster's log.
-    if (journal.identity.cluster_id != identity->cluster_id) continue;
+    proto::ReplicaIdentity& replica = *request.add_replicas();
+    replica.set_cluster_id(journal.identity.cluster_id);
+    replica.set_shard_id(journal.identity.shard_id);
+    replica.set_replica_id(journal.identity.replica_id);
     proto::ShardCursor& cursor = *request.add_cursors();
     cursor.set_shard_id(journal.identity.shard_id);
     cursor.set_version(journal.manifest.GetVersion());
@@ -68,12 +75,17 @@ class Node::Implementation {
         router_(runtime, rpc_, coordinators_, topology_),
         queries_(runtime, replicas_),
         repair_(replicas_, std::bind_front(&Router::WriteRows, &router_)),
+        keeper_(runtime, options_.data_directory),
+        survey_(runtime, keeper_, options_.name, options_.rpc_advertised_address,
+                {[this] { return replicas_.GetCoordinatorError(); },
+                 [this](const Status& error) { ReportFatalError(error); }}),
         server_(runtime) {}
 
   Status Start() {
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
+    survey_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
       gateway_.emplace(runtime_, router_, topology_, [this] { return IsReady(); });
@@ -101,13 +113,20 @@ class Node::Implementation {
                           return ReadDirectory(file_system, path);
                         }));
     directory_ = recovered.directory;
-    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await RegisterProcess(MakeRegisterRequest(
-                                                     options_, recovered, runtime_.random() | 1)));
+    if (const std::optional<NodeIdentity>& identity = directory_->GetIdentity()) {
+      keeper_.AdoptStored(std::move(recovered.topology), identity->cluster_id, identity->node_id,
+                          recovered.journals);
+      router_.SetStoredTopology(keeper_.GetStored().topology());
+    }
+    survey_.SetDirectory(*directory_, recovered.journals);
+    StatusOr<proto::Topology> registered =
+        co_await RegisterProcess(MakeRegisterRequest(options_, recovered, runtime_.random() | 1));
+    survey_.MarkRegistered();
+    CO_ASSIGN_OR_RETURN(proto::Topology message, std::move(registered));
     const Topology topology(message);
     const proto::Process& process = *topology.FindProcessByName(options_.name);
     node_id_ = process.id();
     incarnation_ = process.incarnation();
-    CO_RETURN_IF_ERROR(CheckJournalOwners(recovered.journals, topology, node_id_));
     spdlog::info("registered as node {} of cluster {:016x}, incarnation {:#x}", node_id_,
                  topology.GetClusterId(), incarnation_);
     server_.SetIdentity(topology.GetClusterId(), node_id_);
@@ -121,6 +140,7 @@ class Node::Implementation {
             return directory->WriteIdentity(identity, formats);
           }));
     }
+    CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage()));
     const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };
     CO_ASSIGN_OR_RETURN(store_, co_await PartStore::Open(
                                     runtime_, options_.data_directory, topology.GetClusterId(),
@@ -128,11 +148,31 @@ class Node::Implementation {
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
                                  options_.data_directory, node_id_, incarnation_});
     repair_.Start(*context_);
-    co_await replicas_.Start(
-        *context_, coordinators_,
-        {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
-        std::move(recovered.journals));
+    tasks_.Spawn(RunReplicas(std::move(recovered.journals)));
+    for (ShardState* shard : replicas_.ListStates()) {
+      tasks_.Spawn(keeper_.MarkWhenIntact(*shard, incarnation_));
+    }
     co_return OkStatus();
+  }
+
+  Task<> RunReplicas(std::vector<RecoveredJournal> journals) {
+    co_await replicas_.Start(*context_, coordinators_,
+                             {[this](proto::Topology update) { SetTopology(std::move(update)); },
+                              [this](const Status& error) { ReportFatalError(error); }},
+                             std::move(journals));
+    for (ShardState* shard : replicas_.ListStates()) {
+      const ReplicaId replica_id = shard->GetReplicaId();
+      if (!IsRestoringReplica(*topology_->FindShard(shard->GetShardId()), replica_id)) continue;
+      if (!keeper_.IsIntact(replica_id)) {
+        spdlog::error(
+            "shard {}: this replica was emptied during a recovery; run `waybill recover --force`",
+            shard->GetShardId());
+        continue;
+      }
+      tasks_.Spawn(RestoreShardQuarantine(*context_, *shard, [this](std::string rows) {
+        return router_.WriteRows(std::move(rows));
+      }));
+    }
   }
 
   // Returns a topology in which this run is the registered one.
@@ -173,6 +213,7 @@ class Node::Implementation {
     }
     rpc_.SetCluster(topology->GetClusterId(), topology->GetMessage().cluster_version());
     coordinators_.UpdateAddresses(topology->GetMessage());
+    keeper_.SetTopology(topology->GetMessage());
     topology_ = std::move(topology);
   }
 
@@ -197,6 +238,8 @@ class Node::Implementation {
   Router router_;
   QueryService queries_;
   RepairService repair_;
+  TopologyKeeper keeper_;
+  SurveyService survey_;
   RpcServer server_;
   std::optional<Gateway> gateway_;
   TaskScope tasks_;

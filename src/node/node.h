@@ -29,7 +29,8 @@ struct NodeOptions {
 // it at any moment is equivalent to a crash.
 class Node {
  public:
-  // on_fatal_error is called at most once, if the process must exit. It must not destroy this.
+  // on_fatal_error is called at most once, if the process must exit, or with kAborted if it must
+  // start again. It must not destroy this.
   Node(Runtime& runtime, NodeOptions options, std::function<void(Status)> on_fatal_error);
   ~Node();
 

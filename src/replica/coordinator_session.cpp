@@ -136,6 +136,7 @@ void CoordinatorSession::RecordResult(const Status& status) {
   if (last_error_.ok() && !status.ok()) spdlog::warn("no coordinator is available: {}", status);
   if (!last_error_.ok() && status.ok()) spdlog::info("a coordinator is available again");
   last_error_ = status;
+  if (absl::IsAborted(status)) callbacks_.on_fatal_error(status);
 }
 
 }  // namespace waybill

@@ -137,7 +137,8 @@ LogIndex PeerGroup::GetHighestIncarnation(const Peer& peer) const {
 
 StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
   const auto peer = std::ranges::find(peers_, state.replica_id(), &Peer::replica_id);
-  if (peer == peers_.end() || state.incarnation() < GetHighestIncarnation(*peer)) {
+  if (peer == peers_.end() || state.incarnation() < GetHighestIncarnation(*peer) ||
+      GetEpoch(state.incarnation()) != GetEpoch(context_.incarnation)) {
     return MakeError(StatusCode::kUnavailable,
                      "replica {} at incarnation {:#x} is not a current replica of shard {}",
                      state.replica_id(), state.incarnation(), state_.GetShardId());
@@ -160,7 +161,9 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->is_taking_over = state.is_taking_over();
     peer->sequence = state.sequence();
   }
-  state_.ApplyUpdate(state.update());
+  // Adopting the position of a forked log would erase this replica's evidence of the fork.
+  if (state_.IsSameHistory(state.update(), state.entry_digest()))
+    state_.ApplyUpdate(state.update());
   if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
   return &*peer;
 }
@@ -175,6 +178,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_sequence(++sequence_);
   state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
+  state->set_entry_digest(state_.GetEntryDigest());
 }
 
 uint64_t PeerGroup::ComputeMembershipDigest() const {
@@ -229,7 +233,8 @@ Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& agreeing_count) {
   peer.is_responding = response.ok();
   if (response.ok() && response->state().is_caught_up() &&
       response->membership_digest() == ComputeMembershipDigest() &&
-      response->state().update().version() <= state_.GetVersion()) {
+      response->state().update().version() <= state_.GetVersion() &&
+      state_.IsSameHistory(response->state().update(), response->state().entry_digest())) {
     ++agreeing_count;
   }
   heartbeat_changed_.NotifyAll();

@@ -35,6 +35,10 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up",
                         state_.GetShardId());
   }
+  if (state_.IsRestoring()) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "shard {} is restoring its events after a recovery", state_.GetShardId());
+  }
   const proto::Consistency consistency = options.consistency();
   const LogIndex token_index = options.token_index();
   const TimePoint arrival_time = context_.GetTime();

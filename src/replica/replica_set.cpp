@@ -9,33 +9,14 @@ namespace {
 
 constexpr Duration kAssignmentRetryDelay = 2s;
 
-const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id) {
-  const auto assignment =
-      std::ranges::find(shard.replicas(), node_id, &proto::ReplicaAssignment::node_id);
-  return assignment == shard.replicas().end() ? nullptr : &*assignment;
+// Parts that leave a manifest are deleted, so a replica continues only from a journal that the
+// coordinator has found to be in its log. The position vouches for no later edit.
+bool IsInCurrentHistory(const RecoveredJournal& journal, LogIndex incarnation) {
+  const LogIndex index = journal.position.index();
+  return GetEpoch(index) == GetEpoch(incarnation) && journal.manifest.GetVersion() <= index;
 }
 
 }  // namespace
-
-Status CheckJournalOwners(const std::vector<RecoveredJournal>& journals, const Topology& topology,
-                          NodeId node_id) {
-  for (const RecoveredJournal& journal : journals) {
-    const JournalIdentity& identity = journal.identity;
-    const proto::Shard* shard = topology.FindShard(identity.shard_id);
-    const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, node_id);
-    if (identity.cluster_id == topology.GetClusterId() && assignment != nullptr &&
-        assignment->replica_id() == identity.replica_id) {
-      continue;
-    }
-    return MakeError(
-        StatusCode::kFailedPrecondition,
-        "it holds replica {} of shard {} of cluster {:016x}, which cluster {:016x} does not assign "
-        "to node '{}'; start this node with its own data directory or with an empty one",
-        identity.replica_id, identity.shard_id, identity.cluster_id, topology.GetClusterId(),
-        topology.FindProcess(node_id)->name());
-  }
-  return OkStatus();
-}
 
 // The session and the replicas refer to each other.
 ReplicaSet::~ReplicaSet() {
@@ -48,6 +29,8 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   server.AddMethod(kListPartsMethod, [this](proto::ListPartsRequest request) {
     return HandleListParts(std::move(request));
   });
+  server.AddMethod(kNodeStatusMethod,
+                   [this](proto::NodeStatusRequest) { return HandleNodeStatus(); });
   const auto add_peer_method =
       [&]<typename Request, typename Response>(Method<Request, Response> method) {
         server.AddMethod(method, [this](Request request) {
@@ -65,11 +48,13 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
                          CoordinatorSession::Callbacks callbacks,
                          std::vector<RecoveredJournal> journals) {
   session_.emplace(context, coordinators, std::move(callbacks));
+  const size_t discarded_journal_count = std::erase_if(journals, [&](const auto& journal) {
+    return !IsInCurrentHistory(journal, context.incarnation);
+  });
   std::set<PartId> retired_parts;
   for (const RecoveredJournal& journal : journals) {
     retired_parts.insert(journal.retired_parts.begin(), journal.retired_parts.end());
   }
-  std::vector<ShardState*> states;
   for (const proto::Shard& shard : context.topology->GetMessage().shards()) {
     const auto* assignment = FindAssignment(shard, context.node_id);
     if (assignment == nullptr) continue;
@@ -79,10 +64,10 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
     }
     replicas_.push_back(std::make_unique<Replica>(
         context, *session_, shard, assignment->replica_id(), std::move(own_journal)));
-    states.push_back(&replicas_.back()->GetState());
   }
 
   const TimePoint start_time = context.GetTime();
+  const std::vector<ShardState*> states = ListStates();
   session_->Start(states);
   for (ShardState* state : states) {
     while (state->GetCurrentTime() < start_time) co_await state->GetChangeSignal().Wait();
@@ -90,6 +75,11 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   std::vector<PartId> unassigned_parts =
       co_await AssignRecoveredParts(context, context.store.ListParts(), retired_parts);
   context.store.StartMaintenance();
+  // A new journal would list a file as retired whose bytes are still on their way to quarantine.
+  while (discarded_journal_count > 0 && !co_await context.store.WaitForQuarantineMoves(
+                                            context.GetTime() + kAssignmentRetryDelay)) {
+    spdlog::info("waiting for the unlisted parts to reach the quarantine");
+  }
   for (const auto& replica : replicas_) replica->Start();
   is_serving_ = true;
   while (!unassigned_parts.empty()) {
@@ -151,6 +141,13 @@ bool ReplicaSet::IsReady() const {
          });
 }
 
+std::vector<ShardState*> ReplicaSet::ListStates() const {
+  std::vector<ShardState*> states;
+  states.reserve(replicas_.size());
+  for (const auto& replica : replicas_) states.push_back(&replica->GetState());
+  return states;
+}
+
 StatusOr<Replica*> ReplicaSet::FindReplica(ShardId shard_id) const {
   if (!is_serving_) return MakeError(StatusCode::kUnavailable, "the node is starting");
   for (const auto& replica : replicas_) {
@@ -194,6 +191,22 @@ Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
     proto::ListPartsRequest request) {
   CO_ASSIGN_OR_RETURN(const Replica* const replica, FindReplica(request.shard_id()));
   co_return replica->ListParts();
+}
+
+Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
+  proto::NodeStatusResponse response;
+  for (const ShardState* state : ListStates()) {
+    state->FillReport(response.add_reports());
+    proto::ShardStatus& shard = *response.add_shards();
+    shard.set_shard_id(state->GetShardId());
+    shard.set_writer_node_id(state->GetManifest().GetHead().GetCreator());
+    for (const auto& [id, entry] : state->GetManifest().GetEntries()) {
+      shard.set_part_count(shard.part_count() + 1);
+      shard.set_row_count(shard.row_count() + entry.part.row_count);
+      shard.set_byte_count(shard.byte_count() + entry.part.byte_count);
+    }
+  }
+  co_return response;
 }
 
 template <typename Response, typename Request>

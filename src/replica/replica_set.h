@@ -11,10 +11,6 @@
 
 namespace waybill {
 
-// Fails, naming both sides, unless topology assigns each journal's replica to node_id.
-Status CheckJournalOwners(const std::vector<RecoveredJournal>& journals, const Topology& topology,
-                          NodeId node_id);
-
 // The replicas on one node. Until Start has started the replicas, every request gets kUnavailable.
 class ReplicaSet : public SnapshotProvider {
  public:
@@ -29,6 +25,10 @@ class ReplicaSet : public SnapshotProvider {
                CoordinatorSession::Callbacks callbacks, std::vector<RecoveredJournal> journals);
 
   bool IsReady() const;
+  // Empty until Start is called.
+  std::vector<ShardState*> ListStates() const;
+  // Why the last request to the coordinators failed, or OK.
+  Status GetCoordinatorError() const { return session_ ? session_->GetLastError() : OkStatus(); }
 
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override;
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
@@ -47,6 +47,7 @@ class ReplicaSet : public SnapshotProvider {
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
+  Task<StatusOr<proto::NodeStatusResponse>> HandleNodeStatus() const;
   template <typename Response, typename Request>
   Task<StatusOr<Response>> HandlePeerRequest(Request request);
 

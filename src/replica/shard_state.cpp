@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "manifest/log_record.h"
+
 namespace waybill {
 namespace {
 
@@ -20,7 +22,8 @@ ShardState::ShardState(NodeContext& context, const proto::Shard& shard, ReplicaI
     : context_(context),
       shard_id_(shard.id()),
       replica_id_(replica_id),
-      hash_range_(FromProto(shard.hash_range())) {
+      hash_range_(FromProto(shard.hash_range())),
+      is_restoring_(!shard.restoring_replica_ids().empty()) {
   if (!journal) return;
   manifest_ = std::move(journal->manifest);
   position_ = journal->position;
@@ -84,6 +87,18 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
   return true;
 }
 
+bool ShardState::IsSameHistory(const proto::ManifestUpdate& update, uint64_t entry_digest) const {
+  // One run of an appender never spans a fork.
+  if (update.position().history_id() == position_.history_id()) return true;
+  uint64_t expected_digest = entry_digest_;
+  for (const proto::ShardEdit& edit : update.edits()) {
+    if (edit.version() <= GetVersion()) continue;
+    for (const auto& added : edit.added()) expected_digest += HashPartId(FromProto(added.id()));
+    for (const auto& removed : edit.removed()) expected_digest -= HashPartId(FromProto(removed));
+  }
+  return expected_digest == entry_digest;
+}
+
 void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const {
   update->set_shard_id(shard_id_);
   update->set_version(GetVersion());
@@ -111,11 +126,13 @@ void ShardState::RewriteJournal() {
 }
 
 void ShardState::ListPart(const ManifestEntry& entry) {
+  entry_digest_ += HashPartId(entry.part.id);
   unlisted_parts_.erase(entry.part.id);
   AttachStoredPart(index_.InsertPart(entry, context_.GetTime()));
 }
 
 void ShardState::RetirePart(PartId id) {
+  entry_digest_ -= HashPartId(id);
   if (context_.store.HasPart(id)) unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry};
   incomplete_parts_.erase(id);
   index_.ErasePart(id);
@@ -229,11 +246,18 @@ void ShardState::AbandonMerge(std::span<const PartInfo> outputs) {
 }
 
 void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
-  // Registration voided the earlier run's votes, so no commit counts on a recovered merge output.
+  // Such a part cannot commit any more, but it may have committed in a log that was lost or has
+  // regressed, and the journal's last edits are not synced. So its rows may be in no other part.
+  if (!is_retired && (info.id.GetOrigin() == PartOrigin::kMerge ||
+                      GetEpoch(info.id.incarnation) != GetEpoch(context_.incarnation))) {
+    QuarantinePart(
+        info.id, QuarantineReason::kUnknown,
+        fmt::format("from an earlier run, and not in manifest version {:#x}", GetVersion()));
+    return;
+  }
   // A recovered insert part was built on the current head or an earlier one.
-  const bool is_pending = !is_retired && info.id.GetOrigin() == PartOrigin::kInsert;
   unlisted_parts_[info.id] = {
-      .state = is_pending ? UnlistedPart::State::kPendingInsert : UnlistedPart::State::kRetired,
+      .state = is_retired ? UnlistedPart::State::kRetired : UnlistedPart::State::kPendingInsert,
       .entry = MakeUnlistedEntry(info),
       .expected_head_version = manifest_.GetHeadVersion(),
       .has_seen_all_edits = false};
@@ -285,6 +309,10 @@ void ShardState::MarkCaughtUp() {
 
 void ShardState::MarkCurrent(TimePoint time) {
   current_time_ = std::max(current_time_, time);
+  // The restored rows were committed before the topology that says so.
+  if (is_restoring_ && GetKnownIndex() >= context_.topology->GetVersion()) {
+    is_restoring_ = !context_.topology->FindShard(shard_id_)->restoring_replica_ids().empty();
+  }
   changed_.NotifyAll();
 }
 
@@ -296,6 +324,9 @@ void ShardState::MarkAgreed(TimePoint time) {
 void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_shard_id(shard_id_);
   report->set_is_caught_up(is_caught_up_);
+  report->set_unrestored_entry_count(unrestored_entry_count_);
+  report->set_restored_row_count(restored_row_count_);
+  report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));
   const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
   uint64_t missing_part_count = 0;

@@ -50,6 +50,10 @@ class ShardState {
   void FillCursor(proto::ShardCursor* cursor) const;
   // Applies whatever in update is new and follows the current version.
   void ApplyUpdate(const proto::ManifestUpdate& update);
+  // The sum of HashPartId over the manifest's entries.
+  uint64_t GetEntryDigest() const { return entry_digest_; }
+  // Whether the sender of update, whose manifest has entry_digest, provably follows the same log.
+  bool IsSameHistory(const proto::ManifestUpdate& update, uint64_t entry_digest) const;
   // Includes the edits after known_version if they are all still in memory.
   void FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const;
   // Starts to keep the journal. Call it once every recovered part has been accounted for.
@@ -73,7 +77,7 @@ class ShardState {
   void AddPendingMerge(std::span<const ManifestEntry> inputs, std::span<const PartInfo> outputs);
   // For merge outputs whose commit was never sent, or was refused for good.
   void AbandonMerge(std::span<const PartInfo> outputs);
-  // Takes over a part from an earlier run that is not in the manifest.
+  // Takes over a part from an earlier run that is not in the manifest, or quarantines it.
   void AddRecoveredPart(const PartInfo& info, bool is_retired);
   // Records that a fetch has put the part into the store.
   void AddFetchedPart(const PartInfo& info);
@@ -94,6 +98,11 @@ class ShardState {
   // The manifest has every write that was acknowledged before this time.
   TimePoint GetFreshTime() const { return std::max(current_time_, agreement_time_); }
   void MarkAgreed(TimePoint time);
+  // True after a recovery, while the manifest may lack acknowledged events.
+  bool IsRestoring() const { return is_restoring_; }
+  void SetUnrestoredEntryCount(uint64_t count) { unrestored_entry_count_ = count; }
+  void AddRestoredRows(uint64_t count) { restored_row_count_ += count; }
+  void MarkQuarantineRestored() { has_restored_quarantine_ = true; }
   // The node that last merged insert parts, or 0 if this process has not seen such a merge.
   NodeId GetLastMerger() const { return last_merger_; }
   void FillReport(proto::ReplicaReport* report) const;
@@ -115,6 +124,7 @@ class ShardState {
 
   Manifest manifest_;
   proto::LogPosition position_;
+  uint64_t entry_digest_ = 0;
   std::deque<proto::ShardEdit> recent_edits_;
   std::optional<ManifestJournal> journal_;
 
@@ -127,6 +137,10 @@ class ShardState {
   TimePoint current_time_ = TimePoint::min();
   TimePoint agreement_time_ = TimePoint::min();
   NodeId last_merger_ = 0;
+  bool is_restoring_;
+  uint64_t unrestored_entry_count_ = 0;
+  uint64_t restored_row_count_ = 0;
+  bool has_restored_quarantine_ = false;
 
   Signal changed_;
   TaskScope tasks_;

@@ -5,6 +5,7 @@
 
 #include "proto/coordinator.pb.h"
 #include "proto/node.pb.h"
+#include "proto/recovery.pb.h"
 #include "proto/repair.pb.h"
 #include "proto/replica.pb.h"
 
@@ -49,5 +50,16 @@ inline constexpr Method<proto::ListQuarantineRequest, proto::ListQuarantineRespo
 inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageMethod{302};
 inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineResponse>
     kPurgeQuarantineMethod{303};
+
+// Served by coordinators, for a recovery.
+inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{350};
+inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecoveryRecordResponse>
+    kAppendRecoveryRecordMethod{351};
+
+// Served by nodes, also before they have registered.
+inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};
+inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
+    kSurveyReplicaMethod{361};
+inline constexpr Method<proto::NodeStatusRequest, proto::NodeStatusResponse> kNodeStatusMethod{362};
 
 }  // namespace waybill

@@ -10,6 +10,7 @@
 namespace waybill {
 
 inline constexpr std::string_view kIdentityFileName = "IDENTITY";
+inline constexpr std::string_view kTopologyFileName = "TOPOLOGY";
 inline constexpr std::string_view kPartsDirectoryName = "parts";
 inline constexpr std::string_view kStagingDirectoryName = "staging";
 inline constexpr std::string_view kSegmentsDirectoryName = "segments";

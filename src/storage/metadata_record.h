@@ -13,6 +13,7 @@ namespace waybill {
 enum class MetadataMagic : uint32_t {
   kJournal = 0x4e4a4257,     // "WBJN"
   kQuarantine = 0x52514257,  // "WBQR"
+  kTopology = 0x50544257,    // "WBTP"
 };
 
 void AppendMetadataRecord(MetadataMagic magic, uint16_t format_version,

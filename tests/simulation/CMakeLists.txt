@@ -7,6 +7,12 @@ add_executable(simulated_world_test ${world_test_sources})
 target_link_libraries(simulated_world_test PRIVATE waybill_simulated_world GTest::gtest_main)
 add_test(NAME simulated_world_test COMMAND simulated_world_test)
 
+file(GLOB recovery_test_sources CONFIGURE_DEPENDS recovery_tests/*.cpp)
+add_executable(simulated_recovery_test ${recovery_test_sources})
+target_link_libraries(simulated_recovery_test PRIVATE
+  waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+add_test(NAME simulated_recovery_test COMMAND simulated_recovery_test)
+
 set(seed_arguments --seed 1 --seeds 1000)
 add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments})
 set_tests_properties(simulator_seeds PROPERTIES TIMEOUT 1800)

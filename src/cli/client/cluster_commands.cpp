@@ -68,7 +68,20 @@ std::string FormatClusterStatus(const Json& status) {
                                  status.at("cluster_version").get<uint64_t>());
   text += FormatUnavailableParts(status.at("shards"));
   if (status.value("freeze_reason", Json()).is_string()) {
-    text += "Commits are frozen: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
+    text += "Freeze: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
+  }
+  if (status.value("coordinator_error", Json()).is_string()) {
+    text += "No coordinator is available, so writes and strong reads fail: " +
+            EscapeText(FormatCell(status, "coordinator_error")) + '\n';
+  }
+  for (const Json& shard : status.at("shards")) {
+    const auto names = shard.value("restoring", std::vector<std::string>());
+    if (names.empty()) continue;
+    text +=
+        EscapeText(fmt::format(
+            "Shard {} answers no reads until {} have restored its events; see `waybill recover`.",
+            FormatCell(shard, "id"), fmt::join(names, ", "))) +
+        '\n';
   }
   return text;
 }

@@ -1,6 +1,7 @@
-// The flags of node, coordinator and init.
+// The flags of node, coordinator, init and recover.
 #include "cli/flags/command_set.h"
 #include "cli/init.h"
+#include "cli/recover.h"
 #include "cli/servers.h"
 
 namespace waybill {
@@ -92,12 +93,34 @@ void AddInitCommand(CommandSet& commands) {
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to keep retrying");
 }
 
+void AddRecoverCommand(CommandSet& commands) {
+  auto& config = commands.CreateOptions<RecoverConfig>();
+  RecoverOptions& options = config.options;
+  CLI::App& command = commands.AddCommand(
+      commands.GetRoot(), "recover", "Rebuild the coordinators' log from the replicas",
+      [&](OutputFormat format) { return RunRecover(config, format); });
+  command.add_option("--dir", config.directory, "Directory of a local cluster");
+  AddListFlag(command, "--coordinators", options.coordinator_addresses,
+              "HOST:PORT of each coordinator");
+  AddListFlag(command, "--seed", options.seed_addresses,
+              "HOST:PORT at which any one node listens for internal traffic");
+  command.add_flag("--force", options.should_force,
+                   "Freeze and rebuild the log even if no node contradicts it");
+  command.add_flag("--allow-data-loss", options.allows_data_loss,
+                   "Accept shards with one intact replica, which may lack acknowledged events");
+  AddDurationFlag(command, "--grace", options.grace_period, 1s, 0,
+                  "Seconds to wait for the nodes that the recovery can do without");
+  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0,
+                  "Seconds that a step may go without progress");
+}
+
 }  // namespace
 
 void AddServerCommands(CommandSet& commands) {
   AddNodeCommand(commands);
   AddCoordinatorCommand(commands);
   AddInitCommand(commands);
+  AddRecoverCommand(commands);
 }
 
 }  // namespace waybill

@@ -71,7 +71,8 @@ StoredFiles ListStoredFiles(const SimulatedDisk& disk) {
       ++files.quarantined_count;
     } else if (path.ends_with(kTemporarySuffix) ||
                (split_path.directory_name != kManifestsDirectoryName &&
-                split_path.file_name != kIdentityFileName)) {
+                split_path.file_name != kIdentityFileName &&
+                split_path.file_name != kTopologyFileName)) {
       files.temporary_paths.push_back(path);
     }
   }

@@ -130,6 +130,16 @@ std::vector<std::string> SimulatedCluster::GetCoordinatorAddresses() const {
 void SimulatedCluster::HandleFatalError(Server& server, const Status& error) {
   // A halted process sees only errors, and in reality no longer exists.
   if (server.process.IsHalted()) return;
+  if (absl::IsAborted(error)) {
+    spdlog::info("{} restarts: {}", server.GetName(), error);
+    world_.IncrementCounter("process.self_restart");
+    world_.ScheduleAfter(0ms, [this, &server, crash_count = server.process.GetCrashCount()] {
+      if (server.process.GetCrashCount() != crash_count) return;
+      server.process.Crash();
+      StartServer(server);
+    });
+    return;
+  }
   if (!IsInjectedDiskError(error)) {
     verdict_.ReportLivenessViolation("fatal error", "{}: {}", server.GetName(), error);
     return;

@@ -8,8 +8,10 @@ namespace waybill {
 namespace {
 
 void CheckAppend(const LogAppend& append) {
-  WAYBILL_CHECK(append.expected_head == LogHead{} ? append.index != 0
-                                                  : append.index == append.expected_head.index + 1);
+  const bool starts_epoch = append.expected_head == LogHead{} || append.should_delete_all_pages;
+  WAYBILL_CHECK(starts_epoch ? append.index > append.expected_head.index
+                             : append.index == append.expected_head.index + 1);
+  WAYBILL_CHECK(!append.should_delete_all_pages || append.pages.empty());
   WAYBILL_CHECK(append.trim_before <= append.index);
   WAYBILL_CHECK(append.pages.size() <= LogAppend::kMaxPageCount);
   size_t byte_count = append.record.size();
@@ -27,6 +29,7 @@ void ApplyToContents(const LogAppend& append, LogContents& contents) {
   contents.records[append.index] = append.record;
   contents.records.erase(contents.records.begin(),
                          contents.records.lower_bound(append.trim_before));
+  if (append.should_delete_all_pages) contents.pages.clear();
   for (const CheckpointPage& page : append.pages) {
     if (page.value.empty()) {
       contents.pages.erase(page.key);

@@ -197,6 +197,50 @@ TEST_F(CoordinatorTest, SnapshotsArePacedAndCommitsPassThem) {
   EXPECT_EQ(results.back()->status().code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(CoordinatorTest, FortyLargeSnapshotsAreAllServedWithoutDelayingCommits) {
+  StartCluster();
+  AddParts(shards_[1], 20'000);
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_PERIODIC);
+  request.mutable_cursors(1)->clear_version();
+  const Duration start_time = world_.GetElapsedTime();
+  size_t waiting_count = 40;
+  longest_commit_ = {};
+  for (int round = 0; round < 20 && waiting_count > 0; ++round) {
+    Results<proto::SyncResponse> results;
+    while (results.size() < waiting_count) StartCall(kSyncMethod, request, results);
+    while (std::ranges::any_of(results, [](const auto& result) { return !result; }))
+      CommitInserts(1);
+    for (const auto& result : results) {
+      if (result->ok()) {
+        EXPECT_EQ((*result)->updates(1).snapshot().entries_size(), 20'000);
+        --waiting_count;
+      } else {
+        EXPECT_EQ(result->status().code(), StatusCode::kResourceExhausted);
+      }
+    }
+  }
+  EXPECT_EQ(waiting_count, 0);
+  // In simulated time: 400,000 entries a second, and no commit waits for a snapshot's turn.
+  EXPECT_GE(world_.GetElapsedTime() - start_time, 1950ms);
+  EXPECT_LT(longest_commit_, 50ms);
+}
+
+TEST_F(CoordinatorTest, RestartedCoordinatorsServeDeltas) {
+  StartCluster();
+  AddParts(shards_[1], 20'000);
+  CommitInserts(200);
+  // Both cursors follow the start of the last checkpoint round; one is at the shard's last edit.
+  const proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  CommitInserts(3);
+  ASSERT_GT(log_state_.GetCheckpoint().index(), 0);
+  ASSERT_LE(log_state_.GetCheckpoint().index(), request.cursors(0).version());
+  for (Host& host : hosts_) CrashCoordinator(host);
+  StartAllCoordinators();
+  const proto::SyncResponse response = CallAny(kSyncMethod, request).value();
+  EXPECT_FALSE(response.updates(0).has_snapshot() || response.updates(1).has_snapshot());
+  EXPECT_EQ(response.updates(0).edits_size(), 3);
+}
+
 TEST_F(CoordinatorTest, SnapshotsOfManyShardsAreSpreadOverResponses) {
   StartCluster(3);
   for (ShardView& shard : shards_) {

@@ -34,6 +34,7 @@ class HistoryTest : public CoordinatorFixture {
   }
 
   void ExpectFrozen(const Status& first_error) {
+    world_.RunFor(100ms);  // The freeze is logged in the background.
     const LogHead head = store_.GetContents().head;
     for (const Status& error :
          {first_error, CallAny(kCommitMethod, MakeInsert(shards_[0])).status(),
@@ -83,23 +84,56 @@ TEST_F(HistoryTest, RegistrationIsAWitnessToo) {
   ExpectFrozen(CallAny(kRegisterMethod, request).status());
 }
 
-TEST_F(HistoryTest, FollowerNeverAppliesRecordsOfAnotherHistory) {
+class ForkedFollowerTest : public HistoryTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(ForkedFollowerTest, NeverAppliesRecordsOfAnotherHistory) {
   hosts_[1].process.Pause();
-  hosts_[2].process.Pause();
   CrashCoordinator(hosts_[0]);
+  CrashCoordinator(hosts_[2]);
   store_.RestoreContents(backup_);
   StartCoordinator(hosts_[0]);
   shards_ = backup_shards_;
-  const auto expect_freeze_on_resume = [&](Host& host) {
-    host.process.Resume();
-    world_.RunFor(3s);
-    const auto response = CallHost(host, kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX));
-    EXPECT_TRUE(IsFrozenError(response.status())) << response.status();
-  };
-  CommitInserts(20);
-  expect_freeze_on_resume(hosts_[1]);
-  CommitInserts(200);  // Trims the log, so that the other follower restores a checkpoint.
-  expect_freeze_on_resume(hosts_[2]);
+  CommitInserts(GetParam());
+  hosts_[1].process.Resume();
+  world_.RunFor(3s);
+  ExpectFrozen(CallHost(hosts_[1], kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX)).status());
+}
+
+// 200 inserts trim the log, so that the follower restores a checkpoint.
+INSTANTIATE_TEST_SUITE_P(InsertCounts, ForkedFollowerTest, testing::Values(20, 200));
+
+TEST_F(HistoryTest, FreezeByANodeOutlivesTheCoordinators) {
+  RestartFromBackup();
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(shards_[0])).status());
+  backup_ = store_.GetContents();
+  RestartFromBackup();
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(backup_shards_[0])).status());
+}
+
+TEST_F(HistoryTest, FreezeByACoordinatorOutlivesIt) {
+  store_.RestoreContents(backup_);
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(backup_shards_[0])).status());
+  backup_ = store_.GetContents();
+  RestartFromBackup();
+  ExpectFrozen(CallAny(kCommitMethod, MakeInsert(backup_shards_[0])).status());
+}
+
+TEST_F(HistoryTest, IntactLogRefusesRecoveryRecords) {
+  const proto::InspectLogResponse log = CallAny(kInspectLogMethod, {}).value();
+  EXPECT_FALSE(log.needs_recovery());
+  proto::LogRecord record;
+  record.set_format_version(1);
+  record.set_index(GetFirstIndex(2));
+  proto::AppendRecoveryRecordRequest request;
+  *request.mutable_expected_head() = log.head();
+  request.set_record(record.SerializeAsString());
+  EXPECT_EQ(CallAny(kAppendRecoveryRecordMethod, request).status().code(),
+            StatusCode::kInvalidArgument);
+  *record.mutable_initial_topology() = topology_->GetMessage();
+  request.set_record(record.SerializeAsString());
+  EXPECT_EQ(CallAny(kAppendRecoveryRecordMethod, request).status().code(),
+            StatusCode::kFailedPrecondition);
+  CommitInserts(1);
 }
 
 TEST_F(HistoryTest, RestoringTheLatestDataEndsTheFreeze) {

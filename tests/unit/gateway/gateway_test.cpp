@@ -444,7 +444,7 @@ TEST_F(GatewayTest, ExplainsWrongPathsAndMethods) {
   EXPECT_EQ(response["Allow"], "POST");
   EXPECT_THAT(GetErrorMessage(SendGet("/v1/parts"), 400), HasSubstr("shard"));
   EXPECT_THAT(GetErrorMessage(SendGet("/v1/parts?shard=9"), 404), HasSubstr("shard 9"));
-  GetErrorMessage(SendGet("/v1/cluster"), 503);
+  EXPECT_THAT(SendGet("/v1/cluster").body(), testing::HasSubstr(R"("coordinator_error":"coord)"));
 }
 
 TEST(ErrorResponseTest, ReportsCorruptionAndIoErrorsAsInternal) {

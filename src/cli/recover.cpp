@@ -1,0 +1,59 @@
+#include "cli/recover.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/addresses.h"
+#include "cli/local/local_cluster.h"
+#include "cli/run_task.h"
+
+namespace waybill {
+namespace {
+
+Status AddLocalAddresses(const std::string& directory, RecoverOptions& options) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   LocalCluster::Open(directory, LocalCluster::Access::kRead));
+  for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kCoordinator)) {
+    options.coordinator_addresses.push_back(process.GetRpcAddress());
+  }
+  for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kNode)) {
+    options.seed_addresses.push_back(process.GetRpcAddress());
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status RunRecover(RecoverConfig config, OutputFormat format) {
+  RecoverOptions& options = config.options;
+  if (!config.directory.empty()) RETURN_IF_ERROR(AddLocalAddresses(config.directory, options));
+  if (options.coordinator_addresses.empty()) {
+    return absl::InvalidArgumentError("no cluster is named; pass --coordinators or --dir");
+  }
+  for (const std::string& address : options.coordinator_addresses) {
+    RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
+  }
+  for (const std::string& address : options.seed_addresses) {
+    RETURN_IF_ERROR(ValidateAddress("--seed", address));
+  }
+  RETURN_IF_ERROR(RaiseDescriptorLimit());
+  options.on_progress = [](const std::string& line) { PrintDiagnostic(EscapeText(line)); };
+  ASSIGN_OR_RETURN(const RecoverResult result, RunTask(RecoverCluster, options));
+
+  if (format == OutputFormat::kJson) {
+    PrintJson({{"epoch", result.epoch},
+               {"part_count", result.part_count},
+               {"row_count", result.row_count},
+               {"absent_nodes", result.absent_node_names}});
+    return OkStatus();
+  }
+  PrintText(fmt::format("Recovered {} events in {} parts, in epoch {}.\n", result.row_count,
+                        result.part_count, result.epoch));
+  if (!result.absent_node_names.empty()) {
+    PrintText(EscapeText(fmt::format("These nodes will catch up when they return: {}",
+                                     fmt::join(result.absent_node_names, ", "))) +
+              '\n');
+  }
+  return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,18 @@
+// The command that rebuilds the coordinators' log.
+#pragma once
+
+#include <string>
+
+#include "cli/output.h"
+#include "recovery/recover.h"
+
+namespace waybill {
+
+struct RecoverConfig {
+  RecoverOptions options;
+  std::string directory;  // Of a local cluster, which supplies the addresses.
+};
+
+Status RunRecover(RecoverConfig config, OutputFormat format);
+
+}  // namespace waybill

@@ -1,0 +1,108 @@
+#include "recovery/node_survey.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kMaxDescribedErrorCount = 4;
+
+class NodeSurvey {
+ public:
+  NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options)
+      : clock_(runtime.clock), rpc_(rpc), options_(std::move(options)) {}
+
+  Task<StatusOr<ClusterSurvey>> CollectAnswers(proto::Topology topology) {
+    CO_RETURN_IF_ERROR(survey_.AddTopology(topology));
+    for (const std::string& address : options_.seed_addresses) AddAddress(address);
+    AddAddresses(topology);
+    const TimePoint start_time = clock_.GetTime();
+    while (true) {
+      CO_RETURN_IF_ERROR(seed_error_);
+      const Status status = survey_.CheckIntactReplicas(options_.min_replica_count);
+      const Duration limit = status.ok() ? options_.grace_period : options_.timeout;
+      if (tasks_.IsEmpty() || HasEveryNodeAnswered() || clock_.GetTime() >= start_time + limit) {
+        if (status.ok()) co_return survey_;
+        co_return MakeError(status.code(), "{}{}", status, DescribeErrors());
+      }
+      co_await SleepFor(clock_, kRetryDelay);
+    }
+  }
+
+ private:
+  bool HasEveryNodeAnswered() const {
+    const auto& processes = survey_.GetTopology().processes();
+    return !processes.empty() && std::ranges::all_of(processes, [this](const auto& process) {
+      return process.role() != proto::ROLE_NODE || survey_.FindNode(process) != nullptr;
+    });
+  }
+
+  void AddAddress(const std::string& address) {
+    if (address.empty() || errors_.contains(address)) return;
+    errors_[address] = absl::UnavailableError("no reply yet");
+    tasks_.Spawn(SurveyAddress(address));
+  }
+
+  void AddAddresses(const proto::Topology& topology) {
+    for (const proto::Process& process : topology.processes()) {
+      if (process.role() == proto::ROLE_NODE) AddAddress(process.rpc_address());
+    }
+  }
+
+  Task<> SurveyAddress(std::string address) {
+    Status& error = errors_.at(address);
+    while (IsRetryable(error = co_await TrySurvey(address))) co_await SleepFor(clock_, kRetryDelay);
+  }
+
+  Task<Status> TrySurvey(std::string address) {
+    // The first answer proves that the node is this cluster's, before it is made to restart.
+    for (const bool should_fence : {false, true}) {
+      proto::SurveyNodeRequest request;
+      request.set_should_fence(should_fence);
+      CO_ASSIGN_OR_RETURN(const proto::SurveyNodeResponse node,
+                          co_await rpc_.Call(kSurveyNodeMethod, {address}, request, kCallTimeout));
+      const bool is_last_request = should_fence == options_.should_fence;
+      const Status status =
+          is_last_request ? survey_.AddNode(node) : survey_.AddTopology(node.topology());
+      // A stored address may have passed to another cluster's node, but a seed is a mistake.
+      if (std::ranges::count(options_.seed_addresses, address) > 0) {
+        seed_error_.Update(AddContext(status, "seed " + address));
+      }
+      CO_RETURN_IF_ERROR(status);
+      AddAddresses(node.topology());
+      if (is_last_request) break;
+    }
+    co_return OkStatus();
+  }
+
+  std::string DescribeErrors() const {
+    std::string text;
+    size_t error_count = 0;
+    for (const auto& [address, error] : errors_) {
+      if (!error.ok() && ++error_count <= kMaxDescribedErrorCount) {
+        text += fmt::format("; {}: {}", address, error);
+      }
+    }
+    return text;
+  }
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const SurveyOptions options_;
+  ClusterSurvey survey_;
+  std::map<std::string, Status> errors_;  // The last result for each address.
+  Status seed_error_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
+                                          proto::Topology topology, SurveyOptions options) {
+  NodeSurvey survey(runtime, rpc, std::move(options));
+  co_return co_await survey.CollectAnswers(std::move(topology));
+}
+
+}  // namespace waybill

@@ -1,0 +1,263 @@
+#include "recovery/recover.h"
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/coordinator_client.h"
+#include "recovery/node_survey.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kReplicaSurveyTimeout = 30s;
+constexpr size_t kMaxDescribedReplicaCount = 6;
+constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
+
+bool IsConfirmed(const proto::ClusterStatusResponse& status) {
+  return status.freeze_reason().empty() && status.coordinator_error().empty();
+}
+
+const proto::NodeStatus& FindNodeStatus(const proto::ClusterStatusResponse& status, NodeId id) {
+  const auto node = std::ranges::find(status.nodes(), id, &proto::NodeStatus::node_id);
+  return node == status.nodes().end() ? proto::NodeStatus::default_instance() : *node;
+}
+
+std::vector<std::string> ListAbsentNodes(const proto::ClusterStatusResponse& status) {
+  std::set<NodeId> ids;
+  for (const proto::Shard& shard : status.topology().shards()) {
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) ids.insert(replica.node_id());
+  }
+  std::vector<std::string> names;
+  for (const proto::Process& process : status.topology().processes()) {
+    if (ids.contains(process.id()) && !FindNodeStatus(status, process.id()).is_up()) {
+      names.push_back(process.name());
+    }
+  }
+  return names;
+}
+
+// The text changes whenever a restore makes progress.
+std::string DescribeRestores(const proto::ClusterStatusResponse& status) {
+  const Topology topology(status.topology());
+  std::vector<std::string> replicas;
+  uint64_t entry_count = 0;
+  uint64_t row_count = 0;
+  for (const proto::Shard& shard : status.topology().shards()) {
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (!IsRestoringReplica(shard, replica.replica_id())) continue;
+      const proto::NodeStatus& node = FindNodeStatus(status, replica.node_id());
+      for (const proto::ReplicaReport& report : node.reports()) {
+        if (report.shard_id() != shard.id()) continue;
+        entry_count += report.unrestored_entry_count();
+        row_count += report.restored_row_count();
+      }
+      replicas.push_back(fmt::format("shard {} on {}{}", shard.id(),
+                                     topology.FindProcess(replica.node_id())->name(),
+                                     node.is_up() ? "" : " (down)"));
+    }
+  }
+  const size_t replica_count = replicas.size();
+  replicas.resize(std::min(replica_count, kMaxDescribedReplicaCount));
+  return fmt::format("{} replicas are restoring ({} events done, {} quarantine entries left): {}{}",
+                     replica_count, row_count, entry_count, fmt::join(replicas, ", "),
+                     replica_count > replicas.size() ? ", ..." : "");
+}
+
+class Recovery {
+ public:
+  Recovery(Runtime& runtime, RecoverOptions options)
+      : runtime_(runtime),
+        clock_(runtime.clock),
+        options_(std::move(options)),
+        rpc_(runtime),
+        coordinators_(runtime, rpc_, options_.coordinator_addresses) {}
+
+  Task<StatusOr<RecoverResult>> RunSteps() {
+    CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
+    if (log.needs_recovery()) {
+      // The first survey leaves the nodes serving reads, in case it ends in a refusal.
+      CO_RETURN_IF_ERROR((co_await Survey(log, false)).status());
+      CO_ASSIGN_OR_RETURN(const ClusterSurvey survey, co_await Survey(log, true));
+      CO_RETURN_IF_ERROR(co_await WriteEpoch(log, survey));
+    }
+    co_return co_await WaitForRestores();
+  }
+
+ private:
+  void ReportProgress(const std::string& line) const {
+    if (options_.on_progress) options_.on_progress(line);
+  }
+
+  // Repeats the task that make_call returns after each retryable error, until the timeout.
+  template <typename MakeCall>
+  auto RetryCall(MakeCall make_call) -> decltype(make_call()) {
+    const TimePoint deadline = clock_.GetTime() + options_.timeout;
+    while (true) {
+      auto response = co_await make_call();
+      if (!IsRetryable(response.status()) || clock_.GetTime() >= deadline) co_return response;
+      co_await SleepFor(clock_, kRetryDelay);
+    }
+  }
+
+  Task<StatusOr<proto::InspectLogResponse>> InspectLog(bool should_freeze) {
+    proto::InspectLogRequest request;
+    request.set_should_freeze(should_freeze);
+    return RetryCall([this, request] { return coordinators_.Call(kInspectLogMethod, request); });
+  }
+
+  // Succeeds if the log needs a recovery, or if an earlier one is waiting for restores.
+  Task<StatusOr<proto::InspectLogResponse>> ConfirmNeed() {
+    const TimePoint start_time = clock_.GetTime();
+    while (true) {
+      CO_ASSIGN_OR_RETURN(proto::InspectLogResponse log,
+                          co_await InspectLog(options_.should_force));
+      if (log.needs_recovery()) co_return log;
+      const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
+      const Duration elapsed = clock_.GetTime() - start_time;
+      if (status.ok() && IsConfirmed(*status)) {
+        if (HasRestoringReplicas(status->topology())) co_return log;
+        // A node that has not registered yet may still prove that the log has regressed.
+        if (ListAbsentNodes(*status).empty() || elapsed >= options_.grace_period) {
+          co_return MakeError(StatusCode::kAlreadyExists,
+                              "no node contradicts the log of cluster {:016x}, so there is nothing "
+                              "to recover; see `waybill status`",
+                              status->topology().cluster_id());
+        }
+      }
+      if (elapsed >= options_.timeout) {
+        co_return MakeError(StatusCode::kDeadlineExceeded,
+                            "no coordinator confirmed the state of the log within {} s",
+                            options_.timeout / 1.0s);
+      }
+      co_await SleepFor(clock_, kRetryDelay);
+    }
+  }
+
+  Task<StatusOr<ClusterSurvey>> Survey(const proto::InspectLogResponse& log, bool should_fence) {
+    if (options_.seed_addresses.empty() && !log.has_topology()) {
+      co_return absl::InvalidArgumentError(
+          "the coordinators know no node; pass the RPC address of one with --seed");
+    }
+    ReportProgress(should_fence ? "restarting the nodes" : "surveying the nodes");
+    auto survey = co_await SurveyNodes(runtime_, rpc_, log.topology(),
+                                       {.seed_addresses = options_.seed_addresses,
+                                        .min_replica_count = options_.allows_data_loss ? 1U : 2U,
+                                        .should_fence = should_fence,
+                                        .grace_period = options_.grace_period,
+                                        .timeout = options_.timeout});
+    if (survey.ok()) co_return survey;
+    co_return MakeError(survey.status().code(),
+                        "{}; no data was changed; start the missing nodes on their own data "
+                        "directories, and run `waybill recover` again",
+                        survey.status());
+  }
+
+  Task<Status> WriteEpoch(const proto::InspectLogResponse& log, const ClusterSurvey& survey) {
+    const uint64_t epoch = std::max(survey.GetHighestEpoch(), GetEpoch(log.head().index())) + 1;
+    if (epoch > kMaxEpoch) {
+      co_return MakeError(StatusCode::kOutOfRange, "epoch {} is above the limit of {}", epoch,
+                          kMaxEpoch);
+    }
+    const Topology topology(survey.MakeRecoveredTopology(epoch));
+    ReportProgress(fmt::format("writing the manifests of {} shards in epoch {}",
+                               topology.GetMessage().shards_size(), epoch));
+    EpochWriter writer(topology.GetMessage(), runtime_.random() | 1, log.header().rpc_address());
+    head_ = log.head();
+    CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(), writer));
+    for (const proto::Shard& shard : topology.GetMessage().shards()) {
+      CO_RETURN_IF_ERROR(co_await WriteShard(topology, shard, writer));
+    }
+    const Status status = co_await AppendRecord(writer.MakeLastRecord(), writer);
+    if (!absl::IsFailedPrecondition(status)) co_return status;
+    // If only the reply was lost, other records have followed the last one.
+    CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse current_log, co_await InspectLog(false));
+    co_return current_log.needs_recovery() ? status : OkStatus();
+  }
+
+  Task<Status> WriteShard(const Topology& topology, const proto::Shard& shard,
+                          EpochWriter& writer) {
+    std::vector<proto::SurveyReplicaResponse> replicas;
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (!IsRestoringReplica(shard, replica.replica_id())) continue;
+      const proto::Process& node = *topology.FindProcess(replica.node_id());
+      proto::SurveyReplicaRequest request;
+      request.set_replica_id(replica.replica_id());
+      auto response = co_await RetryCall([&] {
+        return rpc_.Call(kSurveyReplicaMethod, {node.rpc_address(), node.id()}, request,
+                         kReplicaSurveyTimeout);
+      });
+      CO_RETURN_IF_ERROR(AddContext(response.status(), "cannot survey node " + node.name()));
+      replicas.push_back(*std::move(response));
+    }
+    const std::vector<proto::ManifestEntry> entries = SelectRecoveredEntries(replicas);
+    for (std::span remaining(entries); !remaining.empty();) {
+      const size_t count = std::min(remaining.size(), EpochWriter::kMaxEntriesPerRecord);
+      CO_RETURN_IF_ERROR(co_await AppendRecord(
+          writer.MakeEntryRecord(shard.id(), remaining.first(count)), writer));
+      remaining = remaining.subspan(count);
+    }
+    co_return OkStatus();
+  }
+
+  // record is the one that writer made last.
+  Task<Status> AppendRecord(std::string record, const EpochWriter& writer) {
+    proto::AppendRecoveryRecordRequest request;
+    *request.mutable_expected_head() = std::exchange(head_, writer.GetHead());
+    request.set_record(std::move(record));
+    co_return (co_await RetryCall([&] {
+      return coordinators_.Call(kAppendRecoveryRecordMethod, request);
+    })).status();
+  }
+
+  Task<StatusOr<RecoverResult>> WaitForRestores() {
+    TimePoint progress_time = clock_.GetTime();
+    std::string progress;
+    std::string obstacle;
+    while (clock_.GetTime() < progress_time + options_.timeout) {
+      const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
+      if (!status.ok()) {
+        obstacle = GetMessage(status.status());
+      } else if (!IsConfirmed(*status)) {
+        obstacle = status->freeze_reason() + status->coordinator_error();
+      } else if (!HasRestoringReplicas(status->topology())) {
+        co_return MakeResult(*status);
+      } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
+        progress = obstacle;
+        progress_time = clock_.GetTime();
+        ReportProgress(progress);
+      }
+      co_await SleepFor(clock_, 5 * kRetryDelay);
+    }
+    co_return MakeError(StatusCode::kDeadlineExceeded,
+                        "no progress for {} s: {}; run `waybill recover` to keep waiting, or "
+                        "`waybill recover --force` if a listed replica is lost",
+                        options_.timeout / 1.0s, obstacle);
+  }
+
+  static RecoverResult MakeResult(const proto::ClusterStatusResponse& status) {
+    RecoverResult result{.epoch = GetEpoch(status.log_index()),
+                         .absent_node_names = ListAbsentNodes(status)};
+    for (const proto::ShardStatus& shard : status.shards()) {
+      result.part_count += shard.part_count();
+      result.row_count += shard.row_count();
+    }
+    return result;
+  }
+
+  Runtime& runtime_;
+  Clock& clock_;
+  const RecoverOptions options_;
+  RpcClient rpc_;
+  CoordinatorClient coordinators_;
+  proto::LogHead head_;
+};
+
+}  // namespace
+
+Task<StatusOr<RecoverResult>> RecoverCluster(Runtime& runtime, RecoverOptions options) {
+  Recovery recovery(runtime, std::move(options));
+  co_return co_await recovery.RunSteps();
+}
+
+}  // namespace waybill

@@ -1,0 +1,112 @@
+#include "recovery/survey_service.h"
+
+#include <algorithm>
+
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+// Blocks.
+StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
+                                                     const std::string& data_directory) {
+  proto::SurveyReplicaResponse response;
+  const auto entries = file_system.ListDirectory(JoinPath(data_directory, kPartsDirectoryName));
+  if (absl::IsNotFound(entries.status())) return response;
+  RETURN_IF_ERROR(entries.status());
+  for (const DirectoryEntry& entry : *entries) {
+    const std::optional<PartId> id = ParsePartFileName(entry.name);
+    if (!id || entry.is_directory) continue;
+    proto::PartFile& file = *response.add_files();
+    ToProto(*id, file.mutable_id());
+    file.set_byte_count(entry.size);
+  }
+  return response;
+}
+
+}  // namespace
+
+SurveyService::SurveyService(Runtime& runtime, const TopologyKeeper& keeper, std::string node_name,
+                             std::string rpc_address, Callbacks callbacks)
+    : runtime_(runtime),
+      keeper_(keeper),
+      node_name_(std::move(node_name)),
+      rpc_address_(std::move(rpc_address)),
+      callbacks_(std::move(callbacks)) {}
+
+void SurveyService::AddMethods(RpcServer& server) {
+  server.AddMethod(kSurveyNodeMethod, [this](proto::SurveyNodeRequest request) {
+    return HandleSurveyNode(std::move(request));
+  });
+  server.AddMethod(kSurveyReplicaMethod, [this](proto::SurveyReplicaRequest request) {
+    return HandleSurveyReplica(std::move(request));
+  });
+}
+
+void SurveyService::SetDirectory(const DataDirectory& directory,
+                                 const std::vector<RecoveredJournal>& journals) {
+  directory_ = &directory;
+  journals_ = &journals;
+  identity_ = directory.GetIdentity().value_or(NodeIdentity{.node_name = node_name_});
+}
+
+Status SurveyService::CheckSurvey(bool should_fence) const {
+  if (directory_ == nullptr) return absl::UnavailableError("the node is starting");
+  if (identity_.node_name != node_name_) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "node {:?} was started on the data directory of node {:?}", node_name_,
+                     identity_.node_name);
+  }
+  if (journals_ != nullptr) return OkStatus();
+  if (callbacks_.get_coordinator_error().ok()) {
+    return absl::UnavailableError("the node is registered, and its coordinators answer it");
+  }
+  if (!should_fence) return OkStatus();
+  callbacks_.on_fatal_error(absl::AbortedError("a recovery is surveying the node"));
+  return absl::UnavailableError("the node is restarting");
+}
+
+Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
+    proto::SurveyNodeRequest request) {
+  CO_RETURN_IF_ERROR(CheckSurvey(request.should_fence()));
+  const proto::StoredTopology& stored = keeper_.GetStored();
+  proto::SurveyNodeResponse response;
+  response.set_cluster_id(stored.has_topology() ? stored.topology().cluster_id()
+                                                : identity_.cluster_id);
+  response.set_node_id(stored.has_topology() ? stored.node_id() : identity_.node_id);
+  response.set_node_name(node_name_);
+  response.set_rpc_address(rpc_address_);
+  *response.mutable_topology() = stored.topology();
+  *response.mutable_intact_replica_ids() = stored.intact_replica_ids();
+  LogIndex highest_index = stored.topology().version();
+  if (journals_ != nullptr) {
+    for (const RecoveredJournal& journal : *journals_) {
+      highest_index = std::max(highest_index, journal.manifest.GetVersion());
+    }
+  }
+  response.set_highest_index(highest_index);
+  co_return response;
+}
+
+Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
+    proto::SurveyReplicaRequest request) {
+  CO_RETURN_IF_ERROR(CheckSurvey(true));
+  CO_ASSIGN_OR_RETURN(
+      proto::SurveyReplicaResponse response,
+      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                           [&file_system = runtime_.file_system, path = directory_->GetPath()] {
+                             return ListPartFiles(file_system, path);
+                           }));
+  CO_RETURN_IF_ERROR(CheckSurvey(true));
+  for (const RecoveredJournal& journal : *journals_) {
+    if (journal.identity.replica_id == request.replica_id() &&
+        keeper_.IsIntact(request.replica_id())) {
+      *response.mutable_manifest() = journal.manifest.MakeSnapshot();
+      co_return response;
+    }
+  }
+  co_return MakeError(StatusCode::kFailedPrecondition, "node {:?} has no intact replica {}",
+                      node_name_, request.replica_id());
+}
+
+}  // namespace waybill

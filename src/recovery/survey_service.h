@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "recovery/topology_keeper.h"
+#include "rpc/rpc_server.h"
+#include "storage/data_directory.h"
+
+namespace waybill {
+
+// Describes a node's data directory to a recovery. A node that is waiting to register changes no
+// file, so a registered one is fenced by restarting it.
+class SurveyService {
+ public:
+  struct Callbacks {
+    // Why no coordinator answers the registered node, or OK if one does.
+    std::function<Status()> get_coordinator_error;
+    std::function<void(Status)> on_fatal_error;
+  };
+
+  SurveyService(Runtime& runtime, const TopologyKeeper& keeper, std::string node_name,
+                std::string rpc_address, Callbacks callbacks);
+
+  void AddMethods(RpcServer& server);
+
+  // Until this call, every request gets kUnavailable. journals must be valid until MarkRegistered.
+  void SetDirectory(const DataDirectory& directory, const std::vector<RecoveredJournal>& journals);
+  void MarkRegistered() { journals_ = nullptr; }
+
+ private:
+  Status CheckSurvey(bool should_fence) const;
+  Task<StatusOr<proto::SurveyNodeResponse>> HandleSurveyNode(proto::SurveyNodeRequest request);
+  Task<StatusOr<proto::SurveyReplicaResponse>> HandleSurveyReplica(
+      proto::SurveyReplicaRequest request);
+
+  Runtime& runtime_;
+  const TopologyKeeper& keeper_;
+  const std::string node_name_;
+  const std::string rpc_address_;
+  const Callbacks callbacks_;
+  const DataDirectory* directory_ = nullptr;
+  const std::vector<RecoveredJournal>* journals_ = nullptr;  // Null once the node has registered.
+  NodeIdentity identity_;                                    // As the directory had it at start-up.
+};
+
+}  // namespace waybill
