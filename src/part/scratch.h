@@ -15,8 +15,8 @@ class ScratchBuffer {
  public:
   // Returns at least size bytes. The previous contents are lost.
   char* Reserve(size_t size) {
-    if (size > capacity_) [[unlikely]] {
-      capacity_ = size + std::min(size / 4, 16 * kKiB);
+    if (size > capacity_ || kIsSizeExact) [[unlikely]] {
+      capacity_ = kIsSizeExact ? size : size + std::min(size / 4, 16 * kKiB);
       data_ = std::make_unique_for_overwrite<char[]>(capacity_);
     }
     return data_.get();
@@ -24,6 +24,9 @@ class ScratchBuffer {
   size_t GetCapacity() const { return capacity_; }
 
  private:
+  // Spare capacity would hide an overrun from AddressSanitizer.
+  static constexpr bool kIsSizeExact = __has_feature(address_sanitizer);
+
   std::unique_ptr<char[]> data_;
   size_t capacity_ = 0;
 };
