@@ -6,8 +6,18 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import reserve_cluster  # noqa: E402
 from harness.commands import BINARY_PATH  # noqa: E402
+from harness.network import start_isolated_cluster  # noqa: E402
 
 SHARD_COUNT = 2
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--fault-duration", type=float, default=30, help="seconds of each random-fault test"
+    )
+    parser.addoption(
+        "--fault-seeds", default="1,2", help="comma-separated seeds of the random-fault test"
+    )
 
 
 def pytest_configure():
@@ -29,6 +39,13 @@ def cluster(new_cluster):
     """A running cluster that the test may damage."""
     new_cluster.bring_up("--shards", SHARD_COUNT)
     return new_cluster
+
+
+@pytest.fixture
+def isolated_cluster(tmp_path):
+    """A running cluster in a private network namespace. Its `network` injects faults."""
+    with start_isolated_cluster(tmp_path / "cluster", SHARD_COUNT) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="module")

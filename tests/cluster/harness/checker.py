@@ -314,9 +314,13 @@ class HistoryChecker:
         for event, facts in self.facts.items():
             if facts.acknowledgement_time < math.inf and event not in self.final_events:
                 self.report_violation("lost_event", f"{event.text} with {facts}")
+        first_copies = {}
         for replica in self.history.replica_snapshots:
-            if replica.state != "ready" or replica.missing_part_count != 0:
-                self.report_violation("replica_mismatch", str(replica))
+            for part_id, digest in replica.digests.items():
+                first = first_copies.setdefault((replica.shard_index, part_id), replica)
+                if first.digests[part_id] != digest:
+                    message = f"part {part_id} differs on {first.node_name} and {replica.node_name}"
+                    self.report_violation("replica_mismatch", message)
         row_count = self.history.manifest_row_count
         if row_count is not None and row_count != len(self.final_events):
             message = f"manifests list {row_count} rows, the export has {len(self.final_events)}"

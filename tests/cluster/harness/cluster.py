@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -41,11 +42,23 @@ class Cluster:
         """Return the pid of each running process by name."""
         return {name: entry["pid"] for name, entry in self.list_processes().items() if entry["pid"]}
 
+    def get_data_directory(self, name: str) -> Path:
+        return Path(self.list_processes()[name]["data_dir"])
+
+    def read_log(self, name: str) -> str:
+        return Path(self.list_processes()[name]["log_file"]).read_text(errors="replace")
+
     def get_api(self, node_name: str = "node-0") -> Api:
         return Api(self.list_processes()[node_name]["http_url"])
 
     def get_status(self) -> Any:
         return self.run_json_command("status")
+
+    def list_parts(self, shard_index: int, node_name: str | None = None) -> list[Any]:
+        flags = ["--shard", self.get_status()["shards"][shard_index]["id"]]
+        if node_name is not None:
+            flags += ["--node", node_name]
+        return list(self.run_json_command("parts", *flags)["parts"])
 
     def list_replica_nodes(self, shard_index: int) -> list[str]:
         return [replica["node"] for replica in self.get_status()["shards"][shard_index]["replicas"]]
@@ -68,6 +81,15 @@ class Cluster:
         self.send_signal(signal.SIGKILL, *names)
         wait_until(lambda: self.get_pids().keys().isdisjoint(names), f"the exit of {names}")
 
+    @contextlib.contextmanager
+    def pause_processes(self, *names: str) -> Iterator[None]:
+        """Pause the processes for the block, and then resume those that it has not killed."""
+        self.send_signal(signal.SIGSTOP, *names)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT, *self.get_pids().keys() & names)
+
     def start_processes(self, *names: str) -> None:
         self.run_command("local", "start", *names)
 
@@ -86,10 +108,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def reserve_cluster(directory):
+def reserve_cluster(directory, cluster_class=Cluster):
     """Yield a Cluster that has not been started. Afterwards, stop it and delete its data."""
     with reserve_ports() as base_port:
-        cluster = Cluster(directory, base_port)
+        cluster = cluster_class(directory, base_port)
         try:
             yield cluster
         finally:

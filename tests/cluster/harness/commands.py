@@ -20,7 +20,7 @@ def build_environment(overrides):
     return inherited | {name: str(value) for name, value in (overrides or {}).items()}
 
 
-def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=None):
+def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=None, group_id=None):
     result = subprocess.run(
         [BINARY_PATH, *map(str, arguments)],
         input=input_text,
@@ -28,8 +28,9 @@ def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=Non
         encoding="utf-8",
         env=build_environment(environment),
         timeout=COMMAND_TIMEOUT_SECONDS,
+        group=group_id,
     )
-    assert result.returncode == expected_exit_code, (
+    assert expected_exit_code in (None, result.returncode), (
         f"waybill {arguments} exited with {result.returncode}, expected {expected_exit_code}:\n"
         f"{result.stderr[-4000:]}\n{result.stdout[-4000:]}"
     )

@@ -103,11 +103,11 @@ class QuarantineSnapshot:
 
 @dataclasses.dataclass
 class ReplicaSnapshot:
-    """A replica's entry in the cluster status, after the faults and the load have ended."""
+    """The content digest of each part file of a replica that lacks no part, by part id."""
 
+    shard_index: int
     node_name: str
-    state: str
-    missing_part_count: int
+    digests: dict[str, str]
 
 
 @dataclasses.dataclass

@@ -3,13 +3,14 @@
 import collections
 import concurrent.futures
 import contextlib
-import hashlib
 import random
+import shutil
 import threading
 import time
 from pathlib import Path
 
 from harness.checker import find_violations, summarize_violations
+from harness.disk_faults import compute_digest, read_quarantine_digests
 from harness.history import History, QuarantineSnapshot, QuorumOutage, Read, ReplicaSnapshot
 from harness.recording_client import RecordingClient
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -25,8 +26,9 @@ FAILED_NODE_BACKOFF_SECONDS = 2
 
 
 class RecordedLoad:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, executor):
         self.cluster = cluster
+        self.executor = executor
         self.nodes = cluster.list_processes("node")
         self.node_names = list(self.nodes)  # A test may restrict the nodes that get requests.
         self.shards = cluster.get_status()["shards"]
@@ -40,9 +42,13 @@ class RecordedLoad:
         self.stop_event = threading.Event()
         self.futures = []
 
-    def start_clients(self, executor):
-        for run_client in [self.run_writer] * WRITER_COUNT + [self.run_reader] * READER_COUNT:
-            self.futures.append(executor.submit(run_client, random.Random(self.rng.random())))
+    def start_clients(self, run_client, client_count):
+        for _ in range(client_count):
+            self.futures.append(self.executor.submit(run_client, random.Random(self.rng.random())))
+
+    def start_writers(self):
+        self.start_clients(self.run_writer, WRITER_COUNT)
+        self.wait_for_service()
 
     def stop_clients(self):
         self.stop_event.set()
@@ -179,7 +185,7 @@ class RecordedLoad:
 
     @contextlib.contextmanager
     def expect_quorum_outage(self, shard_indexes):
-        """Make it a violation if these shards acknowledge a write sent and answered in the block."""
+        """Forbid these shards to acknowledge a write that is sent and answered in the block."""
         start_time = time.monotonic()
         yield
         end_time = time.monotonic()
@@ -193,15 +199,38 @@ class RecordedLoad:
     def record_quarantine(self, *baseline_node_names):
         """Snapshot each quarantine. Name the nodes whose entries the test itself has removed."""
         for name, node in self.nodes.items():
-            paths = (Path(node["data_dir"]) / "quarantine").glob("*.data")
-            digests = {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+            digests = read_quarantine_digests(Path(node["data_dir"]))
             self.history.quarantine_snapshots.append(
                 QuarantineSnapshot(name, time.monotonic(), digests, name in baseline_node_names)
             )
 
+    def digest_part_files(self, shard_index, node_name):
+        """Wait until the node holds each part of its manifest, and digest those that are files."""
+
+        def try_digest():
+            parts = self.cluster.list_parts(shard_index, node_name)
+            if any(part["missing"] for part in parts):
+                return None
+            paths = {part["id"]: Path(part["path"]) for part in parts if part["path"]}
+            with contextlib.suppress(FileNotFoundError):  # A merge has replaced the part.
+                return [{part_id: compute_digest(path) for part_id, path in paths.items()}]
+
+        [digests] = wait_until(try_digest, f"every part of the manifest on {node_name}")
+        return digests
+
+    def save_diagnostics(self):
+        """Keep the history and the logs beside the cluster directory, which will be deleted."""
+        output_directory = self.cluster.directory.parent
+        self.history.save_to_file(output_directory / "history.ndjson")
+        for name, process in self.cluster.list_processes().items():
+            with contextlib.suppress(OSError):
+                shutil.copy(process["log_file"], output_directory / f"{name}.log")
+        print(f"the history and the logs are in {output_directory}")
+
     def record_final_state(self, has_other_events):
         """Read everything through each node, which prefers its own replica."""
         self.cluster.wait_until_healthy()
+        self.cluster.run_command("verify")
         for name in self.nodes:
             self.export_events(name)
 
@@ -219,8 +248,8 @@ class RecordedLoad:
             read for read in self.history.reads if read is not self.history.final_read
         ]
         self.history.replica_snapshots = [
-            ReplicaSnapshot(replica["node"], replica["state"], replica["missing_parts"])
-            for shard in shards
+            ReplicaSnapshot(index, replica["node"], self.digest_part_files(index, replica["node"]))
+            for index, shard in enumerate(shards)
             for replica in shard["replicas"]
         ]
         if not has_other_events:
@@ -238,24 +267,28 @@ class RecordedLoad:
 
 
 @contextlib.contextmanager
-def record_load(cluster, seed=0, has_other_events=False):
+def record_load(cluster, seed=0, has_other_events=False, should_start_writers=True):
     """Yield a running RecordedLoad. At the end of the block, every process must be running.
 
     On exit, the cluster must serve every shard and become healthy, and the history must have no
     violation. Pass has_other_events=True if another source writes events too, dated after 2025.
+    With should_start_writers=False, the block must call start_writers.
     """
-    load = RecordedLoad(cluster, seed)
     with concurrent.futures.ThreadPoolExecutor(WRITER_COUNT + READER_COUNT) as executor:
+        load = RecordedLoad(cluster, seed, executor)
         try:
-            load.start_clients(executor)
-            load.wait_for_service()
-            yield load
-            load.wait_for_service()
-        finally:
-            load.stop_clients()
-    load.record_final_state(has_other_events)
-    load.add_note(load.summarize_history())
-    if violations := find_violations(load.history):
-        history_path = cluster.directory.parent / "history.ndjson"
-        load.history.save_to_file(history_path)
-        raise AssertionError(f"{summarize_violations(violations)}\nhistory: {history_path}")
+            try:
+                load.start_clients(load.run_reader, READER_COUNT)
+                if should_start_writers:
+                    load.start_writers()
+                yield load
+                load.wait_for_service()
+            finally:
+                load.stop_clients()
+            load.record_final_state(has_other_events)
+            load.add_note(load.summarize_history())
+            if violations := find_violations(load.history):
+                raise AssertionError(summarize_violations(violations))
+        except Exception:
+            load.save_diagnostics()
+            raise
