@@ -36,9 +36,13 @@ std::pair<uint64_t, uint64_t> GetLogPosition(const EtcdPeer& peer, const etcd::M
 }
 
 // A joining etcd fetches the member list from any one peer, and exits unless it is as expected.
+// It then asks each peer for its version, without a timeout.
 LaunchPlan PlanJoin(const LaunchInput& input, const EtcdMembers& members, std::string_view reason) {
   for (const etcd::Member& member : members) {
     const EtcdPeer& peer = GetPeer(input, GetPeerUrl(member));
+    if (peer.has_timed_out && !input.should_force_start) {
+      return MakePlan(LaunchAction::kWait, "{} does not answer", GetPeerUrl(member));
+    }
     if (peer.members && ListIds(*peer.members, true) != ListIds(members, true)) {
       return MakePlan(LaunchAction::kWait, "{} has not applied the last membership change",
                       GetPeerUrl(member));

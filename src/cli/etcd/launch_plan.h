@@ -18,6 +18,7 @@ namespace waybill {
 struct EtcdPeer {
   std::optional<etcd::DirectorySummary> directory;  // From a launcher that is waiting.
   std::optional<EtcdMembers> members;               // From a running etcd, as it has applied them.
+  bool has_timed_out = false;  // The peer is absent, but did not refuse the connection.
 
   bool IsPresent() const { return directory || members; }
 };

@@ -47,6 +47,7 @@ Task<> ProbePeer(Runtime& runtime, std::string peer_url, Future<EtcdPeer> result
       peer.members = *std::move(members);
     }
   }
+  peer.has_timed_out = absl::IsDeadlineExceeded(body.status());
   result.SetValue(std::move(peer));
 }
 

@@ -15,8 +15,10 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPollInterval = 25ms;
-// A refusal must last this long, because an election makes a healthy member look as if it is down.
+// An election makes a healthy member look as if it is down, so a refusal must last this long, and
+// so must the silence of a member that is removed before its replacement votes.
 constexpr Duration kRefusalDelay = 5s;
+constexpr Duration kRemovalDelay = 1s;
 
 struct HostReplacement {
   ReplaceOptions options;
@@ -72,6 +74,12 @@ class Replacer {
     if (!has_checked_names_) CO_RETURN_IF_ERROR(co_await CheckNames(view));
     if (has_new_member && replacement_.ensure_new_host_runs) {
       CO_RETURN_IF_ERROR(replacement_.ensure_new_host_runs());
+    }
+    if (step.action != ReplacementAction::kRemove || view.serving_ids.contains(step.member_id)) {
+      removal_time_ = TimePoint::max();
+    } else {
+      removal_time_ = std::min(removal_time_, clock_.GetTime() + kRemovalDelay);
+      if (clock_.GetTime() < removal_time_) co_return OkStatus();
     }
     ReportProgress(step.description);
     switch (step.action) {
@@ -180,6 +188,7 @@ class Replacer {
   std::string leader_endpoint_;
   std::string last_progress_;
   std::set<std::string> reported_progress_;
+  TimePoint removal_time_ = TimePoint::max();  // Of an old member that does not answer.
   bool has_checked_names_ = false;
   bool is_done_ = false;
 };

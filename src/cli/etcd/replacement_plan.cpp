@@ -68,9 +68,10 @@ ReplacementStep PlanReplacementStep(const MemberReplacement& replacement,
   if (std::string reason = CheckRemainingMembers(replacement, view, remaining); !reason.empty()) {
     return {ReplacementAction::kRefuse, 0, std::move(reason)};
   }
-  // etcd allows one learner at a time, and a learner is no part of a quorum.
-  const bool is_old_learner = old_member != nullptr && old_member->is_learner();
-  if (!is_old_learner) {
+  // An old member that adds nothing to the quorum goes first: a paused one would block the join,
+  // and etcd allows one learner at a time. One that serves stays until the new member votes.
+  if (old_member == nullptr ||
+      (!old_member->is_learner() && view.serving_ids.contains(old_member->id()))) {
     if (new_member == nullptr) {
       return {ReplacementAction::kAddLearner, 0,
               fmt::format("adding {} to etcd as a learner", replacement.new_peer_url)};
@@ -80,9 +81,7 @@ ReplacementStep PlanReplacementStep(const MemberReplacement& replacement,
               fmt::format("waiting for `waybill etcd` at {} to start and catch up",
                           replacement.new_peer_url)};
     }
-    // Four voters tolerate one failure, so a dead member is removed before the promotion.
-    if (new_member->is_learner() &&
-        (old_member == nullptr || view.serving_ids.contains(old_member->id()))) {
+    if (new_member->is_learner()) {
       return {ReplacementAction::kPromote, new_member->id(),
               fmt::format("promoting etcd member {}", DescribeMember(*new_member))};
     }
