@@ -20,6 +20,7 @@ import math
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -198,6 +199,12 @@ class Scenario:
         for path in self.directory.glob("bench-*"):
             shutil.copy(path, log_directory)
 
+    def delete_data(self) -> None:
+        """Delete in parallel: with the mount option `discard`, each file waits for the disk."""
+        directories = list(self.cluster.directory.glob("*/data"))
+        with concurrent.futures.ThreadPoolExecutor(max(1, len(directories))) as executor:
+            list(executor.map(subprocess.call, (["rm", "-rf", path] for path in directories)))
+
 
 def wait_for_timed_phase(bench: BackgroundCommand) -> float:
     """Wait for the end of the preload, and return the monotonic start time of the timed load."""
@@ -262,5 +269,6 @@ def open_scenario(arguments: argparse.Namespace) -> Iterator[Scenario]:
                 scenario.cluster.run_command("local", "down")
             if arguments.log_dir:
                 scenario.copy_logs(arguments.log_dir)
+            scenario.delete_data()
     if not scenario.is_successful:
         sys.exit("a request failed or an answer was wrong; see error_samples in the result")

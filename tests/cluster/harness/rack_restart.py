@@ -1,5 +1,6 @@
 """Restarts many nodes that hold many parts. The test and the benchmark share it."""
 
+import concurrent.futures
 import dataclasses
 import json
 import subprocess
@@ -106,10 +107,15 @@ def probe_shards(api: Api, data: GeneratedData, unavailable_count: int) -> list[
     Return the refused events.
     """
     events = [data.add_event(index) for index in range(len(data.timelines))]
-    for event in events[:unavailable_count]:
-        api.post_events([event]).parse_error(503)
-    for event in events[unavailable_count:]:
-        api.save_events([event])
+
+    def probe_shard(index: int) -> None:
+        if index < unavailable_count:
+            api.post_events([events[index]]).parse_error(503)
+        else:
+            api.save_events([events[index]])
+
+    with concurrent.futures.ThreadPoolExecutor(len(events)) as executor:
+        list(executor.map(probe_shard, range(len(events))))
     return events[:unavailable_count]
 
 
