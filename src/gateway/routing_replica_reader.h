@@ -84,6 +84,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   const TimePoint start_time = clock.GetTime();
   if (policy.should_hedge) AddHedgeCredit();
   bool can_hedge = policy.should_hedge;
+  bool can_decline = policy.should_hedge;  // Only in the first round, and not by its last replica.
   Status last_error;
 
   for (RoundBackoff backoff;;) {
@@ -96,6 +97,10 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     while (!round.result && (called_count < replicas.size() || round.pending_count > 0)) {
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
+        if constexpr (requires { request.options(); }) {
+          can_decline &= called_count + 1 < replicas.size();
+          request.mutable_options()->set_can_decline(can_decline);
+        }
         round.calls.Spawn(RecordOutcome(
             rpc_.Call(method, replicas[called_count++], request, policy.call_timeout), round));
       } else if (has_next_replica && can_hedge) {

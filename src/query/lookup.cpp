@@ -88,6 +88,13 @@ class TimelineCollector {
   bool is_truncated_ = false;
 };
 
+size_t CountUnreadParts(const ShipmentLookup& lookup) {
+  return std::ranges::count_if(lookup.parts, [&](const VisiblePart& visible) {
+    return visible.part->GetMemoryBytes().empty() &&
+           !visible.part->GetPageSource().IsExcludedByLoadedPages(lookup.hash, std::nullopt);
+  });
+}
+
 Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
   // In this order the collector fills early, and its time range then excludes the other parts.
   std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
@@ -108,6 +115,7 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
     });
     if (!status.ok()) {
       context.failed_part = part->GetInfo().id;
+      if (IsWouldBlock(status)) context.unread_part_count = CountUnreadParts(lookup);
       return status;
     }
     if (context.IsExhausted()) return MakeWouldBlockError();

@@ -79,12 +79,37 @@ void QueryService::AddMethods(RpcServer& server) {
 }
 
 template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunLookup(Query query) {
+QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool can_decline) {
   ReadContext context = ReadContext::ForEventLoop();
   auto result = query(context);
   if (result.ok()) co_return result;
-  if (IsWouldBlock(result.status())) co_return co_await RunJob(lookup_jobs_, std::move(query));
-  co_return HandleReadError(context.failed_part, result.status());
+  if (!IsWouldBlock(result.status()))
+    co_return HandleReadError(context.failed_part, result.status());
+  if (context.unread_part_count < ColdLookupLimiter::kMinColdPartCount) {
+    co_return co_await RunJob(lookup_jobs_, std::move(query));
+  }
+  if (!can_decline || !cold_lookups_.ShouldDecline()) {
+    co_return co_await RunColdLookup(std::move(query));
+  }
+  if (cold_lookups_.CanStartWarmUp(runtime_.clock.GetTime())) {
+    tasks_.Spawn(WarmUpCaches(std::move(query)));
+  }
+  co_return MakeError(StatusCode::kUnavailable, "the lookup needs {} parts that are not cached",
+                      context.unread_part_count);
+}
+
+template <typename Query>
+QueryService::QueryTask<Query> QueryService::RunColdLookup(Query query) {
+  cold_lookups_.RecordStart();
+  const absl::Cleanup record_end = [this, start_time = runtime_.clock.GetTime()] {
+    cold_lookups_.RecordEnd(start_time, runtime_.clock.GetTime());
+  };
+  co_return co_await RunJob(lookup_jobs_, std::move(query));
+}
+
+template <typename Query>
+Task<> QueryService::WarmUpCaches(Query query) {
+  (co_await RunColdLookup(std::move(query))).IgnoreError();  // RunJob has reported any damage.
 }
 
 template <typename Query>
@@ -129,7 +154,8 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
   co_return co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
         return ReadTimeline(lookup, limit, context);
-      });
+      },
+      request.options().can_decline());
 }
 
 Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRequest request) {
@@ -148,9 +174,11 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
     part_count += lookup.parts.size();
   }
   lookups.resize(selected_count);
-  co_return co_await RunLookup([lookups = std::move(lookups)](ReadContext& context) mutable {
-    return ReadFirstRows(lookups, context);
-  });
+  co_return co_await RunLookup(
+      [lookups = std::move(lookups)](ReadContext& context) mutable {
+        return ReadFirstRows(lookups, context);
+      },
+      request.options().can_decline());
 }
 
 Task<StatusOr<proto::CountResponse>> QueryService::HandleCount(proto::CountRequest request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/cold_lookup_limiter.h"
 #include "query/lookup.h"
 #include "query/scan.h"
 #include "replica/snapshot_provider.h"
@@ -37,7 +38,12 @@ class QueryService {
 
   // Runs query on the event loop, and again on a worker if it would block.
   template <typename Query>
-  QueryTask<Query> RunLookup(Query query);
+  QueryTask<Query> RunLookup(Query query, bool can_decline);
+  template <typename Query>
+  QueryTask<Query> RunColdLookup(Query query);
+  // Runs a declined lookup only for its effect on the caches.
+  template <typename Query>
+  Task<> WarmUpCaches(Query query);
   template <typename Query>
   QueryTask<Query> RunJob(JobQueue& queue, Query query);
 
@@ -50,6 +56,8 @@ class QueryService {
   SnapshotProvider& snapshots_;
   JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
   JobQueue scan_jobs_{Lane::kBackground, kMaxScanJobCount};
+  ColdLookupLimiter cold_lookups_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -29,6 +29,8 @@ class ReadContext {
   bool IsExhausted() const { return budget_bytes_ == 0; }
 
   PartId failed_part;
+  // After a read that would block: the part files that the lookup may still have to read.
+  size_t unread_part_count = 0;
 
  private:
   static constexpr size_t kEventLoopBudgetBytes = 256 * kKiB;

@@ -92,6 +92,7 @@ class FakeReplica {
   NodeId writer_node_id;
   Duration delay{};
   Status error;
+  bool is_cold = false;
   size_t request_count = 0;
   size_t pending_count = 0;
   size_t max_pending_count = 0;
@@ -112,6 +113,9 @@ class FakeReplica {
     co_await SleepFor(process.GetRuntime().clock, delay);
     --pending_count;
     CO_RETURN_IF_ERROR(error);
+    if constexpr (requires { request.options(); }) {
+      if (is_cold && request.options().can_decline()) co_return absl::UnavailableError("cold");
+    }
     if constexpr (requires { request.hash_range(); }) {
       EXPECT_TRUE(range_.Contains(FromProto(request.hash_range())));
     }
@@ -467,6 +471,17 @@ TEST_F(RouterTest, ReadTriesTheNextReplicaUnlessTheRequestIsAtFault) {
     EXPECT_EQ(ReadTimeline(), replicas_[0].error);
     EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
   }
+}
+
+TEST_F(RouterTest, OnlyAReplicaWithAnAlternativeMayDeclineARead) {
+  router_.SetLocalNodeId(replicas_[0].node_id);
+  for (FakeReplica& replica : replicas_) replica.is_cold = true;
+  EXPECT_EQ(ReadTimeline(), OkStatus());
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 1));
+
+  replicas_[1].error = replicas_[2].error = absl::UnavailableError("catching up");
+  EXPECT_EQ(ReadTimeline(), OkStatus());
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(2, 1, 1));
 }
 
 TEST_F(RouterTest, ReadGivesUpWithARetryableError) {

@@ -325,6 +325,61 @@ TEST_F(QueryServiceTest, LookupThatWouldBlockMovesToTheReadLane) {
   EXPECT_THAT(snapshots_.failed_parts, IsEmpty());
 }
 
+// Each shipment is alone in its hash slice, which has kMinColdPartCount unread files.
+class ColdLookupTest : public QueryServiceTest {
+ protected:
+  ColdLookupTest() {
+    for (const std::string_view shipment_id : {"a", "b", "c"}) {
+      const HashRange slice{HashShipmentId(shipment_id), HashShipmentId(shipment_id)};
+      for (int64_t day = 0; day < int64_t{ColdLookupLimiter::kMinColdPartCount}; ++day) {
+        snapshots_.AddPart({MakeRow(shipment_id, day, "x")},
+                           {.hash_range = slice, .is_file = true});
+      }
+    }
+  }
+
+  StatusOr<proto::TimelineResponse> ReadDeclinably(std::string_view shipment_id) {
+    proto::TimelineRequest request = MakeTimelineRequest(shipment_id);
+    request.mutable_options()->set_can_decline(true);
+    return world_.RunTask(service_.HandleTimeline(request));
+  }
+};
+
+TEST_F(ColdLookupTest, IsDeclinedUntilTheWarmUpHasFilledTheCaches) {
+  process_.GetDisk().GetOptions().would_block_probability = 0;
+  EXPECT_EQ(ReadDeclinably("a").status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(ReadDeclinably("b").status().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead));
+
+  world_.RunFor(1s);
+  EXPECT_EQ(CopyRows(ReadDeclinably("a").value().rows()), snapshots_.GetExpectedTimeline("a"));
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead));
+}
+
+TEST_F(ColdLookupTest, IsAnsweredIfTheCallerHasNoOtherReplica) {
+  EXPECT_EQ(ReadWholeTimeline(MakeTimelineRequest("c")), snapshots_.GetExpectedTimeline("c"));
+}
+
+TEST(ColdLookupLimiterTest, AdmitsLookupsOnlyAfterAFastOne) {
+  ColdLookupLimiter limiter;
+  const TimePoint start_time;
+  EXPECT_TRUE(limiter.ShouldDecline());
+  limiter.RecordStart();
+  EXPECT_FALSE(limiter.CanStartWarmUp(start_time));
+  limiter.RecordEnd(start_time, start_time + 100ms);
+  EXPECT_TRUE(limiter.ShouldDecline());
+  EXPECT_FALSE(limiter.CanStartWarmUp(start_time + 399ms));
+  EXPECT_TRUE(limiter.CanStartWarmUp(start_time + 400ms));
+
+  limiter.RecordStart();
+  limiter.RecordEnd(start_time + 400ms, start_time + 401ms);
+  for (size_t count = 0; count < ColdLookupLimiter::kMaxRunningCount; ++count) {
+    EXPECT_FALSE(limiter.ShouldDecline());
+    limiter.RecordStart();
+  }
+  EXPECT_TRUE(limiter.ShouldDecline());
+}
+
 TEST_F(QueryServiceTest, WorkOnALongTimelineDependsOnTheLimit) {
   for (int part = 9; part >= 0; --part) {
     Rows rows;
