@@ -148,6 +148,12 @@ LaunchPlan PlanElection(const LaunchInput& input, const EtcdMembers& members,
                   "joining without a log, because too few members have one for a quorum");
 }
 
+// Until a joining etcd has replayed the addition of a member, it lists that member as in
+// --initial-cluster: with a name, without client URLs, and as a voter even if it is a learner.
+bool IsFromCommandLine(const etcd::Member& member) {
+  return !member.name().empty() && member.client_urls().empty();
+}
+
 }  // namespace
 
 EtcdMembers MergeMemberships(const std::map<std::string, EtcdPeer>& peers) {
@@ -158,6 +164,8 @@ EtcdMembers MergeMemberships(const std::map<std::string, EtcdPeer>& peers) {
     if (!peer.IsPresent()) continue;
     for (const etcd::Member& member : peer.members ? *peer.members : peer.directory->members()) {
       etcd::Member& merged = members_by_id.try_emplace(member.id(), member).first->second;
+      if (IsFromCommandLine(member)) continue;
+      if (IsFromCommandLine(merged)) merged = member;
       merged.set_is_learner(merged.is_learner() && member.is_learner());
     }
     if (!peer.directory) continue;

@@ -162,6 +162,22 @@ TEST_F(LaunchPlanTest, LogOfAnEarlierMemberOnTheSameHostDoesNotCount) {
   EXPECT_EQ(PlanWithoutQuorum(3).action, kWait);
 }
 
+TEST_F(LaunchPlanTest, JoiningLearnerThatListsItselfAsAVoterDoesNotCompleteTheQuorum) {
+  for (const uint64_t learner_id : {1, 3}) {
+    const EtcdMembers members = MakeMembers({1, 2, 3}, learner_id);
+    SetWaiting(2, 2, 100, members);
+    SetRunning(4 - learner_id, members);
+    EtcdMembers unreplayed_members = MakeMembers({1, 2, 3});
+    for (etcd::Member& member : unreplayed_members) member.clear_client_urls();
+    SetRunning(learner_id, unreplayed_members);
+    EXPECT_EQ(PlanWithoutQuorum(2).action, kResume) << "learner_id=" << learner_id;
+
+    // A promotion that only the learner has applied still counts.
+    SetRunning(learner_id);
+    EXPECT_EQ(PlanWithoutQuorum(2).action, kWait) << "learner_id=" << learner_id;
+  }
+}
+
 TEST_F(LaunchPlanTest, LogsOfTwoClustersStartNothing) {
   SetWaiting(1, 2, 10);
   SetWaiting(2, 2, 10);
