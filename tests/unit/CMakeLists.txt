@@ -11,3 +11,4 @@ foreach(layer common runtime event part manifest storage rpc coordinator replica
     waybill_run_with_sanitizers(${layer}_test ${layer}_test)
   endif()
 endforeach()
+target_link_libraries(repair_test PRIVATE waybill_simulated_cluster)

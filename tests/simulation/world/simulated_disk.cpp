@@ -39,6 +39,7 @@ struct SimulatedDisk::Inode {
   std::string cached;
   std::string durable;
   std::set<size_t> dirty_sectors;
+  uint64_t unreadable_offset = UINT64_MAX;
 
   void Write(size_t offset, std::string_view bytes) {
     if (bytes.empty()) return;
@@ -87,6 +88,9 @@ class SimulatedDisk::Handle final : public File {
       return MakeError(StatusCode::kDataLoss,
                        "{}: read of {} bytes at offset {} passes the end at {}", path_,
                        output.size(), offset, size);
+    }
+    if (inode_->unreadable_offset - offset < output.size()) {
+      return MakeError(StatusCode::kInternal, "{}: {}", path_, kIoErrorMessage);
     }
     inode_->cached.copy(output.data(), output.size(), offset);
     return OkStatus();
@@ -264,6 +268,10 @@ void SimulatedDisk::FailMutation(uint64_t skipped_count, Status error) {
 void SimulatedDisk::SetMutationHook(uint64_t skipped_count, std::function<void()> hook) {
   hook_mutation_index_ = mutation_count_ + skipped_count;
   mutation_hook_ = std::move(hook);
+}
+
+void SimulatedDisk::MakeByteUnreadable(const std::string& path, uint64_t offset) {
+  files_.at(NormalizePath(path))->unreadable_offset = offset;
 }
 
 void SimulatedDisk::CorruptByte(const std::string& path, uint64_t offset) {

@@ -69,6 +69,8 @@ class SimulatedDisk final : public FileSystem {
   void SetMutationHook(uint64_t skipped_count, std::function<void()> hook);
   // Inverts one byte, in the page cache and on the disk.
   void CorruptByte(const std::string& path, uint64_t offset);
+  // From now on, each read of the file that includes this byte fails with an I/O error.
+  void MakeByteUnreadable(const std::string& path, uint64_t offset);
 
   // The contents that a running process sees.
   DiskSnapshot TakeSnapshot() const;

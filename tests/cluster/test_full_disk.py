@@ -1,0 +1,189 @@
+"""Nodes whose data directories are small ext4 file systems that fill up."""
+
+import contextlib
+import errno
+import os
+
+import pytest
+
+from harness.cluster import reserve_cluster
+from harness.events import assert_stored_once, make_batch
+from harness.power_loss import find_skip_reason, run_tool, unmount_when_unused
+from harness.waiting import wait_until
+
+SKIP_REASON = find_skip_reason()
+pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
+
+NODE_NAMES = ["node-0", "node-1", "node-2"]
+MIB = 1 << 20
+DISK_BYTES = 100 * MIB
+RESERVE_BYTES = 16 * MIB
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """One shard. Each node's data directory is a file system of DISK_BYTES."""
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
+        for name in NODE_NAMES:
+            image_path, mount_point = tmp_path / f"{name}.img", cluster.directory / name / "data"
+            mount_point.mkdir(parents=True)
+            with image_path.open("xb") as image:
+                image.truncate(DISK_BYTES)
+            run_tool("mkfs.ext4", "-q", "-b", 4096, "-m", 0, image_path)
+            run_tool("mount", "-t", "ext4", "-o", "loop", image_path, mount_point)
+            image_path.unlink()
+            stack.callback(unmount_when_unused, mount_point)
+        stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
+        cluster.bring_up("--shards", 1)
+        yield cluster
+
+
+def get_filler_path(cluster, name):
+    """A new data directory may contain nothing but lost+found."""
+    return cluster.get_data_directory(name) / "lost+found" / "filler"
+
+
+def fill_disk(cluster, name, remaining_bytes=0):
+    path = get_filler_path(cluster, name)
+    with path.open("ab") as filler:
+        for chunk_bytes in (MIB, 4096):
+            try:
+                while os.statvfs(path).f_bavail * 4096 > remaining_bytes or remaining_bytes == 0:
+                    os.posix_fallocate(filler.fileno(), path.stat().st_size, chunk_bytes)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+        os.fsync(filler.fileno())
+
+
+def free_disk(cluster, name):
+    get_filler_path(cluster, name).unlink()
+
+
+def wait_for_full_nodes(cluster, expected_names):
+    def list_full_nodes():
+        return [node["name"] for node in cluster.get_status()["nodes"] if node["disk_full"]]
+
+    wait_until(lambda: list_full_nodes() == expected_names, f"full disks on {expected_names}")
+
+
+def save_batch(cluster, events):
+    batch = make_batch(100)
+    cluster.get_api().save_events(batch)
+    events += batch
+
+
+def wait_for_refusal(cluster, events):
+    """Write until the disks are full. Add the saved events to events, and return the others."""
+    refused_events = []
+
+    def send_batch():
+        batch = make_batch(500, description=os.urandom(500).hex())
+        response = cluster.get_api().post_events(batch)
+        if response.status_code == 200:
+            events.extend(batch)
+            return False
+        refused_events.extend(batch)
+        error = response.parse_error(response.status_code)
+        assert error["retryable"]
+        return "the disk is full" in error["message"]
+
+    wait_until(send_batch, "a write that is refused for a lack of space")
+    return refused_events
+
+
+def wait_for_merges(cluster):
+    wait_until(
+        lambda: sum(part["level"] == 0 for part in cluster.list_parts(0)) < 2, "insert merges"
+    )
+
+
+def assert_recovers(cluster, events):
+    save_batch(cluster, events)
+    wait_for_full_nodes(cluster, [])
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+    for name in NODE_NAMES:
+        assert_stored_once(cluster.get_api(name).export_events(), events)
+
+
+def test_writes_stop_at_the_reserve_and_resume_without_a_restart(cluster):
+    pids = cluster.get_pids()
+    events = []
+    for name in NODE_NAMES:
+        fill_disk(cluster, name, remaining_bytes=RESERVE_BYTES + 12 * MIB)
+
+    refused_events = wait_for_refusal(cluster, events)
+    assert events
+    wait_for_merges(cluster)
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+    for name in NODE_NAMES:
+        free_disk(cluster, name)
+    cluster.get_api().save_events(refused_events)
+    assert_recovers(cluster, events + refused_events)
+    assert cluster.get_pids() == pids
+
+
+def test_replica_with_a_full_disk_yields_its_roles(cluster):
+    pids = cluster.get_pids()
+    events = []
+    save_batch(cluster, events)
+    full_name = cluster.get_status()["shards"][0]["writer"]
+    fill_disk(cluster, full_name)
+    wait_for_full_nodes(cluster, [full_name])
+
+    for _ in range(5):
+        save_batch(cluster, events)
+    [shard] = cluster.get_status()["shards"]
+    assert shard["writable"] and shard["writer"] != full_name
+    wait_for_merges(cluster)
+    assert_stored_once(cluster.get_api(full_name).export_events(), events)
+
+    # With a second full disk, the shard has no quorum.
+    fill_disk(cluster, shard["writer"])
+    wait_for_full_nodes(cluster, sorted([full_name, shard["writer"]]))
+    assert not cluster.get_status()["shards"][0]["writable"]
+    refused_events = wait_for_refusal(cluster, events)
+
+    free_disk(cluster, full_name)
+    free_disk(cluster, shard["writer"])
+    cluster.get_api().save_events(refused_events)
+    assert_recovers(cluster, events + refused_events)
+    assert cluster.get_pids() == pids
+
+
+def test_nodes_restart_on_full_disks_and_serve_reads(cluster):
+    events = []
+    save_batch(cluster, events)
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+    cluster.kill_processes(*NODE_NAMES)
+    for name in NODE_NAMES:
+        fill_disk(cluster, name)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.wait_until_healthy()
+    pids = cluster.get_pids()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+    for name in NODE_NAMES:
+        free_disk(cluster, name)
+    assert_recovers(cluster, events)
+    assert cluster.get_pids() == pids
+
+
+def test_new_directory_on_a_full_disk_waits_for_space(cluster):
+    events = []
+    save_batch(cluster, events)
+    cluster.kill_processes("node-2")
+    for path in cluster.get_data_directory("node-2").iterdir():
+        if path.name != "lost+found":
+            run_tool("rm", "-r", path)
+    fill_disk(cluster, "node-2")
+    cluster.start_processes("node-2")
+    wait_until(lambda: "waiting for space" in cluster.read_log("node-2"), "a warning in the log")
+    pids = cluster.get_pids()
+
+    free_disk(cluster, "node-2")
+    assert_recovers(cluster, events)
+    assert cluster.get_pids() == pids

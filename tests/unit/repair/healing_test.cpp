@@ -1,0 +1,215 @@
+// Damages the disks of one simulated shard.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/disk_inspector.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "storage/file_operations.h"
+
+namespace waybill {
+namespace {
+
+class HealingTest : public testing::Test {
+ protected:
+  HealingTest() {
+    spdlog::set_level(spdlog::level::critical);
+    for (Server& server : cluster_.GetServers()) cluster_.StartServer(server);
+    world_.RunTask(cluster_.InitializeCluster());
+    WaitUntilReady();
+  }
+  ~HealingTest() override {
+    if (const auto& violation = verdict_.GetViolation()) ADD_FAILURE() << violation->description;
+  }
+
+  void WaitUntilReady() {
+    ASSERT_TRUE(world_.RunUntil([&] { return cluster_.ListUnreadyNodes().empty(); }));
+    world_.RunFor(3s);
+  }
+  Server& GetNode(size_t index) { return *cluster_.GetNodes()[index % 3]; }
+  SimulatedDisk& GetDisk(size_t index) { return GetNode(index).process.GetDisk(); }
+  Router& GetRouter(size_t index = 0) { return GetNode(index).node->GetRouter(); }
+  const proto::Process& GetProcess(size_t index) {
+    return *GetRouter().GetTopology()->FindProcessByName(GetNode(index).GetName());
+  }
+  ShardId GetShardId() { return GetRouter().GetTopology()->GetMessage().shards(0).id(); }
+  proto::ClusterStatusResponse GetStatus() {
+    return world_.RunTask(GetRouter().GetClusterStatus()).value();
+  }
+  size_t GetWriterIndex() {
+    const NodeId writer = GetStatus().shards(0).writer_node_id();
+    size_t index = 0;
+    while (GetProcess(index).id() != writer) ++index;
+    return index;
+  }
+
+  static std::string MakeRow(int64_t day, size_t index) {
+    std::string row;
+    AppendRow({.shipment_id = fmt::format("shipment-{}", index),
+               .time_us = kSimulatedEpochUs + day * kMicrosecondsPerDay},
+              row);
+    return row;
+  }
+  Status WriteRow(int64_t day, size_t index) {
+    return world_.RunTask(GetRouter().WriteRows(MakeRow(day, index))).error;
+  }
+  proto::ListPartsResponse ListParts(size_t index = 0) {
+    return world_.RunTask(GetRouter().ListParts(GetShardId(), GetNode(index).GetName())).value();
+  }
+  // Returns the path of the merged part that holds two new rows of day.
+  std::string SavePart(int64_t day) {
+    EXPECT_EQ(WriteRow(day, 0), OkStatus());
+    EXPECT_EQ(WriteRow(day, 1), OkStatus());
+    world_.RunFor(2s);
+    for (const proto::ListPartsResponse list = ListParts(); const auto& part : list.parts()) {
+      if (GetDay(part.entry().time_range().first() - kSimulatedEpochUs) == day) return part.path();
+    }
+    return "";
+  }
+  std::string ReadFile(size_t index, const std::string& path) {
+    return ReadFileContents(GetDisk(index), path).value_or("");
+  }
+  size_t CountQuarantineEntries(size_t index) {
+    return Quarantine(GetDisk(index), kDataDirectory, 0, {}).ListEntries().value().size();
+  }
+  bool WaitForFile(size_t index, const std::string& path, const std::string& expected_bytes) {
+    return world_.RunUntil([&] { return ReadFile(index, path) == expected_bytes; }, 20s);
+  }
+  proto::VerifyResponse RunVerify(size_t index) {
+    proto::VerifyRequest request;
+    request.set_shard_id(GetShardId());
+    request.set_job_id(++last_job_id_);
+    proto::VerifyResponse response;
+    while (!response.is_finished()) {
+      response = world_.RunTask(GetRouter().CallNode(kVerifyMethod, GetProcess(index), request, 5s))
+                     .value();
+    }
+    return response;
+  }
+
+  World world_;
+  Scenario scenario_{.shard_count = 1, .node_count = 3};
+  Verdict verdict_;
+  SimulatedCluster cluster_{world_, scenario_, verdict_};
+  uint64_t last_job_id_ = 0;
+};
+
+TEST_F(HealingTest, ReplacesAnUnreadablePart) {
+  const std::string path = SavePart(1);
+  const std::string bytes = ReadFile(0, path);
+  GetDisk(0).MakeByteUnreadable(path, 0);
+  const proto::VerifyResponse response = RunVerify(0);
+  EXPECT_EQ(response.error(), "");
+  ASSERT_EQ(response.damaged_parts_size(), 1);
+  EXPECT_TRUE(response.damaged_parts(0).is_healed());
+  EXPECT_EQ(ReadFile(0, path), bytes);
+}
+
+TEST_F(HealingTest, DonorChecksItsCopyAfterACorruptTransfer) {
+  const std::string path = SavePart(1);
+  const std::string bytes = ReadFile(0, path);
+  GetNode(2).process.Crash();
+  GetDisk(1).CorruptByte(path, 0);
+  ASSERT_EQ(GetDisk(0).RemoveFile(path), OkStatus());
+  ASSERT_TRUE(world_.RunUntil([&] { return CountQuarantineEntries(1) == 1; }, 20s));
+  cluster_.StartServer(GetNode(2));
+  EXPECT_TRUE(WaitForFile(0, path, bytes));
+  EXPECT_TRUE(WaitForFile(1, path, bytes));
+}
+
+TEST_F(HealingTest, OneReadErrorMovesTheWriterAndHealsEveryPart) {
+  std::map<std::string, std::string> files;
+  for (int64_t day = 1; day <= 5; ++day) {
+    const std::string path = SavePart(day);
+    files[path] = ReadFile(0, path);
+  }
+  const size_t index = GetWriterIndex();
+  for (const auto& [path, bytes] : files) GetDisk(index).CorruptByte(path, 0);
+
+  // The duplicate check reads the damaged block.
+  const WriteResult result = world_.RunTask(GetRouter().WriteRows(MakeRow(1, 0) + MakeRow(1, 2)));
+  EXPECT_EQ(result.error, OkStatus());
+  EXPECT_EQ(result.duplicate_count, 1);
+  EXPECT_NE(GetWriterIndex(), index);
+  for (const auto& [path, bytes] : files) EXPECT_TRUE(WaitForFile(index, path, bytes));
+}
+
+TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt) {
+  const std::string path = SavePart(1);
+  const std::string bytes = ReadFile(0, path);
+  for (size_t index = 0; index < 3; ++index) GetDisk(index).CorruptByte(path, 0);
+  EXPECT_EQ(RunVerify(0).missing_part_count(), 1);
+  for (const auto status = GetStatus(); const proto::NodeStatus& node : status.nodes()) {
+    EXPECT_EQ(node.reports(0).unavailable_parts_size(), 1);
+  }
+  EXPECT_TRUE(IsRetryable(WriteRow(1, 2)));
+  EXPECT_NE(SavePart(2), "");
+
+  ASSERT_EQ(WriteAndSyncFile(GetDisk(2), path, bytes), OkStatus());
+  ASSERT_TRUE(world_.RunUntil([&] { return CountQuarantineEntries(2) == 2; }, 20s));
+  for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(WaitForFile(index, path, bytes));
+  EXPECT_EQ(WriteRow(1, 2), OkStatus());
+}
+
+TEST_F(HealingTest, MergeCommitsAlthoughTheOnlyCheckerHasACorruptCopy) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  // The writer checks the merges of the only other replica.
+  const size_t checker_index = GetWriterIndex();
+  World::CutLink(GetNode(checker_index + 1).process, GetNode(checker_index + 2).process);
+  World::CutLink(GetNode(checker_index).process, GetNode(checker_index + 2).process);
+  world_.RunFor(2s);
+  SimulatedDisk& disk = GetDisk(checker_index);
+  ASSERT_EQ(world_.RunTask(GetRouter(checker_index).WriteRows(MakeRow(1, 1))).error, OkStatus());
+  ASSERT_TRUE(world_.RunUntil([&] { return !ListStoredFiles(disk).part_ids.empty(); }));
+  const PartId output_id = ListStoredFiles(disk).part_ids.front();
+  ASSERT_EQ(output_id.GetOrigin(), PartOrigin::kMerge);
+  disk.CorruptByte(GetPartFilePath(output_id), 0);
+
+  world_.RunFor(2s);
+  world_.HealAllLinks();
+  WaitUntilReady();
+  const proto::ListPartsResponse list = ListParts(checker_index);
+  ASSERT_EQ(list.parts_size(), 1);
+  EXPECT_EQ(list.parts(0).path(), GetPartFilePath(output_id));
+  EXPECT_EQ(CountQuarantineEntries(checker_index), 1);
+}
+
+TEST_F(HealingTest, ScrubHealsAPartThatNothingReads) {
+  scenario_.node.replica.scrub.min_pass_duration = 10s;
+  const std::vector paths = {SavePart(1), SavePart(2), SavePart(3)};
+  GetNode(1).process.Crash();
+  cluster_.StartServer(GetNode(1));
+  for (const std::string& path : paths) {
+    GetDisk(1).CorruptByte(path, 0);
+    EXPECT_TRUE(WaitForFile(1, path, ReadFile(0, path)));
+    world_.RunFor(1s);
+  }
+}
+
+TEST_F(HealingTest, FullDisksRefuseInsertsButStillMerge) {
+  const auto set_available_bytes = [&](size_t index, uint64_t byte_count) {
+    GetDisk(index).GetOptions().capacity_bytes = GetDisk(index).GetUsedBytes() + byte_count;
+  };
+  // Makes the nodes poll quickly, so that they notice the next change before the merge is due.
+  for (size_t index = 0; index < 3; ++index) set_available_bytes(index, 100 * kMiB);
+  world_.RunFor(2s);
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  ASSERT_EQ(WriteRow(1, 1), OkStatus());
+  for (size_t index = 0; index < 3; ++index) set_available_bytes(index, 10 * kMiB);
+  world_.RunFor(400ms);
+  const Status refusal = WriteRow(1, 2);
+  EXPECT_TRUE(absl::IsResourceExhausted(refusal));
+  EXPECT_THAT(std::string(GetMessage(refusal)), testing::HasSubstr("the disk is full on node"));
+  ASSERT_EQ(ListParts().parts_size(), 2);
+  world_.RunFor(3s);
+  EXPECT_EQ(ListParts().parts_size(), 1);
+
+  const size_t full_index = GetWriterIndex();
+  set_available_bytes(full_index + 1, 100 * kMiB);
+  set_available_bytes(full_index + 2, 100 * kMiB);
+  world_.RunFor(1s);
+  EXPECT_EQ(WriteRow(1, 2), OkStatus());
+  EXPECT_NE(GetWriterIndex(), full_index);
+}
+
+}  // namespace
+}  // namespace waybill

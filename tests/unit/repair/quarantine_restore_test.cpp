@@ -1,0 +1,101 @@
+#include "repair/quarantine_restore.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "part/part_writer.h"
+#include "simulation/world/world.h"
+#include "storage/file_operations.h"
+
+namespace waybill {
+namespace {
+
+constexpr ClusterId kClusterId = 0xc1;
+constexpr size_t kRowCount = 20'000;
+
+std::string EncodeTestPart(ClusterId cluster_id) {
+  std::string bytes;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    AppendRow({.shipment_id = fmt::format("shipment-{}", index), .time_us = kSimulatedEpochUs},
+              bytes);
+  }
+  std::vector<RowView> rows = SplitRows(bytes);
+  std::sort(rows.begin(), rows.end());
+  return EncodePart({cluster_id, {1, 2}, {}, 1}, rows);
+}
+
+class QuarantineRestoreTest : public testing::Test {
+ protected:
+  StatusOr<RestoreCounts> RestoreBytes(std::string_view bytes, ShardId shard_id = 1) {
+    WAYBILL_CHECK(process_.GetDisk().CreateDirectories("/data").ok());
+    WAYBILL_CHECK(WriteAndSyncFile(process_.GetDisk(), "/data/entry", bytes).ok());
+    return world_.RunTask(RestoreQuarantineEntry(
+        process_.GetRuntime(), {.path = "/data/entry", .record = {.cause = {shard_id}}}, options_,
+        std::bind_front(&QuarantineRestoreTest::WriteRows, this)));
+  }
+
+  // Saves at most max_saved_count_ rows.
+  Task<WriteResult> WriteRows(std::string bytes) {
+    max_batch_bytes_ = std::max(max_batch_bytes_, bytes.size());
+    WriteResult result;
+    const std::vector<RowView> rows = SplitRows(bytes);
+    for (uint32_t index = 0; index < rows.size(); ++index) {
+      if (index >= max_saved_count_) {
+        result.unsaved_indexes.push_back(index);
+        result.error = absl::UnavailableError("no quorum");
+      } else if (stored_rows_.emplace(rows[index].GetBytes()).second) {
+        ++result.inserted_count;
+      } else {
+        ++result.duplicate_count;
+      }
+    }
+    co_return result;
+  }
+
+  World world_;
+  SimulatedProcess& process_ = world_.AddProcess("node");
+  RestoreOptions options_{.cluster_id = kClusterId};
+  std::set<std::string> stored_rows_;
+  size_t max_saved_count_ = SIZE_MAX;
+  size_t max_batch_bytes_ = 0;
+};
+
+TEST_F(QuarantineRestoreTest, InsertsInBoundedBatchesAndIsRepeatable) {
+  const std::string bytes = EncodeTestPart(kClusterId);
+  std::string damaged_bytes = bytes;
+  damaged_bytes[20] ^= 1;
+  const RestoreCounts first = RestoreBytes(damaged_bytes).value();
+  EXPECT_GT(first.unreadable_count, 0);
+  EXPECT_EQ(first.inserted_count + first.unreadable_count, kRowCount);
+  const RestoreCounts second = RestoreBytes(bytes).value();
+  EXPECT_EQ(second.inserted_count, first.unreadable_count);
+  EXPECT_EQ(second.duplicate_count, first.inserted_count);
+  EXPECT_LT(max_batch_bytes_, 300 * kKiB);
+}
+
+TEST_F(QuarantineRestoreTest, ResendsOnlyTheUnsavedRows) {
+  max_saved_count_ = 1000;
+  const RestoreCounts counts = RestoreBytes(EncodeTestPart(kClusterId)).value();
+  EXPECT_EQ(counts.inserted_count, kRowCount);
+  EXPECT_EQ(counts.duplicate_count, 0);
+}
+
+TEST_F(QuarantineRestoreTest, FailsAfterTheRetryTimeout) {
+  max_saved_count_ = 0;
+  EXPECT_TRUE(absl::IsUnavailable(RestoreBytes(EncodeTestPart(kClusterId)).status()));
+}
+
+TEST_F(QuarantineRestoreTest, RowsOfAnotherOrAnUnknownClusterNeedTheFlag) {
+  const std::string bytes = EncodeTestPart(kClusterId + 1);
+  const std::string truncated_bytes = bytes.substr(0, bytes.size() - 1);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RestoreBytes(bytes).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(RestoreBytes(truncated_bytes, 0).status()));
+  EXPECT_TRUE(stored_rows_.empty());
+  options_.allows_foreign = true;
+  EXPECT_EQ(RestoreBytes(truncated_bytes, 0).value().inserted_count, kRowCount);
+  EXPECT_EQ(RestoreBytes(bytes).value().duplicate_count, kRowCount);
+}
+
+}  // namespace
+}  // namespace waybill
