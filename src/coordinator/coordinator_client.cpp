@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace waybill {
+namespace {
+
+void AppendCoordinatorAddresses(const proto::Topology& topology,
+                                std::vector<std::string>& addresses) {
+  for (const proto::Process& process : topology.processes()) {
+    if (process.role() == proto::ROLE_COORDINATOR) addresses.push_back(process.rpc_address());
+  }
+}
+
+}  // namespace
 
 CoordinatorClient::CoordinatorClient(Runtime& /*runtime*/, RpcClient& rpc,
                                      std::vector<std::string> addresses)
@@ -13,11 +23,11 @@ CoordinatorClient::CoordinatorClient(Runtime& /*runtime*/, RpcClient& rpc,
 
 void CoordinatorClient::UpdateAddresses(const proto::Topology& topology) {
   registered_addresses_.clear();
-  for (const proto::Process& process : topology.processes()) {
-    if (process.role() == proto::ROLE_COORDINATOR) {
-      registered_addresses_.push_back(process.rpc_address());
-    }
-  }
+  AppendCoordinatorAddresses(topology, registered_addresses_);
+}
+
+void CoordinatorClient::AddFallbackAddresses(const proto::Topology& topology) {
+  AppendCoordinatorAddresses(topology, configured_addresses_);
 }
 
 // All callers use the same order, so that after a failure they turn to the same coordinator.

@@ -37,6 +37,9 @@ class CoordinatorClient {
   // Replaces the addresses with those of the registered coordinators, keeping the configured ones
   // as a last resort.
   void UpdateAddresses(const proto::Topology& topology);
+  // Adds the coordinators of a topology from an earlier run, for when every configured one has been
+  // replaced. They come last, because the topology may be that of another cluster.
+  void AddFallbackAddresses(const proto::Topology& topology);
 
   uint64_t GetSentRequestCount() const { return sent_request_count_; }
 
@@ -48,7 +51,7 @@ class CoordinatorClient {
   std::vector<std::string> ListOtherAddresses(const std::string& excluded_address) const;
 
   RpcClient& rpc_;
-  const std::vector<std::string> configured_addresses_;
+  std::vector<std::string> configured_addresses_;
   std::vector<std::string> registered_addresses_;
   std::string preferred_address_;
   uint64_t sent_request_count_ = 0;

@@ -117,6 +117,7 @@ class Node::Implementation {
       keeper_.AdoptStored(std::move(recovered.topology), identity->cluster_id, identity->node_id,
                           recovered.journals);
       router_.SetStoredTopology(keeper_.GetStored().topology());
+      coordinators_.AddFallbackAddresses(keeper_.GetStored().topology());
     }
     survey_.SetDirectory(*directory_, recovered.journals);
     StatusOr<proto::Topology> registered =
