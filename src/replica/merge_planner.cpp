@@ -14,6 +14,12 @@ int GetTier(uint64_t row_count, size_t fan_in) {
 
 }  // namespace
 
+// Shards fill at the same rate. With one delay they would start every tier's merges together, so
+// each gets its own, from 60% to 140% of the policy's (journal/merge-scheduling.md).
+MergePlanner::MergePlanner(const MergePolicy& policy, ShardId shard_id)
+    : policy_(policy),
+      insert_merge_delay_(policy.insert_merge_delay * (60 + uint64_t{shard_id} * 50 % 81) / 100) {}
+
 uint64_t SumPartBytes(const PartIndex::PartList& parts) {
   uint64_t byte_count = 0;
   for (const LivePart* part : parts) byte_count += part->entry.part.byte_count;
@@ -59,8 +65,7 @@ PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePo
       return inputs;
     }
   }
-  if (inputs.size() < 2 || now - inputs.front()->listed_time < policy_.insert_merge_delay)
-    return {};
+  if (inputs.size() < 2 || now - inputs.front()->listed_time < insert_merge_delay_) return {};
   return inputs;
 }
 

@@ -18,7 +18,7 @@ uint64_t SumPartBytes(const PartIndex::PartList& parts);
 // Chooses what to merge. Performs no I/O.
 class MergePlanner {
  public:
-  explicit MergePlanner(const MergePolicy& policy) : policy_(policy) {}
+  MergePlanner(const MergePolicy& policy, ShardId shard_id);
 
   // Returns the inputs of the most useful merge of merge_class, or nothing. Missing parts and
   // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
@@ -37,6 +37,7 @@ class MergePlanner {
                                                   const std::set<PartId>& busy_parts) const;
 
   const MergePolicy& policy_;
+  const Duration insert_merge_delay_;
   std::map<int64_t, DayStamp> settled_days_;
 };
 

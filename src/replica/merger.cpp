@@ -30,7 +30,7 @@ Merger::Merger(NodeContext& context, ShardState& state, CoordinatorSession& sess
       peers_(peers),
       fetcher_(fetcher),
       reconciler_(reconciler),
-      planner_(context.options.merge) {}
+      planner_(context.options.merge, state.GetShardId()) {}
 
 void Merger::Start() {
   for (const MergeClass merge_class :

@@ -21,7 +21,7 @@ struct WriteOptions {
 };
 
 struct MergePolicy {
-  // Insert parts are merged when the oldest has this age, or when they reach either limit.
+  // Insert parts are merged when the oldest has about this age, or when they reach either limit.
   Duration insert_merge_delay = 1s;
   size_t max_insert_merge_parts = 256;
   uint64_t max_insert_merge_bytes = 16 * kMiB;

@@ -42,7 +42,7 @@ class MergePlannerTest : public testing::Test {
   }
 
   MergePolicy policy_;
-  MergePlanner planner_{policy_};
+  MergePlanner planner_{policy_, 1};
   PartIndex index_;
   std::set<PartId> busy_parts_;
   TimePoint now_;
@@ -53,8 +53,19 @@ TEST_F(MergePlannerTest, MergesInsertPartsAfterTheDelay) {
   AddParts(20, {.level = 0});
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), IsEmpty());
   EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
-  now_ += policy_.insert_merge_delay;
+  now_ += policy_.insert_merge_delay * 7 / 5;
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(20));
+}
+
+TEST_F(MergePlannerTest, SpreadsTheInsertMergesOfDifferentShards) {
+  AddParts(20, {.level = 0});
+  now_ += policy_.insert_merge_delay;
+  int due_count = 0;
+  for (ShardId shard_id = 1; shard_id <= 48; ++shard_id) {
+    MergePlanner planner(policy_, shard_id);
+    due_count += planner.PlanMerge(MergeClass::kInsert, index_, busy_parts_, now_).empty() ? 0 : 1;
+  }
+  EXPECT_NEAR(due_count, 24, 4);
 }
 
 TEST_F(MergePlannerTest, MergesInsertPartsEarlyAtTheByteLimit) {
