@@ -280,6 +280,22 @@ void SimulatedDisk::CorruptByte(const std::string& path, uint64_t offset) {
   if (offset < inode.durable.size()) inode.durable[offset] = char(~inode.durable[offset]);
 }
 
+void SimulatedDisk::OverwriteFile(const std::string& path, std::string bytes) {
+  std::shared_ptr<Inode>& inode = files_[path];
+  if (inode == nullptr) {
+    inode = std::make_shared<Inode>();
+    unsynced_changes_.push_back({.added_path = path, .inode = inode});
+  }
+  *inode = {.cached = bytes, .durable = std::move(bytes)};
+  PersistEntryChanges([&](const EntryChange& change) { return change.added_path == path; });
+}
+
+void SimulatedDisk::EraseFile(const std::string& path) {
+  files_.erase(path);
+  unsynced_changes_.push_back({.removed_path = path});
+  PersistEntryChanges([&](const EntryChange& change) { return change.removed_path == path; });
+}
+
 DiskSnapshot SimulatedDisk::TakeSnapshot() const {
   DiskSnapshot snapshot{.directories = directories_};
   for (const auto& [path, inode] : files_) snapshot.files.emplace(path, inode->cached);
@@ -362,6 +378,12 @@ Status SimulatedDisk::CheckDirectory(const std::string& path) const {
 }
 
 void SimulatedDisk::ChangeEntry(EntryChange change) {
+  if (move_observer_ && !change.removed_path.empty()) {
+    if (const auto replaced = files_.find(change.added_path); replaced != files_.end()) {
+      move_observer_(change.added_path, "", replaced->second->cached);
+    }
+    move_observer_(change.removed_path, change.added_path, files_.at(change.removed_path)->cached);
+  }
   change.Apply(files_);
   unsynced_changes_.push_back(std::move(change));
 }

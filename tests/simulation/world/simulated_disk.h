@@ -71,6 +71,16 @@ class SimulatedDisk final : public FileSystem {
   void CorruptByte(const std::string& path, uint64_t offset);
   // From now on, each read of the file that includes this byte fails with an I/O error.
   void MakeByteUnreadable(const std::string& path, uint64_t offset);
+  // Each acts durably and without faults, as damage or an operator would. Open handles see the new
+  // bytes, and keep an erased file.
+  void OverwriteFile(const std::string& path, std::string bytes);
+  void EraseFile(const std::string& path);
+
+  // Called before each rename, and with an empty target_path before each removal. A rename first
+  // removes the file that it replaces. bytes is the contents of source_path.
+  using MoveObserver = std::function<void(const std::string& source_path,
+                                          const std::string& target_path, std::string_view bytes)>;
+  void SetMoveObserver(MoveObserver observer) { move_observer_ = std::move(observer); }
 
   // The contents that a running process sees.
   DiskSnapshot TakeSnapshot() const;
@@ -81,6 +91,8 @@ class SimulatedDisk final : public FileSystem {
   // The synced contents of each file that has a name whatever a power loss does now. The views are
   // valid until the next mutation.
   std::map<std::string, std::string_view> GetDurableFiles() const;
+  // Unlike GetDurableFiles, false for the target of an unsynced rename.
+  bool HasSyncedEntry(const std::string& path) const { return durable_files_.contains(path); }
 
   // For SimulatedProcess.
   void InvalidateHandles();
@@ -127,6 +139,7 @@ class SimulatedDisk final : public FileSystem {
   std::map<uint64_t, Status> injected_errors_;  // By mutation index.
   uint64_t hook_mutation_index_ = 0;
   std::function<void()> mutation_hook_;
+  MoveObserver move_observer_;
 };
 
 }  // namespace waybill

@@ -141,6 +141,7 @@ Task<StatusOr<Checkpoint>> SimulatedLog::ReadCheckpoint() {
   return SendRequest<Checkpoint>([&store = store_] {
     const LogContents& contents = store.SelectContentsForRead();
     store.world_.IncrementCounter("log.checkpoint_read");
+    if (!contents.pages.empty()) store.world_.IncrementCounter("recovery.checkpoint_restore");
     Checkpoint checkpoint{.head = contents.head};
     for (const auto& [key, value] : contents.pages) checkpoint.pages.push_back({key, value});
     return checkpoint;

@@ -29,6 +29,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   SimulatedStream(NetworkHost& client, std::string address)
       : network_(client.network_), scheduler_(network_.scheduler_), address_(std::move(address)) {
     endpoints_[0].host = &client;
+    if (network_.observer_factory_) observer_ = network_.observer_factory_();
   }
 
   std::unique_ptr<Connection> Connect() {
@@ -99,6 +100,9 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     void SetHandler(ConnectionHandler* handler) override { endpoint_.handler = handler; }
     void SendBytes(std::string_view bytes) override {
       if (endpoint_.is_closed) return;
+      if (stream_->observer_ && !endpoint_.host->owner_.is_halted) {
+        stream_->observer_(&endpoint_ == stream_->endpoints_.data(), bytes);
+      }
       endpoint_.send_queue.append(bytes);
       stream_->ScheduleWrite(endpoint_);
     }
@@ -303,6 +307,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   Scheduler& scheduler_;
   const std::string address_;
   std::array<Endpoint, 2> endpoints_;  // The client's, then the server's.
+  StreamObserver observer_;
 };
 
 std::unique_ptr<Connection> NetworkHost::Connect(const std::string& address) {

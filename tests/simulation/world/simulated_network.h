@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -22,6 +23,10 @@ struct NetworkOptions {
   // The bytes that a stream takes in each direction before the receiver reads them.
   size_t socket_buffer_bytes = 256 * kKiB;
 };
+
+// Sees the bytes that each end of one connection sends, whether or not they arrive.
+using StreamObserver = absl::AnyInvocable<void(bool is_from_client, std::string_view bytes)>;
+using StreamObserverFactory = std::function<StreamObserver()>;
 
 class SimulatedNetwork;
 class SimulatedStream;
@@ -61,6 +66,9 @@ class SimulatedNetwork {
 
   NetworkOptions& GetOptions() { return options_; }
 
+  // factory is called for each later connection.
+  void SetObserverFactory(StreamObserverFactory factory) { observer_factory_ = std::move(factory); }
+
   // A cut link delays packets from source to destination until it heals, as TCP retransmission
   // does. Establishing a stream needs both directions.
   static void SetLinkCut(NetworkHost& source, const NetworkHost& destination, bool is_cut);
@@ -77,6 +85,7 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   NetworkOptions options_;
   std::map<std::string, Binding> bindings_;
+  StreamObserverFactory observer_factory_;
 };
 
 }  // namespace waybill

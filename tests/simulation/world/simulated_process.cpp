@@ -7,6 +7,7 @@ namespace {
 
 // The monotonic clock's reading at the start of the simulation.
 constexpr DurationRange kUptime = {1min, 1000h};
+constexpr int64_t kMillion = 1'000'000;
 
 }  // namespace
 
@@ -46,15 +47,24 @@ void SimulatedProcess::ArmCrash(uint64_t skipped_count, CrashKind kind) {
   });
 }
 
-TimePoint SimulatedProcess::GetTime() const { return clock_origin_ + scheduler_.GetElapsedTime(); }
+TimePoint SimulatedProcess::GetTime() const {
+  const __int128 elapsed_ns = scheduler_.GetElapsedTime().count();
+  const Duration uptime(int64_t(elapsed_ns * (kMillion + clock_options_.drift_ppm) / kMillion));
+  last_reading_ = std::max(clock_origin_ + uptime, last_reading_ + clock_options_.min_reading_step);
+  return last_reading_;
+}
 
 int64_t SimulatedProcess::GetWallTimeUs() const {
   return kSimulatedEpochUs + (scheduler_.GetElapsedTime() + wall_clock_error_) / 1us;
 }
 
 TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
-  const EventId id = scheduler_.ScheduleAt(std::max(deadline, clock_origin_) - clock_origin_,
-                                           std::move(callback), &owner_);
+  const __int128 uptime_ns = (std::max(deadline, clock_origin_) - clock_origin_).count();
+  const int64_t rate_ppm = kMillion + clock_options_.drift_ppm;
+  // Rounded up, so that no timer is early, and limited, so that the TimerId cannot overflow.
+  const Duration time(int64_t(std::min<__int128>((uptime_ns * kMillion + rate_ppm - 1) / rate_ppm,
+                                                 (TimePoint::max() - clock_origin_).count())));
+  const EventId id = scheduler_.ScheduleAt(time, std::move(callback), &owner_);
   return {clock_origin_ + id.time, id.sequence};
 }
 

@@ -22,6 +22,13 @@ struct WorkerOptions {
   DurationRange disk_delay = {};
 };
 
+struct ClockOptions {
+  // The monotonic clock gains this many nanoseconds in each millisecond. It may be negative.
+  int64_t drift_ppm = 0;
+  // Each reading exceeds the previous one by at least this much, as on a real clock.
+  Duration min_reading_step{};
+};
+
 enum class CrashKind : uint8_t {
   kProcess,    // The page cache survives, and the peers see their connections close.
   kPowerLoss,  // Unsynced data is at risk, and the peers see nothing.
@@ -39,6 +46,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   NetworkHost& GetNetworkHost() { return host_; }
   WorkerOptions& GetWorkerOptions() { return worker_options_; }
 
+  // Call it before the first use of the clock.
+  void SetClockOptions(ClockOptions options) { clock_options_ = options; }
   // The wall clock reads kSimulatedEpochUs plus the elapsed time plus this error, initially zero.
   void SetWallClockError(Duration error) { wall_clock_error_ = error; }
 
@@ -85,6 +94,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   Runtime runtime_;
   WorkerOptions worker_options_;
   TimePoint clock_origin_;
+  ClockOptions clock_options_;
+  mutable TimePoint last_reading_;
   Duration wall_clock_error_{};
   uint64_t crash_count_ = 0;
   std::function<void()> crash_handler_;

@@ -34,6 +34,9 @@ class World : public Scheduler {
   SimulatedProcess& AddProcess(std::string name);
 
   NetworkOptions& GetNetworkOptions() { return network_.GetOptions(); }
+  void SetStreamObserverFactory(StreamObserverFactory factory) {
+    network_.SetObserverFactory(std::move(factory));
+  }
   // Silently stalls the packets from source to destination, until the link heals.
   static void CutOneWayLink(SimulatedProcess& source, SimulatedProcess& destination);
   static void CutLink(SimulatedProcess& first, SimulatedProcess& second);
