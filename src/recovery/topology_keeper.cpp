@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/file_operations.h"
+#include "storage/layout.h"
 #include "storage/stored_topology.h"
 
 namespace waybill {
@@ -93,6 +94,14 @@ Task<Status> TopologyKeeper::WriteFile() {
 
 Task<> TopologyKeeper::RunWriteLoop() {
   Clock& clock = runtime_.clock;
+  // A crash in WriteFile leaves this file, and the topology may never change again.
+  const Status removal = co_await RunOnWorker(
+      runtime_.workers, Lane::kMetadata,
+      [&file_system = runtime_.file_system,
+       path = JoinPath(data_directory_, kTopologyFileName).append(kTemporarySuffix)] {
+        return RemoveFileIfPresent(file_system, path);
+      });
+  if (!removal.ok()) spdlog::warn("a temporary file remains until the next start: {}", removal);
   while (true) {
     while (!has_changes_) co_await changed_.Wait();
     if (const Status status = co_await WriteFile(); !status.ok()) {
