@@ -32,3 +32,5 @@ waybill_add_mutation(no_head_check manifest record_builder.cpp
   "FromProto(request.expected_head()) != manifest.GetHead()" "false")
 waybill_add_mutation(single_holder manifest quorum.cpp
   "holder_count >= 2" "holder_count >= 1")
+waybill_add_mutation(always_current coordinator request_handler.cpp
+  "response.set_is_current(is_current);" "response.set_is_current(true);")

@@ -14,7 +14,7 @@ target_link_libraries(simulated_recovery_test PRIVATE
 add_test(NAME simulated_recovery_test COMMAND simulated_recovery_test)
 
 set(seed_arguments --seed 1 --seeds 1000)
-add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments})
+add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments} --require-counters)
 set_tests_properties(simulator_seeds PROPERTIES TIMEOUT 1800)
 
 if(WAYBILL_SANITIZERS)
@@ -41,3 +41,4 @@ endfunction()
 waybill_add_mutation_test(no_segment_sync "durability")
 waybill_add_mutation_test(no_head_check "exactly once")
 waybill_add_mutation_test(single_holder "durability")
+waybill_add_mutation_test(always_current "currency")

@@ -1,5 +1,6 @@
 #include "simulation/cluster/disk_inspector.h"
 
+#include "part/part_merger.h"
 #include "storage/layout.h"
 #include "storage/segment_format.h"
 
@@ -28,8 +29,46 @@ struct SplitPath {
 
 }  // namespace
 
+std::string GetDataPath(std::string_view directory_name) {
+  return JoinPath(kDataDirectory, directory_name);
+}
+
 std::string GetPartFilePath(PartId id) {
-  return JoinPath(JoinPath(kDataDirectory, kPartsDirectoryName), FormatPartFileName(id));
+  return JoinPath(GetDataPath(kPartsDirectoryName), FormatPartFileName(id));
+}
+
+std::optional<PartId> ParsePartFilePath(std::string_view path) {
+  return SplitPath(path).ParsePartId();
+}
+
+bool IsSegmentPath(std::string_view path) {
+  return SplitPath(path).ParseSegmentGeneration().has_value();
+}
+
+std::vector<PartId> ListPartsInFile(std::string_view path, std::string_view bytes) {
+  if (const auto id = ParsePartFilePath(path)) return {*id};
+  std::vector<PartId> ids;
+  if (const auto generation = SplitPath(path).ParseSegmentGeneration()) {
+    const auto records = ScanSegment(bytes, *generation);
+    for (const SegmentRecord& record : records.value()) ids.push_back(record.part_id);
+  }
+  return ids;
+}
+
+std::optional<std::string> DecodePartRows(std::string_view bytes) {
+  const auto part = Part::OpenFromMemory(std::string(bytes));
+  if (!part.ok()) return std::nullopt;
+  const VisiblePart visible_part{*part, (*part)->GetInfo().hash_range};
+  std::string rows;
+  const auto add_row = [&](RowView row) {
+    rows += row.GetBytes();
+    return true;
+  };
+  PartId failed_part;
+  if (!ScanParts({&visible_part, 1}, {}, std::nullopt, add_row, failed_part).ok()) {
+    return std::nullopt;
+  }
+  return rows;
 }
 
 DurableParts FindDurableParts(const SimulatedDisk& disk) {

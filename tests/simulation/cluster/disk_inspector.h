@@ -11,7 +11,15 @@ namespace waybill {
 
 inline constexpr auto kDataDirectory = "/data";
 
+std::string GetDataPath(std::string_view directory_name);
 std::string GetPartFilePath(PartId id);
+// Empty unless path is that of a part file.
+std::optional<PartId> ParsePartFilePath(std::string_view path);
+bool IsSegmentPath(std::string_view path);
+// The part of a part file, or those of a segment's records.
+std::vector<PartId> ListPartsInFile(std::string_view path, std::string_view bytes);
+// Empty unless bytes is an intact part. The rows are concatenated.
+std::optional<std::string> DecodePartRows(std::string_view bytes);
 
 // The encoded copies of each part. The views are valid until the disk's next mutation.
 using DurableParts = std::multimap<PartId, std::string_view>;

@@ -3,12 +3,15 @@
 namespace waybill {
 
 FaultInjector::FaultInjector(World& world, const Scenario& scenario, SimulatedCluster& cluster,
-                             ManifestChecker& manifest_checker)
+                             ManifestChecker& manifest_checker, DamageInjector& damage,
+                             DuplicateProcess& duplicate)
     : world_(world),
       random_(world.GetRandom()),
       scenario_(scenario),
       cluster_(cluster),
-      manifest_checker_(manifest_checker) {}
+      manifest_checker_(manifest_checker),
+      damage_(damage),
+      duplicate_(duplicate) {}
 
 void FaultInjector::StartFaults() {
   if (is_active_ || !scenario_.HasFaults()) return;
@@ -28,7 +31,7 @@ void FaultInjector::StopFaults() {
   spdlog::info("ending all faults");
   is_active_ = false;
   cluster_.SetCrashObserver(nullptr);
-  UndoUndetectedCorruption();
+  duplicate_.StopDuplicate();
   world_.HealAllLinks();
   world_.GetNetworkOptions() = scenario_.network;
   cluster_.GetLogStore().GetOptions() = scenario_.log;
@@ -48,6 +51,12 @@ void FaultInjector::DisableNode(Server& node) {
   const FaultKind kind = random_.DrawChoice(
       {FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause, FaultKind::kIsolation});
   InjectServerFault(kind, node);
+}
+
+void FaultInjector::DisableCoordinators() {
+  const FaultKind kind = random_.DrawChoice(
+      {FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause, FaultKind::kLogDisconnection});
+  for (Server* server : cluster_.GetCoordinators()) InjectServerFault(kind, *server);
 }
 
 void FaultInjector::ScheduleNextFault() {
@@ -81,10 +90,25 @@ void FaultInjector::InjectFault(FaultKind kind) {
     case FaultKind::kSlowDisk:
     case FaultKind::kDiskErrors:
     case FaultKind::kFullDisk:
+    case FaultKind::kStrayFile:
+    case FaultKind::kWrongDirectory:
+      return InjectServerFault(kind, *random_.DrawElement(cluster_.GetNodes()));
     case FaultKind::kDiskWipe:
     case FaultKind::kDiskRollback:
     case FaultKind::kCorruption:
-      return InjectServerFault(kind, *random_.DrawElement(cluster_.GetNodes()));
+    case FaultKind::kPartDamage:
+    case FaultKind::kAllPartsMissing:
+    case FaultKind::kAllPartsDamaged:
+    case FaultKind::kSegmentDamage:
+    case FaultKind::kJournalDamage:
+    case FaultKind::kDuplicateProcess: {
+      const std::vector<Server*>& nodes = cluster_.GetNodes();
+      const size_t index =
+          scenario_.faults.damaged_node_index.value_or(random_.DrawIndex(nodes.size()));
+      return InjectServerFault(kind, *nodes[index]);
+    }
+    case FaultKind::kCoordinatorOutage:
+      return DisableCoordinators();
     default:
       return InjectServerFault(kind, DrawServer());
   }
@@ -148,15 +172,40 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       options.capacity_bytes = disk.GetUsedBytes() * random_.DrawInteger(80, 105) / 100;
       return ScheduleFaultEnd(
           [&options] { options.capacity_bytes = DiskOptions().capacity_bytes; });
+    case FaultKind::kStrayFile:
+      return damage_.AddStrayFile(node);
+    case FaultKind::kWrongDirectory:
+      return duplicate_.StartOnWrongDirectory(node);
+    default:
+      return InjectDataLoss(kind, node);
+  }
+}
+
+void FaultInjector::InjectDataLoss(FaultKind kind, Server& node) {
+  switch (kind) {
     case FaultKind::kDiskWipe:
       ReplaceDisk(node, {});
       return;
     case FaultKind::kDiskRollback:
-      return ScheduleFaultEnd(
-          [this, &node, snapshot = disk.TakeSnapshot()] { ReplaceDisk(node, snapshot); });
+      return ScheduleFaultEnd([this, &node, snapshot = node.process.GetDisk().TakeSnapshot()] {
+        ReplaceDisk(node, snapshot);
+      });
+    case FaultKind::kCorruption:
+      return damage_.CorruptReplicatedPart(node);
+    case FaultKind::kPartDamage:
+      return damage_.DamageOnePart(node);
+    case FaultKind::kAllPartsMissing:
+      return damage_.RemoveAllParts(node);
+    case FaultKind::kAllPartsDamaged:
+      return damage_.DamageAllParts(node);
+    case FaultKind::kSegmentDamage:
+      return damage_.DamageSegments(node);
+    case FaultKind::kJournalDamage:
+      return damage_.DamageJournals(node);
     default:
-      WAYBILL_CHECK(kind == FaultKind::kCorruption);
-      return CorruptPartFile(node);
+      WAYBILL_CHECK(kind == FaultKind::kDuplicateProcess);
+      if (duplicate_.StartAsDuplicate(node))
+        ScheduleFaultEnd([this] { duplicate_.StopDuplicate(); });
   }
 }
 
@@ -177,36 +226,6 @@ bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
   node.process.GetDisk().RestoreSnapshot(contents);
   manifest_checker_.RecordDiskWipe(node);
   return true;
-}
-
-void FaultInjector::CorruptPartFile(Server& node) {
-  const std::vector<PartId> ids = manifest_checker_.ListFullyReplicatedParts(node);
-  if (ids.empty()) return;
-  const std::string path = GetPartFilePath(random_.DrawElement(ids));
-  // One copy of each part at most: a replica with a corrupt file may still have an intact segment
-  // record, which it no longer uses.
-  if (std::ranges::count(corruptions_, path, &Corruption::path) != 0) return;
-  SimulatedDisk& disk = node.process.GetDisk();
-  const auto files = disk.GetDurableFiles();
-  const auto file = files.find(path);
-  if (file == files.end()) return;
-  const size_t offset = random_.DrawIndex(file->second.size());
-  spdlog::info("corrupting offset {} of {}", offset, path);
-  world_.IncrementCounter("disk.corrupted");
-  disk.CorruptByte(path, offset);
-  corruptions_.push_back({&disk, path, offset, std::string(file->second)});
-}
-
-// Only a read finds corruption, so an unread byte would stay corrupt and fail the convergence
-// check.
-void FaultInjector::UndoUndetectedCorruption() {
-  for (const Corruption& corruption : std::exchange(corruptions_, {})) {
-    const DiskSnapshot snapshot = corruption.disk->TakeSnapshot();
-    const auto file = snapshot.files.find(corruption.path);
-    if (file != snapshot.files.end() && file->second == corruption.corrupt_bytes) {
-      corruption.disk->CorruptByte(corruption.path, corruption.offset);
-    }
-  }
 }
 
 void FaultInjector::CutLinks(Server& server, const std::vector<Server*>& peers) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "simulation/cluster/manifest_checker.h"
+#include "simulation/cluster/damage_injector.h"
+#include "simulation/cluster/duplicate_process.h"
 
 namespace waybill {
 
@@ -8,7 +9,8 @@ namespace waybill {
 class FaultInjector {
  public:
   FaultInjector(World& world, const Scenario& scenario, SimulatedCluster& cluster,
-                ManifestChecker& manifest_checker);
+                ManifestChecker& manifest_checker, DamageInjector& damage,
+                DuplicateProcess& duplicate);
 
   // Has no effect if it has been called before, or if the scenario has no faults.
   void StartFaults();
@@ -16,25 +18,19 @@ class FaultInjector {
   void StopFaults();
   // Makes node unavailable in a random way, until StopFaults.
   void DisableNode(Server& node);
+  // Makes every coordinator unavailable, until StopFaults.
+  void DisableCoordinators();
   // Powers node off and replaces its disk's contents. Returns false, and does nothing, if the other
   // replicas could not restore everything.
   bool ReplaceDisk(Server& node, const DiskSnapshot& contents);
 
  private:
-  struct Corruption {
-    SimulatedDisk* disk;
-    std::string path;
-    size_t offset;
-    std::string corrupt_bytes;
-  };
-
   void ScheduleNextFault();
   void InjectFault(FaultKind kind);
   void InjectServerFault(FaultKind kind, Server& server);
   void PartitionServers();
   void InjectDiskFault(FaultKind kind, Server& node);
-  void CorruptPartFile(Server& node);
-  void UndoUndetectedCorruption();
+  void InjectDataLoss(FaultKind kind, Server& node);
   void CutLinks(Server& server, const std::vector<Server*>& peers);
   // Runs end_fault after a random duration, unless the faults stop first.
   void ScheduleFaultEnd(Callback end_fault);
@@ -45,8 +41,9 @@ class FaultInjector {
   const Scenario& scenario_;
   SimulatedCluster& cluster_;
   ManifestChecker& manifest_checker_;
+  DamageInjector& damage_;
+  DuplicateProcess& duplicate_;
   bool is_active_ = false;
-  std::vector<Corruption> corruptions_;
 };
 
 }  // namespace waybill

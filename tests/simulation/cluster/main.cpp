@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/status.h"
+#include "simulation/cluster/required_counters.h"
 #include "simulation/cluster/simulation.h"
 
 namespace waybill {
@@ -21,6 +22,7 @@ struct Arguments {
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   bool is_verbose = false;
   bool should_keep_going = false;
+  bool requires_counters = false;
 };
 
 struct Child {
@@ -57,7 +59,7 @@ class SeedRunner {
   SeedRunner(Arguments arguments, std::string program_path)
       : arguments_(arguments), program_path_(std::move(program_path)) {}
 
-  // Returns whether every seed passed.
+  // Returns whether every seed passed, and every required counter was reached.
   bool RunSeeds() {
     for (uint64_t index = 0; index < arguments_.seed_count && !should_stop_; ++index) {
       StartChild(arguments_.first_seed + index);
@@ -65,9 +67,12 @@ class SeedRunner {
     }
     while (!children_.empty()) WaitForChild();
     for (const auto& [name, count] : counters_) fmt::print("{:>14}  {}\n", count, name);
+    std::vector<std::string> unreached_counters;
+    if (arguments_.requires_counters) unreached_counters = ListUnreachedCounters(counters_);
+    for (const std::string& name : unreached_counters) fmt::print("no seed reached {}\n", name);
     fmt::print("{} of {} seeds failed; trace hash {:016x}\n", failed_count_, finished_count_,
                trace_hash_sum_);
-    return failed_count_ == 0;
+    return failed_count_ == 0 && unreached_counters.empty();
   }
 
  private:
@@ -124,6 +129,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", arguments.is_verbose, "Print the log; seeds then run one at a time");
   app.add_flag("--keep-going", arguments.should_keep_going, "Continue after a safety violation");
+  app.add_flag("--require-counters", arguments.requires_counters,
+               "Fail unless the seeds reach every fault and recovery path");
   CLI11_PARSE(app, argc, argv);
   if (arguments.is_verbose) arguments.job_count = 1;
   return waybill::SeedRunner(arguments, argv[0]).RunSeeds() ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -55,6 +55,16 @@ const ManifestChecker::CommittedPart* ManifestChecker::FindCommittedPart(PartId 
   return part == parts_.end() ? nullptr : &part->second;
 }
 
+bool ManifestChecker::IsLivePart(PartId id) const {
+  return std::ranges::any_of(
+      shards_, [&](const auto& shard) { return shard.second.live_parts.contains(id); });
+}
+
+bool ManifestChecker::HasReplicaOn(const Server& node) const {
+  return std::ranges::any_of(shards_,
+                             [&](const auto& shard) { return shard.second.HasReplicaOn(node); });
+}
+
 void ManifestChecker::CheckLivePartsAreDurable() {
   for (const auto& [shard_id, shard] : shards_) {
     const DurablePartsByReplica disks = ReadDisks(shard);
@@ -71,8 +81,11 @@ void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration st
     const ShardState& shard = GetShardForHash(event->GetRow().GetHash());
     DurablePartsByReplica& disks = disks_by_shard[shard.id];
     if (disks.empty()) disks = ReadDisks(shard);
-    const size_t copy_count = std::ranges::count_if(
-        disks, [&](const auto& disk) { return HasEvent(disk.second, *event); });
+    const size_t copy_count = std::ranges::count_if(disks, [&](const auto& disk) {
+      const auto was_damaged = [&](PartId id) { return WasDamaged(*disk.first, id); };
+      return HasEvent(disk.second, *event) || disk.first->has_duplicate ||
+             std::ranges::any_of(event->part_ids, was_damaged);
+    });
     if (copy_count < kRequiredCopyCount) {
       verdict_.ReportSafetyViolation("durability", "{} was acknowledged with {} durable copies",
                                      event->Describe(), copy_count);
@@ -115,6 +128,19 @@ void ManifestChecker::RecordDiskWipe(const Server& node) {
   last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered};
 }
 
+bool ManifestChecker::HasDamagedLivePart(const Server& node) const {
+  const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
+  return std::ranges::any_of(damaged_copies_, [&](const auto& damaged_copy) {
+    const auto& [name, id] = damaged_copy;
+    if (name != node.GetName() || !IsLivePart(id)) return false;
+    const auto is_damaged = [&](const auto& copy) {
+      return copy.second != parts_.at(copy.first).bytes;
+    };
+    return !durable_parts.contains(id) ||
+           std::ranges::any_of(GetCopies(durable_parts, id), is_damaged);
+  });
+}
+
 std::vector<PartId> ManifestChecker::ListFullyReplicatedParts(const Server& node) const {
   std::vector<PartId> ids;
   for (const auto& [shard_id, shard] : shards_) {
@@ -128,12 +154,18 @@ std::vector<PartId> ManifestChecker::ListFullyReplicatedParts(const Server& node
   return ids;
 }
 
-std::optional<std::string> ManifestChecker::FindMissingPart(const Server& node) const {
+std::optional<std::string> ManifestChecker::FindMissingPart(const Server& node,
+                                                            LogIndex max_version) const {
   const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
   for (const auto& [shard_id, shard] : shards_) {
     if (!shard.HasReplicaOn(node)) continue;
     for (const auto& [id, part] : shard.live_parts) {
+      if (part->version > max_version) continue;
       if (!HasCopy(durable_parts, *part)) return fmt::format("lacks the live part {}", id);
+      for (const auto& [copy_id, bytes] : GetCopies(durable_parts, id)) {
+        if (bytes != part->bytes)
+          return fmt::format("keeps a damaged copy of the live part {}", id);
+      }
     }
   }
   return std::nullopt;
@@ -158,6 +190,12 @@ std::optional<std::string> ManifestChecker::FindGarbage(const Server& node) cons
 void ManifestChecker::ApplyRecord(const LogAppend& append) {
   proto::LogRecord record;
   WAYBILL_CHECK(record.ParseFromString(append.record));
+  log_index_ = append.index;
+  if (append.should_delete_all_pages) StartEpoch();
+  const std::string previous_address = std::exchange(appender_address_, record.appender_address());
+  if (!previous_address.empty() && previous_address != appender_address_) {
+    world_.IncrementCounter("recovery.coordinator_takeover");
+  }
   for (const proto::Process& process : record.initial_topology().processes()) {
     ApplyProcess(process, append.index);
   }
@@ -167,13 +205,57 @@ void ManifestChecker::ApplyRecord(const LogAppend& append) {
     spdlog::debug("log: {} appended version {:#x} of shard {}, adding [{}] and removing {} parts",
                   record.appender_address(), append.index, effect.shard_id(),
                   fmt::join(ListIds(effect.edit()), " "), effect.edit().removed_size());
-    if (!verdict_.GetViolation()) ApplyEdit(shards_.at(effect.shard_id()), effect.edit());
+    if (is_log_lost_) {
+      verdict_.ReportSafetyViolation("log loss", "version {:#x} was committed on a regressed log",
+                                     append.index);
+    }
+    if (verdict_.GetViolation()) return;
+    ShardState& shard = shards_.at(effect.shard_id());
+    record.freeze_reason().empty() ? ApplyEdit(shard, effect.edit())
+                                   : RelistParts(shard, effect.edit());
+  }
+  for (const ReplicaId replica_id : record.restored_replica_ids()) FinishRestore(replica_id);
+}
+
+void ManifestChecker::StartEpoch() {
+  is_log_lost_ = false;
+  restoring_replica_ids_.clear();
+  for (ModelEvent& event : model_.GetEvents()) event.visible_entry_count = 0;
+}
+
+void ManifestChecker::RelistParts(ShardState& shard, const proto::ShardEdit& edit) {
+  shard.version = edit.version();
+  for (const PartId id : ListIds(edit)) {
+    const auto part = parts_.find(id);
+    if (part == parts_.end()) {
+      verdict_.ReportSafetyViolation("log loss", "a recovery lists the uncommitted part {}", id);
+      return;
+    }
+    part->second.is_relisted = true;
+    shard.live_parts.emplace(id, &part->second);
+    for (ModelEvent* event : part->second.visible_events) {
+      if (++event->visible_entry_count == 1) continue;
+      verdict_.ReportSafetyViolation("exactly once", "a recovery lists {} twice",
+                                     event->Describe());
+    }
+  }
+}
+
+void ManifestChecker::FinishRestore(ReplicaId replica_id) {
+  restoring_replica_ids_.erase(replica_id);
+  if (IsRecovering()) return;
+  for (const ModelEvent& event : model_.GetEvents()) {
+    if (event.acknowledgements.empty() || event.visible_entry_count == 1) continue;
+    verdict_.ReportSafetyViolation("log loss", "a recovery has finished without {}",
+                                   event.Describe());
   }
 }
 
 void ManifestChecker::ApplyShard(const proto::Shard& shard) {
   ShardState& state = shards_[shard.id()];
   state = {.id = shard.id(), .hash_range = FromProto(shard.hash_range())};
+  restoring_replica_ids_.insert(shard.restoring_replica_ids().begin(),
+                                shard.restoring_replica_ids().end());
   std::set<std::string> racks;
   for (const proto::ReplicaAssignment& replica : shard.replicas()) {
     Server& node = cluster_.GetNode(node_names_.at(replica.node_id()));
@@ -198,6 +280,13 @@ void ManifestChecker::ApplyProcess(const proto::Process& process, LogIndex index
 }
 
 void ManifestChecker::ApplyEdit(ShardState& shard, const proto::ShardEdit& edit) {
+  shard.version = edit.version();
+  if (edit.has_head()) {
+    const NodeId previous_id = std::exchange(shard.writer_id, FromProto(edit.head()).GetCreator());
+    if (previous_id != 0 && previous_id != shard.writer_id) {
+      world_.IncrementCounter("recovery.writer_takeover");
+    }
+  }
   EventList changed_events;
   const auto change_visibility = [&](const CommittedPart& part, int change) {
     for (ModelEvent* event : part.visible_events) {
@@ -284,11 +373,13 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part,
     const auto wipe = last_wipes_.find(server->GetName());
     if (HasCopy(durable_parts, part)) {
       holders.push_back(server->GetName());
-    } else if (wipe != last_wipes_.end() && part.version <= wipe->second.last_excused_version) {
+    } else if (server->has_duplicate || WasDamaged(*server, part.entry.part.id) ||
+               (wipe != last_wipes_.end() && part.version <= wipe->second.last_excused_version)) {
       ++wiped_count;
     }
   }
-  if (holders.empty() || holders.size() + wiped_count < kRequiredCopyCount) {
+  const bool has_copy = !holders.empty() || part.entry.part.id == withheld_part_;
+  if (!has_copy || (!part.is_relisted && holders.size() + wiped_count < kRequiredCopyCount)) {
     verdict_.ReportSafetyViolation("durability", "part {} of version {:#x} is durable only on [{}]",
                                    part.entry.part.id, part.version, fmt::join(holders, " "));
   }
@@ -302,7 +393,10 @@ bool ManifestChecker::HasEvent(const DurableParts& parts, const ModelEvent& even
 ManifestChecker::DurablePartsByReplica ManifestChecker::ReadDisks(const ShardState& shard) {
   DurablePartsByReplica disks;
   for (const Server* replica : shard.replicas) {
-    disks.emplace_back(replica, FindDurableParts(replica->process.GetDisk()));
+    const SimulatedDisk& disk = replica->process.GetDisk();
+    disks.emplace_back(replica, FindDurableParts(disk));
+    // Repeated read errors move an intact copy to the quarantine, where fetches still find it.
+    if (disk.GetIoErrorCount() > 0) disks.back().second.merge(FindQuarantinedParts(disk));
   }
   return disks;
 }

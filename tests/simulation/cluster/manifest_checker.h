@@ -1,6 +1,8 @@
 #pragma once
 
+#include <limits>
 #include <map>
+#include <set>
 
 #include "manifest/manifest.h"
 #include "simulation/cluster/disk_inspector.h"
@@ -17,6 +19,8 @@ class ManifestChecker {
     LogIndex version = 0;
     std::string bytes;
     EventList visible_events;
+    // A recovery has listed it again, perhaps when only one replica had not merged it away.
+    bool is_relisted = false;
   };
 
   struct ShardState {
@@ -24,6 +28,8 @@ class ManifestChecker {
 
     ShardId id = 0;
     HashRange hash_range;
+    LogIndex version = 0;
+    NodeId writer_id = 0;
     std::vector<Server*> replicas;
     std::map<PartId, const CommittedPart*> live_parts;
   };
@@ -35,6 +41,14 @@ class ManifestChecker {
   const ShardState& GetShardForHash(uint64_t hash) const;
   // Null unless the part is or was in a manifest.
   const CommittedPart* FindCommittedPart(PartId id) const;
+  bool IsLivePart(PartId id) const;
+  bool HasReplicaOn(const Server& node) const;
+  LogIndex GetLogIndex() const { return log_index_; }
+
+  // From now until a recovery starts an epoch, no commit may succeed.
+  void RecordLogLoss() { is_log_lost_ = true; }
+  // Whether a recovery has yet to bring back the events of a lost log.
+  bool IsRecovering() const { return is_log_lost_ || !restoring_replica_ids_.empty(); }
 
   // Checks that each live part would survive a power loss on two replicas.
   void CheckLivePartsAreDurable();
@@ -48,11 +62,21 @@ class ManifestChecker {
   bool CanWipeDisk(const Server& node);
   // A rollback to older contents counts as a wipe.
   void RecordDiskWipe(const Server& node);
+  // From now on, node counts as a holder of the part, because a fault destroyed its copy.
+  void RecordDamage(const Server& node, PartId id) { damaged_copies_.emplace(node.GetName(), id); }
+  // Names the one part that may have no copy, because the simulator has removed them all.
+  void SetWithheldPart(PartId id) { withheld_part_ = id; }
+  // Whether node has yet to replace a copy that a fault destroyed.
+  bool HasDamagedLivePart(const Server& node) const;
+  bool WasDamaged(const Server& node, PartId id) const {
+    return damaged_copies_.contains({node.GetName(), id});
+  }
   // The live parts of node's shards of which every replica has an intact, durable copy.
   std::vector<PartId> ListFullyReplicatedParts(const Server& node) const;
 
   // Each describes one such case on node, or returns nothing.
-  std::optional<std::string> FindMissingPart(const Server& node) const;
+  std::optional<std::string> FindMissingPart(
+      const Server& node, LogIndex max_version = std::numeric_limits<LogIndex>::max()) const;
   std::optional<std::string> FindGarbage(const Server& node) const;
 
  private:
@@ -65,6 +89,9 @@ class ManifestChecker {
   using DurablePartsByReplica = std::vector<std::pair<const Server*, DurableParts>>;
 
   void ApplyRecord(const LogAppend& append);
+  void StartEpoch();
+  void RelistParts(ShardState& shard, const proto::ShardEdit& edit);
+  void FinishRestore(ReplicaId replica_id);
   void ApplyShard(const proto::Shard& shard);
   void ApplyProcess(const proto::Process& process, LogIndex index);
   void ApplyEdit(ShardState& shard, const proto::ShardEdit& edit);
@@ -82,6 +109,12 @@ class ManifestChecker {
   std::map<ShardId, ShardState> shards_;
   std::map<PartId, CommittedPart> parts_;       // Live or not.
   std::map<std::string, DiskWipe> last_wipes_;  // By node name.
+  std::set<std::pair<std::string, PartId>> damaged_copies_;
+  PartId withheld_part_;
+  bool is_log_lost_ = false;
+  std::set<ReplicaId> restoring_replica_ids_;
+  LogIndex log_index_ = 0;
+  std::string appender_address_;
 };
 
 }  // namespace waybill

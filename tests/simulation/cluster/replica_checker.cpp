@@ -13,6 +13,9 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
     for (size_t index = 0; index < previous.is_held.size(); ++index) {
       if (!previous.is_held[index] || current.is_held[index]) continue;
       const ModelEvent& event = model_.GetEvents()[index];
+      const std::set<PartId>& lost_parts = lost_parts_[node->GetName()];
+      if (std::ranges::any_of(event.part_ids, [&](PartId id) { return lost_parts.contains(id); }))
+        continue;
       verdict_.ReportSafetyViolation("deletion", "{} deleted its last copy of {}, in parts [{}]",
                                      node->GetName(), event.Describe(),
                                      fmt::join(event.part_ids, " "));

@@ -14,6 +14,8 @@ class ReplicaChecker {
   // Reconciliation destroys no data: each event that a disk held at the previous call is still on
   // it, perhaps in another part or in quarantine, unless that disk was replaced meanwhile.
   void CheckNoEventIsDeleted();
+  // A fault or a purge destroys node's copy of the part, so node may lack its events.
+  void RecordLostCopy(const Server& node, PartId id) { lost_parts_[node.GetName()].insert(id); }
   // Checks that node holds every committed event of its shards.
   void CheckNodeIsComplete(const Server& node);
 
@@ -30,6 +32,7 @@ class ReplicaChecker {
   EventModel& model_;
   Verdict& verdict_;
   std::map<std::string, Observation> previous_observations_;  // By node name.
+  std::map<std::string, std::set<PartId>> lost_parts_;        // By node name.
 };
 
 }  // namespace waybill

@@ -7,6 +7,10 @@ namespace {
 
 constexpr double kFaultFreeProbability = 0.08;
 
+constexpr double kPhaseProbability = 0.15;
+// A bounded read leaves 1% of its second for clocks that run at different rates.
+constexpr int64_t kMaxClockDriftPpm = 9000;
+
 constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {"crash",
                                                                        "power_loss",
                                                                        "crash_inside_job",
@@ -26,7 +30,16 @@ constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {"crash",
                                                                        "full_disk",
                                                                        "disk_wipe",
                                                                        "disk_rollback",
-                                                                       "corruption"};
+                                                                       "corruption",
+                                                                       "coordinator_outage",
+                                                                       "stray_file",
+                                                                       "wrong_directory",
+                                                                       "part_damage",
+                                                                       "all_parts_missing",
+                                                                       "all_parts_damaged",
+                                                                       "segment_damage",
+                                                                       "journal_damage",
+                                                                       "duplicate_process"};
 
 // The limits are small, so that a few thousand events reach each of them.
 NodeOptions DrawNodeOptions(Random& random) {
@@ -51,6 +64,7 @@ NodeOptions DrawNodeOptions(Random& random) {
   merge.target_part_bytes = random.DrawChoice({8 * kKiB, 32 * kKiB, 128 * kMiB});
   merge.min_day_row_count = random.DrawChoice<uint64_t>({8, 64, 4096});
   options.replica.fetch_chunk_bytes = random.DrawChoice({1 * kKiB, 8 * kKiB, 1 * kMiB});
+  options.replica.scrub.min_pass_duration = random.DrawChoice<Duration>({2s, 10s, 1h});
   return options;
 }
 
@@ -74,16 +88,28 @@ FaultOptions DrawFaultOptions(Random& random, const Scenario& scenario) {
       if (random.DrawBool(kind_probability)) options.kinds.push_back(FaultKind(index));
     }
   }
+  const auto is_damage = [](FaultKind kind) { return kind >= FaultKind::kPartDamage; };
+  // Without this, almost no run would replace the disks of several nodes in turn.
+  if (!is_damage(options.kinds.front()) && random.DrawBool(0.4)) {
+    std::erase_if(options.kinds, is_damage);
+  }
+  const auto has_kind = [&](FaultKind kind) {
+    return std::ranges::count(options.kinds, kind) != 0;
+  };
   // Undetected corruption on one replica and a lost disk on another would be a double fault.
-  if (options.kinds.back() == FaultKind::kCorruption) {
-    std::erase(options.kinds, FaultKind::kDiskWipe);
-    std::erase(options.kinds, FaultKind::kDiskRollback);
+  if (is_damage(options.kinds.back()) ||
+      (has_kind(FaultKind::kCorruption) &&
+       (has_kind(FaultKind::kDiskWipe) || has_kind(FaultKind::kDiskRollback)))) {
+    options.damaged_node_index = random.DrawIndex(scenario.node_count);
   }
   options.mean_interval = random.DrawChoice<Duration>({60ms, 200ms, 600ms});
   options.max_duration = random.DrawChoice<Duration>({100ms, 600ms, 3s});
   options.starts_before_init = random.DrawBool(0.2);
   options.has_quorum_loss_phase = random.DrawBool(0.25);
-  options.has_reseeding_phase = random.DrawBool(0.25);
+  options.has_operator = random.DrawBool(0.3);
+  for (size_t index = 0; index < kPhaseCount; ++index) {
+    if (random.DrawBool(kPhaseProbability)) options.phases.push_back(Phase(index));
+  }
   options.network.long_latency_probability = random.DrawChoice({0.0, 0.0, 0.001, 0.01});
   options.network.reset_probability = random.DrawChoice({0.0, 0.0, 0.0005, 0.005});
   options.workers.long_job_delay_probability = random.DrawChoice({0.0, 0.005, 0.05});
@@ -101,6 +127,8 @@ Scenario DrawScenario(Random& random) {
   scenario.shard_count = random.DrawInteger(1, 3);
   scenario.node_count = random.DrawInteger(3, int64_t(3 * scenario.shard_count + 1));
   scenario.node_count = std::min<size_t>(scenario.node_count, 9);
+  scenario.max_clock_drift_ppm = random.DrawChoice<int64_t>({0, kMaxClockDriftPpm});
+  scenario.min_clock_step = random.DrawChoice<Duration>({0ns, 50ns});
   scenario.node = DrawNodeOptions(random);
   scenario.coordinator.checkpoint_interval_records = random.DrawChoice<uint64_t>({8, 50, 2000});
   scenario.coordinator.retained_edits_per_shard = random.DrawChoice<size_t>({2, 16, 8192});

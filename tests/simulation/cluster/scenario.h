@@ -1,6 +1,7 @@
 // Everything that a seed chooses before the cluster starts.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,8 +32,28 @@ enum class FaultKind : uint8_t {
   kDiskWipe,
   kDiskRollback,
   kCorruption,
+  kCoordinatorOutage,
+  kStrayFile,
+  kWrongDirectory,
+  // These may destroy any copy on their node, so they strike only FaultOptions::damaged_node_index.
+  kPartDamage,
+  kAllPartsMissing,
+  kAllPartsDamaged,
+  kSegmentDamage,
+  kJournalDamage,
+  kDuplicateProcess,
 };
-inline constexpr size_t kFaultKindCount = size_t(FaultKind::kCorruption) + 1;
+inline constexpr size_t kFaultKindCount = size_t(FaultKind::kDuplicateProcess) + 1;
+
+// Each runs once, after the random faults have ended and the replicas have converged.
+enum class Phase : uint8_t {
+  kCoordinatorOutage,
+  kFullDisks,
+  kReplicaLoss,
+  kUnavailablePart,
+  kLogLoss
+};
+inline constexpr size_t kPhaseCount = size_t(Phase::kLogLoss) + 1;
 
 std::string_view GetFaultName(FaultKind kind);
 
@@ -43,7 +64,11 @@ struct FaultOptions {
   Duration max_duration{};
   bool starts_before_init = false;
   bool has_quorum_loss_phase = false;
-  bool has_reseeding_phase = false;
+  // If set, only this node loses data, which is the loss of one replica of each shard.
+  std::optional<size_t> damaged_node_index;
+  // Whether an operator verifies, restores and purges while the faults strike.
+  bool has_operator = false;
+  std::vector<Phase> phases;
   // These apply for as long as faults are injected.
   NetworkOptions network;
   WorkerOptions workers;
@@ -66,6 +91,8 @@ struct Scenario {
 
   size_t shard_count = 0;
   size_t node_count = 0;
+  int64_t max_clock_drift_ppm = 0;
+  Duration min_clock_step{};
   // Without names and addresses.
   NodeOptions node;
   CoordinatorOptions coordinator;

@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kCoordinatorCount = 3;
 constexpr size_t kRackCount = 3;
 
-std::string GetAddress(const Server& server) { return server.GetName() + ":7000"; }
-
 bool IsInjectedDiskError(const Status& error) {
   return GetMessage(error).find(SimulatedDisk::kIoErrorMessage) != std::string_view::npos ||
          GetMessage(error).find(SimulatedDisk::kFullMessage) != std::string_view::npos;
@@ -18,10 +16,16 @@ bool IsInjectedDiskError(const Status& error) {
 
 }  // namespace
 
+bool IsSupersededError(const Status& error) {
+  return absl::IsFailedPrecondition(error) &&
+         GetMessage(error).find("superseded") != std::string_view::npos;
+}
+
 SimulatedCluster::SimulatedCluster(World& world, const Scenario& scenario, Verdict& verdict)
     : world_(world),
       scenario_(scenario),
       verdict_(verdict),
+      cluster_id_(world.GetRandom().DrawBits() | 1),
       client_process_(world.AddProcess("client")),
       log_store_(world) {
   world.GetNetworkOptions() = scenario.network;
@@ -56,19 +60,13 @@ void SimulatedCluster::StartServer(Server& server) {
   };
   Status status;
   if (server.IsNode()) {
-    NodeOptions options = scenario_.node;
-    options.name = server.GetName();
-    options.rack = server.rack;
-    options.data_directory = kDataDirectory;
-    options.rpc_listen_address = options.rpc_advertised_address = GetAddress(server);
-    options.coordinator_addresses = GetCoordinatorAddresses();
-    server.node = std::make_unique<Node>(runtime, std::move(options), on_fatal_error);
+    server.node = std::make_unique<Node>(runtime, MakeNodeOptions(server), on_fatal_error);
     status = server.node->Start();
   } else {
     CoordinatorOptions options = scenario_.coordinator;
     options.name = server.GetName();
     options.rack = server.rack;
-    options.listen_address = options.advertised_address = GetAddress(server);
+    options.listen_address = options.advertised_address = server.GetAddress();
     server.coordinator =
         std::make_unique<Coordinator>(runtime, *server.log, std::move(options), on_fatal_error);
     status = server.coordinator->Start();
@@ -76,9 +74,19 @@ void SimulatedCluster::StartServer(Server& server) {
   if (!status.ok()) HandleFatalError(server, status);
 }
 
+NodeOptions SimulatedCluster::MakeNodeOptions(const Server& node) const {
+  NodeOptions options = scenario_.node;
+  options.name = node.GetName();
+  options.rack = node.rack;
+  options.data_directory = kDataDirectory;
+  options.rpc_listen_address = options.rpc_advertised_address = node.GetAddress();
+  options.coordinator_addresses = GetCoordinatorAddresses();
+  return options;
+}
+
 Task<> SimulatedCluster::InitializeCluster() {
   proto::InitRequest request;
-  request.set_cluster_id(world_.GetRandom().DrawBits() | 1);
+  request.set_cluster_id(cluster_id_);
   request.set_shard_count(scenario_.shard_count);
   for (const Server* node : nodes_) {
     proto::Process& process = *request.add_nodes();
@@ -109,6 +117,10 @@ Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
                       .rack = fmt::format("rack{}", index % kRackCount)});
   Server& server = servers_.back();
   server.process.GetDisk().GetOptions() = scenario_.disk;
+  const int64_t max_drift_ppm = scenario_.max_clock_drift_ppm;
+  server.process.SetClockOptions(
+      {.drift_ppm = world_.GetRandom().DrawChoice<int64_t>({-max_drift_ppm, 0, max_drift_ppm}),
+       .min_reading_step = scenario_.min_clock_step});
   server.process.SetWallClockError(world_.GetRandom().DrawDuration({-2s, 2s}));
   server.process.SetCrashHandler([this, &server] {
     spdlog::info("{} is down", server.GetName());
@@ -123,7 +135,7 @@ Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
 std::vector<std::string> SimulatedCluster::GetCoordinatorAddresses() const {
   std::vector<std::string> addresses;
   addresses.reserve(coordinators_.size());
-  for (const Server* server : coordinators_) addresses.push_back(GetAddress(*server));
+  for (const Server* server : coordinators_) addresses.push_back(server->GetAddress());
   return addresses;
 }
 
@@ -140,12 +152,14 @@ void SimulatedCluster::HandleFatalError(Server& server, const Status& error) {
     });
     return;
   }
-  if (!IsInjectedDiskError(error)) {
+  const bool is_superseded = server.has_duplicate && IsSupersededError(error);
+  if (!is_superseded && !IsInjectedDiskError(error)) {
     verdict_.ReportLivenessViolation("fatal error", "{}: {}", server.GetName(), error);
     return;
   }
   spdlog::info("{} exits: {}", server.GetName(), error);
-  world_.IncrementCounter("process.exit_on_disk_error");
+  world_.IncrementCounter(is_superseded ? "recovery.superseded_exit"
+                                        : "process.exit_on_disk_error");
   // A real process also handles a few more events before it exits.
   world_.ScheduleAfter(world_.GetRandom().DrawDuration({0ms, 2ms}), [this, &server] {
     server.process.Crash();

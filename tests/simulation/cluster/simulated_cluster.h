@@ -10,8 +10,11 @@
 
 namespace waybill {
 
+bool IsSupersededError(const Status& error);
+
 struct Server {
   const std::string& GetName() const { return process.GetName(); }
+  std::string GetAddress() const { return GetName() + ":7000"; }
   bool IsNode() const { return log == nullptr; }
   bool IsRunning() const { return node != nullptr || coordinator != nullptr; }
 
@@ -21,6 +24,7 @@ struct Server {
   std::unique_ptr<Coordinator> coordinator;
   std::unique_ptr<Node> node;
   std::unique_ptr<TaskScope> client_requests = std::make_unique<TaskScope>();
+  bool has_duplicate = false;  // Another process may register with its name.
 };
 
 class SimulatedCluster {
@@ -35,6 +39,10 @@ class SimulatedCluster {
   SimulatedLogStore& GetLogStore() { return log_store_; }
   // The clock of the clients and the operator, which no fault affects.
   Clock& GetClientClock() { return client_process_.GetRuntime().clock; }
+  Runtime& GetClientRuntime() { return client_process_.GetRuntime(); }
+  ClusterId GetClusterId() const { return cluster_id_; }
+  std::vector<std::string> GetCoordinatorAddresses() const;
+  NodeOptions MakeNodeOptions(const Server& node) const;
 
   // Has no effect on a running server.
   void StartServer(Server& server);
@@ -78,12 +86,12 @@ class SimulatedCluster {
   }
 
   Server& AddServer(std::string_view role, size_t index);
-  std::vector<std::string> GetCoordinatorAddresses() const;
   void HandleFatalError(Server& server, const Status& error);
 
   World& world_;
   const Scenario& scenario_;
   Verdict& verdict_;
+  const ClusterId cluster_id_;
   SimulatedProcess& client_process_;
   SimulatedLogStore log_store_;
   std::function<void(Server&)> crash_observer_;

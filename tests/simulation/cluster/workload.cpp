@@ -216,7 +216,10 @@ EventList Workload::RecordWriteResult(const EventList& batch, const WriteResult&
         fmt::join(result.unsaved_indexes, " "), result.error);
   }
   for (ModelEvent* event : saved_events) {
-    if (!event->IsCommitted() || event->commit_version > result.token_index) {
+    // A recovery may have yet to bring back an event that an earlier epoch acknowledges late.
+    const bool is_listed = event->visible_entry_count == 1 ||
+                           GetEpoch(result.token_index) < GetEpoch(manifest_checker_.GetLogIndex());
+    if (!event->IsCommitted() || event->commit_version > result.token_index || !is_listed) {
       verdict_.ReportSafetyViolation("acknowledgement", "token_index {:#x} does not cover {}",
                                      result.token_index, event->Describe());
     }

@@ -1,0 +1,189 @@
+#include "simulation/cluster/damage_injector.h"
+
+#include <array>
+
+#include "part/part_writer.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+constexpr NodeId kStrayCreatorId = 999;
+constexpr std::string_view kStrayFilePrefix = "notes-";
+constexpr std::array<std::string_view, 4> kDamageCounterNames = {
+    "damage.inversion", "damage.truncation", "damage.emptying", "damage.removal"};
+
+bool IsStrayFile(std::string_view path) {
+  return ParsePartFilePath(path).value_or(PartId{}).GetCreator() == kStrayCreatorId ||
+         path.find(kStrayFilePrefix) != std::string_view::npos;
+}
+
+std::string MakePart(ClusterId cluster_id, PartId id, HashRange hash_range, RowView row) {
+  return EncodePart({cluster_id, id, hash_range, GetFormatVersions(kMinClusterVersion).part},
+                    {&row, 1});
+}
+
+}  // namespace
+
+DamageInjector::DamageInjector(World& world, SimulatedCluster& cluster, EventGenerator& generator,
+                               ManifestChecker& manifest_checker, ReplicaChecker& replica_checker,
+                               QuarantineChecker& quarantine_checker)
+    : world_(world),
+      random_(world.GetRandom()),
+      cluster_(cluster),
+      generator_(generator),
+      manifest_checker_(manifest_checker),
+      replica_checker_(replica_checker),
+      quarantine_checker_(quarantine_checker) {}
+
+void DamageInjector::CorruptReplicatedPart(Server& node) {
+  const std::vector<PartId> ids = manifest_checker_.ListFullyReplicatedParts(node);
+  if (ids.empty()) return;
+  const PartId id = random_.DrawElement(ids);
+  // One copy of each part at most: a replica with a corrupt file may still have an intact segment
+  // record, which it no longer uses.
+  if (corrupted_parts_.insert(id).second)
+    DamageFiles(node, {GetPartFilePath(id)}, Damage::kInversion);
+}
+
+void DamageInjector::DamageOnePart(Server& node) {
+  const std::vector<std::string> paths = ListFiles(node, kPartsDirectoryName);
+  if (!paths.empty()) DamageFiles(node, {random_.DrawElement(paths)}, std::nullopt);
+}
+
+void DamageInjector::DamageAllParts(Server& node) {
+  if (random_.DrawBool(0.5)) node.process.Crash();
+  const std::vector<std::string> paths = ListFiles(node, kPartsDirectoryName);
+  if (!paths.empty()) world_.IncrementCounter("damage.all_parts_damaged");
+  DamageFiles(node, paths, random_.DrawBool(0.7) ? std::optional(DrawDamage()) : std::nullopt);
+}
+
+void DamageInjector::RemoveAllParts(Server& node) {
+  node.process.Crash();
+  const std::vector<std::string> paths = ListFiles(node, kPartsDirectoryName);
+  if (!paths.empty()) world_.IncrementCounter("damage.all_parts_missing");
+  DamageFiles(node, paths, Damage::kRemoval);
+  DamageFiles(node, ListFiles(node, kSegmentsDirectoryName), Damage::kRemoval);
+}
+
+void DamageInjector::RemovePart(Server& node, PartId id) {
+  node.process.Crash();
+  DamageFiles(node, {GetPartFilePath(id)}, Damage::kRemoval);
+}
+
+void DamageInjector::DamageSegments(Server& node) {
+  DamageSomeFiles(node, kSegmentsDirectoryName, "damage.segment");
+}
+
+void DamageInjector::DamageJournals(Server& node) {
+  DamageSomeFiles(node, kManifestsDirectoryName, "damage.journal");
+}
+
+void DamageInjector::AddStrayFile(Server& node) {
+  SimulatedDisk& disk = node.process.GetDisk();
+  if (manifest_checker_.GetShards().empty() ||
+      !disk.ListDirectory(GetDataPath(kSegmentsDirectoryName)).ok())
+    return;
+  const auto& shard = random_.DrawElement(manifest_checker_.GetShards()).second;
+  const PartId id = PartId::Make(kStrayCreatorId, 1, ++stray_file_count_, PartOrigin::kInsert);
+  const std::string name = fmt::format("{}{}", kStrayFilePrefix, stray_file_count_);
+  std::string path = GetPartFilePath(id);
+  std::string bytes = "the contents of " + name;
+  std::optional<QuarantineReason> reason = QuarantineReason::kUnknown;
+  // A running node examines only its parts directory, and only if it has a replica.
+  bool needs_restart = !manifest_checker_.HasReplicaOn(node) || random_.DrawBool(0.3);
+  switch (random_.DrawIndex(5)) {
+    case 0:
+      path = JoinPath(GetDataPath(kPartsDirectoryName), name);
+      break;
+    case 1:
+      path = JoinPath(GetDataPath(kSegmentsDirectoryName), name);
+      needs_restart = true;
+      break;
+    case 2:  // Text under a part's name is both unknown and corrupt.
+      reason.reset();
+      break;
+    case 3: {  // Its row is not in the model, so inserting it is a violation.
+      std::string row;
+      AppendRow({.shipment_id = name}, row);
+      bytes = MakePart(~cluster_.GetClusterId(), id, {}, RowView(row.data()));
+      reason = QuarantineReason::kForeign;
+      break;
+    }
+    default:
+      bytes = MakePart(cluster_.GetClusterId(), id, shard.hash_range,
+                       generator_.CreateEventInRange(shard.hash_range).GetRow());
+      if (!shard.HasReplicaOn(node)) reason = QuarantineReason::kForeign;
+  }
+  if (needs_restart) node.process.Crash();
+  spdlog::info("writing the stray file {}", path);
+  world_.IncrementCounter("damage.stray_file");
+  disk.OverwriteFile(path, bytes);
+  quarantine_checker_.RecordStrayFile(node, std::move(path), std::move(bytes), reason);
+}
+
+std::vector<std::string> DamageInjector::ListFiles(const Server& node,
+                                                   std::string_view directory_name) {
+  const std::string directory = GetDataPath(directory_name);
+  std::vector<std::string> paths;
+  for (const DirectoryEntry& entry :
+       node.process.GetDisk().ListDirectory(directory).value_or(std::vector<DirectoryEntry>())) {
+    std::string path = JoinPath(directory, entry.name);
+    if (!IsStrayFile(path)) paths.push_back(std::move(path));
+  }
+  return paths;
+}
+
+DamageInjector::Damage DamageInjector::DrawDamage() {
+  return random_.DrawChoice({Damage::kInversion, Damage::kInversion, Damage::kTruncation,
+                             Damage::kEmptying, Damage::kRemoval});
+}
+
+void DamageInjector::DamageSomeFiles(Server& node, std::string_view directory_name,
+                                     std::string_view counter_name) {
+  node.process.Crash();
+  std::vector<std::string> paths = ListFiles(node, directory_name);
+  std::erase_if(paths, [this](const std::string&) { return random_.DrawBool(0.3); });
+  world_.IncrementCounter(counter_name, paths.size());
+  DamageFiles(node, paths, std::nullopt);
+}
+
+void DamageInjector::DamageFiles(Server& node, const std::vector<std::string>& paths,
+                                 std::optional<Damage> damage) {
+  replica_checker_.CheckNoEventIsDeleted();
+  DiskSnapshot snapshot = node.process.GetDisk().TakeSnapshot();
+  for (const std::string& path : paths) {
+    const auto file = snapshot.files.find(path);
+    if (file != snapshot.files.end() && !file->second.empty()) {
+      DamageFile(node, path, std::move(file->second), damage ? *damage : DrawDamage());
+    }
+  }
+}
+
+void DamageInjector::DamageFile(Server& node, const std::string& path, std::string bytes,
+                                Damage damage) {
+  for (const PartId id : ListPartsInFile(path, bytes)) {
+    manifest_checker_.RecordDamage(node, id);
+    if (damage != Damage::kInversion || IsSegmentPath(path))
+      replica_checker_.RecordLostCopy(node, id);
+  }
+  if (const auto id = ParsePartFilePath(path); id && manifest_checker_.IsLivePart(*id)) {
+    quarantine_checker_.RecordDamagedLivePart(node, *id);
+  }
+  // Most of a segment is padding, so the offset is moved to a byte that is in use.
+  size_t offset = random_.DrawIndex(bytes.size());
+  if (const size_t used_offset = bytes.find_last_not_of('\0', offset);
+      IsSegmentPath(path) && used_offset != std::string::npos) {
+    offset = used_offset - random_.DrawIndex(used_offset % kDiskBlockSize + 1);
+  }
+  const std::string_view counter_name = kDamageCounterNames.at(size_t(damage));
+  spdlog::info("{} at offset {} of {} on {}", counter_name, offset, path, node.GetName());
+  world_.IncrementCounter(counter_name);
+  SimulatedDisk& disk = node.process.GetDisk();
+  if (damage == Damage::kRemoval) return disk.EraseFile(path);
+  if (damage == Damage::kInversion) return disk.CorruptByte(path, offset);
+  bytes.resize(damage == Damage::kTruncation ? offset : 0);
+  disk.OverwriteFile(path, std::move(bytes));
+}
+
+}  // namespace waybill

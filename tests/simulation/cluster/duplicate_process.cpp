@@ -1,0 +1,114 @@
+#include "simulation/cluster/duplicate_process.h"
+
+#include "storage/data_directory.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+// Gives the directory on disk the identity of the node with the same name in another cluster.
+void ChangeCluster(SimulatedDisk& disk, ClusterId cluster_id) {
+  DiskSnapshot snapshot = disk.TakeSnapshot();
+  NodeIdentity identity =
+      DataDirectory::Open(disk, kDataDirectory).value()->GetIdentity().value_or(NodeIdentity{});
+  identity.cluster_id = cluster_id;
+  disk.Wipe();
+  WAYBILL_CHECK(DataDirectory::Open(disk, kDataDirectory)
+                    .value()
+                    ->WriteIdentity(identity, GetFormatVersions(kMinClusterVersion))
+                    .ok());
+  const std::string path = GetDataPath(kIdentityFileName);
+  snapshot.files[path] = disk.TakeSnapshot().files.at(path);
+  disk.RestoreSnapshot(snapshot);
+}
+
+}  // namespace
+
+DuplicateProcess::DuplicateProcess(World& world, SimulatedCluster& cluster,
+                                   ManifestChecker& manifest_checker, Verdict& verdict)
+    : world_(world),
+      cluster_(cluster),
+      manifest_checker_(manifest_checker),
+      verdict_(verdict),
+      process_(world.AddProcess("duplicate")) {
+  process_.SetCrashHandler([this] { node_.reset(); });
+}
+
+DuplicateProcess::~DuplicateProcess() { process_.Crash(); }
+
+void DuplicateProcess::StartOnWrongDirectory(Server& node) {
+  if (node_ != nullptr || duplicated_node_ != nullptr) return;
+  const bool is_other_cluster = world_.GetRandom().DrawBool(0.5);
+  const Server& owner = is_other_cluster ? node : DrawOtherNode(node);
+  const DiskSnapshot snapshot = owner.process.GetDisk().TakeSnapshot();
+  if (!snapshot.files.contains(GetDataPath(kIdentityFileName))) return;
+  SimulatedDisk& disk = process_.GetDisk();
+  disk.RestoreSnapshot(snapshot);
+  expected_words_ = {node.GetName(), owner.GetName()};
+  if (is_other_cluster) {
+    const ClusterId cluster_id = cluster_.GetClusterId();
+    ChangeCluster(disk, ~cluster_id);
+    expected_words_ = {fmt::format("{:016x}", cluster_id), fmt::format("{:016x}", ~cluster_id)};
+  }
+  counter_name_ =
+      is_other_cluster ? "recovery.halt_on_other_cluster" : "recovery.halt_on_other_node";
+  expected_disk_ = disk.TakeSnapshot();
+  StartProcess(node);
+}
+
+bool DuplicateProcess::StartAsDuplicate(Server& node) {
+  if (node_ != nullptr || duplicated_node_ != nullptr) return false;
+  process_.GetDisk().RestoreSnapshot(
+      world_.GetRandom().DrawBool(0.5) ? node.process.GetDisk().TakeSnapshot() : DiskSnapshot{});
+  expected_disk_.reset();
+  duplicated_node_ = &node;
+  node.has_duplicate = true;
+  StartProcess(node);
+  return true;
+}
+
+void DuplicateProcess::StopDuplicate() {
+  Server* const node = std::exchange(duplicated_node_, nullptr);
+  if (node == nullptr) return;
+  process_.Crash();
+  node->process.Crash();
+  node->has_duplicate = false;
+  manifest_checker_.RecordDiskWipe(*node);
+}
+
+void DuplicateProcess::StartProcess(const Server& original) {
+  spdlog::info("starting a second process named {}", original.GetName());
+  NodeOptions options = cluster_.MakeNodeOptions(original);
+  options.rpc_listen_address = options.rpc_advertised_address = "duplicate:7000";
+  node_ = std::make_unique<Node>(process_.GetRuntime(), std::move(options),
+                                 std::bind_front(&DuplicateProcess::HandleFatalError, this));
+  WAYBILL_CHECK(node_->Start().ok());
+}
+
+void DuplicateProcess::HandleFatalError(const Status& error) {
+  spdlog::info("the second process exits: {}", error);
+  const auto is_named = [&](const std::string& word) {
+    return GetMessage(error).find(word) != std::string_view::npos;
+  };
+  if (expected_disk_ ? !std::ranges::all_of(expected_words_, is_named)
+                     : !IsSupersededError(error)) {
+    verdict_.ReportLivenessViolation("fatal error", "the second process: {}", error);
+  }
+  world_.IncrementCounter(expected_disk_ ? counter_name_ : "recovery.superseded_exit");
+  world_.ScheduleAfter(2ms, [this, crash_count = process_.GetCrashCount()] {
+    if (process_.GetCrashCount() != crash_count) return;
+    process_.Crash();
+    if (expected_disk_ && process_.GetDisk().TakeSnapshot() != *expected_disk_) {
+      verdict_.ReportSafetyViolation("safety stop",
+                                     "a process changed a directory that is not its own");
+    }
+  });
+}
+
+Server& DuplicateProcess::DrawOtherNode(const Server& node) {
+  std::vector<Server*> nodes = cluster_.GetNodes();
+  std::erase(nodes, &node);
+  return *world_.GetRandom().DrawElement(nodes);
+}
+
+}  // namespace waybill

@@ -1,0 +1,155 @@
+#include "recovery/recover.h"
+#include "simulation/cluster/phases.h"
+
+namespace waybill {
+namespace {
+
+// Long enough for every node to see a record that an older copy of the log lacks.
+constexpr DurationRange kLostDuration = {500ms, 1500ms};
+constexpr DurationRange kAttemptDuration = {1ms, 1500ms};
+constexpr DurationRange kDowntime = {1ms, 400ms};
+constexpr int kMaxInterruptionCount = 3;
+
+void StartServers(SimulationRun& run) {
+  for (Server& server : run.cluster.GetServers()) run.cluster.StartServer(server);
+}
+
+void RestartCoordinators(SimulationRun& run) {
+  for (Server* server : run.cluster.GetCoordinators()) {
+    server->process.Crash();
+    run.cluster.StartServer(*server);
+  }
+}
+
+void ReplaceLog(SimulationRun& run, std::string_view counter_name, LogContents contents) {
+  spdlog::info("{} to record {:#x}", counter_name, contents.head.index);
+  run.world.IncrementCounter(counter_name);
+  run.manifest_checker.RecordLogLoss();
+  run.cluster.GetLogStore().RestoreContents(std::move(contents));
+}
+
+void EraseLog(SimulationRun& run) {
+  ReplaceLog(run, "log.erased", {});
+  if (run.random.DrawBool(0.3)) {
+    for (Server& server : run.cluster.GetServers()) server.process.LosePower();
+    StartServers(run);
+  } else if (run.random.DrawBool(0.5)) {
+    RestartCoordinators(run);
+  }
+}
+
+// While no node reaches them, the coordinators append other records at the lost indexes.
+void ForkLog(SimulationRun& run, LogContents old_contents) {
+  const LogContents& contents = run.cluster.GetLogStore().GetContents();
+  const LogIndex lost_head_index = contents.head.index;
+  ReplaceLog(run, "log.forked", std::move(old_contents));
+  for (Server* server : run.cluster.GetCoordinators()) {
+    for (Server* node : run.cluster.GetNodes()) World::CutLink(server->process, node->process);
+  }
+  RestartCoordinators(run);
+  Runtime& runtime = run.cluster.GetClientRuntime();
+  RpcClient rpc(runtime);
+  CoordinatorClient coordinators(runtime, rpc, run.cluster.GetCoordinatorAddresses());
+  proto::SyncRequest request;
+  request.set_mode(proto::SYNC_MODE_IMMEDIATE);
+  const auto append_records = [&]() -> Task<Status> {
+    while (contents.head.index <= lost_head_index) {
+      CO_RETURN_IF_ERROR((co_await coordinators.Call(kSyncMethod, request)).status());
+    }
+    co_return OkStatus();
+  };
+  run.RequireSuccess("log loss", std::cref(append_records));
+  run.world.HealAllLinks();
+}
+
+Task<Status> WaitForFreeze(SimulationRun& run) {
+  const auto status = co_await SimulatedCluster::CallRouter<StatusOr<proto::ClusterStatusResponse>>(
+      *run.random.DrawElement(run.cluster.GetNodes()),
+      [](Router& router) { return router.GetClusterStatus(); });
+  const bool is_frozen = status && status->ok() && !(*status)->freeze_reason().empty();
+  co_return is_frozen ? OkStatus() : absl::UnavailableError("the status has no freeze_reason");
+}
+
+void LoseLog(SimulationRun& run) {
+  LogContents old_contents = run.cluster.GetLogStore().GetContents();
+  run.RunFor(run.random.DrawDuration(kLostDuration));
+  if (run.random.DrawBool(0.4)) return EraseLog(run);
+  if (run.random.DrawBool(0.5)) {
+    ForkLog(run, std::move(old_contents));
+  } else {
+    ReplaceLog(run, "log.rolled_back", std::move(old_contents));
+    if (run.random.DrawBool(0.5)) RestartCoordinators(run);
+  }
+  // A power loss before the freeze could erase every witness, which needs a forced recovery.
+  run.RequireSuccess("log loss", [&] { return WaitForFreeze(run); });
+}
+
+Task<Status> RunRecovery(SimulationRun& run) {
+  const RecoverOptions options{
+      .coordinator_addresses = run.cluster.GetCoordinatorAddresses(),
+      .seed_addresses = {run.random.DrawElement(run.cluster.GetNodes())->GetAddress()},
+      .grace_period = run.random.DrawChoice<Duration>({10ms, 1s}),
+      .timeout = 15s,
+      .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};
+  const Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
+  spdlog::info("recover: {}", status.ToString());
+  if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
+  if (run.manifest_checker.IsRecovering()) {
+    run.verdict.ReportSafetyViolation("log loss", "recover has ended early: {}", status.ToString());
+  }
+  co_return OkStatus();
+}
+
+void CrashServers(SimulationRun& run) {
+  const double probability = run.random.DrawChoice({0.15, 0.4, 1.0});
+  for (Server& server : run.cluster.GetServers()) {
+    if (!run.random.DrawBool(probability)) continue;
+    const CrashKind kind = run.random.DrawChoice({CrashKind::kProcess, CrashKind::kPowerLoss});
+    if (server.IsNode() && run.random.DrawBool(0.4)) {
+      server.process.ArmCrash(run.random.DrawIndex(100), kind);
+    } else {
+      kind == CrashKind::kProcess ? server.process.Crash() : server.process.LosePower();
+    }
+  }
+}
+
+// Crashes strike after a random time or number of records, and the command itself ends soon after.
+void InterruptRecovery(SimulationRun& run) {
+  std::optional<Status> status;
+  TaskScope command;
+  command.Spawn(World::StoreResult(RunRecovery(run), status));
+  LogIndex index = run.manifest_checker.GetLogIndex();
+  int64_t record_count = run.random.DrawInteger(1, run.random.DrawChoice<int64_t>({8, 60}));
+  std::ignore = run.world.RunUntil(
+      [&] {
+        const LogIndex current_index = run.manifest_checker.GetLogIndex();
+        if (std::exchange(index, current_index) != current_index) --record_count;
+        return record_count == 0;
+      },
+      run.random.DrawDuration(kAttemptDuration));
+  if (run.manifest_checker.IsRecovering())
+    run.world.IncrementCounter("recovery.log_rebuild_interrupted");
+  CrashServers(run);
+  if (run.random.DrawBool(0.5)) command.CancelTasks();
+  run.RunFor(run.random.DrawDuration(kDowntime));
+  run.CheckDisks();
+  StartServers(run);
+}
+
+}  // namespace
+
+void CheckLogLoss(SimulationRun& run) {
+  run.workload.StartClients();
+  LoseLog(run);
+  run.RunFor(run.random.DrawDuration(kDowntime));
+  for (int64_t count = run.random.DrawInteger(0, kMaxInterruptionCount); count > 0; --count) {
+    InterruptRecovery(run);
+  }
+  run.fault_injector.StopFaults();
+  run.RequireSuccess("log loss", [&] { return RunRecovery(run); });
+  run.world.IncrementCounter("recovery.log_rebuild");
+  run.RunFor(run.random.DrawDuration(kDowntime));
+  run.StopClients();
+}
+
+}  // namespace waybill

@@ -1,0 +1,198 @@
+#include "simulation/cluster/phases.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kQuorumLossTimeout = 15s;
+// Longer than the staleness bound, so that no earlier reply of a coordinator covers a read.
+constexpr Duration kOutageDuration = 1200ms;
+constexpr DurationRange kLoadDuration = {50ms, 600ms};
+// More than the preallocated segments of a node can take.
+constexpr int kMaxFullDiskWriteCount = 600;
+constexpr size_t kMaxRestoredEntryCount = 3;
+
+Task<> CheckShardAvailability(SimulationRun& run, Server& gateway,
+                              const ManifestChecker::ShardState& shard, bool has_quorum) {
+  const EventList batch{&run.workload.GetGenerator().CreateEventInRange(shard.hash_range)};
+  const Duration retry_window = has_quorum ? kQuorumLossTimeout / 3 : 0s;
+  const bool is_saved =
+      (co_await run.workload.WriteWithRetries(&gateway, batch, retry_window)).empty();
+  run.world.IncrementCounter(is_saved ? "quorum_loss.other_shard_saved" : "quorum_loss.refused");
+  if (is_saved && !has_quorum) {
+    run.verdict.ReportSafetyViolation("quorum loss", "shard {} saved a write with one replica",
+                                      shard.id);
+  } else if (!is_saved && has_quorum) {
+    run.verdict.ReportLivenessViolation("quorum loss", "shard {} refused writes with two replicas",
+                                        shard.id);
+  }
+}
+
+Task<Status> WriteUntilRefused(SimulationRun& run, HashRange hash_range) {
+  for (int count = 0; count < kMaxFullDiskWriteCount; ++count) {
+    const EventList batch{&run.workload.GetGenerator().CreateEventInRange(hash_range)};
+    if (!(co_await run.workload.WriteWithRetries(nullptr, batch, 0s)).empty()) co_return OkStatus();
+  }
+  co_return absl::UnknownError("full disks still accept writes");
+}
+
+uint64_t CountCrashes(const SimulatedCluster& cluster) {
+  uint64_t crash_count = 0;
+  for (const Server* node : cluster.GetNodes()) crash_count += node->process.GetCrashCount();
+  return crash_count;
+}
+
+Task<Status> FindPartInStatus(SimulationRun& run, PartId id) {
+  const auto status = co_await SimulatedCluster::CallRouter<StatusOr<proto::ClusterStatusResponse>>(
+      *run.random.DrawElement(run.cluster.GetNodes()),
+      [](Router& router) { return router.GetClusterStatus(); });
+  if (!status || !status->ok()) co_return absl::UnavailableError("the status request failed");
+  for (const proto::NodeStatus& node : (*status)->nodes()) {
+    for (const proto::ReplicaReport& report : node.reports()) {
+      for (const proto::PartId& part_id : report.unavailable_parts()) {
+        if (FromProto(part_id) == id) co_return OkStatus();
+      }
+    }
+  }
+  co_return MakeError(StatusCode::kNotFound, "the status does not name part {}", id);
+}
+
+// A part that exists only as a file on each replica. The replicas must be down.
+const ManifestChecker::CommittedPart* DrawFilePart(SimulationRun& run,
+                                                   const ManifestChecker::ShardState& shard) {
+  std::vector<PartId> ids = run.manifest_checker.ListFullyReplicatedParts(*shard.replicas.front());
+  std::erase_if(ids, [&](PartId id) {
+    const auto has_quarantined_copy = [id](const Server* node) {
+      return FindQuarantinedParts(node->process.GetDisk()).contains(id);
+    };
+    return id.GetOrigin() != PartOrigin::kMerge || !shard.live_parts.contains(id) ||
+           std::ranges::any_of(shard.replicas, has_quarantined_copy);
+  });
+  return ids.empty() ? nullptr : shard.live_parts.at(run.random.DrawElement(ids));
+}
+
+}  // namespace
+
+void CheckQuorumLoss(SimulationRun& run) {
+  Random& random = run.random;
+  std::vector<Server*> disabled_nodes =
+      random.DrawElement(run.manifest_checker.GetShards()).second.replicas;
+  disabled_nodes.erase(disabled_nodes.begin() + int64_t(random.DrawIndex(disabled_nodes.size())));
+  for (Server* node : disabled_nodes) run.fault_injector.DisableNode(*node);
+  const auto is_disabled = [&](const Server* node) {
+    return std::ranges::count(disabled_nodes, node) != 0;
+  };
+  std::vector<Server*> gateways = run.cluster.GetNodes();
+  std::erase_if(gateways, is_disabled);
+
+  TaskScope writes;
+  for (const auto& [shard_id, shard] : run.manifest_checker.GetShards()) {
+    const bool has_quorum = std::ranges::count_if(shard.replicas, is_disabled) < 2;
+    writes.Spawn(CheckShardAvailability(run, *random.DrawElement(gateways), shard, has_quorum));
+  }
+  run.Require(
+      "quorum loss", [&] { return writes.IsEmpty(); }, kQuorumLossTimeout,
+      "a write has neither succeeded nor failed");
+  run.fault_injector.StopFaults();
+  run.WaitUntilReady();
+}
+
+void CheckCoordinatorOutage(SimulationRun& run) {
+  run.workload.StartClients();
+  run.RunFor(run.random.DrawDuration(kLoadDuration));
+  run.fault_injector.DisableCoordinators();
+  run.RunFor(kOutageDuration);
+  for (Server* node : run.cluster.GetNodes()) {
+    run.RequireExport("coordinator outage", node, proto::CONSISTENCY_BOUNDED);
+    run.world.IncrementCounter("recovery.agreement_read");
+  }
+  run.StopClients();
+}
+
+void CheckFullDisks(SimulationRun& run) {
+  const uint64_t crash_count = CountCrashes(run.cluster);
+  for (Server* node : run.cluster.GetNodes())
+    node->process.GetDisk().GetOptions().capacity_bytes = 0;
+  const HashRange hash_range =
+      run.random.DrawElement(run.manifest_checker.GetShards()).second.hash_range;
+  run.RequireSuccess("full disk", [&] { return WriteUntilRefused(run, hash_range); });
+  run.world.IncrementCounter("recovery.full_disk_refusal");
+  run.RequireExport("full disk", nullptr, proto::CONSISTENCY_STRONG);
+  run.fault_injector.StopFaults();
+  run.CheckFinalWrites();
+  if (CountCrashes(run.cluster) != crash_count) {
+    run.verdict.ReportLivenessViolation("full disk", "a node has restarted");
+  }
+  run.world.IncrementCounter("recovery.full_disk_resumption");
+}
+
+void CheckReplicaLoss(SimulationRun& run) {
+  Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+  if (!run.manifest_checker.CanWipeDisk(node)) return;
+  if (run.random.DrawBool(0.4)) {
+    run.damage_injector.DamageAllParts(node);
+    run.cluster.StartServer(node);
+    run.workload.StartClients();
+    run.RunFor(run.random.DrawDuration(kLoadDuration));
+    run.StopClients();
+    return;
+  }
+  if (run.random.DrawBool(0.5)) {
+    run.damage_injector.RemoveAllParts(node);
+  } else {
+    run.fault_injector.ReplaceDisk(node, {});
+  }
+  run.cluster.StartServer(node);
+  run.Require(
+      "recovery", [&] { return node.node->IsReady(); }, kRecoveryTimeout,
+      "the emptied node is not ready");
+  run.replica_checker.CheckNodeIsComplete(node);
+  run.world.IncrementCounter("recovery.reseeding");
+}
+
+void CheckUnavailablePart(SimulationRun& run) {
+  const auto& shard = run.random.DrawElement(run.manifest_checker.GetShards()).second;
+  for (Server* node : shard.replicas) node->process.Crash();
+  run.RunFor(1s);  // A merge whose commit is on its way may still replace any part.
+  const ManifestChecker::CommittedPart* const part = DrawFilePart(run, shard);
+  if (part == nullptr) return run.StopClients();
+  const PartId id = part->entry.part.id;
+  run.manifest_checker.SetWithheldPart(id);
+  for (Server* node : shard.replicas) run.damage_injector.RemovePart(*node, id);
+  run.fault_injector.StopFaults();
+  run.WaitUntilReady();
+  run.workload.StartClients();
+  run.RequireSuccess("unavailable part", [&] { return FindPartInStatus(run, id); });
+  run.world.IncrementCounter("recovery.part_unavailable");
+  run.RunFor(run.random.DrawDuration(kLoadDuration));
+
+  Server& node = *run.random.DrawElement(shard.replicas);
+  node.process.Crash();
+  node.process.GetDisk().OverwriteFile(GetPartFilePath(id), part->bytes);
+  run.manifest_checker.SetWithheldPart({});
+  run.StopClients();
+  run.RequireExport("unavailable part", nullptr, proto::CONSISTENCY_STRONG);
+  run.world.IncrementCounter("recovery.part_found_again");
+}
+
+void CheckQuarantineCommands(SimulationRun& run) {
+  Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+  const QuarantineChecker::EntryMap entries = run.quarantine_checker.GetEntries(node);
+  if (entries.empty()) return;
+  for (size_t count = 0; count < std::min(entries.size(), kMaxRestoredEntryCount); ++count) {
+    const std::string& id = run.random.DrawElement(entries).first;
+    run.RequireSuccess("restore", [&] { return run.operator_client.RestoreEntry(node, id); });
+  }
+  run.CheckDisks();
+  run.RequireSuccess("purge", [&] { return run.operator_client.PurgeEntries(node, ""); });
+  node.process.LosePower();
+  run.cluster.StartServer(node);
+  run.CheckDisks();
+  for (const auto& [id, entry] : run.quarantine_checker.GetEntries(node)) {
+    if (entries.contains(id)) {
+      run.verdict.ReportLivenessViolation("purge", "{} keeps entry {}", node.GetName(), id);
+    }
+  }
+  run.WaitUntilReady();
+}
+
+}  // namespace waybill

@@ -1,0 +1,29 @@
+// Scripted failures, each with the outcome that is promised for it. Each ends its own faults.
+#pragma once
+
+#include "simulation/cluster/simulation_run.h"
+
+namespace waybill {
+
+// With two replicas of one shard down, its writes are refused and the other shards' succeed.
+void CheckQuorumLoss(SimulationRun& run);
+
+// The following need converged replicas.
+
+// Without any coordinator, bounded reads continue through every node.
+void CheckCoordinatorOutage(SimulationRun& run);
+// With every disk full, writes are refused and reads continue. Writes resume without a restart.
+void CheckFullDisks(SimulationRun& run);
+// A node that has lost its disk or all of its parts is complete at the instant that it is ready.
+// One whose parts are all damaged heals under load.
+void CheckReplicaLoss(SimulationRun& run);
+// A part that no replica has is named in the status and fails only some requests, until one copy
+// returns.
+void CheckUnavailablePart(SimulationRun& run);
+// The log is erased, rolled back or forked. Nothing is deleted, and a recovery, which crashes
+// interrupt, brings back each acknowledged event once.
+void CheckLogLoss(SimulationRun& run);
+// Each sampled entry can be restored, twice, and a purge removes every entry of its node.
+void CheckQuarantineCommands(SimulationRun& run);
+
+}  // namespace waybill

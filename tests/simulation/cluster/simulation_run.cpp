@@ -1,0 +1,199 @@
+#include "simulation/cluster/simulation_run.h"
+
+#include "simulation/cluster/rpc_observer.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kConvergenceTimeout = 120s;
+// With a longer pass, only a verification finds unread damage within kConvergenceTimeout.
+constexpr Duration kMaxAwaitedScrubPass = 10s;
+constexpr Duration kDiskCheckInterval = 250ms;
+constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kFinalBatchSize = 200;
+
+Task<> RequireWrite(SimulationRun& run, Server* node, EventList batch) {
+  const EventList unsaved_events =
+      co_await run.workload.WriteWithRetries(node, std::move(batch), kRecoveryTimeout);
+  if (!unsaved_events.empty()) {
+    run.verdict.ReportLivenessViolation("recovery", "writes of {} still fail",
+                                        unsaved_events.front()->Describe());
+  }
+}
+
+Task<Status> ExportAllEvents(Workload& workload, Server* node, proto::Consistency consistency) {
+  proto::ReadOptions options;
+  options.set_consistency(consistency);
+  const bool is_complete = co_await workload.ExportEvents(node, options);
+  co_return is_complete ? OkStatus() : absl::UnavailableError("an export is refused");
+}
+
+void WaitUntilNoNodeHas(
+    SimulationRun& run,
+    const std::function<std::optional<std::string>(const Server&)>& find_defect) {
+  const Duration deadline = run.world.GetElapsedTime() + kConvergenceTimeout;
+  for (const Server* node : run.cluster.GetNodes()) {
+    while (const auto defect = find_defect(*node)) {
+      if (run.world.GetElapsedTime() >= deadline) {
+        run.verdict.ReportLivenessViolation("convergence", "{} {}", node->GetName(), *defect);
+      }
+      if (run.HasFailed()) return;
+      run.RunFor(kDiskCheckInterval);
+    }
+  }
+}
+
+// A successful verification means that the node holds every earlier part intact.
+void VerifyNode(SimulationRun& run, Server& node) {
+  const LogIndex version = run.manifest_checker.GetLogIndex();
+  for (const auto& [shard_id, shard] : run.manifest_checker.GetShards()) {
+    if (!shard.HasReplicaOn(node)) continue;
+    run.RequireSuccess("verify", [&] { return run.operator_client.VerifyReplica(node, shard.id); });
+  }
+  if (const auto defect = run.manifest_checker.FindMissingPart(node, version)) {
+    run.verdict.ReportSafetyViolation("verify", "{} passed a verification, but {}", node.GetName(),
+                                      *defect);
+  }
+}
+
+}  // namespace
+
+SimulationRun::SimulationRun(World& world)
+    : world(world),
+      random(world.GetRandom()),
+      scenario(DrawScenario(random)),
+      cluster(world, scenario, verdict),
+      manifest_checker(world, cluster, model, verdict),
+      replica_checker(cluster, manifest_checker, model, verdict),
+      quarantine_checker(world, scenario, cluster, manifest_checker, verdict),
+      workload(world, scenario, cluster, model, manifest_checker, verdict),
+      operator_client(world, cluster, model, manifest_checker, replica_checker, quarantine_checker,
+                      verdict),
+      damage_injector(world, cluster, workload.GetGenerator(), manifest_checker, replica_checker,
+                      quarantine_checker),
+      duplicate_process(world, cluster, manifest_checker, verdict),
+      fault_injector(world, scenario, cluster, manifest_checker, damage_injector,
+                     duplicate_process) {
+  ObserveRpcs(world, manifest_checker, verdict);
+}
+
+void SimulationRun::RunFor(Duration duration) {
+  const Duration end_time = world.GetElapsedTime() + duration;
+  while (world.GetElapsedTime() < end_time && !HasFailed()) {
+    const Duration step = std::min(kDiskCheckInterval, end_time - world.GetElapsedTime());
+    std::ignore = world.RunUntil([this] { return HasFailed(); }, step);
+    if (step == kDiskCheckInterval) CheckDisks();
+  }
+}
+
+void SimulationRun::CheckDisks() {
+  manifest_checker.CheckLivePartsAreDurable();
+  replica_checker.CheckNoEventIsDeleted();
+  quarantine_checker.CheckEntries();
+}
+
+void SimulationRun::Require(std::string_view check, const std::function<bool()>& predicate,
+                            Duration timeout, std::string_view failure) {
+  if (!world.RunUntil([&] { return HasFailed() || predicate(); }, timeout)) {
+    verdict.ReportLivenessViolation(check, "{} after {} s", failure, timeout / 1s);
+  }
+}
+
+void SimulationRun::RequireSuccess(std::string_view check,
+                                   const std::function<Task<Status>()>& start_attempt) {
+  const Duration deadline = world.GetElapsedTime() + kRecoveryTimeout;
+  while (!HasFailed()) {
+    std::optional<Status> status;
+    TaskScope attempt;
+    attempt.Spawn(World::StoreResult(start_attempt(), status));
+    Require(
+        check, [&] { return status.has_value(); }, 2 * kRecoveryTimeout,
+        "a request has not finished");
+    if (!status || status->ok()) return;
+    if (world.GetElapsedTime() >= deadline) {
+      verdict.ReportLivenessViolation(check, "after {} s: {}", kRecoveryTimeout / 1s, *status);
+    }
+    RunFor(kRetryDelay);
+  }
+}
+
+void SimulationRun::RequireExport(std::string_view check, Server* node,
+                                  proto::Consistency consistency) {
+  RequireSuccess(check, [&] { return ExportAllEvents(workload, node, consistency); });
+}
+
+void SimulationRun::WaitUntilReady() {
+  const Duration deadline = world.GetElapsedTime() + kRecoveryTimeout;
+  while (!HasFailed()) {
+    const std::vector<std::string> unready_nodes = cluster.ListUnreadyNodes();
+    if (unready_nodes.empty() && init_request.IsEmpty()) return;
+    if (world.GetElapsedTime() >= deadline) {
+      verdict.ReportLivenessViolation("recovery", "Init has not finished or [{}] are not ready",
+                                      fmt::join(unready_nodes, " "));
+    }
+    RunFor(10ms);
+  }
+}
+
+void SimulationRun::StopClients() {
+  workload.StopClients();
+  operator_client.StopRandomRequests();
+  fault_injector.StopFaults();
+  WaitUntilReady();
+  Require(
+      "request duration", [&] { return workload.IsIdle(); }, kRecoveryTimeout,
+      "a client request has not finished");
+}
+
+void SimulationRun::CheckFinalWrites() {
+  if (HasFailed()) return;
+  std::vector<EventList> batches(1);
+  for (ModelEvent& event : model.GetEvents()) {
+    if (batches.back().size() == kFinalBatchSize) batches.emplace_back();
+    if (event.acknowledgements.empty() || random.DrawBool(0.02)) batches.back().push_back(&event);
+  }
+  TaskScope writes;
+  for (EventList& batch : batches) writes.Spawn(RequireWrite(*this, nullptr, std::move(batch)));
+  for (Server* node : cluster.GetNodes()) {
+    EventList batch;
+    for (const auto& [shard_id, shard] : manifest_checker.GetShards()) {
+      batch.push_back(&workload.GetGenerator().CreateEventInRange(shard.hash_range));
+    }
+    writes.Spawn(RequireWrite(*this, node, std::move(batch)));
+  }
+  Require(
+      "recovery", [&] { return writes.IsEmpty(); }, 2 * kRecoveryTimeout,
+      "a write has not finished");
+}
+
+void SimulationRun::CheckConvergence() {
+  for (Server* node : cluster.GetNodes()) {
+    if (!manifest_checker.HasDamagedLivePart(*node)) continue;
+    if (scenario.node.replica.scrub.min_pass_duration > kMaxAwaitedScrubPass) {
+      VerifyNode(*this, *node);
+    } else {
+      world.IncrementCounter("recovery.awaited_scrub");
+    }
+  }
+  WaitUntilNoNodeHas(*this,
+                     [this](const Server& node) { return manifest_checker.FindMissingPart(node); });
+  // A file that could not be read or removed is left for the next start.
+  bool has_restarted_node = false;
+  for (Server* node : cluster.GetNodes()) {
+    if (node->process.GetDisk().GetIoErrorCount() == 0 || !manifest_checker.FindGarbage(*node))
+      continue;
+    node->process.Crash();
+    cluster.StartServer(*node);
+    has_restarted_node = true;
+  }
+  if (has_restarted_node) {
+    WaitUntilReady();
+    // A recovered insert part stays until the next commit decides its outcome.
+    CheckFinalWrites();
+  }
+  WaitUntilNoNodeHas(*this,
+                     [this](const Server& node) { return manifest_checker.FindGarbage(node); });
+  CheckDisks();
+}
+
+}  // namespace waybill

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/operator_client.h"
+#include "simulation/cluster/workload.h"
+
+namespace waybill {
+
+// The limit of most liveness checks, in simulated time without faults.
+inline constexpr Duration kRecoveryTimeout = 30s;
+
+// The cluster of one seed, with its clients, injectors and checkers, and the steps that the phases
+// share. Each step returns early at a violation.
+struct SimulationRun {
+  explicit SimulationRun(World& world);
+
+  bool HasFailed() const { return verdict.GetViolation().has_value(); }
+  // Also checks the disks at intervals.
+  void RunFor(Duration duration);
+  void CheckDisks();
+  // Reports a liveness violation of check unless predicate holds within timeout.
+  void Require(std::string_view check, const std::function<bool()>& predicate, Duration timeout,
+               std::string_view failure);
+  // Repeats the task that start_attempt returns until it succeeds, for up to kRecoveryTimeout.
+  void RequireSuccess(std::string_view check, const std::function<Task<Status>()>& start_attempt);
+  // Exports every event through node, or through random nodes if it is null.
+  void RequireExport(std::string_view check, Server* node, proto::Consistency consistency);
+
+  // Waits until Init has finished and every node is ready.
+  void WaitUntilReady();
+  void StopClients();
+  // Every node accepts writes for every shard, and resending each unconfirmed event succeeds.
+  void CheckFinalWrites();
+  // Every replica gets an intact copy of each live part, and no node keeps any other file.
+  void CheckConvergence();
+
+  World& world;
+  Random& random;
+  const Scenario scenario;
+  Verdict verdict;
+  EventModel model;
+  SimulatedCluster cluster;
+  ManifestChecker manifest_checker;
+  ReplicaChecker replica_checker;
+  QuarantineChecker quarantine_checker;
+  Workload workload;
+  OperatorClient operator_client;
+  DamageInjector damage_injector;
+  DuplicateProcess duplicate_process;
+  FaultInjector fault_injector;
+  TaskScope init_request;
+};
+
+}  // namespace waybill
