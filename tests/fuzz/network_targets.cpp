@@ -6,7 +6,7 @@
 #include "gateway/cursor.h"
 #include "gateway/gateway.h"
 #include "gateway/http_request_parser.h"
-#include "rpc/frame.h"
+#include "rpc/rpc_server.h"
 #include "unit/gateway/raw_http_client.h"
 #include "unit/manifest/test_cluster.h"
 
@@ -30,9 +30,8 @@ std::pair<std::string, Status> DecodeStream(std::string_view stream, size_t piec
   return {frames, status};
 }
 
-// Each chunk is one frame. The mode selects the repair, and the size of the pieces.
-bool FuzzRpcFrames(std::string_view input) {
-  const uint8_t mode = ConsumeModeByte(input);
+// Each chunk of input is one frame. mode selects the repair: none, the checksums, or also the size.
+std::string AssembleFrames(std::string_view input, uint8_t mode) {
   std::string stream;
   for (std::string& frame : SplitChunks(input)) {
     if (mode % 4 != 0 && frame.size() >= sizeof(FrameHeader)) {
@@ -45,16 +44,49 @@ bool FuzzRpcFrames(std::string_view input) {
     }
     stream += frame;
   }
+  return stream;
+}
+
+bool FuzzRpcFrames(std::string_view input) {
+  const uint8_t mode = ConsumeModeByte(input);
+  const std::string stream = AssembleFrames(input, mode);
   const auto [frames, status] = DecodeStream(stream, stream.size());
   WAYBILL_CHECK(stream.starts_with(frames));
   WAYBILL_CHECK(DecodeStream(stream, 1 + mode / 4) == std::pair(frames, status));
   return frames == stream;
 }
 
+Task<StatusOr<proto::WriteResponse>> HandleWrite(size_t* call_count, proto::WriteRequest request) {
+  ++*call_count;
+  CO_RETURN_IF_ERROR(ParseRows(request.rows()).status());
+  co_return proto::WriteResponse();
+}
+
+// A server's handling of the header's kind, version, identities and method.
+bool FuzzRpcServer(std::string_view input) {
+  const uint8_t mode = ConsumeModeByte(input);
+  World world;
+  size_t call_count = 0;
+  RpcServer server(world.AddProcess("server").GetRuntime());
+  server.SetIdentity(kFuzzClusterId, 1);
+  server.AddMethod(kWriteMethod, std::bind_front(HandleWrite, &call_count));
+  WAYBILL_CHECK(server.Listen("server:1").ok());
+  RawHttpClient client(world, world.AddProcess("client"), "server:1");
+  client.SendBytes(AssembleFrames(input, mode));
+  world.RunFor(1s);
+  return call_count > 0;
+}
+
 std::vector<std::string> MakeRpcFrameSeeds() {
   std::vector<std::string> frames;
-  for (const std::string& payload : {MakeSampleRows(1), std::string(), MakeSampleRows(2)}) {
-    const FrameHeader header{.message_version = 1, .kind = FrameKind::kRequest, .call_id = 1};
+  for (const uint64_t event_count : {1, 0, 2}) {
+    proto::WriteRequest request;
+    request.set_rows(MakeSampleRows(event_count));
+    const std::string payload = request.SerializeAsString();
+    const FrameHeader header{.message_version = 1,
+                             .kind = FrameKind::kRequest,
+                             .method_id = kWriteMethod.id,
+                             .call_id = event_count + 1};
     AppendValue(frames.emplace_back(), SealFrameHeader(header, payload));
     frames.back() += payload;
   }
@@ -106,6 +138,12 @@ std::vector<std::string> MakeHttpSeeds() {
                        "to=1772716680000&consistency=strong&cursor=" +
                        cursors[2]),
       FormatGetRequest("/v1/parts?shard=1&node=node-1") + "HEAD /readyz HTTP/1.0\r\n\r\n",
+      FormatGetRequest("/v1/quarantine?node=node-1"),
+      FormatPostRequest("/v1/quarantine/restore?node=node-1",
+                        R"({"id":"entry","allow_foreign":true,"job":"00000000000000a1"})",
+                        kJsonHeader),
+      FormatPostRequest("/v1/quarantine/purge?node=node-1&all=true", "{}", kJsonHeader),
+      FormatPostRequest("/v1/verify?shard=1", "{}", kJsonHeader),
       FormatGetRequest("/v1/cluster", "Connection: close\r\n"),
       FormatPostRequest("/v1/events?on_invalid=report", line + "{\n",
                         "Content-Type: application/x-ndjson\r\nExpect: 100-continue\r\n"),
@@ -165,6 +203,7 @@ bool FuzzCursor(std::string_view input) {
 
 std::vector<FuzzTarget> ListNetworkTargets() {
   return {{"rpc_frames", FuzzRpcFrames, MakeRpcFrameSeeds},
+          {"rpc_server", FuzzRpcServer, MakeRpcFrameSeeds},
           {"http_parser", FuzzHttpParser, MakeHttpSeeds},
           {"gateway", FuzzGateway, MakeHttpSeeds},
           {"cursor", FuzzCursor, MakeCursorSeeds}};

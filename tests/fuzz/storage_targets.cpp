@@ -1,8 +1,9 @@
-// Segments, manifest journals, identity files and quarantine records. With a mode byte other than
-// 0, a target repairs the sizes and checksums as docs/formats/storage.md defines them.
+// Segments, manifest journals, identity files, quarantine records and file names. With a mode byte
+// other than 0, a target repairs the sizes and checksums that docs/formats/storage.md defines.
 #include "fuzz/fuzz_target.h"
 #include "storage/data_directory.h"
 #include "storage/journal_format.h"
+#include "storage/layout.h"
 #include "storage/quarantine.h"
 #include "storage/segment_format.h"
 #include "unit/manifest/test_cluster.h"
@@ -191,13 +192,26 @@ std::vector<std::string> MakeQuarantineRecordSeeds() {
   return {'\0' + bytes, '\1' + bytes};
 }
 
+bool FuzzFileName(std::string_view name) {
+  const std::optional<PartId> id = ParsePartFileName(name);
+  const std::optional<uint64_t> generation = ParseSegmentFileName(name);
+  WAYBILL_CHECK(!id || FormatPartFileName(*id) == name);
+  WAYBILL_CHECK(!generation || FormatSegmentFileName(*generation) == name);
+  return id || generation;
+}
+
+std::vector<std::string> MakeFileNameSeeds() {
+  return {FormatPartFileName({kFirstLogIndex, 2}), FormatSegmentFileName(3)};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListStorageTargets() {
   return {{"segment", FuzzSegment, MakeSegmentSeeds},
           {"journal", FuzzJournal, MakeJournalSeeds},
           {"identity", FuzzIdentity, MakeIdentitySeeds},
-          {"quarantine_record", FuzzQuarantineRecord, MakeQuarantineRecordSeeds}};
+          {"quarantine_record", FuzzQuarantineRecord, MakeQuarantineRecordSeeds},
+          {"file_name", FuzzFileName, MakeFileNameSeeds}};
 }
 
 }  // namespace waybill
