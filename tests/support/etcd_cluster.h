@@ -48,8 +48,8 @@ class EtcdCluster {
         fmt::format("--initial-cluster=member0={},member1={},member2={}",
                     MakeUrl(members_[0].peer_port), MakeUrl(members_[1].peer_port),
                     MakeUrl(members_[2].peer_port)),
-        "--heartbeat-interval=25",
-        "--election-timeout=250",
+        "--heartbeat-interval=15",
+        "--election-timeout=150",
         "--pre-vote=true"};
     std::vector<char*> argument_pointers(arguments.size() + 1);
     std::ranges::transform(arguments, argument_pointers.begin(),
