@@ -37,7 +37,8 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
   }
   manifest_.ReplayEdit(edit);
 
-  recent_edits_.push_back({edit.previous_version(), edit.SerializeAsString()});
+  recent_edits_.push_back({edit.previous_version(), edit.SerializeAsString(), total_edit_size_});
+  total_edit_size_ += std::max(1, edit.added_size());
   if (recent_edits_.size() > retained_edit_count_) recent_edits_.pop_front();
 }
 
@@ -74,7 +75,10 @@ std::optional<size_t> ShardMetadata::CountEditsAfter(LogIndex version) const {
 }
 
 size_t ShardMetadata::GetUpdateSize(LogIndex version) const {
-  return CountEditsAfter(version).value_or(manifest_.GetEntries().size());
+  const std::optional<size_t> edit_count = CountEditsAfter(version);
+  if (!edit_count) return manifest_.GetEntries().size();
+  if (*edit_count == 0) return 0;
+  return total_edit_size_ - recent_edits_[recent_edits_.size() - *edit_count].preceding_size;
 }
 
 void ShardMetadata::FillUpdate(LogIndex version, proto::ManifestUpdate* update) const {

@@ -36,7 +36,7 @@ class ShardMetadata {
 
   // Fills in the edits after version if they are retained, and otherwise a snapshot.
   void FillUpdate(LogIndex version, proto::ManifestUpdate* update) const;
-  // The number of edits or snapshot entries that FillUpdate would produce.
+  // The number of entries that FillUpdate would produce, in edits or in a snapshot.
   size_t GetUpdateSize(LogIndex version) const;
 
   // The ShardEffect::header_level_limit for an edit that adds added_count entries.
@@ -49,6 +49,7 @@ class ShardMetadata {
   struct RecentEdit {
     LogIndex previous_version;
     std::string bytes;
+    uint64_t preceding_size;  // The value of total_edit_size_ before this edit.
   };
 
   // Returns nullopt if a snapshot is needed.
@@ -61,6 +62,7 @@ class ShardMetadata {
   Manifest manifest_;
   ShardTotals totals_;
   std::deque<RecentEdit> recent_edits_;
+  uint64_t total_edit_size_ = 0;  // The entries of all applied edits, at least one for each.
   absl::btree_set<std::pair<uint32_t, PartId>> entries_by_page_;
   size_t header_entry_count_ = 0;
 };

@@ -52,6 +52,16 @@ TEST_F(ClusterStateTest, UpdateHasEditsWhileTheyAreRetainedAndOtherwiseASnapshot
   }
 }
 
+TEST_F(ClusterStateTest, UpdateSizeCountsEveryOutputOfAMerge) {
+  const PartId input_id = InsertPart(1, /*row_count=*/500);
+  proto::ShardCursor cursor;
+  cursor.set_shard_id(1);
+  cursor.set_version(GetState().GetIndex());
+  CommitPart(MakeMerge({input_id}, 1, /*output_count=*/300));
+  InsertPart(1);
+  EXPECT_EQ(GetState().GetUpdateSize(cursor), 301);
+}
+
 TEST_F(ClusterStateTest, PositionMustBeInTheHistory) {
   const proto::LogPosition old_run = GetState().GetPosition();
   StartNewRun();
