@@ -11,6 +11,28 @@ namespace {
 
 constexpr Duration kRecordRemovalTimeout = 4s;
 constexpr Duration kRecordRemovalPollInterval = 50ms;
+// Comparing 20,000 files at once would stall the event loop for 16 ms.
+constexpr size_t kComparisonsPerStep = 512;
+constexpr Duration kStepPause = 1ms;
+
+struct FileListing {
+  absl::btree_map<PartId, uint64_t> part_sizes;
+  std::vector<std::string> other_names;
+};
+
+StatusOr<FileListing> ListFiles(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files, file_system.ListDirectory(directory));
+  FileListing listing;
+  for (const DirectoryEntry& file : files) {
+    if (file.is_directory) continue;
+    if (const std::optional<PartId> id = ParsePartFileName(file.name)) {
+      listing.part_sizes.emplace(*id, file.size);
+    } else {
+      listing.other_names.push_back(file.name);
+    }
+  }
+  return listing;
+}
 
 // Omits the files that no longer exist or cannot be opened now.
 std::vector<StrayFile> DescribeStrayFiles(FileSystem& file_system, const std::string& directory,
@@ -42,28 +64,33 @@ Task<Status> PartStore::VerifyPartOnDisk(std::shared_ptr<const StoredPart> part)
 
 Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
   const uint64_t listed_file_number = last_file_number_;
-  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files,
+  CO_ASSIGN_OR_RETURN(FileListing listing,
                       co_await RunOnWorker(runtime_.workers, Lane::kBackground,
                                            [&file_system = runtime_.file_system,
                                             directory = files_->GetDirectory()] {
-                                             return file_system.ListDirectory(directory);
+                                             return ListFiles(file_system, directory);
                                            }));
-  absl::btree_map<PartId, uint64_t> file_sizes;
-  std::vector<std::string> stray_names;
-  for (const DirectoryEntry& file : files) {
-    if (file.is_directory) continue;
-    const PartId id = ParsePartFileName(file.name).value_or(PartId{});
-    file_sizes.emplace(id, file.size);
-    if (!IsExpectedFile(id)) stray_names.push_back(file.name);
+  size_t comparison_count = 0;
+  std::vector<std::string> stray_names = std::move(listing.other_names);
+  for (const auto& [id, size] : listing.part_sizes) {
+    if (!IsExpectedFile(id)) stray_names.push_back(FormatPartFileName(id));
+    if (++comparison_count % kComparisonsPerStep == 0)
+      co_await SleepFor(runtime_.clock, kStepPause);
   }
 
   FileDifferences differences;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.state->path.empty() || entry.file_number > listed_file_number) continue;
-    const auto file = file_sizes.find(id);
-    if (file == file_sizes.end() || file->second != entry.file_size) {
-      differences.changed_parts.push_back(id);
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const PartId id = next->first;
+    const Entry& entry = next->second;
+    if (!entry.state->path.empty() && entry.file_number <= listed_file_number) {
+      const auto file = listing.part_sizes.find(id);
+      if (file == listing.part_sizes.end() || file->second != entry.file_size) {
+        differences.changed_parts.push_back(id);
+      }
     }
+    if (++comparison_count % kComparisonsPerStep == 0)
+      co_await SleepFor(runtime_.clock, kStepPause);
+    next = entries_.upper_bound(id);  // The pause may have invalidated the iterator.
   }
   if (stray_names.empty()) co_return differences;
   differences.stray_files = co_await RunOnWorker(

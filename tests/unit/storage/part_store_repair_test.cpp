@@ -76,6 +76,29 @@ TEST_F(PartStoreRepairTest, ComparesTheDirectoryWithTheStore) {
   EXPECT_TRUE(world.RunUntil([&] { return IsQuarantined(stray); }));
 }
 
+Task<> DeletePartsSlowly(Clock& clock, PartStore& store, uint64_t part_count) {
+  for (uint64_t sequence = 1; sequence <= part_count; ++sequence) {
+    co_await SleepFor(clock, 10us);
+    store.DeletePart(MakeTestPartId(sequence));
+  }
+}
+
+TEST_F(PartStoreRepairTest, ComparesALargeDirectoryWhilePartsAreDeleted) {
+  constexpr uint64_t kPartCount = 3000;
+  for (uint64_t sequence = 1; sequence <= kPartCount; ++sequence) {
+    ASSERT_OK(WriteAndSyncFile(disk, GetTestPartPath(MakeTestPartId(sequence)), "part"));
+  }
+  ASSERT_OK(disk.SyncDirectory(JoinPath(kTestDirectory, kPartsDirectoryName)));
+  RestartAfterPowerLoss();
+  ASSERT_OK(disk.RemoveFile(GetTestPartPath(MakeTestPartId(kPartCount))));
+
+  TaskScope deletions;
+  deletions.Spawn(DeletePartsSlowly(process.GetRuntime().clock, *store, kPartCount - 1));
+  const FileDifferences differences = world.RunTask(store->CompareFiles()).value();
+  EXPECT_THAT(differences.changed_parts, ElementsAre(MakeTestPartId(kPartCount)));
+  EXPECT_THAT(differences.stray_files, IsEmpty());
+}
+
 TEST_F(PartStoreRepairTest, ReportsNoDifferenceWhileFilesComeAndGo) {
   process.GetWorkerOptions().job_delay = {1ms, 300ms};
   for (uint64_t sequence = 1; sequence <= 100; ++sequence) {
