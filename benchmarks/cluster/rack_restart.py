@@ -17,6 +17,7 @@ from harness import rack_restart
 from scenario import Result, Scenario, Step, create_parser, open_scenario, print_progress
 
 CASES = ("steady", "rack", "coordinators", "two-replicas")
+WARM_UP_SECONDS = 10
 KILL_SECONDS = 4
 EVICTION_PROCESS_COUNT = 4
 
@@ -89,6 +90,12 @@ class RackRestart:
         self.acknowledged_event_count += result["acknowledged_events"]
         self.scenario.report_result(case, result, **self.measurements)
 
+    def warm_up_caches(self) -> None:
+        """Every node has just started, so this load finds no index or filter in a node's memory."""
+        result = self.scenario.run_load(duration_seconds=WARM_UP_SECONDS)
+        self.acknowledged_event_count += result["acknowledged_events"]
+        self.scenario.report_result("warm-up", result, parts=self.arguments.parts)
+
     def report_request_count(self) -> None:
         names = rack_restart.select_nodes(self.cluster)
         request_count, heartbeat_count = rack_restart.count_restart_requests(self.cluster, names)
@@ -99,7 +106,7 @@ class RackRestart:
 
 
 def run_scenario() -> None:
-    parser = create_parser(__doc__, shard_count=40, duration_seconds=35, preload_seconds=0)
+    parser = create_parser(__doc__, shard_count=40, duration_seconds=30, preload_seconds=0)
     add_flag = parser.add_argument
     add_flag("--parts", type=int, default=20_000, help="generated parts of each replica")
     add_flag("--cases", nargs="+", choices=CASES, default=CASES)
@@ -117,6 +124,7 @@ def run_scenario() -> None:
         scenario.start_cluster()
         restart = RackRestart(scenario)
         restart.report_request_count()
+        restart.warm_up_caches()
         for case in arguments.cases:
             restart.run_case(case)
         print_progress("checking the generated rows on every replica")

@@ -141,7 +141,6 @@ class Scenario:
         return [
             *("bench", "--json", "--no-discover", f"--endpoint={','.join(urls)}"),
             *([] if arguments.no_verify else ["--verify"]),
-            f"--duration={arguments.duration}",
             f"--events-per-second={round(STANDARD_EVENTS_PER_SECOND * scale)}",
             f"--lookups-per-second={round(STANDARD_LOOKUPS_PER_SECOND * scale)}",
             f"--preload={round(STANDARD_EVENTS_PER_SECOND * scale * arguments.preload_seconds)}",
@@ -152,16 +151,22 @@ class Scenario:
         steps: Sequence[Step] = (),
         excluded_nodes: Collection[str] = (),
         bench_flags: Sequence[str] = (),
+        duration_seconds: int | None = None,
     ) -> Result:
         """Return the result of `waybill bench`, with resource usage, steps and a timeline.
 
         The driver sends nothing to excluded_nodes, which should name every node that a step pauses.
         """
         self.run_count += 1
-        arguments = [*self.build_bench_arguments(excluded_nodes), *bench_flags]
+        duration = duration_seconds or self.arguments.duration
+        arguments = [
+            *self.build_bench_arguments(excluded_nodes),
+            f"--duration={duration}",
+            *bench_flags,
+        ]
         with start_waybill(self.directory / f"bench-{self.run_count}", *arguments) as bench:
             start_time = wait_for_timed_phase(bench)
-            end_time = start_time + self.arguments.duration
+            end_time = start_time + duration
             with sample_resources(self.cluster, end_time) as sampler:
                 step_records = [run_step(step, start_time, end_time) for step in steps]
                 wait_until(
