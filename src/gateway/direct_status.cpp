@@ -29,6 +29,7 @@ Task<proto::ClusterStatusResponse> CollectStatusFromNodes(RpcClient& rpc, Shared
     node.set_node_id(node_id);
     node.set_is_up(true);
     *node.mutable_reports() = response->reports();
+    *node.mutable_disk() = response->disk();
     for (const proto::ShardStatus& shard : response->shards()) {
       proto::ShardStatus& largest = shards[shard.shard_id()];
       if (shard.row_count() >= largest.row_count()) largest = shard;

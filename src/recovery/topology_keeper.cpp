@@ -41,7 +41,12 @@ Task<Status> TopologyKeeper::Start(NodeId node_id, proto::Topology topology) {
   const bool is_new_epoch = GetEpoch(topology.version()) != GetEpoch(stored_.topology().version());
   latest_.set_node_id(node_id);
   SetTopology(std::move(topology));
-  if (is_new_epoch || has_lost_intact_replica_) CO_RETURN_IF_ERROR(co_await WriteFile());
+  Status status = is_new_epoch || has_lost_intact_replica_ ? co_await WriteFile() : OkStatus();
+  if (absl::IsResourceExhausted(status)) spdlog::warn("waiting for space to start: {}", status);
+  for (; absl::IsResourceExhausted(status); status = co_await WriteFile()) {
+    co_await SleepFor(runtime_.clock, kStorageRetryDelay);
+  }
+  CO_RETURN_IF_ERROR(status);
   tasks_.Spawn(RunWriteLoop());
   co_return OkStatus();
 }

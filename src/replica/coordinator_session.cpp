@@ -75,10 +75,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     shard->FillCursor(request.add_cursors());
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
   }
-  if (mode == proto::SYNC_MODE_PERIODIC) {
-    request.mutable_disk()->set_is_full(context_.store.GetDiskSpace().IsFull());
-    request.mutable_disk()->set_unowned_entry_count(context_.store.CountQuarantinedParts(0));
-  }
+  if (mode == proto::SYNC_MODE_PERIODIC) FillDiskReport(request.mutable_disk());
   const TimePoint send_time = context_.GetTime();
   auto response = co_await client_.Call(kSyncMethod, std::move(request));
   RecordResult(response.status());
@@ -125,6 +122,11 @@ Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& 
                         shard.GetVersion());
   }
   co_return response->outcome();
+}
+
+void CoordinatorSession::FillDiskReport(proto::DiskReport* report) const {
+  report->set_is_full(context_.store.GetDiskSpace().IsFull());
+  report->set_unowned_entry_count(context_.store.CountQuarantinedParts(0));
 }
 
 void CoordinatorSession::FillSender(proto::Incarnation* sender) const {

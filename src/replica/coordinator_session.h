@@ -36,6 +36,7 @@ class CoordinatorSession {
 
   // Why the last request failed at every coordinator, or OK if it did not.
   const Status& GetLastError() const { return last_error_; }
+  void FillDiskReport(proto::DiskReport* report) const;
 
  private:
   Task<> RunPeriodicSyncs();

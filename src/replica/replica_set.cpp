@@ -195,6 +195,7 @@ Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
 
 Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
   proto::NodeStatusResponse response;
+  if (session_) session_->FillDiskReport(response.mutable_disk());
   for (const ShardState* state : ListStates()) {
     state->FillReport(response.add_reports());
     proto::ShardStatus& shard = *response.add_shards();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/metadata_record.h"
@@ -11,14 +12,16 @@ namespace waybill {
 StatusOr<proto::StoredTopology> ReadStoredTopology(FileSystem& file_system,
                                                    const std::string& data_directory) {
   const std::string path = JoinPath(data_directory, kTopologyFileName);
-  const StatusOr<std::string> bytes = ReadFileContents(file_system, path);
+  const auto bytes = RetryAfterIoError([&] { return ReadFileContents(file_system, path); });
   if (absl::IsNotFound(bytes.status())) return proto::StoredTopology();
-  RETURN_IF_ERROR(bytes.status());
-  ByteReader reader(*bytes);
   proto::StoredTopology stored;
-  const Status status = ReadMetadataRecord(MetadataMagic::kTopology, reader, stored);
+  Status status = bytes.status();
+  if (status.ok()) {
+    ByteReader reader(*bytes);
+    status = ReadMetadataRecord(MetadataMagic::kTopology, reader, stored);
+  }
   if (status.ok()) return stored;
-  if (!absl::IsDataLoss(status)) return AddContext(status, path);
+  if (!IsDamage(status)) return AddContext(status, path);
   spdlog::warn("ignoring {}: {}", path, status);
   return proto::StoredTopology();
 }
