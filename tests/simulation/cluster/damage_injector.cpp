@@ -10,8 +10,9 @@ namespace {
 
 constexpr NodeId kStrayCreatorId = 999;
 constexpr std::string_view kStrayFilePrefix = "notes-";
-constexpr std::array<std::string_view, 4> kDamageCounterNames = {
-    "damage.inversion", "damage.truncation", "damage.emptying", "damage.removal"};
+constexpr std::array<std::string_view, 5> kDamageCounterNames = {
+    "damage.inversion", "damage.truncation", "damage.emptying", "damage.removal",
+    "damage.read_error"};
 
 bool IsStrayFile(std::string_view path) {
   return ParsePartFilePath(path).value_or(PartId{}).GetCreator() == kStrayCreatorId ||
@@ -48,7 +49,9 @@ void DamageInjector::CorruptReplicatedPart(Server& node) {
 
 void DamageInjector::DamageOnePart(Server& node) {
   const std::vector<std::string> paths = ListFiles(node, kPartsDirectoryName);
-  if (!paths.empty()) DamageFiles(node, {random_.DrawElement(paths)}, std::nullopt);
+  if (paths.empty()) return;
+  const std::string& path = random_.DrawElement(paths);
+  DamageFiles(node, {path}, random_.DrawBool(0.3) ? Damage::kReadError : DrawDamage());
 }
 
 void DamageInjector::DamageAllParts(Server& node) {
@@ -180,6 +183,7 @@ void DamageInjector::DamageFile(Server& node, const std::string& path, std::stri
   spdlog::info("{} at offset {} of {} on {}", counter_name, offset, path, node.GetName());
   world_.IncrementCounter(counter_name);
   SimulatedDisk& disk = node.process.GetDisk();
+  if (damage == Damage::kReadError) return disk.MakeByteUnreadable(path, offset);
   if (damage == Damage::kRemoval) return disk.EraseFile(path);
   if (damage == Damage::kInversion) return disk.CorruptByte(path, offset);
   bytes.resize(damage == Damage::kTruncation ? offset : 0);

@@ -27,7 +27,7 @@ class DamageInjector {
   void DamageJournals(Server& node);
 
  private:
-  enum class Damage : uint8_t { kInversion, kTruncation, kEmptying, kRemoval };
+  enum class Damage : uint8_t { kInversion, kTruncation, kEmptying, kRemoval, kReadError };
 
   // Omits the files that AddStrayFile wrote.
   static std::vector<std::string> ListFiles(const Server& node, std::string_view directory_name);

@@ -2,6 +2,7 @@
 
 #include "storage/data_directory.h"
 #include "storage/layout.h"
+#include "storage/manifest_journal.h"
 
 namespace waybill {
 namespace {
@@ -38,20 +39,33 @@ DuplicateProcess::~DuplicateProcess() { process_.Crash(); }
 
 void DuplicateProcess::StartOnWrongDirectory(Server& node) {
   if (node_ != nullptr || duplicated_node_ != nullptr) return;
-  const bool is_other_cluster = world_.GetRandom().DrawBool(0.5);
-  const Server& owner = is_other_cluster ? node : DrawOtherNode(node);
-  const DiskSnapshot snapshot = owner.process.GetDisk().TakeSnapshot();
-  if (!snapshot.files.contains(GetDataPath(kIdentityFileName))) return;
+  const Server& other_node = DrawOtherNode(node);
+  const DiskSnapshot own_files = node.process.GetDisk().TakeSnapshot();
+  DiskSnapshot other_files = other_node.process.GetDisk().TakeSnapshot();
+  const std::string identity_path = GetDataPath(kIdentityFileName);
+  if (!own_files.files.contains(identity_path) || !other_files.files.contains(identity_path))
+    return;
   SimulatedDisk& disk = process_.GetDisk();
-  disk.RestoreSnapshot(snapshot);
-  expected_words_ = {node.GetName(), owner.GetName()};
-  if (is_other_cluster) {
-    const ClusterId cluster_id = cluster_.GetClusterId();
-    ChangeCluster(disk, ~cluster_id);
-    expected_words_ = {fmt::format("{:016x}", cluster_id), fmt::format("{:016x}", ~cluster_id)};
+  const ClusterId cluster_id = cluster_.GetClusterId();
+  switch (world_.GetRandom().DrawIndex(3)) {
+    case 0:
+      disk.RestoreSnapshot(own_files);
+      ChangeCluster(disk, ~cluster_id);
+      expected_words_ = {fmt::format("{:016x}", cluster_id), fmt::format("{:016x}", ~cluster_id)};
+      counter_name_ = "recovery.halt_on_other_cluster";
+      break;
+    case 1:
+      disk.RestoreSnapshot(other_files);
+      expected_words_ = {node.GetName(), other_node.GetName()};
+      counter_name_ = "recovery.halt_on_other_node";
+      break;
+    default:  // Only the journals show that the files are another replica's.
+      other_files.files[identity_path] = own_files.files.at(identity_path);
+      disk.RestoreSnapshot(other_files);
+      if (ReadManifestJournals(disk, kDataDirectory).value().empty()) return;
+      expected_words_ = {node.GetName(), "shard"};
+      counter_name_ = "recovery.halt_on_other_replica";
   }
-  counter_name_ =
-      is_other_cluster ? "recovery.halt_on_other_cluster" : "recovery.halt_on_other_node";
   expected_disk_ = disk.TakeSnapshot();
   StartProcess(node);
 }

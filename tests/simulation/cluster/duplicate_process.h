@@ -18,7 +18,7 @@ class DuplicateProcess {
   // Uses an empty directory or a copy of node's. The process
   // may supersede node, and is then a replica whose disk is lost. Returns whether it started.
   bool StartAsDuplicate(Server& node);
-  bool MustStillHalt() const { return node_ != nullptr && expected_disk_.has_value(); }
+  bool IsRunning() const { return node_ != nullptr; }
   // Ends a process that StartAsDuplicate started, and crashes the original.
   void StopDuplicate();
 

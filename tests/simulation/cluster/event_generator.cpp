@@ -19,10 +19,10 @@ EventList EventGenerator::DrawBatch() {
   return batch;
 }
 
-ModelEvent& EventGenerator::CreateEventInRange(HashRange hash_range) {
+ModelEvent& EventGenerator::CreateEventAt(HashRange hash_range, int64_t time_us) {
   uint64_t number = random_.DrawIndex(options_.shipment_count);
   while (!hash_range.Contains(HashShipmentId(MakeShipmentId(number)))) ++number;
-  return CreateEvent(MakeShipmentId(number), DrawEventTime());
+  return CreateEvent(MakeShipmentId(number), time_us);
 }
 
 std::string EventGenerator::DrawShipmentId() {

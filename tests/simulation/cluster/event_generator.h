@@ -13,7 +13,10 @@ class EventGenerator {
       : world_(world), random_(world.GetRandom()), options_(options), model_(model) {}
 
   EventList DrawBatch();
-  ModelEvent& CreateEventInRange(HashRange hash_range);
+  ModelEvent& CreateEventInRange(HashRange hash_range) {
+    return CreateEventAt(hash_range, DrawEventTime());
+  }
+  ModelEvent& CreateEventAt(HashRange hash_range, int64_t time_us);
   std::string DrawShipmentId();
   // Its bounds are often the exact times of events.
   TimeRange DrawTimeRange();

@@ -10,8 +10,11 @@ constexpr DurationRange kAttemptDuration = {1ms, 1500ms};
 constexpr DurationRange kDowntime = {1ms, 400ms};
 constexpr int kMaxInterruptionCount = 3;
 
-void StartServers(SimulationRun& run) {
-  for (Server& server : run.cluster.GetServers()) run.cluster.StartServer(server);
+// absent_node may be null.
+void StartServers(SimulationRun& run, const Server* absent_node) {
+  for (Server& server : run.cluster.GetServers()) {
+    if (&server != absent_node) run.cluster.StartServer(server);
+  }
 }
 
 void RestartCoordinators(SimulationRun& run) {
@@ -32,7 +35,6 @@ void EraseLog(SimulationRun& run) {
   ReplaceLog(run, "log.erased", {});
   if (run.random.DrawBool(0.3)) {
     for (Server& server : run.cluster.GetServers()) server.process.LosePower();
-    StartServers(run);
   } else if (run.random.DrawBool(0.5)) {
     RestartCoordinators(run);
   }
@@ -72,6 +74,9 @@ Task<Status> WaitForFreeze(SimulationRun& run) {
 
 void LoseLog(SimulationRun& run) {
   LogContents old_contents = run.cluster.GetLogStore().GetContents();
+  // A replica that misses the last writes leaves them on two disks only.
+  Server& lagging_node = *run.random.DrawElement(run.cluster.GetNodes());
+  if (run.random.DrawBool(0.5)) lagging_node.process.Crash();
   run.RunFor(run.random.DrawDuration(kLostDuration));
   if (run.random.DrawBool(0.4)) return EraseLog(run);
   if (run.random.DrawBool(0.5)) {
@@ -84,10 +89,20 @@ void LoseLog(SimulationRun& run) {
   run.RequireSuccess("log loss", [&] { return WaitForFreeze(run); });
 }
 
+// Returns the node if it stays down or cut off until the recovery has finished.
+const Server* LoseNode(SimulationRun& run) {
+  Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+  if (run.random.DrawBool(0.3) && run.fault_injector.ReplaceDisk(node, {})) return nullptr;
+  run.random.DrawBool(0.5) ? run.world.IsolateProcess(node.process) : node.process.LosePower();
+  return &node;
+}
+
 Task<Status> RunRecovery(SimulationRun& run) {
+  std::vector<std::string> node_addresses;
+  for (const Server* node : run.cluster.GetNodes()) node_addresses.push_back(node->GetAddress());
   const RecoverOptions options{
       .coordinator_addresses = run.cluster.GetCoordinatorAddresses(),
-      .seed_addresses = {run.random.DrawElement(run.cluster.GetNodes())->GetAddress()},
+      .seed_addresses = node_addresses,
       .grace_period = run.random.DrawChoice<Duration>({10ms, 1s}),
       .timeout = 15s,
       .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};
@@ -133,7 +148,6 @@ void InterruptRecovery(SimulationRun& run) {
   if (run.random.DrawBool(0.5)) command.CancelTasks();
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.CheckDisks();
-  StartServers(run);
 }
 
 }  // namespace
@@ -141,13 +155,24 @@ void InterruptRecovery(SimulationRun& run) {
 void CheckLogLoss(SimulationRun& run) {
   run.workload.StartClients();
   LoseLog(run);
+  const bool loses_node = run.random.DrawBool(0.5);
+  const Server* const absent_node = loses_node ? LoseNode(run) : nullptr;
+  StartServers(run, absent_node);
+  run.world.GetNetworkOptions() = run.scenario.faults.network;
+  run.cluster.GetLogStore().GetOptions() = run.scenario.faults.log;
   run.RunFor(run.random.DrawDuration(kDowntime));
   for (int64_t count = run.random.DrawInteger(0, kMaxInterruptionCount); count > 0; --count) {
     InterruptRecovery(run);
+    StartServers(run, absent_node);
   }
-  run.fault_injector.StopFaults();
+  run.world.GetNetworkOptions() = run.scenario.network;
+  run.cluster.GetLogStore().GetOptions() = run.scenario.log;
+  for (Server* node : run.cluster.GetNodes()) node->process.DisarmCrash();
   run.RequireSuccess("log loss", [&] { return RunRecovery(run); });
   run.world.IncrementCounter("recovery.log_rebuild");
+  if (loses_node) run.world.IncrementCounter("recovery.log_rebuild_with_two_replicas");
+  run.RunFor(run.random.DrawDuration(kDowntime));
+  run.fault_injector.StopFaults();
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.StopClients();
 }

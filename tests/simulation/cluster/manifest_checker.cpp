@@ -137,6 +137,7 @@ bool ManifestChecker::HasDamagedLivePart(const Server& node) const {
       return copy.second != parts_.at(copy.first).bytes;
     };
     return !durable_parts.contains(id) ||
+           node.process.GetDisk().HasUnreadableByte(GetPartFilePath(id)) ||
            std::ranges::any_of(GetCopies(durable_parts, id), is_damaged);
   });
 }
@@ -162,8 +163,9 @@ std::optional<std::string> ManifestChecker::FindMissingPart(const Server& node,
     for (const auto& [id, part] : shard.live_parts) {
       if (part->version > max_version) continue;
       if (!HasCopy(durable_parts, *part)) return fmt::format("lacks the live part {}", id);
+      const bool is_unreadable = node.process.GetDisk().HasUnreadableByte(GetPartFilePath(id));
       for (const auto& [copy_id, bytes] : GetCopies(durable_parts, id)) {
-        if (bytes != part->bytes)
+        if (is_unreadable || bytes != part->bytes)
           return fmt::format("keeps a damaged copy of the live part {}", id);
       }
     }

@@ -56,6 +56,20 @@ Task<Status> FindPartInStatus(SimulationRun& run, PartId id) {
   co_return MakeError(StatusCode::kNotFound, "the status does not name part {}", id);
 }
 
+// A write that needs the unavailable part is refused, and one just after its time range succeeds.
+Task<Status> WriteAroundPart(SimulationRun& run, const ManifestChecker::CommittedPart& part) {
+  const EventList resent_batch{run.random.DrawElement(part.visible_events)};
+  if ((co_await run.workload.WriteWithRetries(nullptr, resent_batch, 0s)).empty()) {
+    run.verdict.ReportSafetyViolation("durability", "{} was acknowledged without any copy",
+                                      resent_batch.front()->Describe());
+  }
+  const PartInfo& info = part.entry.part;
+  const EventList batch{
+      &run.workload.GetGenerator().CreateEventAt(info.hash_range, info.time_range.last + 1)};
+  const bool is_saved = (co_await run.workload.WriteWithRetries(nullptr, batch, 1s)).empty();
+  co_return is_saved ? OkStatus() : absl::UnavailableError("a write outside the part is refused");
+}
+
 // A part that exists only as a file on each replica. The replicas must be down.
 const ManifestChecker::CommittedPart* DrawFilePart(SimulationRun& run,
                                                    const ManifestChecker::ShardState& shard) {
@@ -163,6 +177,7 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.workload.StartClients();
   run.RequireSuccess("unavailable part", [&] { return FindPartInStatus(run, id); });
   run.world.IncrementCounter("recovery.part_unavailable");
+  run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
   run.RunFor(run.random.DrawDuration(kLoadDuration));
 
   Server& node = *run.random.DrawElement(shard.replicas);
@@ -172,6 +187,30 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.StopClients();
   run.RequireExport("unavailable part", nullptr, proto::CONSISTENCY_STRONG);
   run.world.IncrementCounter("recovery.part_found_again");
+}
+
+void CheckDuplicateProcess(SimulationRun& run) {
+  Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+  if (!run.manifest_checker.CanWipeDisk(node)) return;
+  run.workload.StartClients();
+  run.RunFor(run.random.DrawDuration(kLoadDuration));
+  const uint64_t crash_count = node.process.GetCrashCount();
+  run.duplicate_process.StartAsDuplicate(node);
+  // Cut off from the coordinators, the original keeps serving while the duplicate does.
+  if (run.random.DrawBool(0.5)) {
+    for (Server* server : run.cluster.GetCoordinators())
+      World::CutLink(node.process, server->process);
+    run.RunFor(kOutageDuration + run.random.DrawDuration(kLoadDuration));
+    run.world.HealAllLinks();
+  }
+  run.Require(
+      "duplicate", [&] { return node.process.GetCrashCount() != crash_count; }, kRecoveryTimeout,
+      "the superseded node has not exited");
+  // The original restarts at once, and supersedes the duplicate in turn.
+  run.Require(
+      "duplicate", [&] { return !run.duplicate_process.IsRunning(); }, kRecoveryTimeout,
+      "the superseded duplicate has not exited");
+  run.StopClients();
 }
 
 void CheckQuarantineCommands(SimulationRun& run) {

@@ -20,6 +20,8 @@ void CheckReplicaLoss(SimulationRun& run);
 // A part that no replica has is named in the status and fails only some requests, until one copy
 // returns.
 void CheckUnavailablePart(SimulationRun& run);
+// Of two processes with one name, the one that registered earlier exits.
+void CheckDuplicateProcess(SimulationRun& run);
 // The log is erased, rolled back or forked. Nothing is deleted, and a recovery, which crashes
 // interrupt, brings back each acknowledged event once.
 void CheckLogLoss(SimulationRun& run);

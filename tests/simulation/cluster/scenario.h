@@ -51,6 +51,7 @@ enum class Phase : uint8_t {
   kFullDisks,
   kReplicaLoss,
   kUnavailablePart,
+  kDuplicateProcess,
   kLogLoss
 };
 inline constexpr size_t kPhaseCount = size_t(Phase::kLogLoss) + 1;

@@ -10,7 +10,8 @@ namespace {
 
 // Indexed by Phase.
 constexpr std::array<void (*)(SimulationRun&), kPhaseCount> kPhaseFunctions = {
-    CheckCoordinatorOutage, CheckFullDisks, CheckReplicaLoss, CheckUnavailablePart, CheckLogLoss};
+    CheckCoordinatorOutage, CheckFullDisks,        CheckReplicaLoss,
+    CheckUnavailablePart,   CheckDuplicateProcess, CheckLogLoss};
 
 void StartCluster(SimulationRun& run) {
   for (Server& server : run.cluster.GetServers()) {
@@ -28,7 +29,7 @@ void RunWorkload(SimulationRun& run) {
   run.RunFor(run.scenario.workload.duration);
   run.StopClients();
   run.Require(
-      "safety stop", [&] { return !run.duplicate_process.MustStillHalt(); }, kRecoveryTimeout,
+      "safety stop", [&] { return !run.duplicate_process.IsRunning(); }, kRecoveryTimeout,
       "a process on a directory that is not its own has not halted");
 }
 

@@ -280,6 +280,11 @@ void SimulatedDisk::CorruptByte(const std::string& path, uint64_t offset) {
   if (offset < inode.durable.size()) inode.durable[offset] = char(~inode.durable[offset]);
 }
 
+bool SimulatedDisk::HasUnreadableByte(const std::string& path) const {
+  const auto file = files_.find(path);
+  return file != files_.end() && file->second->unreadable_offset < file->second->cached.size();
+}
+
 void SimulatedDisk::OverwriteFile(const std::string& path, std::string bytes) {
   std::shared_ptr<Inode>& inode = files_[path];
   if (inode == nullptr) {

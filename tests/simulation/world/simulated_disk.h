@@ -71,6 +71,7 @@ class SimulatedDisk final : public FileSystem {
   void CorruptByte(const std::string& path, uint64_t offset);
   // From now on, each read of the file that includes this byte fails with an I/O error.
   void MakeByteUnreadable(const std::string& path, uint64_t offset);
+  bool HasUnreadableByte(const std::string& path) const;
   // Each acts durably and without faults, as damage or an operator would. Open handles see the new
   // bytes, and keep an erased file.
   void OverwriteFile(const std::string& path, std::string bytes);

@@ -37,6 +37,16 @@ TEST_F(SimulatedDiskTest, ProcessCrashKeepsPageCacheAndLaterPowerLossDropsIt) {
   EXPECT_EQ(GetFiles(), (Files{{"/data/a", "old"}}));
 }
 
+TEST_F(SimulatedDiskTest, OverwritingAndErasingSurvivePowerLoss) {
+  WriteDurableFile("a", "old");
+  WriteDurableFile("b", "old");
+  disk.OverwriteFile("/data/a", "o");
+  disk.EraseFile("/data/b");
+  disk.OverwriteFile("/data/c", "new");
+  process.LosePower(UnsyncedData::kDropped);
+  EXPECT_EQ(GetFiles(), (Files{{"/data/a", "o"}, {"/data/c", "new"}}));
+}
+
 TEST_F(SimulatedDiskTest, SyncDataDoesNotPersistDirectoryEntry) {
   EXPECT_TRUE(WriteFile("/data/a", "bytes")->SyncData().ok());
   EXPECT_TRUE(disk.SyncDirectory("/data/parts").ok());
