@@ -1,6 +1,7 @@
 #include "recovery/recover.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "coordinator/coordinator_client.h"
@@ -108,24 +109,27 @@ class Recovery {
 
   // Succeeds if the log needs a recovery, or if an earlier one is waiting for restores.
   Task<StatusOr<proto::InspectLogResponse>> ConfirmNeed() {
-    const TimePoint start_time = clock_.GetTime();
+    const TimePoint deadline = clock_.GetTime() + options_.timeout + options_.grace_period;
+    // Nodes can register only from the time at which a coordinator serves.
+    std::optional<TimePoint> grace_end;
     while (true) {
       CO_ASSIGN_OR_RETURN(proto::InspectLogResponse log,
                           co_await InspectLog(options_.should_force));
       if (log.needs_recovery()) co_return log;
       const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
-      const Duration elapsed = clock_.GetTime() - start_time;
+      const TimePoint now = clock_.GetTime();
       if (status.ok() && IsConfirmed(*status)) {
         if (HasRestoringReplicas(status->topology())) co_return log;
+        if (!grace_end) grace_end = now + options_.grace_period;
         // A node that has not registered yet may still prove that the log has regressed.
-        if (ListAbsentNodes(*status).empty() || elapsed >= options_.grace_period) {
+        if (ListAbsentNodes(*status).empty() || now >= *grace_end) {
           co_return MakeError(StatusCode::kAlreadyExists,
                               "no node contradicts the log of cluster {:016x}, so there is nothing "
                               "to recover; see `waybill status`",
                               status->topology().cluster_id());
         }
       }
-      if (elapsed >= options_.timeout) {
+      if (now >= deadline) {
         co_return MakeError(StatusCode::kDeadlineExceeded,
                             "no coordinator confirmed the state of the log within {} s",
                             options_.timeout / 1.0s);

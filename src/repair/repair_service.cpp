@@ -74,6 +74,11 @@ Task<StatusOr<proto::ListQuarantineResponse>> RepairService::HandleList() {
 Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
     proto::PurgeQuarantineRequest request) {
   CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries, co_await ListEntries());
+  if (std::ranges::any_of(replicas_.ListStates(), &ShardState::IsRestoring)) {
+    co_return absl::FailedPreconditionError(
+        "a recovery is restoring acknowledged events from this quarantine; purge it after "
+        "`waybill recover` has finished");
+  }
   std::erase_if(entries, [&](const QuarantineEntry& entry) {
     return !request.is_all() && !(request.has_entry_id() && entry.id == request.entry_id());
   });

@@ -35,7 +35,7 @@ class RecoverTest : public RecoveryFixture {
     return ids;
   }
 
-  // Ends after the log is complete, and before the first of replicas has restored its quarantine.
+  // Ends after the log is complete, and before replica has restored its quarantine.
   void InterruptAfterUpload(Server& replica) {
     RestartOnLog({});
     std::optional<StatusOr<RecoverResult>> result;
@@ -241,6 +241,12 @@ TEST_P(RecoverTest, ReplicaLostDuringTheRestoreNeedsForce) {
   EXPECT_EQ(timeout.code(), StatusCode::kDeadlineExceeded);
   EXPECT_THAT(GetMessage(timeout), HasSubstr("on " + lost_node.GetName()));
   EXPECT_FALSE(CountEvents(lost_node, proto::CONSISTENCY_STALE).ok());
+  RpcClient rpc(world_.AddProcess("purger").GetRuntime());
+  proto::PurgeQuarantineRequest purge;
+  purge.set_is_all(true);
+  const std::string address = MakeRecoverOptions().seed_addresses.front();
+  EXPECT_EQ(world_.RunTask(rpc.Call(kPurgeQuarantineMethod, {address}, purge, 5s)).status().code(),
+            StatusCode::kFailedPrecondition);
 
   RecoverOptions options = MakeRecoverOptions();
   options.should_force = true;
@@ -267,6 +273,8 @@ TEST_P(RecoverTest, ReadsContinueWithoutCoordinators) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoverTest, testing::Range<uint64_t>(1, 13));
+// In OldLogAfterARestart, the coordinators took the whole grace period to start.
+INSTANTIATE_TEST_SUITE_P(Regressions, RecoverTest, testing::Values(30, 72));
 
 class InterruptedRecoverTest : public RecoverTest {
  protected:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "manifest/log_record.h"
 #include "simulation/world/world.h"
 #include "unit/replica/test_rows.h"
 
@@ -161,6 +162,28 @@ TEST_F(ReconciliationPlanTest, DeletesAMergeOutputOnlyOnceItCannotCommit) {
   CommitPart(*winner, inputs);
   EXPECT_THAT(MakePlan().parts_to_delete,
               UnorderedElementsAre(inputs[0].part.id, inputs[1].part.id, loser->GetInfo().id));
+}
+
+TEST_F(ReconciliationPlanTest, QuarantinesARecoveredMergeOutputThatNoJournalExplains) {
+  const auto output = MakePart({1, 2}, PartOrigin::kMerge);
+  EXPECT_TRUE(world_.RunTask(store_->WaitUntilDurable(store_->AddPart(output).value())).ok());
+  state_->AddRecoveredPart(output->GetInfo(), false);
+  EXPECT_THAT(MakePlan().parts_to_delete, IsEmpty());
+  world_.RunFor(1s);
+  EXPECT_EQ(store_->CountQuarantinedParts(1), 1);
+}
+
+TEST_F(ReconciliationPlanTest, TellsAPeerOnAForkFromOneAfterATakeover) {
+  const ManifestEntry shared = ReceiveAndCommitPart(1);
+  const PartId added_id = MakePart({2})->GetInfo().id;
+  const uint64_t shared_digest = HashPartId(shared.part.id) + HashPartId(added_id);
+  proto::ManifestUpdate update;
+  update.mutable_position()->set_history_id(2);
+  proto::ShardEdit& edit = *update.add_edits();
+  edit.set_version(state_->GetVersion() + 1);
+  ToProto(added_id, edit.add_added()->mutable_id());
+  EXPECT_TRUE(state_->IsSameHistory(update, shared_digest));
+  EXPECT_FALSE(state_->IsSameHistory(update, HashPartId(added_id)));
 }
 
 TEST_F(ReconciliationPlanTest, CatchesUpOnThePartsFromBeforeRegistration) {
