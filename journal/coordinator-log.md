@@ -62,12 +62,11 @@ These choices are reasoning, not measured comparisons.
 - **Each record has a digest of the live part ids.** A lost page would otherwise look like parts
   that left the manifest, which replicas delete.
 
-## Freezes stay in memory
+## Freezes are logged
 
-A logged freeze would survive a restart, but nothing could lift it yet, and one wrong data directory
-would stop the cluster for good. The cost is a window: after a restart on a regressed log, nodes that
-saw none of the lost records can commit until a witness sends its next sync. The witness itself never
-receives an update.
+At first a freeze stayed in one coordinator's memory, because nothing could lift a logged one. After
+a restart on a regressed log, nodes that saw none of the lost records could then commit again. Now
+`recover` lifts it; see [recovery.md](recovery.md).
 
 ## CPU
 

@@ -1,0 +1,84 @@
+# Recovery
+
+etcd can lose its data or return with an old copy. The replicas still have every acknowledged event,
+each on two of three disks, but no disk says exactly which parts were live: a journal lags by 200 ms
+or more, and an acknowledged insert may exist only as a segment record of unknown outcome.
+
+## Keep one manifest, and insert the rest again
+
+Two designs were considered; only the second was built, so the comparison is reasoning.
+
+- **Reconstruct the last manifest** from all journals and part files. It has to decide which merge
+  outputs replace which inputs, across forks, and one wrong decision doubles or drops rows.
+- **Take any one journal's manifest, less the parts that nobody has as a file.** A subset of one
+  version has no duplicates. Every other part goes to quarantine and is inserted again, and inserts
+  are idempotent. The choice of journal affects only the amount of work, so `recover` takes the one
+  that keeps the most rows.
+
+The price is a phase in which the manifest is incomplete. The topology lists the replicas that have
+yet to restore, and the shard refuses reads until the list is empty.
+
+## An unfinished upload is a frozen log
+
+A freeze is a field of a log record, and only the last record's field counts. Every record of an
+upload sets it, except the last. So the coordinators need no recovery state: they refuse everything
+on a frozen log anyway, and any of them appends a recovery record if the log is empty or frozen and
+has the expected head. A second run starts a later epoch, whose first record deletes the old records
+and pages in the same transaction. Of two concurrent runs, one loses the guard.
+
+A coordinator whose state contradicts the log appends a freeze record on top of whatever head it
+finds, and then polls for a later epoch.
+
+## Fencing by restart
+
+A registered node has deletions, spills and journal writes in flight. Draining them would need a
+second shutdown path that only a disaster runs. A node that waits to register changes no file, and
+the crash path is well tested, so a surveyed node executes itself again. A first survey without the
+fence checks that the recovery can succeed, so that a refusal leaves reads running. A node that a
+coordinator still answers refuses the survey, which protects a healthy cluster from a wrong seed.
+
+## Which replicas are intact
+
+Any two replicas hold every acknowledged event only if neither was emptied. A journal proves nothing:
+a node writes one before it has fetched a part. So a replica sets a durable flag once it holds the
+whole manifest as of its registration, with no exception for unavailable parts, and never during a
+restore. A replica that has lost its journal clears the flag. A directory from a backup keeps it,
+which no local evidence can reveal; `recover` therefore uses all three replicas when it can.
+
+## Holes that were not about `recover`
+
+- **Merge outputs at start-up.** An output that no manifest listed was deleted as a failed merge. On
+  a regressed log it can be a node's only copy of acknowledged rows, with the journal edit lost in
+  a power failure. Syncing the journal before each deletion would add a sync to every merge. Such
+  an output is now quarantined, which costs one entry for a merge that a crash interrupts.
+- **Peers spread a fork.** Replicas pass edits and log positions to each other. Two forks reuse the
+  same indexes, so a replica could adopt the other fork's position and stop being a witness. A peer
+  with another history id now has to match a digest of the part ids.
+- **A foreign journal superseded the real node**, because it was checked after the registration.
+  The coordinator checks it now.
+
+## What the tests found
+
+- A checkpoint round of the old epoch continued in the new one, whose pages then lacked the history.
+  2 of 368 simulated cases.
+- The first progress measure was the shard's row count, which live writes raise, so a stalled
+  restore never timed out. Replicas now report the rows that they restored.
+- The simulated power loss dropped the journal edits of the only witness, and the old log looked
+  intact. No evidence is left in that case, so `--force` exists.
+- The grace period for witnesses ran while the coordinators were still starting, and `recover` called
+  an old log intact. 2 of 3,190 simulated cases.
+
+## Time
+
+4 shards of 20,000 parts, 41,667 events/s and 2,500 lookups/s, etcd erased under running nodes, three
+times in a row without a purge. The 32-core machine had a load average of 105 to 209 from other work,
+so the times are noisy. Each run verified all 834,000 acknowledged events, with no wrong answer.
+
+| run | `recover` | new quarantine entries on 12 nodes |
+|---|---|---|
+| 1 | 12.6 s | 339 |
+| 2 | 36.2 s | 802 |
+| 3 | 21.9 s | 1,148 |
+
+The restore is proportional to the parts outside the chosen
+manifest, so a replica that was down for a long time, or an unpurged quarantine, slows it.
