@@ -1,5 +1,7 @@
 #include "replica/duplicate_checker.h"
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -8,52 +10,127 @@ constexpr Duration kMissingPartTimeout = 150ms;
 constexpr Duration kMaxEventLoopTime = 500us;
 // Leaves the other threads of the read lane to lookups during a backfill.
 constexpr size_t kMaxJobs = 2;
+// Repeated checks get more slots, and so precede first checks. At the end of the queue they would
+// be outdated again by each commit, and an overloaded writer would do little but repeat them.
+constexpr size_t kMaxJobsForRecheck = 2 * kMaxJobs;
+constexpr Duration kJobSlotTimeout = 1s;
+// A job that checks no part in one such interval has stalled. Two fit in a gateway's retry window.
+constexpr Duration kProgressCheckInterval = 300ms;
 
 }  // namespace
 
-DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, Reconciler& reconciler)
-    : context_(context), state_(state), reconciler_(reconciler) {}
+DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, PeerGroup& peers,
+                                   Reconciler& reconciler)
+    : context_(context), state_(state), peers_(peers), reconciler_(reconciler) {}
 
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version) {
+  const size_t max_job_count = checked_version == 0 ? kMaxJobs : kMaxJobsForRecheck;
+  const TimePoint slot_deadline = context_.GetTime() + kJobSlotTimeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
+                        co_await WaitForCandidates(*batch, checked_version));
+    const LogIndex version = state_.GetVersion();
+    CheckCachedParts(*batch, parts);
+    if (!parts.empty() && job_count_ >= max_job_count) {
+      // The selection would be outdated after the wait, and would keep retired parts in memory.
+      parts.clear();
+      CO_RETURN_IF_ERROR(co_await WaitForJobSlot(max_job_count, slot_deadline));
+      continue;
+    }
+    if (!parts.empty()) {
+      const auto job = std::make_shared<Job>();
+      tasks_.Spawn(RunJob(job, batch, std::move(parts)));
+      CO_RETURN_IF_ERROR(co_await job->result.TakeValue());
+    }
+    checked_version = version;
+    co_return OkStatus();
+  }
+}
+
+Task<StatusOr<std::vector<VisiblePart>>> DuplicateChecker::WaitForCandidates(
+    const RowBatch& batch, LogIndex checked_version) {
   StatusOr<std::vector<VisiblePart>> candidates;
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kMissingPartTimeout, [&] {
-        candidates = batch->SelectCandidates(state_.GetIndex(), checked_version);
+        candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);
         return candidates.ok();
       });
-  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts, std::move(candidates));
-  const LogIndex version = state_.GetVersion();
-
-  if (batch->GetRows().size() <= context_.options.write.max_inline_rows) {
-    const TimePoint deadline = context_.GetTime() + kMaxEventLoopTime;
-    std::erase_if(parts, [&](const VisiblePart& part) {
-      return context_.GetTime() < deadline &&
-             batch->RemoveStoredRows(*part.part, ReadMode::kCachedOnly).ok();
-    });
+  // Another writer would lack an unavailable part too.
+  const auto is_held_by_peer = [this](PartId id) {
+    const LivePart& part = *state_.GetIndex().FindPart(id);
+    return !part.stored && !part.is_unavailable;
+  };
+  if (!candidates.ok() && std::ranges::any_of(state_.GetIncompleteParts(), is_held_by_peer)) {
+    peers_.MarkDegraded();
   }
-  if (!parts.empty()) CO_RETURN_IF_ERROR(co_await CheckOnWorker(batch, std::move(parts)));
-  checked_version = version;
+  co_return candidates;
+}
+
+// Removes the parts that it has checked.
+void DuplicateChecker::CheckCachedParts(RowBatch& batch, std::vector<VisiblePart>& parts) const {
+  if (batch.GetRows().size() > context_.options.write.max_inline_rows) return;
+  const TimePoint deadline = context_.GetTime() + kMaxEventLoopTime;
+  std::erase_if(parts, [&](const VisiblePart& part) {
+    return context_.GetTime() < deadline &&
+           batch.RemoveStoredRows(*part.part, ReadMode::kCachedOnly).ok();
+  });
+}
+
+Task<Status> DuplicateChecker::WaitForJobSlot(size_t max_job_count, TimePoint deadline) {
+  while (job_count_ >= max_job_count) {
+    CO_RETURN_IF_ERROR(CheckWriterRole());
+    if (context_.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kResourceExhausted,
+                          "shard {} could not start the duplicate check within {} ms",
+                          state_.GetShardId(), kJobSlotTimeout / 1ms);
+    }
+    co_await jobs_changed_.WaitUntil(context_.runtime.clock, deadline);
+  }
   co_return OkStatus();
 }
 
-Task<Status> DuplicateChecker::CheckOnWorker(std::shared_ptr<RowBatch> batch,
-                                             std::vector<VisiblePart> parts) {
-  while (job_count_ >= kMaxJobs) co_await job_finished_.Wait();
+// Keeps its slot until the worker returns, even if MonitorJob has failed the request.
+Task<> DuplicateChecker::RunJob(std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
+                                std::vector<VisiblePart> parts) {
   ++job_count_;
+  TaskScope monitor;
+  monitor.Spawn(MonitorJob(*job));
   const auto [failed_part, status] = co_await RunOnWorker(
-      context_.runtime.workers, Lane::kRead, [batch, parts = std::move(parts)] {
+      context_.runtime.workers, Lane::kRead, [job, batch, parts = std::move(parts)] {
         for (const VisiblePart& part : parts) {
           const Status error = batch->RemoveStoredRows(*part.part, ReadMode::kBlocking);
           if (!error.ok()) return std::pair(part.part->GetInfo().id, error);
+          ++job->checked_part_count;
         }
         return std::pair(PartId(), OkStatus());
       });
   --job_count_;
-  job_finished_.NotifyAll();
-  if (status.ok()) co_return status;
-  reconciler_.ReportReadError(failed_part, status);
-  co_return MakeError(StatusCode::kUnavailable, "cannot check for duplicates: {}", status);
+  // Before the waiters wake, so that this batch reaches the commit chain first.
+  job->result.SetValue(
+      status.ok() ? status
+                  : MakeError(StatusCode::kUnavailable, "cannot check for duplicates: {}", status));
+  jobs_changed_.NotifyAll();
+  if (!status.ok()) reconciler_.ReportReadError(failed_part, status);
+}
+
+// A writer whose reads hang still answers probes and heartbeats, so only it can notice the stall.
+Task<> DuplicateChecker::MonitorJob(Job& job) {
+  while (true) {
+    const size_t previous_count = job.checked_part_count;
+    co_await SleepFor(context_.runtime.clock, kProgressCheckInterval);
+    if (job.checked_part_count != previous_count) continue;
+    peers_.MarkDegraded();
+    if (const Status status = CheckWriterRole(); !status.ok()) job.result.SetValue(status);
+    jobs_changed_.NotifyAll();
+  }
+}
+
+Status DuplicateChecker::CheckWriterRole() {
+  const Peer* writer = peers_.FindPeer(peers_.ChooseWriter());
+  if (writer == nullptr) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}",
+                   writer->node_id, state_.GetShardId());
 }
 
 bool DuplicateChecker::RecheckBatch(RowBatch& batch, LogIndex& checked_version) {

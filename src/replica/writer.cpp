@@ -19,7 +19,7 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
     : context_(context),
       state_(state),
       peers_(peers),
-      checker_(context, state, reconciler),
+      checker_(context, state, peers, reconciler),
       committer_(context, state, session, peers, checker_) {}
 
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
@@ -61,7 +61,6 @@ Status Writer::CheckCapacity(size_t byte_count) const {
 }
 
 Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
-  const TimePoint deadline = context_.GetTime() + kCommitTimeout;
   const bool is_small = rows.size() <= kMaxInlineBytes;
   auto parse = [rows = std::move(rows), hash_range = state_.GetHashRange()]() mutable {
     return RowBatch::Parse(std::move(rows), hash_range);
@@ -72,12 +71,15 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
   LogIndex checked_version = 0;
+  std::optional<TimePoint> deadline;
   StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
   while (IsWouldBlock(inserted_count.status())) {
     CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version));
+    // Counted from here, so that a long first check is not wasted.
+    if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
     inserted_count = batch->GetRows().empty()
                          ? 0
-                         : co_await committer_.CommitBatch(batch, checked_version, deadline);
+                         : co_await committer_.CommitBatch(batch, checked_version, *deadline);
   }
   CO_RETURN_IF_ERROR(inserted_count.status());
   if (!batch->GetStoredHashRange().IsEmpty()) {

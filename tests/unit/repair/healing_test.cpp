@@ -133,6 +133,43 @@ TEST_F(HealingTest, OneReadErrorMovesTheWriterAndHealsEveryPart) {
   for (const auto& [path, bytes] : files) EXPECT_TRUE(WaitForFile(index, path, bytes));
 }
 
+TEST_F(HealingTest, StalledDuplicateCheckMovesTheWriter) {
+  SavePart(1);
+  const size_t index = GetWriterIndex();
+  GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
+
+  // The duplicate check has to open the merged part.
+  const WriteResult result = world_.RunTask(GetRouter().WriteRows(MakeRow(1, 0) + MakeRow(1, 2)));
+  EXPECT_EQ(result.error, OkStatus());
+  EXPECT_EQ(result.inserted_count, 1);
+  EXPECT_EQ(result.duplicate_count, 1);
+  EXPECT_NE(GetWriterIndex(), index);
+}
+
+TEST_F(HealingTest, WriterThatCannotFetchAMergeOutputFailsNoWrite) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  const size_t index = GetWriterIndex();
+  GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
+  for (size_t row_index = 1; row_index <= 100; ++row_index) {
+    ASSERT_EQ(WriteRow(1, row_index), OkStatus());
+    world_.RunFor(50ms);
+  }
+  EXPECT_NE(GetWriterIndex(), index);
+}
+
+TEST_F(HealingTest, SlowDisksOnAllReplicasStillAcceptWrites) {
+  SavePart(1);
+  for (size_t index = 0; index < 3; ++index) {
+    GetNode(index).process.GetWorkerOptions().disk_delay = {300ms, 300ms};
+  }
+  const std::string rows = MakeRow(1, 0) + MakeRow(1, 2);
+  Status status = absl::UnavailableError("not sent");
+  for (int attempt_count = 0; attempt_count < 3 && IsRetryable(status); ++attempt_count) {
+    status = world_.RunTask(GetRouter().WriteRows(rows)).error;
+  }
+  EXPECT_EQ(status, OkStatus());
+}
+
 TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt) {
   const std::string path = SavePart(1);
   const std::string bytes = ReadFile(0, path);
