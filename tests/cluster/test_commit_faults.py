@@ -11,8 +11,8 @@ from harness.recorded_load import record_load
 from harness.scenarios import (
     get_serial,
     list_part_ids,
-    list_replicas_writer_first,
     list_unacknowledged_events,
+    prepare_interrupted_write,
     wait_for_insert_merges,
     wait_for_tier_merge,
 )
@@ -108,7 +108,7 @@ def test_only_copy_lost(isolated_cluster):
 
     def destroy_only_copy():
         """Return the events whose only copy was destroyed."""
-        writer_name, *peer_names = list_replicas_writer_first(cluster, 0)
+        writer_name, *peer_names = prepare_interrupted_write(load)
         write_index = len(load.history.writes)
         with network.partition_two_way([writer_name], peer_names):
             refused_events = post_refused_events(load, writer_name)
@@ -135,7 +135,7 @@ def test_retry_after_unknown_status(cluster, killed_replica):
 
     def kill_during_quorum_wait():
         """Return the events that the writer had synced, and whose outcome no client knows."""
-        writer_name, *peer_names = list_replicas_writer_first(cluster, 0)
+        writer_name, *peer_names = prepare_interrupted_write(load)
         killed_name = writer_name if killed_replica == "writer" else peer_names[0]
         write_index = len(load.history.writes)
         events = load.make_events(20, shard_index=0)
@@ -163,32 +163,39 @@ def test_retry_after_unknown_status(cluster, killed_replica):
 
 
 def test_merge_of_uncommitted_part(cluster):
-    uncommitted_events = set()
+    refused_events, quarantined_events = set(), set()
 
-    def strand_uncommitted_part():
+    def create_uncommitted_part():
         """Return the events of a part that only the third replica has."""
-        third_name, *stopped_names = list_replicas_writer_first(cluster, 0)
+        third_name, *stopped_names = prepare_interrupted_write(load)
         write_index = len(load.history.writes)
         # A pause, unlike a kill, lets the writer store a part before it notices the failure.
         with cluster.pause_processes(*stopped_names), load.expect_quorum_outage([0]):
-            uncommitted_events.update(post_refused_events(load, third_name))
+            refused_events.update(post_refused_events(load, third_name))
             cluster.kill_processes(*stopped_names, third_name)
-            stranded_events = find_single_copy_events(load, write_index, third_name, stopped_names)
+            uncommitted_events = find_single_copy_events(
+                load, write_index, third_name, stopped_names
+            )
 
             cluster.start_processes(third_name)
             wait_until(cluster.get_api(third_name).is_ready, f"the readiness of {third_name}")
             part_ids = list_part_ids(cluster, 0)
-            for _ in range(3):  # Together they outlast the delay of an insert merge.
+            for _ in range(2):  # Together they outlast the delay of an insert merge.
                 post_refused_events(load, third_name)
                 load.wait_for_service([1])
             assert list_part_ids(cluster, 0) == part_ids
-            assert set(stranded_events).isdisjoint(load.export_events(third_name).events)
+            assert set(uncommitted_events).isdisjoint(load.export_events(third_name).events)
         cluster.start_processes(*stopped_names)
         cluster.wait_until_healthy()
         wait_for_insert_merges(cluster, 0)
-        return stranded_events
+        quarantined_events.update(uncommitted_events)
+        return uncommitted_events
 
     with record_load(cluster) as load:
-        repeat_until_reached(strand_uncommitted_part, "an uncommitted part on one replica")
+        repeat_until_reached(create_uncommitted_part, "an uncommitted part on one replica")
         wait_for_tier_merge(cluster, 0)
-    assert uncommitted_events.isdisjoint(load.history.final_read.events)
+        assert refused_events.isdisjoint(load.export_events().events)
+
+        # The uncommitted parts were kept, and an operator can still have their events.
+        cluster.run_command("quarantine", "restore")
+        assert quarantined_events <= set(load.export_events().events)

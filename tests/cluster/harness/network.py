@@ -11,6 +11,7 @@ import re
 import shutil
 import subprocess
 import urllib.parse
+from pathlib import Path
 
 import pytest
 
@@ -148,16 +149,26 @@ class Network:
 
     def reset_connections(self, *names):
         """Abort every established connection of the processes, and return how many there were."""
-        pids = [pid for name, pid in self.cluster.get_pids().items() if name in names]
-        listing = self.run_tool("ss", "--no-header", "-tnp", "state", "established")
+        # The flag --processes would scan the descriptors of every process of the machine.
+        pids = self.cluster.get_pids()
+        inodes = {inode for name in pids.keys() & names for inode in list_socket_inodes(pids[name])}
+        listing = self.run_tool("ss", "--no-header", "--extended", "-tn", "state", "established")
         filters = [
-            "( sport = :{} and dport = :{} )".format(*re.findall(r":(\d+)\s", line))
+            "( sport = :{} and dport = :{} )".format(*re.findall(r"[\d\]]:(\d+)\s", line))
             for line in listing.splitlines()
-            if any(f"pid={pid}," in line for pid in pids)
+            if not inodes.isdisjoint(re.findall(r" ino:(\d+)", line))
         ]
         if filters:
             self.run_tool("ss", "--kill", "-tn", " or ".join(filters))
         return len(filters)
+
+
+def list_socket_inodes(pid):
+    inodes = []
+    for descriptor_path in Path(f"/proc/{pid}/fd").glob("*"):
+        with contextlib.suppress(FileNotFoundError):  # The process has closed it.
+            inodes += re.findall(r"^socket:\[(\d+)]", os.readlink(descriptor_path))
+    return inodes
 
 
 def get_port(url):

@@ -2,7 +2,8 @@
 
 The seed fixes the choices, but not the timing of the processes. Any number of processes may be
 unavailable at once. Data is destroyed on at most one replica of each shard and one etcd member
-between two complete recoveries, which is what the cluster promises to survive.
+between two complete recoveries, which is what the cluster promises to survive by itself. At times
+all etcd members lose data at once, and `waybill recover` follows.
 """
 
 import collections
@@ -69,8 +70,15 @@ class FaultInjector:
         data_directory = self.cluster.get_data_directory(name)
         disk_faults.copy_directory(data_directory, self.snapshot_directory / name)
 
-    def save_initial_snapshots(self):
-        for name in self.roles:
+    def restore_snapshot(self, name):
+        data_directory = self.cluster.get_data_directory(name)
+        disk_faults.copy_directory(self.snapshot_directory / name, data_directory)
+
+    def wipe_directory(self, name):
+        disk_faults.wipe_directory(self.cluster.get_data_directory(name))
+
+    def save_paused_snapshots(self, names):
+        for name in names:
             with self.cluster.pause_processes(name):
                 wait_until(
                     lambda name=name: self.cluster.list_processes()[name]["state"] == "paused",
@@ -147,19 +155,16 @@ class FaultInjector:
     def replace_directory(self, name, replace):
         self.cluster.kill_processes(name)
         self.load.record_quarantine()
-        replace(self.cluster.get_data_directory(name))
+        replace(name)
         self.load.record_quarantine(name)
         yield
         self.cluster.start_processes(name)
 
     def inject_wipe(self, name):
-        return self.replace_directory(name, disk_faults.wipe_directory)
+        return self.replace_directory(name, self.wipe_directory)
 
     def inject_old_directory(self, name):
-        def restore_snapshot(data_directory):
-            disk_faults.copy_directory(self.snapshot_directory / name, data_directory)
-
-        return self.replace_directory(name, restore_snapshot)
+        return self.replace_directory(name, self.restore_snapshot)
 
     def damage_files(self, name, patterns):
         """Flip a bit in, truncate or delete some of the files that match patterns."""
@@ -270,12 +275,47 @@ class FaultInjector:
         stopped_names = self.roles.keys() - self.cluster.get_pids().keys()
         assert stopped_names <= self.corrupt_member_names, f"{stopped_names} exited unexpectedly"
 
+    def lose_coordinator_log(self):
+        """Erase or roll back every etcd member at once, and run `waybill recover`."""
+        member_names = self.list_names("etcd")
+        should_erase = self.rng.random() < 0.5
+        other_names = self.list_names("node", "coordinator")
+        restarted_names = self.rng.sample(other_names, self.rng.randint(0, len(other_names)))
+        fault_name = "total_wipe" if should_erase else "total_rollback"
+        self.load.add_note(f"{fault_name} of etcd, with a restart of {restarted_names}")
+        self.fault_counts["etcd", fault_name] += 1
+        if not should_erase:
+            self.cluster.kill_processes(*member_names)
+            for name in member_names:
+                self.save_snapshot(name)
+            self.cluster.start_processes(*member_names)
+            self.recover_completely()
+            time.sleep(self.rng.uniform(1, MAX_HOLD_SECONDS))
+        self.cluster.kill_processes(*member_names, *restarted_names)
+        for name in member_names:
+            if should_erase:
+                self.wipe_directory(name)
+            else:
+                self.restore_snapshot(name)
+        self.cluster.start_processes(*member_names, *restarted_names)
+        wait_until_etcd_is_healthy(self.cluster)
+        time.sleep(self.rng.uniform(0, MAX_HOLD_SECONDS))
+        self.cluster.run_command("recover", *[] if should_erase else ["--force"])
+        self.recover_completely()
+        self.save_paused_snapshots(member_names)  # Earlier ones are of another etcd cluster.
+
+    def restore_quarantine(self):
+        """Insert the rows of every entry, which must add no duplicate or altered event."""
+        self.load.add_note("quarantine restore")
+        # It fails for an entry without a verifiable row.
+        self.cluster.run_command("quarantine", "restore", expected_exit_code=None)
+
     def recover_completely(self):
         """Wait for full redundancy. The only repair by hand is a new disk for a corrupt member."""
         start_time = time.monotonic()
         for name in self.corrupt_member_names:
             self.cluster.run_command("local", "stop", name)
-            disk_faults.wipe_directory(self.cluster.get_data_directory(name))
+            self.wipe_directory(name)
             self.cluster.start_processes(name)
         wait_until_etcd_is_healthy(self.cluster)
         self.load.wait_for_service()
@@ -286,11 +326,14 @@ class FaultInjector:
         self.load.add_note(f"recovered after {time.monotonic() - start_time:.2f} s")
 
     def inject_faults(self, duration_seconds):
-        self.save_initial_snapshots()
+        self.save_paused_snapshots(self.roles)
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
             # Later rounds hit processes that are still recovering.
             for _ in range(self.rng.randint(1, 3)):
                 self.run_round()
             self.recover_completely()
+            if self.rng.random() < 0.1:
+                self.lose_coordinator_log()
+        self.restore_quarantine()
         self.load.add_note(f"injected {sorted(self.fault_counts.items())}")

@@ -22,7 +22,7 @@ WRITE_INTERVAL_SECONDS = 0.06
 READ_INTERVAL_SECONDS = 0.04
 MAX_WRITE_ATTEMPTS = 3
 MAX_CANCELLATION_DELAY_SECONDS = 0.01
-FAILED_NODE_BACKOFF_SECONDS = 2
+MAX_REQUESTS_PER_NODE = 2  # So that a paused node does not block every client.
 
 
 class RecordedLoad:
@@ -38,7 +38,7 @@ class RecordedLoad:
         self.workload = Workload(self.client.intern_event)
         self.rng = random.Random(seed)  # For the test's thread.
         self.tokens = []
-        self.backoff_deadlines = collections.defaultdict(float)
+        self.write_resume_time = 0
         self.stop_event = threading.Event()
         self.futures = []
 
@@ -50,6 +50,9 @@ class RecordedLoad:
         self.start_clients(self.run_writer, WRITER_COUNT)
         self.wait_for_service()
 
+    def delay_writers(self, delay_seconds):
+        self.write_resume_time = time.monotonic() + delay_seconds
+
     def stop_clients(self):
         self.stop_event.set()
         for future in self.futures:
@@ -57,14 +60,9 @@ class RecordedLoad:
 
     def choose_node(self, rng, excluded_name=None):
         names = [name for name in self.node_names if name != excluded_name] or self.node_names
-        now = time.monotonic()
-        return rng.choice([name for name in names if self.backoff_deadlines[name] < now] or names)
-
-    def update_backoff(self, exchange):
-        """Avoid a node after a timeout, so that a paused one does not block every client."""
-        if "Timeout" in (exchange.transport_error or ""):
-            deadline = time.monotonic() + FAILED_NODE_BACKOFF_SECONDS
-            self.backoff_deadlines[exchange.node_name] = deadline
+        open_counts = collections.Counter(list(self.client.open_requests.values()))
+        idle_names = [name for name in names if open_counts[name] < MAX_REQUESTS_PER_NODE]
+        return rng.choice(idle_names or names)
 
     def post_events(self, node_name, events, **options):
         """Make one recorded attempt to save events, and return its Write."""
@@ -75,6 +73,8 @@ class RecordedLoad:
 
     def run_writer(self, rng):
         while not self.stop_event.wait(rng.uniform(0, 2 * WRITE_INTERVAL_SECONDS)):
+            if time.monotonic() < self.write_resume_time:
+                continue
             node_name = self.choose_node(rng)
             if rng.random() < 0.02:
                 events = self.workload.make_new_events(rng, 5, late_fraction=0)
@@ -87,7 +87,6 @@ class RecordedLoad:
             # Some batches are never retried, so that a retry cannot hide a loss or a dirty read.
             for _ in range(rng.choice([1, MAX_WRITE_ATTEMPTS, MAX_WRITE_ATTEMPTS])):
                 write = self.post_events(node_name, events)
-                self.update_backoff(write.exchange)
                 if write.exchange.status_code == 200 or self.stop_event.wait(0.02):
                     break
                 if rng.random() < 0.7:
@@ -101,7 +100,6 @@ class RecordedLoad:
         while not self.stop_event.wait(rng.uniform(0, 2 * READ_INTERVAL_SECONDS)):
             read = self.workload.make_read(rng, self.tokens)
             self.client.run_read(read, lambda: self.choose_node(rng))
-            self.update_backoff(read.exchanges[-1])
 
     def add_note(self, text):
         """Record and print a step of the scenario, with the clocks of the history and the logs."""

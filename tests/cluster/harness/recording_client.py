@@ -28,6 +28,7 @@ class RecordingClient:
         self.history = history
         self.urls_by_node = urls_by_node
         self.interned_events = {}
+        self.open_requests = {}  # The node name of each request in flight, by its connection.
 
     def intern_event(self, fields):
         event = Event.from_fields(fields)
@@ -41,6 +42,7 @@ class RecordingClient:
         )
         exchange = Exchange(node_name, start_time=time.monotonic(), end_time=0)
         chunks = []
+        self.open_requests[connection] = node_name
         try:
             connection.request("GET" if body is None else "POST", target, body, headers or {})
             response = connection.getresponse()
@@ -55,6 +57,7 @@ class RecordingClient:
         finally:
             exchange.end_time = time.monotonic()
             connection.close()
+            del self.open_requests[connection]
         payload = b"".join(chunks)
         if exchange.status_code not in (None, 200):
             exchange.body = parse_body(payload)

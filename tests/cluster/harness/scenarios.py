@@ -29,6 +29,17 @@ def list_replicas_writer_first(cluster, shard_index):
     return sorted(cluster.list_replica_nodes(shard_index), key=lambda name: name != writer_name)
 
 
+def prepare_interrupted_write(load):
+    """Return shard 0's replicas, writer first. The caller's next write through it forms a part.
+
+    A writer has one part in flight, so the background writers must not get ahead of that write.
+    """
+    names = list_replicas_writer_first(load.cluster, 0)
+    load.delay_writers(0.5)
+    load.save_events(load.make_events(1, 0, ARCHIVE_OFFSET_SECONDS), names[0])
+    return names
+
+
 def wait_for_insert_merges(cluster, shard_index):
     """Wait until the shard's current insert parts are merged. Writers must be running."""
     part_ids = wait_until(lambda: list_part_ids(cluster, shard_index, [0]), "an insert part")
