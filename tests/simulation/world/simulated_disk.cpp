@@ -324,8 +324,10 @@ std::map<std::string, std::string_view> SimulatedDisk::GetDurableFiles() const {
     // A rename is atomic, so a durable file survives under one name or the other.
     if (surviving_files.contains(change.removed_path)) {
       change.Apply(surviving_files);
-    } else {
-      surviving_files.erase(change.added_path);
+    } else if (const auto replaced = surviving_files.find(change.added_path);
+               replaced != surviving_files.end() &&
+               replaced->second->durable != change.inode->durable) {
+      surviving_files.erase(replaced);
     }
   }
   std::map<std::string, std::string_view> contents;

@@ -47,6 +47,15 @@ TEST_F(SimulatedDiskTest, OverwritingAndErasingSurvivePowerLoss) {
   EXPECT_EQ(GetFiles(), (Files{{"/data/a", "o"}, {"/data/c", "new"}}));
 }
 
+TEST_F(SimulatedDiskTest, UnsyncedReplacementIsDurableOnlyWithEqualBytes) {
+  for (const std::string_view bytes : {"old", "new"}) {
+    WriteDurableFile("a", "old");
+    EXPECT_TRUE(WriteFile("/data/a.tmp", bytes)->SyncData().ok());
+    EXPECT_TRUE(disk.RenameFile("/data/a.tmp", "/data/a").ok());
+    EXPECT_EQ(disk.GetDurableFiles().contains("/data/a"), bytes == "old");
+  }
+}
+
 TEST_F(SimulatedDiskTest, SyncDataDoesNotPersistDirectoryEntry) {
   EXPECT_TRUE(WriteFile("/data/a", "bytes")->SyncData().ok());
   EXPECT_TRUE(disk.SyncDirectory("/data/parts").ok());
