@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "storage/layout.h"
 #include "storage/segment_format.h"
 
@@ -62,6 +64,19 @@ class StoreScanner {
     return OkStatus();
   }
 
+  // After a crash in ReplaceSegment, a staged segment may be the only one with its records.
+  Status FinishSegmentReplacements() {
+    ASSIGN_OR_RETURN(const auto staged_entries, file_system_.ListDirectory(staging_directory_));
+    ASSIGN_OR_RETURN(const auto segments, file_system_.ListDirectory(segments_directory_));
+    for (const DirectoryEntry& entry : staged_entries) {
+      if (ParseSegmentFileName(entry.name) && !entry.is_directory &&
+          std::ranges::count(segments, entry.name, &DirectoryEntry::name) == 0) {
+        RETURN_IF_ERROR(PublishReplacement(entry.name));
+      }
+    }
+    return OkStatus();
+  }
+
   Status ScanSegments() {
     ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectory(segments_directory_));
     for (const DirectoryEntry& entry : entries) {
@@ -93,11 +108,17 @@ class StoreScanner {
     spdlog::warn("replacing a segment with its readable blocks: {}", error);
     const std::string staged_path = JoinPath(staging_directory_, name);
     RETURN_IF_ERROR(WriteAndSyncFile(file_system_, staged_path, bytes));
+    RETURN_IF_ERROR(file_system_.SyncDirectory(staging_directory_));
     const QuarantineRecord record{
         .cause = {.reason = QuarantineReason::kCorrupt, .detail = std::string(GetMessage(error))},
         .time_us = wall_time_us_};
     RETURN_IF_ERROR(quarantine_.AddFile(segments_directory_, name, record).status());
-    RETURN_IF_ERROR(file_system_.RenameFile(staged_path, JoinPath(segments_directory_, name)));
+    return PublishReplacement(name);
+  }
+
+  Status PublishReplacement(const std::string& name) {
+    RETURN_IF_ERROR(file_system_.RenameFile(JoinPath(staging_directory_, name),
+                                            JoinPath(segments_directory_, name)));
     return file_system_.SyncDirectory(segments_directory_);
   }
 
@@ -232,6 +253,7 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
   const Quarantine quarantine(file_system, data_directory, cluster_id, formats);
   StoreScanner scanner(file_system, data_directory, cluster_id, quarantine, wall_time_us, store);
   RETURN_IF_ERROR(scanner.ListPartFiles());
+  RETURN_IF_ERROR(scanner.FinishSegmentReplacements());
   RETURN_IF_ERROR(scanner.ScanSegments());
   ASSIGN_OR_RETURN(store.quarantine_entries, quarantine.ListEntries());
   RETURN_IF_ERROR(RemoveStagedFiles(file_system, JoinPath(data_directory, kStagingDirectoryName)));

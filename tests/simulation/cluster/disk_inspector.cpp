@@ -76,7 +76,10 @@ DurableParts FindDurableParts(const SimulatedDisk& disk) {
   for (const auto& [path, bytes] : disk.GetDurableFiles()) {
     const SplitPath split_path(path);
     if (const auto id = split_path.ParsePartId()) parts.emplace(*id, bytes);
-    const auto generation = split_path.ParseSegmentGeneration();
+    // A staged segment replaces an unreadable one, also after a crash.
+    const auto generation = split_path.directory_name == kStagingDirectoryName
+                                ? ParseSegmentFileName(split_path.file_name)
+                                : split_path.ParseSegmentGeneration();
     if (!generation) continue;
     const auto records = ScanSegment(bytes, *generation);
     if (!records.ok()) continue;

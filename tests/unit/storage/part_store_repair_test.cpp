@@ -166,6 +166,25 @@ TEST_F(PartStoreRepairTest, OpensDespiteAnUnreadableSegmentBlock) {
   }
 }
 
+TEST_F(PartStoreRepairTest, InterruptedSegmentReplacementKeepsTheReadableRecords) {
+  store->StartMaintenance();
+  world.RunFor(1s);
+  ASSERT_OK(AddDurably(first_));
+  ASSERT_OK(AddDurably(second_));
+  const auto [path, offset] = FindRecord(first_);
+  const DiskSnapshot snapshot = disk.TakeSnapshot();
+  for (uint64_t skipped_count = 0;; ++skipped_count) {
+    store.reset();
+    process.Crash();
+    disk.RestoreSnapshot(snapshot);
+    disk.MakeByteUnreadable(path, offset);
+    disk.FailMutation(skipped_count, absl::InternalError("injected"));
+    if (TryOpenStore().ok()) break;
+    RestartAfterPowerLoss();
+    EXPECT_TRUE(HasIntactPart(second_)) << "skipped_count " << skipped_count;
+  }
+}
+
 TEST_F(PartStoreRepairTest, SyncWithoutSpaceFailsOnlyItsOperation) {
   const PartPointer large_part = MakeTestPart(3, 40 * kKiB);
   size_t failure_count = 0;
