@@ -8,6 +8,8 @@ namespace waybill {
 namespace {
 
 constexpr Duration kAssignmentRetryDelay = 2s;
+// An I/O error is damage only if it persists for this many attempts.
+constexpr int kMaxAssignmentAttempts = 3;
 
 // Parts that leave a manifest are deleted, so a replica continues only from a journal that the
 // coordinator has found to be in its log. The position vouches for no later edit.
@@ -73,7 +75,7 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
     while (state->GetCurrentTime() < start_time) co_await state->GetChangeSignal().Wait();
   }
   std::vector<PartId> unassigned_parts =
-      co_await AssignRecoveredParts(context, context.store.ListParts(), retired_parts);
+      co_await AssignRecoveredParts(context, context.store.ListParts(), retired_parts, 1);
   context.store.StartMaintenance();
   // A new journal would list a file as retired whose bytes are still on their way to quarantine.
   while (discarded_journal_count > 0 && !co_await context.store.WaitForQuarantineMoves(
@@ -82,19 +84,22 @@ Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   }
   for (const auto& replica : replicas_) replica->Start();
   is_serving_ = true;
-  while (!unassigned_parts.empty()) {
+  for (int attempt = 2; !unassigned_parts.empty(); ++attempt) {
     co_await SleepFor(context.runtime.clock, kAssignmentRetryDelay);
-    unassigned_parts = co_await AssignRecoveredParts(context, unassigned_parts, retired_parts);
+    unassigned_parts =
+        co_await AssignRecoveredParts(context, unassigned_parts, retired_parts, attempt);
   }
 }
 
 Task<std::vector<PartId>> ReplicaSet::AssignRecoveredParts(NodeContext& context,
                                                            std::vector<PartId> ids,
-                                                           const std::set<PartId>& retired_parts) {
+                                                           const std::set<PartId>& retired_parts,
+                                                           int attempt) {
   std::vector<PartId> unassigned_parts;
   for (const PartId id : ids) {
     if (IsKnownPart(id)) continue;
-    const Status status = co_await AssignRecoveredPart(context, id, retired_parts.contains(id));
+    const Status status =
+        co_await AssignRecoveredPart(context, id, retired_parts.contains(id), attempt);
     if (status.ok()) continue;
     spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
     if (status.code() != StatusCode::kUnimplemented) unassigned_parts.push_back(id);
@@ -107,7 +112,8 @@ bool ReplicaSet::IsKnownPart(PartId id) const {
       replicas_, [&](const auto& replica) { return replica->GetState().IsKnownPart(id); });
 }
 
-Task<Status> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired) {
+Task<Status> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired,
+                                             int attempt) {
   const auto description = co_await context.store.DescribePart(id);
   if (IsKnownPart(id) || !context.store.HasPart(id)) co_return OkStatus();
   const auto quarantine = [&](QuarantineReason reason, std::string detail) {
@@ -115,7 +121,9 @@ Task<Status> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bo
     context.store.QuarantinePart(id, {0, reason, std::move(detail)});
   };
   if (!description.ok()) {
-    if (description.status().code() != StatusCode::kDataLoss) co_return description.status();
+    const bool is_damaged = absl::IsDataLoss(description.status()) ||
+                            (IsDamage(description.status()) && attempt >= kMaxAssignmentAttempts);
+    if (!is_damaged) co_return description.status();
     quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
     co_return OkStatus();
   }

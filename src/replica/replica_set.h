@@ -42,8 +42,9 @@ class ReplicaSet : public SnapshotProvider {
   bool IsKnownPart(PartId id) const;
   // Returns the parts that could not be read, but may be readable later.
   Task<std::vector<PartId>> AssignRecoveredParts(NodeContext& context, std::vector<PartId> ids,
-                                                 const std::set<PartId>& retired_parts);
-  Task<Status> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired);
+                                                 const std::set<PartId>& retired_parts,
+                                                 int attempt);
+  Task<Status> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired, int attempt);
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
