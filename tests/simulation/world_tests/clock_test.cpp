@@ -13,7 +13,9 @@ TEST(SimulatedClockTest, DriftChangesTheDurationOfASleep) {
     process.SetClockOptions({.drift_ppm = drift_ppm});
     Clock& clock = process.GetRuntime().clock;
     const TimePoint start_time = clock.GetTime();
-    world.RunTask(SleepFor(clock, 1s));
+    bool has_fired = false;
+    clock.StartTimer(start_time + 1s, [&] { has_fired = true; });
+    EXPECT_TRUE(world.RunUntil([&] { return has_fired; }));
     EXPECT_EQ(clock.GetTime() - start_time, 1s);
     EXPECT_EQ(world.GetElapsedTime(), expected_time);
   }
