@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "event/event_parser.h"
+#include "event/event_renderer.h"
 
 namespace waybill {
 namespace {
@@ -85,7 +86,7 @@ class BatchParser {
     const std::string_view text = TrimTrailingWhitespace(remaining_.substr(0, size));
     const size_t readable_size = remaining_.size();
     remaining_.remove_prefix(size);
-    if (text.size() > kMaxEventSize) {
+    if (text.size() > kMaxEventSize && !IsExportedEvent(text)) {
       return RejectEvent(
           MakeError(StatusCode::kOutOfRange, "the event has {} bytes; the limit is {}", text.size(),
                     kMaxEventSize),
@@ -98,6 +99,17 @@ class BatchParser {
     return MakeError(StatusCode::kOutOfRange,
                      "line {}: the batch exceeds {} bytes with its numbers in canonical form",
                      line_, kMaxBatchSize);
+  }
+
+  // An export can spell an accepted event in more bytes, and must still be accepted again.
+  bool IsExportedEvent(std::string_view text) {
+    std::string row;
+    if (text.size() > kMaxExportedEventSize || !event_parser_.ParseEvent(text, row).ok()) {
+      return false;
+    }
+    std::string exported_text;
+    AppendEventJson(RowView(row.data()), exported_text);
+    return exported_text == text;
   }
 
   Status RejectEvent(const Status& cause, const std::optional<std::string>& field) {

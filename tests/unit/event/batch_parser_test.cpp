@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "event/event_renderer.h"
 #include "event/row.h"
 
 namespace waybill {
@@ -85,6 +86,23 @@ TEST(BatchParserTest, LimitsTheEventSize) {
   const std::string padding(kMaxEventSize - MakeEvent("a").size(), 'x');
   EXPECT_THAT(ListIds(ParseBatch(MakeEvent("a", padding) + "\r\n")), ElementsAre("a"));
   EXPECT_EQ(ParseBatch(MakeEvent("ab", padding)).status().code(), StatusCode::kOutOfRange);
+}
+
+TEST(BatchParserTest, AcceptsTheExportOfALargestEvent) {
+  // Escapes fill the text, and numbers that grow in canonical form fill the row.
+  std::string growing_event = R"({"shipment_id":1,"event_time":1772716680000,"a":[1)";
+  for (int index = 0; index < 13'000; ++index) growing_event += ",1e64";
+  growing_event += R"(],"description":")";
+  while (growing_event.size() < kMaxEventSize - 10) growing_event += "\\u0001";
+  const std::string padding(kMaxEventSize - MakeEvent("a").size(), 'x');
+  for (const std::string& event : {MakeEvent("a", padding), growing_event + "\"}"}) {
+    const std::string row = ParseBatch(event).value().rows;
+    std::string exported_text;
+    AppendEventJson(RowView(row.data()), exported_text);
+    ASSERT_GT(exported_text.size(), kMaxEventSize);
+    EXPECT_TRUE(ParseBatch(exported_text).value().rows == row);
+    EXPECT_EQ(ParseBatch(exported_text.insert(1, " ")).status().code(), StatusCode::kOutOfRange);
+  }
 }
 
 TEST(BatchParserTest, LimitsTheRejectedEvents) {
