@@ -1,5 +1,7 @@
 #include "manifest/registration.h"
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -33,6 +35,21 @@ Status CheckReplicaOwner(const Topology& topology, const proto::Process& process
       "its own data directory or an empty one",
       replica.replica_id(), replica.shard_id(), replica.cluster_id(), topology.GetClusterId(),
       process.name());
+}
+
+// Replicas are placed by rack, so another rack could put two of one shard in a failure domain.
+Status CheckRack(const Topology& topology, const proto::Process& logged, const std::string& rack) {
+  const auto has_replica = [&](const proto::Shard& shard) {
+    return FindAssignment(shard, logged.id()) != nullptr;
+  };
+  if (rack.empty() || rack == logged.rack() ||
+      std::ranges::none_of(topology.GetMessage().shards(), has_replica)) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{0:?} was started with rack {1:?}, but its replicas were placed for rack "
+                   "{2:?}; start it with rack {2:?}",
+                   logged.name(), rack, logged.rack());
 }
 
 }  // namespace
@@ -94,6 +111,7 @@ Status CheckProcessIdentity(const Topology& topology, const proto::Process& proc
         "the name {:?} belongs to a {}, but this process is a {}; give it another name",
         process.name(), GetRoleName(logged->role()), GetRoleName(process.role()));
   }
+  if (logged != nullptr) RETURN_IF_ERROR(CheckRack(topology, *logged, process.rack()));
   const ClusterVersion version = topology.GetMessage().cluster_version();
   if (version < process.min_cluster_version() || version > process.max_cluster_version()) {
     return MakeError(

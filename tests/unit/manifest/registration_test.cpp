@@ -69,6 +69,18 @@ TEST_F(RegistrationTest, RoleChangeAndUnsupportedVersionAreRefused) {
   EXPECT_THAT(GetRefusal(request), HasSubstr("versions 90 to 91, but the cluster has version"));
 }
 
+TEST_F(RegistrationTest, OnlyANodeWithoutReplicasMayChangeItsRack) {
+  proto::RegisterRequest request = MakeRegistration("node-1");
+  request.mutable_process()->set_rack("rack-2");
+  EXPECT_THAT(GetRefusal(request), AllOf(HasSubstr("rack-1"), HasSubstr("rack-2")));
+  for (const std::string rack : {"rack-1", "rack-2"}) {
+    request = MakeRegistration("spare");
+    request.mutable_process()->set_rack(rack);
+    EXPECT_TRUE(SubmitRegistration(request).value());
+    EXPECT_EQ(GetTopology().FindProcessByName("spare")->rack(), rack);
+  }
+}
+
 TEST_F(RegistrationTest, MalformedRequestIsAnError) {
   EXPECT_THAT(GetRefusal({}, StatusCode::kInvalidArgument), HasSubstr("name"));
   EXPECT_THAT(GetRefusal(MakeRegistration(std::string(256, 'n')), StatusCode::kInvalidArgument),
