@@ -26,6 +26,7 @@ def test_help_describes_the_selected_command():
         (["get"], "shipment_id"),
         (["get", "s", "--limit=0"], "--limit"),
         (["get", "s", "--consistency=eventual"], "--consistency"),
+        (["init", "--shards=4097"], "4096"),
         (["bench", "--duration=nan"], "--duration"),
         (["status", "--dir=a", "--endpoint=b"], "excludes"),
     ],

@@ -3,12 +3,12 @@
 #include "cli/init.h"
 #include "cli/recover.h"
 #include "cli/servers.h"
+#include "manifest/placement.h"
 
 namespace waybill {
 namespace {
 
 constexpr int64_t kMaxMib = 1 << 20;
-constexpr int64_t kMaxShardCount = 1 << 16;
 
 void AddMibFlag(CLI::App& command, const std::string& name, uint64_t& byte_count,
                 int64_t minimum_mib, const std::string& description) {
