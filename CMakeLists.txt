@@ -24,6 +24,10 @@ if(WAYBILL_SANITIZERS)
   add_compile_options(-fsanitize=${WAYBILL_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${WAYBILL_SANITIZERS})
 endif()
+if(WAYBILL_SANITIZERS MATCHES address)
+  # Catches an index past the size of a container but within its allocation.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

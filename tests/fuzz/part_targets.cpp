@@ -1,5 +1,5 @@
-// The part reader and the salvager. The fuzzer links mutation_unchecked_pages, so a changed page
-// reaches its decoder.
+// Blocks, the part reader and the salvager. The fuzzer links mutation_unchecked_pages, so a changed
+// page reaches its decoder.
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
@@ -152,10 +152,57 @@ std::vector<std::string> MakePartSeeds() {
   return seeds;
 }
 
+std::string ConcatenateRows(std::span<const RowView> rows) {
+  std::string bytes;
+  for (const RowView row : rows) bytes += row.GetBytes();
+  return bytes;
+}
+
+// One block, whose row count is the mode. In a whole part, few mutations would hit its header, and
+// a read past its end would land in the next page.
+bool FuzzBlock(std::string_view input) {
+  const uint8_t row_count = ConsumeModeByte(input);
+  BlockDecoder decoder;
+  if (!decoder.OpenBlock(input, {.time_range = {0, 0}, .row_count = row_count}).ok()) return false;
+  std::vector<std::pair<std::string_view, int64_t>> keys;
+  for (const ShipmentRun& run : decoder.GetRuns()) {
+    WAYBILL_CHECK(run.begin == keys.size() && run.end <= row_count);
+    while (keys.size() < run.end) keys.emplace_back(run.shipment_id, decoder.GetTime(keys.size()));
+  }
+
+  const size_t begin = row_count / 2;
+  DecodedRows suffix;
+  const Status suffix_status = decoder.DecodeRows(begin, row_count, suffix);
+  DecodedRows decoded;
+  if (!decoder.DecodeAllRows(decoded).ok()) return false;
+  WAYBILL_CHECK(ParseRows(ConcatenateRows(decoded.rows)).ok());
+  WAYBILL_CHECK(suffix_status.ok() &&
+                std::ranges::equal(suffix.rows, std::span(decoded.rows).subspan(begin)));
+  WAYBILL_CHECK(std::ranges::equal(keys, decoded.rows, {}, {}, [](RowView row) {
+    return std::pair(row.GetShipmentId(), row.GetTime());
+  }));
+  return true;
+}
+
+std::vector<std::string> MakeBlockSeeds() {
+  std::vector<std::string> seeds;
+  for (const auto compression : {Compression::kNone, Compression::kLz4, Compression::kZstd}) {
+    for (const size_t row_count : {2, 12}) {
+      const std::string rows = MakeSampleRows(row_count);
+      BlockEncoder encoder;
+      for (const RowView row : SortDistinctRows(SplitRows(rows))) encoder.AddRow(row);
+      seeds.push_back(char(row_count) + std::string(encoder.FinishBlock(compression)));
+    }
+  }
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListPartTargets() {
-  return {{"part", FuzzPart, MakePartSeeds}, {"salvage", FuzzSalvage, MakePartSeeds}};
+  return {{"block", FuzzBlock, MakeBlockSeeds},
+          {"part", FuzzPart, MakePartSeeds},
+          {"salvage", FuzzSalvage, MakePartSeeds}};
 }
 
 }  // namespace waybill
