@@ -98,11 +98,16 @@ class RackRestart:
 
     def report_request_count(self) -> None:
         names = rack_restart.select_nodes(self.cluster)
-        request_count, heartbeat_count = rack_restart.count_restart_requests(self.cluster, names)
-        print(
-            f"idle restart with {self.arguments.parts} parts: at most {request_count} coordinator "
-            f"requests from a node, in the time of {heartbeat_count} heartbeats"
-        )
+        for needs_snapshot in (False, True):
+            request_count, heartbeat_count = rack_restart.count_restart_requests(
+                self.cluster, names, needs_snapshot
+            )
+            print(
+                f"idle restart {'without' if needs_snapshot else 'with'} journals, "
+                f"{self.arguments.parts} parts: at most {request_count} coordinator requests from "
+                f"a node, in the time of {heartbeat_count} heartbeats",
+                flush=True,
+            )
 
 
 def run_scenario() -> None:

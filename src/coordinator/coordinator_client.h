@@ -13,19 +13,19 @@ class CoordinatorClient {
   CoordinatorClient(Runtime& runtime, RpcClient& rpc, std::vector<std::string> addresses);
 
   // Tries the coordinator that the last response named, then each of the others once. Returns the
-  // first response or non-retryable error, or else the last retryable error, preferably of a
-  // reachable coordinator. Every request is idempotent.
+  // first response, overload or non-retryable error, or else the last retryable error, preferably
+  // of a reachable coordinator. Every request is idempotent.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> Call(Method<Request, Response> method, Request request) {
     const std::string first_address = preferred_address_;
     ++sent_request_count_;
     StatusOr<Response> result = co_await rpc_.Call(method, {first_address}, request, kTimeout);
-    if (IsRetryable(result.status())) {
+    if (ShouldTryAnother(result.status())) {
       for (const std::string& address : ListOtherAddresses(first_address)) {
         ++sent_request_count_;
         StatusOr<Response> other = co_await rpc_.Call(method, {address}, request, kTimeout);
         if (!IsRetryable(other.status()) || rpc_.IsReachable(address)) result = std::move(other);
-        if (!IsRetryable(result.status())) break;
+        if (!ShouldTryAnother(result.status())) break;
       }
     }
     if (result.ok() && !result->header().rpc_address().empty()) {
@@ -48,6 +48,10 @@ class CoordinatorClient {
   // and the takeover that follows.
   static constexpr Duration kTimeout = 3s;
 
+  // After an overload error, the others would only forward the request to the same appender.
+  static bool ShouldTryAnother(const Status& status) {
+    return IsRetryable(status) && !absl::IsResourceExhausted(status);
+  }
   std::vector<std::string> ListOtherAddresses(const std::string& excluded_address) const;
 
   RpcClient& rpc_;

@@ -81,7 +81,10 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   RecordResult(response.status());
   if (!response.ok()) {
     const Duration jitter(context_.runtime.random() % (2 * kMinRetryDelay.count()));
-    co_await SleepFor(context_.runtime.clock, kMinRetryDelay + jitter);
+    // A node that waits for its turn to get a snapshot asks no more often than it sends heartbeats.
+    const bool is_overloaded = absl::IsResourceExhausted(response.status());
+    co_await SleepFor(context_.runtime.clock,
+                      (is_overloaded ? kSyncInterval : kMinRetryDelay) + jitter);
     // Waiters repeat their request when they wake.
     for (ShardState* shard : shards_) shard->GetChangeSignal().NotifyAll();
     co_return;

@@ -65,5 +65,8 @@ def test_coordinator_requests_do_not_depend_on_the_part_count(tmp_path):
             cluster.bring_up("--shards", 2)
             rack_restart.generate_parts(cluster, part_count)
             names = rack_restart.select_nodes(cluster)
-            request_count, heartbeat_count = rack_restart.count_restart_requests(cluster, names)
-            assert 2 <= request_count <= heartbeat_count + MAX_START_UP_REQUEST_COUNT
+            for needs_snapshot in (False, True):
+                request_count, heartbeat_count = rack_restart.count_restart_requests(
+                    cluster, names, needs_snapshot
+                )
+                assert 2 <= request_count <= heartbeat_count + MAX_START_UP_REQUEST_COUNT

@@ -3,9 +3,11 @@
 import concurrent.futures
 import dataclasses
 import json
+import shutil
 import subprocess
 import time
 from collections.abc import Collection, Sequence
+from pathlib import Path
 from typing import Any
 
 from harness.api import Api
@@ -80,12 +82,19 @@ def start_until_ready(
     return time.monotonic() - start_time
 
 
-def count_restart_requests(cluster: Cluster, node_names: Sequence[str]) -> tuple[int, int]:
+def count_restart_requests(
+    cluster: Cluster, node_names: Sequence[str], needs_snapshot: bool
+) -> tuple[int, int]:
     """Restart nodes of an idle cluster, and count their coordinator requests.
 
+    With needs_snapshot they lose their manifest journals, which has the effect of a long outage.
     Return the highest count of any of them, and the most heartbeats that fit in the elapsed time.
     """
     cluster.kill_processes(*node_names)
+    if needs_snapshot:
+        nodes = cluster.list_processes("node")
+        for name in node_names:
+            shutil.rmtree(Path(nodes[name]["data_dir"], "manifests"))
     start_time = time.monotonic()
     start_until_ready(cluster, node_names)
     time.sleep(REQUEST_COUNT_WINDOW_SECONDS)

@@ -197,6 +197,19 @@ TEST_F(CoordinatorTest, SnapshotsArePacedAndCommitsPassThem) {
   EXPECT_EQ(results.back()->status().code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(CoordinatorTest, ClientDoesNotRepeatARefusedSnapshotRequestElsewhere) {
+  StartCluster();
+  AddParts(shards_[1], 20'000);
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.mutable_cursors(1)->clear_version();
+  const uint64_t previous_count = client_.GetSentRequestCount();
+  Results<proto::SyncResponse> results;
+  for (int index = 0; index < 20; ++index) StartCall(kSyncMethod, request, results);
+  EXPECT_EQ(CallAny(kSyncMethod, request).status().code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(client_.GetSentRequestCount(), previous_count + 1);
+  world_.RunFor(2s);
+}
+
 TEST_F(CoordinatorTest, FortyLargeSnapshotsAreAllServedWithoutDelayingCommits) {
   StartCluster();
   AddParts(shards_[1], 20'000);
