@@ -49,3 +49,29 @@ fault at all. It took two fixes:
 2. A replica could become able to commit, and do so, before it had told anyone. A takeover now
    exchanges states first and announces itself, so of two contenders at least one sees the other.
    States carry a sequence number, because requests and responses use different connections.
+
+## Stalled disks and overload
+
+A review blocked the writer's syncs and reads with a preloaded library, and overloaded one shard with
+150 clients that each sent batches of 10,000 events without a pause. Each figure is one run on a
+32-core machine with a load average of 80 to 170, so only the large differences mean anything.
+
+| case | before | after |
+|---|---|---|
+| Syncs hang | 503s for a second: the writer lacked a merge output that it needed for the duplicate check | no error, longest wait 0.2 s |
+| Syncs and reads hang | no write for 5 s; in the simulator, with no merge due, the writer did not move | no error, longest wait 0.6 s |
+| 30 s of overload | 126 batches acknowledged, refusals after up to 9.5 s, peak RSS 298 MB | 535 batches, up to 3.5 s, 376 MB |
+
+1. A duplicate check that makes no progress, or lacks a part, marks the replica as degraded. A writer
+   with a stalled disk answers every probe, so nothing else can notice.
+2. Checks chose their parts before they waited for a worker, and a repeated check went to the end of
+   the queue, so each commit outdated all of them: they took about half of the writer's CPU time.
+   They now choose after the wait, and repeated checks go first. Alone, that helped only in the
+   first seconds.
+3. The queue limit falls from 32 MiB to 8 MiB while a request is older than 500 ms. With it, 15 s of
+   overload acknowledged 259 batches; runs without it gave 116 and 222.
+4. Change 1 moved an overloaded writer every 3 s, because it was slow to fetch large merge outputs.
+   The check now uses the retired inputs until the output arrives: two moves in 30 s.
+
+The peak RSS rose with the throughput. I did not find out how it divides between request bodies,
+unmerged parts and the allocator.

@@ -62,7 +62,7 @@ Task<StatusOr<std::vector<VisiblePart>>> DuplicateChecker::WaitForCandidates(
     return !part.stored && !part.is_unavailable;
   };
   if (!candidates.ok() && std::ranges::any_of(state_.GetIncompleteParts(), is_held_by_peer)) {
-    peers_.MarkDegraded();
+    peers_.MarkDegraded(GetMessage(candidates.status()));
   }
   co_return candidates;
 }
@@ -120,7 +120,7 @@ Task<> DuplicateChecker::MonitorJob(Job& job) {
     const size_t previous_count = job.checked_part_count;
     co_await SleepFor(context_.runtime.clock, kProgressCheckInterval);
     if (job.checked_part_count != previous_count) continue;
-    peers_.MarkDegraded();
+    peers_.MarkDegraded("a duplicate check has stalled");
     if (const Status status = CheckWriterRole(); !status.ok()) job.result.SetValue(status);
     jobs_changed_.NotifyAll();
   }

@@ -18,6 +18,8 @@ struct LivePart {
   TimePoint listed_time;                     // When this process learned of the entry.
   std::shared_ptr<const StoredPart> stored;  // Null while the part is missing.
   bool is_unavailable = false;               // No reachable replica could supply it.
+  // While a merge output is being fetched: retired parts, all stored, that include all of its rows.
+  std::vector<LivePart> merge_inputs;
 
   VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
 };

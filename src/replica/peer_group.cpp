@@ -1,5 +1,7 @@
 #include "replica/peer_group.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "manifest/quorum.h"
@@ -86,8 +88,11 @@ Status PeerGroup::CheckDiskSpace() const {
                    state_.GetShardId(), fmt::join(full_node_names, ", "));
 }
 
-void PeerGroup::MarkDegraded() {
-  if (context_.GetTime() >= degradation_end_) RequestAgreement();
+void PeerGroup::MarkDegraded(std::string_view cause) {
+  if (context_.GetTime() >= degradation_end_) {
+    spdlog::warn("shard {}: the replica is degraded: {}", state_.GetShardId(), cause);
+    RequestAgreement();
+  }
   degradation_end_ = context_.GetTime() + kDegradationDuration;
 }
 

@@ -47,7 +47,7 @@ class PeerGroup {
   // Fails with kResourceExhausted if full disks keep this replica from committing an insert part.
   Status CheckDiskSpace() const;
   // Makes the other replicas preferred for a while. Unlike SuspendCommits, it refuses nothing.
-  void MarkDegraded();
+  void MarkDegraded(std::string_view cause);
   // node_id is this node or a peer.
   proto::Health GetHealth(NodeId node_id) const;
   // The nodes whose replica can commit, by health, then in assignment order from first_node_id on.

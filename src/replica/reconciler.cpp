@@ -51,7 +51,7 @@ Task<> Reconciler::RunReconciliation() {
     if (state_.IsCaughtUp() && std::ranges::any_of(plan.parts_to_fetch, [&](const LivePart* part) {
           return context_.GetTime() - part->listed_time > kMaxFetchDelay && !part->is_unavailable;
         })) {
-      peers_.MarkDegraded();
+      peers_.MarkDegraded("the fetch of a live part is overdue");
     }
     StartFetches(plan.parts_to_fetch);
     if (plan.parts_to_fetch.size() > kMaxUndelayedMissingParts) {

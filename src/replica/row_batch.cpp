@@ -75,6 +75,10 @@ StatusOr<std::vector<VisiblePart>> RowBatch::SelectCandidates(const PartIndex& i
       }
       if (part->stored) {
         candidates.push_back(part->Pin());
+      } else if (!part->merge_inputs.empty()) {
+        for (const LivePart& input : part->merge_inputs) {
+          if (input.entry.insert_versions.last > checked_version) candidates.push_back(input.Pin());
+        }
       } else if (HasRowWithin(entry)) {
         return MakeError(StatusCode::kUnavailable,
                          "part {}, which may hold these events, is missing", entry.part.id);

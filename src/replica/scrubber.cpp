@@ -46,7 +46,7 @@ void Scrubber::Start() {
 
 void Scrubber::ReportReadError(PartId id, const Status& error) {
   if (!IsDamage(error) || !state_.FindStoredPart(id)) return;
-  peers_.MarkDegraded();
+  peers_.MarkDegraded(GetMessage(error));
   suspect_parts_.insert(id);
   suspect_added_.NotifyAll();
 }
@@ -92,7 +92,7 @@ Task<Status> Scrubber::ReadPart(std::shared_ptr<const StoredPart> stored, ReadPa
 void Scrubber::RecordDamage(PartId id, const Status& error) {
   const std::string detail(GetMessage(error));
   state_.QuarantinePart(id, QuarantineReason::kCorrupt, detail);
-  peers_.MarkDegraded();
+  peers_.MarkDegraded(detail);
   bool is_checking = false;
   for (const auto& job : verifications_) {
     proto::VerifyResponse& progress = job->progress;

@@ -79,12 +79,26 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
   for (const proto::ManifestEntry& added : edit.added()) {
     const ManifestEntry entry = FromProto(added);
     ListPart(entry);
+    KeepMergeInputs(*index_.FindPart(entry.part.id), edit);
     if (entry.level == 1) last_merger_ = entry.part.id.GetCreator();
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
   recent_edits_.push_back(edit);
   if (recent_edits_.size() > kRecentEditCount) recent_edits_.pop_front();
   return true;
+}
+
+// Lets the duplicate check continue while the output is being fetched. An edit may hold several
+// merges, whose other inputs only add rows that the shard has too.
+void ShardState::KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const {
+  if (output.stored || output.entry.level == 0) return;
+  std::vector<LivePart> inputs;
+  for (const proto::PartId& id : edit.removed()) {
+    const LivePart& input = *index_.FindPart(FromProto(id));
+    if (!input.stored) return;
+    inputs.push_back(input);
+  }
+  output.merge_inputs = std::move(inputs);
 }
 
 bool ShardState::IsSameHistory(const proto::ManifestUpdate& update, uint64_t entry_digest) const {
@@ -144,6 +158,7 @@ void ShardState::AttachStoredPart(LivePart& part) {
   if (stored.ok()) {
     part.stored = *std::move(stored);
     part.is_unavailable = false;
+    part.merge_inputs = std::vector<LivePart>();
   } else if (stored.status().code() == StatusCode::kDataLoss) {
     QuarantinePart(id, QuarantineReason::kCorrupt, std::string(GetMessage(stored.status())));
   }

@@ -110,6 +110,7 @@ class ShardState {
  private:
   void ApplySnapshot(const proto::ManifestSnapshot& snapshot);
   bool ApplyEdit(const proto::ShardEdit& edit);
+  void KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const;
   void ListPart(const ManifestEntry& entry);
   void RetirePart(PartId id);
   void AttachStoredPart(LivePart& part);

@@ -39,14 +39,19 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   const size_t byte_count = request.rows().size();
   CO_RETURN_IF_ERROR(CheckCapacity(byte_count));
   admitted_bytes_ += byte_count;
+  const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
   auto response = co_await WriteRows(std::move(*request.mutable_rows()));
+  admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
   co_return response;
 }
 
 Status Writer::CheckCapacity(size_t byte_count) const {
   const WriteOptions& options = context_.options.write;
-  if (admitted_bytes_ > 0 && admitted_bytes_ + byte_count > options.max_queued_bytes) {
+  const bool is_delayed = !admission_times_.empty() &&
+                          context_.GetTime() - admission_times_.front() > options.max_queue_delay;
+  const size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
+  if (admitted_bytes_ > 0 && admitted_bytes_ + byte_count > max_byte_count) {
     return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
                      state_.GetShardId(), admitted_bytes_);
   }

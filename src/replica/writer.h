@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "replica/group_committer.h"
 
 namespace waybill {
@@ -28,6 +30,7 @@ class Writer {
   DuplicateChecker checker_;
   GroupCommitter committer_;
   size_t admitted_bytes_ = 0;
+  std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.
   TaskScope tasks_;
 };
 

@@ -157,6 +157,23 @@ TEST_F(HealingTest, WriterThatCannotFetchAMergeOutputFailsNoWrite) {
   EXPECT_NE(GetWriterIndex(), index);
 }
 
+TEST_F(HealingTest, WriterChecksTheInputsOfAMergeOutputThatItLacks) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  ASSERT_EQ(WriteRow(1, 1), OkStatus());
+  const size_t index = GetWriterIndex();
+  GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
+  for (int step = 0; !ListParts(index).parts(0).is_missing(); ++step) {
+    ASSERT_LT(step, 100);
+    world_.RunFor(50ms);
+  }
+
+  const WriteResult result = world_.RunTask(GetRouter().WriteRows(MakeRow(1, 0) + MakeRow(1, 2)));
+  EXPECT_EQ(result.error, OkStatus());
+  EXPECT_EQ(result.inserted_count, 1);
+  EXPECT_EQ(result.duplicate_count, 1);
+  EXPECT_EQ(GetWriterIndex(), index);
+}
+
 TEST_F(HealingTest, SlowDisksOnAllReplicasStillAcceptWrites) {
   SavePart(1);
   for (size_t index = 0; index < 3; ++index) {
@@ -168,6 +185,27 @@ TEST_F(HealingTest, SlowDisksOnAllReplicasStillAcceptWrites) {
     status = world_.RunTask(GetRouter().WriteRows(rows)).error;
   }
   EXPECT_EQ(status, OkStatus());
+}
+
+TEST_F(HealingTest, DelayedWriterRefusesMoreWritesBeforeItsQueueIsFull) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  for (size_t index = 0; index < 3; ++index) {
+    GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
+  }
+  const WriteOptions& options = scenario_.node.replica.write;
+  const std::string description(options.max_delayed_bytes / 16, 'x');
+  std::vector<Task<std::optional<WriteResult>>> writes;
+  for (int64_t index = 0; index < 16; ++index) {
+    RowFields fields{.shipment_id = "large", .time_us = kSimulatedEpochUs + index};
+    fields.strings[0] = description;
+    fields.presence_mask = GetStringFieldBit(0);
+    std::string row;
+    AppendRow(fields, row);
+    writes.push_back(SimulatedCluster::CallRouter<WriteResult>(
+        GetNode(0), [row](Router& router) { return router.WriteRows(row); }));
+  }
+  world_.RunFor(2 * options.max_queue_delay);
+  EXPECT_EQ(WriteRow(1, 1).code(), StatusCode::kResourceExhausted);
 }
 
 TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt) {
