@@ -28,11 +28,18 @@ class RecordingClient:
         self.history = history
         self.urls_by_node = urls_by_node
         self.interned_events = {}
+        self.events_by_line = {}
         self.open_requests = {}  # The node name of each request in flight, by its connection.
 
     def intern_event(self, fields):
         event = Event.from_fields(fields)
         return self.interned_events.setdefault(event, event)
+
+    def parse_export_line(self, line):
+        """Parse each distinct line once, because a long history is exported many times."""
+        if line not in self.events_by_line:
+            self.events_by_line[line] = self.intern_event(json.loads(line))
+        return self.events_by_line[line]
 
     def send_request(self, node_name, target, body=None, headers=None, timeout_seconds=None):
         """Return an Exchange, and as much of the response body as arrived."""
@@ -146,6 +153,6 @@ class RecordingClient:
         status_code, payload = send_read_request("/v1/export")
         if status_code in (None, 200):
             *lines, remainder = payload.split(b"\n")
-            read.events = [self.intern_event(json.loads(line)) for line in lines]
+            read.events = list(map(self.parse_export_line, lines))
             read.is_complete = status_code == 200
             assert not (read.is_complete and remainder), f"incomplete last line: {remainder!r}"
