@@ -24,7 +24,7 @@ simulator. A second instrumented build of `src` would cost about 19 CPU-minutes.
 
 ## Results
 
-Each of the 18 targets ran for 2 to 8 minutes on one core, about 24 million inputs in all. None
+Each of the 18 targets ran for 2 to 8 minutes on one core, about 26 million inputs in all. None
 found a bug in the product. Line coverage of the corpora after the first three minutes:
 
 | files | lines covered |
