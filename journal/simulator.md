@@ -91,3 +91,61 @@ No seed has shown a safety violation in the production code.
 20,000 seeds took 44 core-minutes, for 32 simulated hours, 737 million scheduler events, 2.5 million
 commits and 580,000 faults. The profile is flat; `malloc` and `free` lead with about 18%. 400 seeds
 were clean under AddressSanitizer and UndefinedBehaviorSanitizer.
+
+## Healing: damage, the quarantine, operators and log loss
+
+The second version adds the faults that reconciliation must heal, and had to show that the seeds
+reach each recovery path. The choices below were reasoned, not measured against their alternatives.
+
+- **Counters from the wire, the log and the disks.** Counters in the production code would be test
+  hooks, and log messages change too often. The simulated network passes sent bytes to a decoder.
+- **One damaged node in a seed.** Deciding for each fault whether the cluster can afford it needs
+  to know which copies a node still uses, which caused the false alarms above. With one victim, any
+  damage is the promised loss of one replica. The checker excuses only the copies that were hit.
+- **A wrong directory or a duplicate runs on a second machine,** beside the real node. So a start
+  that should halt, and registers instead, supersedes the real node and is noticed.
+- **Scripted phases for promises with a deadline.** Under random faults almost any refusal is legal,
+  so "reads continue" or "writes resume" can be required only when nothing else is wrong.
+- **The `is_current` hole is closed on the wire.** A wrong answer needs a token read and a strong read
+  on one node, with a lagging coordinator. The false claim itself needs only the lag: each reply that
+  makes it is compared with the commits that preceded its request.
+
+Mutations, tried once for up to 400 seeds. The first three are permanent.
+
+| mutation | first failing seed | check |
+|---|---|---|
+| a coordinator always answers that it is current | 7 | `currency` |
+| a deletion instead of the quarantine | 1 | `quarantine` |
+| a recovery restores no quarantine entry | 6 | `read freshness` |
+| reads are served while a recovery restores | 6 | `read freshness` |
+| the cluster id is not checked at registration | 7 | `fatal error` |
+| the node id is not checked at registration | 10 | `fatal error` |
+| a purge of one entry removes all | 16 | `quarantine` |
+| no agreement among the replicas | 5 | `coordinator outage` |
+| no background scrub | 249 | `convergence` |
+| a verification reads no part | 259 | `verify` |
+| no margin for clock drift in the staleness bound | **missed** | |
+
+The last one needs a slow clock and a read within 9 ms of the bound, on a replica that was cut off
+within 9 ms of its last answer. So the drift fault shows that nothing else depends on equal rates; it
+does not prove that the margin is needed.
+
+### Production bugs
+
+1. **An interrupted segment replacement lost the segment's records** (3 of about 7,500 seeds). After
+   an I/O error, start-up moved a segment to the quarantine and then renamed a staged copy into its
+   place. An error or a crash in between left only the staged copy, which the next start discarded.
+   In one seed that was the last usable copy of a committed part. The next start now finishes the
+   replacement.
+2. **An unlisted part with an unreadable sector was retried for ever** (8 of about 2,500 seeds). A
+   recovery waits for those parts before it restores, so it would have waited too (read from the
+   code, not seen). The third failure now quarantines the part.
+3. **`TOPOLOGY.tmp` stayed after a crash** (1 of 1,500 seeds) until the topology next changed.
+
+### False alarms
+
+- A released segment record made a node look like a holder after its part file was destroyed, and
+  recycling the segment then looked like a deletion (20 of 1,500 seeds).
+- Three read errors in a row send an intact file to the quarantine. Fetches find it there, so it now
+  counts as a copy, but only on a disk that had I/O errors.
+- The disk model called a file not durable while an unsynced rename replaced it with equal bytes.

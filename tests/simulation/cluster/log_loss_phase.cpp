@@ -40,27 +40,27 @@ void EraseLog(SimulationRun& run) {
   }
 }
 
-// While no node reaches them, the coordinators append other records at the lost indexes.
-void ForkLog(SimulationRun& run, LogContents old_contents) {
-  const LogContents& contents = run.cluster.GetLogStore().GetContents();
-  const LogIndex lost_head_index = contents.head.index;
-  ReplaceLog(run, "log.forked", std::move(old_contents));
-  for (Server* server : run.cluster.GetCoordinators()) {
-    for (Server* node : run.cluster.GetNodes()) World::CutLink(server->process, node->process);
-  }
-  RestartCoordinators(run);
+Task<Status> AppendRecordsBeyond(SimulationRun& run, LogIndex index) {
   Runtime& runtime = run.cluster.GetClientRuntime();
   RpcClient rpc(runtime);
   CoordinatorClient coordinators(runtime, rpc, run.cluster.GetCoordinatorAddresses());
   proto::SyncRequest request;
   request.set_mode(proto::SYNC_MODE_IMMEDIATE);
-  const auto append_records = [&]() -> Task<Status> {
-    while (contents.head.index <= lost_head_index) {
-      CO_RETURN_IF_ERROR((co_await coordinators.Call(kSyncMethod, request)).status());
-    }
-    co_return OkStatus();
-  };
-  run.RequireSuccess("log loss", std::cref(append_records));
+  while (run.cluster.GetLogStore().GetContents().head.index <= index) {
+    CO_RETURN_IF_ERROR((co_await coordinators.Call(kSyncMethod, request)).status());
+  }
+  co_return OkStatus();
+}
+
+// While no node reaches them, the coordinators append other records at the lost indexes.
+void ForkLog(SimulationRun& run, LogContents old_contents) {
+  const LogIndex lost_head_index = run.cluster.GetLogStore().GetContents().head.index;
+  ReplaceLog(run, "log.forked", std::move(old_contents));
+  for (Server* server : run.cluster.GetCoordinators()) {
+    for (Server* node : run.cluster.GetNodes()) World::CutLink(server->process, node->process);
+  }
+  RestartCoordinators(run);
+  run.RequireSuccess("log loss", [&] { return AppendRecordsBeyond(run, lost_head_index); });
   run.world.HealAllLinks();
 }
 
