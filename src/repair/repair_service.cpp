@@ -108,7 +108,7 @@ StatusOr<std::shared_ptr<RepairService::SalvageJob>> RepairService::FindOrStartJ
                      "the node is already reading {} quarantine entries", kMaxRunningJobs);
   }
   if (jobs_.size() == kMaxRetainedJobs) jobs_.erase(std::ranges::find_if(jobs_, is_finished));
-  const auto job = jobs_.emplace_back(std::make_shared<SalvageJob>());
+  auto job = jobs_.emplace_back(std::make_shared<SalvageJob>());
   job->request = request;
   tasks_.Spawn(RunJob(job));
   return job;

@@ -181,7 +181,7 @@ std::shared_ptr<Scrubber::Verification> Scrubber::StartVerification(uint64_t job
         fmt::format("{} later verifications replaced this one", kMaxVerifications));
     verifications_.erase(evicted);
   }
-  const auto job = verifications_.emplace_back(std::make_shared<Verification>());
+  auto job = verifications_.emplace_back(std::make_shared<Verification>());
   job->job_id = job_id;
   // The parts that arrive later are verified by their transfer.
   for (const auto& [id, part] : state_.GetIndex().GetParts()) {
