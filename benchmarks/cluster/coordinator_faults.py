@@ -74,11 +74,12 @@ class CoordinatorHosts:
 def plan_steps(hosts: CoordinatorHosts, duration: float) -> list[Step]:
     """Divide duration into equal intervals, each with a fault and, after a third, its end."""
     cases: list[tuple[str, Callable[[], None], int, str, Callable[[], None]]] = []
-    for target, select in [
+    targets: list[tuple[str, Callable[[], None]]] = [
         ("the appender", hosts.select_appender),
         ("etcd's leader", hosts.select_leader),
         ("the appender and etcd's leader", hosts.select_host),
-    ]:
+    ]
+    for target, select in targets:
         cases += [
             (f"kill {target}", select, signal.SIGKILL, "restart", hosts.restart_targets),
             (f"pause {target}", select, signal.SIGSTOP, "resume", hosts.resume_targets),
