@@ -47,10 +47,11 @@ No run lost, doubled or altered an event, or returned a read below its consisten
 | 6 x 240 s | 673 | 666,378 | 53,810 | 69,499 | passed |
 | 8 x 150 s, after the fix, with total etcd loss | 416 | 697,904 | 56,835 | 66,271 | passed |
 | 8 x 240 s | 587 | 873,659 | 74,067 | 88,349 | passed |
+| 6 x 180 s | 471 | 656,561 | 54,402 | 70,875 | passed |
 
-The last two rows include 11 erasures and 12 rollbacks of all etcd members. The 32-core machine had a
-load average of 100 to 180 then, so their timings say little: in the last row, shards with a quorum
-served a median of 0.4 s after the faults were in place, and at worst after 3.2 s.
+The last three rows include 15 erasures and 20 rollbacks of all etcd members. The 32-core machine had
+a load average of 100 to 180 then, so their timings say little: shards with a quorum served a median
+of 0.4 s after the faults were in place, and at worst after 6.7 s, client timeouts included.
 
 ## Can it fail?
 
@@ -74,6 +75,6 @@ So a short random run does not replace the named scenarios.
   writes had gone through it. On a loaded machine `test_only_copy_lost` needed 66 s, because a
   background batch usually took the one part in flight. Delaying the writers by 0.5 s gave 18 s.
 - **A paused node absorbed the load.** All eight clients soon waited on it for their 6 s timeout. Each
-  node now gets two requests at a time, and the longest wait for service fell from 6.4 s to 3.2 s.
+  node now gets two requests at a time.
 - **`ss --processes` reads the descriptors of every process on the machine.** Some connection resets
   took over a minute. The tool now matches the socket inodes of the one process.
