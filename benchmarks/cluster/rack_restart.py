@@ -73,6 +73,10 @@ class RackRestart:
             Step(KILL_SECONDS + 1, "evict the page cache", lambda: self.evict_caches(names)),
             Step(start_seconds, "restart", lambda: self.restart_processes(names, other_names)),
         ]
+        if self.arguments.drop_caches:
+            # Freeing millions of inodes can take a minute, so the load starts afterwards.
+            while len(steps) > 1:
+                steps.pop(0).action()
         result = self.scenario.run_load(steps, names, [f"--timeout={self.arguments.duration}"])
         for event in refused_events:
             api.save_events([event])
@@ -120,8 +124,10 @@ def run_scenario() -> None:
         "--drop-caches",
         action="store_true",
         help="as root, drop the whole machine's page, inode and directory caches, instead of only "
-        "the file contents of the restarted nodes",
+        "the file contents of the restarted nodes; the kill then precedes the load",
     )
+    # An export takes a request for each of 8,000 hash slices. The final count covers every run.
+    parser.set_defaults(verify=False)
     arguments = parser.parse_args()
     if arguments.shards < 2:
         parser.error("--shards must be at least 2")

@@ -74,7 +74,7 @@ def create_parser(
     add_flag("--duration", type=int, default=duration_seconds, help="seconds of timed load")
     add_flag("--load-factor", type=float, default=1, help="multiple of the standard load")
     add_flag("--preload-seconds", type=float, default=preload_seconds, help="of the same load")
-    add_flag("--no-verify", action="store_true", help="skip the export that checks every event")
+    add_flag("--verify", action=argparse.BooleanOptionalAction, default=True, help="by an export")
     add_flag("--temp-dir", type=Path, default=tempfile.gettempdir(), help="parent of the data")
     add_flag("--log-dir", type=Path, help="directory that receives a copy of every log")
     return parser
@@ -140,7 +140,7 @@ class Scenario:
         urls = [node["http_url"] for name, node in nodes.items() if name not in excluded_nodes]
         return [
             *("bench", "--json", "--no-discover", f"--endpoint={','.join(urls)}"),
-            *([] if arguments.no_verify else ["--verify"]),
+            *(["--verify"] if arguments.verify else []),
             f"--events-per-second={round(STANDARD_EVENTS_PER_SECOND * scale)}",
             f"--lookups-per-second={round(STANDARD_LOOKUPS_PER_SECOND * scale)}",
             f"--preload={round(STANDARD_EVENTS_PER_SECOND * scale * arguments.preload_seconds)}",

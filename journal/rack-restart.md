@@ -1,0 +1,116 @@
+# Restarting a rack of nodes with 20,000 parts each
+
+The target: 40 nodes of a 40 x 3 cluster restart at once, under load and with cold caches, and are all
+ready within 15 s, with a number of coordinator requests that does not depend on the part count.
+
+All figures come from one 32-vCPU virtual machine that ran compilers and other clusters at the same
+time, with a load average of 30 to 260. Counts and CPU times are dependable. Latencies are upper
+bounds, and the 40-shard runs used a fraction of the standard load.
+
+## Getting 2.4 million parts
+
+Ordinary ingest with a tiny target part size would sync each file on three replicas. At about 6,000
+synced files a second that is over six minutes; this was estimated, not tried.
+`waybill_part_generator` instead encodes parts with the production writer, puts them into the stopped
+nodes' directories, and commits an insert and a merge for each day through the real coordinator. It
+took 20 s for 40 shards at a load average of 30.
+
+The shape matters more than the size. A replica's day is about 200 hash slices, so 20,000 parts are
+98 days and a lookup probes about 98 of them; 200 parts are one day. Each slice of a day has one
+part, which the merge policy leaves alone. Two replicas share files by hard links, and the restarted
+rack has its own.
+
+The scaled-down parts are kinder than real ones in one way: their indexes and filters all fit in the
+64 MiB cache. Those of 2.5 TB would not, and that case is not measured here.
+
+Deleting the files took longer than creating them. The file system is mounted with `discard`, so each
+unlink waited for the disk: over six minutes serially, and 160 s with a process for each directory.
+
+## What was slow
+
+Start-up itself was never the problem. The first run had all 40 nodes ready in 1.6 s, with file
+contents evicted but inodes cached. The trouble came after that.
+
+### Cold lookups
+
+A restarted replica got a third of the lookups at once, and each read 98 cold files in sequence.
+Hedging is limited to a tenth of the reads, so the rest queued. With 40 shards at a quarter of the
+load, lookup p99 was 2 to 5 s for most of the next 20 s, with 11,204 client retries, and the reads saturated the disk
+that the other replicas sync to: the one-second ack p99 went from about 80 ms to 300 to 700 ms.
+
+| option | outcome |
+|---|---|
+| Load every footer before reporting ready | Not built. Start-up would grow with the part count, and the shard would lack a replica for longer. |
+| Let gateways avoid slow replicas | Not built. Each of 120 gateways sees about five lookups a second for a shard, and would have to learn it separately. |
+| Let the replica decline, and warm up in the background | Built. |
+
+A replica declines a lookup that needs 16 or more unread files if the gateway has another replica to
+ask. It repeats such lookups in the background, one at a time and for a quarter of the time, so it
+loads the pages that are in demand and slows down on a busy disk. Once one takes at most 5 ms it
+admits them again. If all replicas are cold, the last one answers, at the cost of two more hops.
+
+Two shards at the standard load, one rack restarted, the builds alternating and differing only in
+this:
+
+| | lookup p99 of the run, ms | lookup p99 from 3 s after the start, range of one-second values | ack p99, ms |
+|---|---|---|---|
+| never declining | 24.3, 18.2, 17.2 | 8 to 27 | 60, 36, 33 |
+| declining | 13.3, 10.8, 11.9 | 7 to 18 | 108, 33, 35 |
+
+The p99 before the kill was 8 to 15 ms in these runs, so the restart no longer shows in it. With 40
+shards the retries fell from 11,204 to 34 and 206, although the machine was far busier; those runs
+also had the next change.
+
+### Updates that looked small
+
+The coordinator paces large manifest updates, but counted an edit as one entry. The first start after
+generation asked for 196 edits with 20,000 entries, 120 times at once. The appender missed its probes,
+and the coordinators took over from each other about 20 times in 10 s. An edit now counts as its added
+entries. Removed entries are not counted, because they would make an ordinary insert merge a paced
+update.
+
+### Retries of refused snapshots
+
+A node that was refused a snapshot asked the other two coordinators, which forwarded to the same
+appender, and began again after 20 to 60 ms. By the code, that is 75 requests a second for as long as
+the snapshots ahead of it take, which grows with the part count. It now asks one coordinator, at the
+heartbeat rate. Only the result was measured:
+
+| idle restart of a rack | most requests from a node | heartbeats that fit in the same time |
+|---|---|---|
+| 4 nodes, 2,000 parts, with journals | 17 | 17 |
+| 40 nodes, 20,000 parts, with journals | 19, 21 | 20, 22 |
+| 40 nodes, 20,000 parts, each needing a snapshot | 28 | 30 |
+
+### Event-loop stalls
+
+CPU time on a node's event loop with 20,000 parts, from `perf`:
+
+| work | when | time | change |
+|---|---|---|---|
+| Comparing the directory with the store | every minute | 16 ms | Names are parsed on a worker, and the comparison pauses every 512 files. The new steps were not timed. |
+| Building the part index | start-up, before serving | 17 ms | None. |
+| Copying the manifest for a journal rewrite | start-up, and when the edits outgrow the snapshot | 0.8 ms | None. |
+| Merge planning | ten times a second, on the merging replica | 20 ms in a minute | None. |
+
+### Coordinator restore
+
+Restoring 800,000 entries took 1.6 to 1.9 s of CPU time in a coordinator and 0.8 s in etcd, with a peak
+RSS of 280 MB. That was the worst case, a replay of the generator's records before a checkpoint round
+had completed; over a quarter of it was the set that assigns entries to checkpoint pages. Elapsed time
+was 2.3 to 6 s, and writes wait for it when all three coordinators restart. It was left as it is.
+
+## 20,000 parts against 200
+
+Two shards at the standard load, both clusters running at the same time, in two runs. The first
+seconds, in which the caches fill, are left out of the ranges of one-second p99 values.
+
+| parts | lookup p50, ms | lookup p99 | ack p50 | ack p99 | cores of six nodes | node RSS, MiB |
+|---|---|---|---|---|---|---|
+| 200 | 0.38, 0.49 | 3 to 24 | 12.4, 12.4 | 15 to 68 | 0.48, 0.62 | 37, 48 |
+| 20,000 | 0.55, 0.70 | 2 to 9 | 12.8, 13.3 | 14 to 39 | 0.73, 0.89 | 97, 104 |
+
+The p99 values differ by less than the noise. The cost is CPU time: cache misses in 98 filter probes
+and in pinning 98 parts, about 0.1 ms a lookup. At 30,000 lookups a second that would be 3 cores. A
+filter that covers a slice's old days together would remove it. The 4,096 cached descriptors did not
+show in the profile, because a lookup that the filters exclude needs no descriptor.
