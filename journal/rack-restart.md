@@ -7,6 +7,25 @@ All figures come from one 32-vCPU virtual machine that ran compilers and other c
 time, with a load average of 30 to 260. Counts and CPU times are dependable. Latencies are upper
 bounds, and the 40-shard runs used a fraction of the standard load.
 
+## Result
+
+Seconds until all 40 nodes were ready, in every run of `benchmarks/cluster/rack_restart.py`'s cases:
+
+| evicted | load factor | load average | one rack | with all coordinators | two replicas of 10 shards |
+|---|---|---|---|---|---|
+| the nodes' file contents, before the changes below | 0.25 | 30 to 60 | 1.6 | 5.8 | 1.7 |
+| the nodes' file contents | 0.25 | 150 to 200 | 4.1, 4.7 | 10.4, 10.4 | |
+| the whole machine's pages, inodes and directories | 0.1 | 120 to 220 | 3.5 | 14.9 | 4.1 |
+
+No answer was wrong. No request failed, except 16 in the first row's last case, which outlasted their
+35 s timeout: the script then kept the shards down for 15 s, and the cold lookups described below
+slowed the recovery. In that case the ten shards refused writes retryably and the others saved them.
+
+Not shown: the standard load, and acknowledgements that are unaffected by the rack's return. In the
+second row they stalled for 2 to 4 s around the start; in the run that was examined, etcd was starved
+of CPU time from just before it. Dropping the whole machine's caches also makes the running replicas
+and etcd cold, which stalled writes for 7 s in the last row's first case, starting before the restart.
+
 ## Getting 2.4 million parts
 
 Ordinary ingest with a tiny target part size would sync each file on three replicas. At about 6,000
@@ -35,8 +54,9 @@ contents evicted but inodes cached. The trouble came after that.
 
 A restarted replica got a third of the lookups at once, and each read 98 cold files in sequence.
 Hedging is limited to a tenth of the reads, so the rest queued. With 40 shards at a quarter of the
-load, lookup p99 was 2 to 5 s for most of the next 20 s, with 11,204 client retries, and the reads saturated the disk
-that the other replicas sync to: the one-second ack p99 went from about 80 ms to 300 to 700 ms.
+load, lookup p99 was 2 to 5 s for most of the next 20 s, with 11,204 client retries. The reads
+probably saturated the disk that the other replicas sync to: the one-second ack p99 went from about
+80 ms to between 300 and 700 ms.
 
 | option | outcome |
 |---|---|
@@ -98,7 +118,8 @@ CPU time on a node's event loop with 20,000 parts, from `perf`:
 Restoring 800,000 entries took 1.6 to 1.9 s of CPU time in a coordinator and 0.8 s in etcd, with a peak
 RSS of 280 MB. That was the worst case, a replay of the generator's records before a checkpoint round
 had completed; over a quarter of it was the set that assigns entries to checkpoint pages. Elapsed time
-was 2.3 to 6 s, and writes wait for it when all three coordinators restart. It was left as it is.
+was 2.3 to 6 s with etcd's files cached. Writes wait for it when all three coordinators restart, and
+it is the first thing to speed up if that case misses the target.
 
 ## 20,000 parts against 200
 
