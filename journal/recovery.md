@@ -16,7 +16,7 @@ Two designs were considered; only the second was built, so the comparison is rea
   that keeps the most rows.
 
 The price is a phase in which the manifest is incomplete. The topology lists the replicas that have
-yet to restore, and the shard refuses reads until the list is empty.
+yet to restore, and the shard refuses clients until the list is empty.
 
 ## An unfinished upload is a frozen log
 
@@ -65,8 +65,14 @@ which no local evidence can reveal; `recover` therefore uses all three replicas 
   restore never timed out. Replicas now report the rows that they restored.
 - The simulated power loss dropped the journal edits of the only witness, and the old log looked
   intact. No evidence is left in that case, so `--force` exists.
+- Shards first accepted writes during the restore. Nothing was lost or doubled, but the history
+  checker saw a resent event counted as `inserted`. Only the restore's own writes pass now; the times
+  below were taken before that change.
 - The grace period for witnesses ran while the coordinators were still starting, and `recover` called
   an old log intact. 2 of 3,190 simulated cases.
+
+With the read refusal removed, or with unexplained merge outputs deleted again, the matching simulated
+test failed on 12 of 12 seeds.
 
 ## Time
 

@@ -89,17 +89,18 @@ class StatusRenderer {
       if (IsReady(replicas[index]) && !is_full) ++ready_count;
     }
     const proto::ShardStatus& totals = shards_.FindMessage(shard.id());
-    return {{"id", shard.id()},
-            {"hash_range",
-             {{"first", FormatHex(shard.hash_range().first())},
-              {"last", FormatHex(shard.hash_range().last())}}},
-            {"part_count", totals.part_count()},
-            {"row_count", totals.row_count()},
-            {"bytes", totals.byte_count()},
-            {"writable", HasWriteQuorum(ready_count) && CanCommit(status_)},
-            {"restoring", std::move(restoring_nodes)},
-            {"writer", MakeOptionalText(processes_.FindMessage(totals.writer_node_id()).name())},
-            {"replicas", std::move(replicas)}};
+    return {
+        {"id", shard.id()},
+        {"hash_range",
+         {{"first", FormatHex(shard.hash_range().first())},
+          {"last", FormatHex(shard.hash_range().last())}}},
+        {"part_count", totals.part_count()},
+        {"row_count", totals.row_count()},
+        {"bytes", totals.byte_count()},
+        {"writable", HasWriteQuorum(ready_count) && CanCommit(status_) && restoring_nodes.empty()},
+        {"restoring", std::move(restoring_nodes)},
+        {"writer", MakeOptionalText(processes_.FindMessage(totals.writer_node_id()).name())},
+        {"replicas", std::move(replicas)}};
   }
 
   static bool IsReady(const Json& replica) { return replica.at("state") == "ready"; }

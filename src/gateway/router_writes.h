@@ -29,6 +29,8 @@ class WriteRouter {
   WriteRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology);
 
   Task<WriteResult> WriteRows(std::string rows);
+  // Sets WriteRequest::is_restore in all later requests.
+  void MarkAsRestoring() { request_.set_is_restore(true); }
 
  private:
   struct ShardWrite;

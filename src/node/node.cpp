@@ -73,6 +73,7 @@ class Node::Implementation {
         rpc_(runtime, options_.probe),
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
         router_(runtime, rpc_, coordinators_, topology_),
+        restore_writer_(runtime, rpc_, topology_),
         queries_(runtime, replicas_),
         repair_(replicas_, std::bind_front(&Router::WriteRows, &router_)),
         keeper_(runtime, options_.data_directory),
@@ -86,6 +87,7 @@ class Node::Implementation {
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
     survey_.AddMethods(server_);
+    restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
       gateway_.emplace(runtime_, router_, topology_, [this] { return IsReady(); });
@@ -171,7 +173,7 @@ class Node::Implementation {
         continue;
       }
       tasks_.Spawn(RestoreShardQuarantine(*context_, *shard, [this](std::string rows) {
-        return router_.WriteRows(std::move(rows));
+        return restore_writer_.WriteRows(std::move(rows));
       }));
     }
   }
@@ -237,6 +239,7 @@ class Node::Implementation {
   std::optional<NodeContext> context_;
   ReplicaSet replicas_;
   Router router_;
+  WriteRouter restore_writer_;
   QueryService queries_;
   RepairService repair_;
   TopologyKeeper keeper_;

@@ -35,10 +35,7 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up",
                         state_.GetShardId());
   }
-  if (state_.IsRestoring()) {
-    co_return MakeError(StatusCode::kUnavailable,
-                        "shard {} is restoring its events after a recovery", state_.GetShardId());
-  }
+  if (state_.IsRestoring()) co_return MakeRestoringError();
   const proto::Consistency consistency = options.consistency();
   const LogIndex token_index = options.token_index();
   const TimePoint arrival_time = context_.GetTime();
@@ -94,6 +91,11 @@ StatusOr<std::vector<VisiblePart>> Replica::SelectParts(HashRange hash_range,
     pinned_parts.push_back(part->Pin());
   }
   return pinned_parts;
+}
+
+Status Replica::MakeRestoringError() const {
+  return MakeError(StatusCode::kUnavailable, "shard {} is restoring its events after a recovery",
+                   state_.GetShardId());
 }
 
 proto::ListPartsResponse Replica::ListParts() const {

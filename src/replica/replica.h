@@ -26,6 +26,7 @@ class Replica {
     return writer_.HandleWrite(std::move(request));
   }
   proto::ListPartsResponse ListParts() const;
+  Status MakeRestoringError() const;
 
   // Answers a request from another replica of the shard.
   template <typename Response, typename Request>

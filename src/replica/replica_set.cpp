@@ -192,6 +192,10 @@ void ReplicaSet::ReportReadError(PartId id, const Status& error) {
 
 Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest request) {
   CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(FromProto(request.hash_range())));
+  // An acknowledged event that is not restored yet would be counted as new.
+  if (replica->GetState().IsRestoring() && !request.is_restore()) {
+    co_return replica->MakeRestoringError();
+  }
   co_return co_await replica->HandleWrite(std::move(request));
 }
 

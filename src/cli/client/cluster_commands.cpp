@@ -79,7 +79,7 @@ std::string FormatClusterStatus(const Json& status) {
     if (names.empty()) continue;
     text +=
         EscapeText(fmt::format(
-            "Shard {} answers no reads until {} have restored its events; see `waybill recover`.",
+            "Shard {} serves no requests until {} have restored its events; see `waybill recover`.",
             FormatCell(shard, "id"), fmt::join(names, ", "))) +
         '\n';
   }

@@ -241,10 +241,16 @@ TEST_P(RecoverTest, ReplicaLostDuringTheRestoreNeedsForce) {
   EXPECT_EQ(timeout.code(), StatusCode::kDeadlineExceeded);
   EXPECT_THAT(GetMessage(timeout), HasSubstr("on " + lost_node.GetName()));
   EXPECT_FALSE(CountEvents(lost_node, proto::CONSISTENCY_STALE).ok());
+  const auto request_write = [&](RpcClient& rpc, const std::string& address) {
+    proto::WriteRequest request;
+    *request.mutable_hash_range() = topology_.shards(0).hash_range();
+    return world_.RunTask(rpc.Call(kWriteMethod, {address}, request, 5s)).status();
+  };
   RpcClient rpc(world_.AddProcess("purger").GetRuntime());
   proto::PurgeQuarantineRequest purge;
   purge.set_is_all(true);
   const std::string address = MakeRecoverOptions().seed_addresses.front();
+  EXPECT_THAT(GetMessage(request_write(rpc, address)), HasSubstr("is restoring"));
   EXPECT_EQ(world_.RunTask(rpc.Call(kPurgeQuarantineMethod, {address}, purge, 5s)).status().code(),
             StatusCode::kFailedPrecondition);
 
