@@ -39,6 +39,10 @@ during a rejoin showed why: until it replays its own addition, a joining etcd li
 `--initial-cluster`, as a voter. The launcher counted two running voters, and waited for them to
 elect a leader. Such entries have a name and no client URLs, and no longer clear the learner flag.
 
+**`local up` failed once in about 180 cluster starts.** A learner joined before the first member had
+decided etcd's cluster version, and exited with "incompatible with current running cluster". The
+launcher now waits until a running member reports a version. The race was not reproduced on demand.
+
 No run lost, doubled or altered an event, or returned a read below its consistency level.
 
 | random runs | faults | stored events | writes | reads | result |

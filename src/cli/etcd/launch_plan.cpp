@@ -36,7 +36,8 @@ std::pair<uint64_t, uint64_t> GetLogPosition(const EtcdPeer& peer, const etcd::M
 }
 
 // A joining etcd fetches the member list from any one peer, and exits unless it is as expected.
-// It then asks each peer for its version, without a timeout.
+// It then asks each peer for its version, without a timeout, and exits if none has a cluster
+// version.
 LaunchPlan PlanJoin(const LaunchInput& input, const EtcdMembers& members, std::string_view reason) {
   for (const etcd::Member& member : members) {
     const EtcdPeer& peer = GetPeer(input, GetPeerUrl(member));
@@ -47,6 +48,15 @@ LaunchPlan PlanJoin(const LaunchInput& input, const EtcdMembers& members, std::s
       return MakePlan(LaunchAction::kWait, "{} has not applied the last membership change",
                       GetPeerUrl(member));
     }
+  }
+  size_t running_count = 0;
+  size_t undecided_count = 0;
+  for (const auto& [url, peer] : input.peers) {
+    running_count += peer.members ? 1 : 0;
+    undecided_count += peer.is_version_undecided ? 1 : 0;
+  }
+  if (undecided_count > 0 && undecided_count == running_count) {
+    return MakePlan(LaunchAction::kWait, "no running member has decided the etcd cluster version");
   }
   return {.action = LaunchAction::kJoin, .reason = std::string(reason), .members = members};
 }

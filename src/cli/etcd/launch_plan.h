@@ -18,7 +18,8 @@ namespace waybill {
 struct EtcdPeer {
   std::optional<etcd::DirectorySummary> directory;  // From a launcher that is waiting.
   std::optional<EtcdMembers> members;               // From a running etcd, as it has applied them.
-  bool has_timed_out = false;  // The peer is absent, but did not refuse the connection.
+  bool has_timed_out = false;         // The peer is absent, but did not refuse the connection.
+  bool is_version_undecided = false;  // A running etcd has not yet applied a cluster version.
 
   bool IsPresent() const { return directory || members; }
 };

@@ -45,6 +45,9 @@ Task<> ProbePeer(Runtime& runtime, std::string peer_url, Future<EtcdPeer> result
     body = co_await FetchFromPeer(runtime, peer_url, "/members");
     if (auto members = ParseMemberList(body.value_or("")); members.ok()) {
       peer.members = *std::move(members);
+      const StatusOr<std::string> version = co_await FetchFromPeer(runtime, peer_url, "/version");
+      peer.is_version_undecided =
+          !version.ok() || version->find("not_decided") != std::string::npos;
     }
   }
   peer.has_timed_out = absl::IsDeadlineExceeded(body.status());

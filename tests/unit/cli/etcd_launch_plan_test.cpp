@@ -245,6 +245,16 @@ TEST_F(LaunchPlanTest, RejoinContinuesFromEachStep) {
   EXPECT_EQ(PlanWithQuorum(1, members).action, kResume);
 }
 
+TEST_F(LaunchPlanTest, JoinWaitsForAPeerWithAClusterVersion) {
+  EtcdMembers members = MakeMembers({1, 2, 3}, 1);
+  members[0].clear_client_urls();
+  SetWithoutLog(1);
+  input_.peers[MakePeerUrl(2)] = {.members = members, .is_version_undecided = true};
+  EXPECT_EQ(PlanWithQuorum(1, members).action, kWait);
+  SetRunning(3, members);
+  EXPECT_EQ(PlanWithQuorum(1, members).action, kJoin);
+}
+
 TEST_F(LaunchPlanTest, MembershipIsLeftAloneDuringAReplacement) {
   SetWithoutLog(1);
   const LaunchPlan plan = PlanWithQuorum(1, MakeMembers({1, 2, 3, 4}));
