@@ -136,9 +136,13 @@ void QuarantineChecker::CheckStrayFiles(const Server& node, const FileMap& files
     }
     const auto id = ParseEntryId(file->first);
     if (!id || !state.entries.contains(std::string(*id))) return false;
-    const auto reason =
-        QuarantineReason(FindRecord(files, *id).value_or(proto::QuarantineRecord()).reason());
-    if (stray.reason.value_or(reason) != reason) {
+    const proto::QuarantineRecord record =
+        FindRecord(files, *id).value_or(proto::QuarantineRecord());
+    const auto reason = QuarantineReason(record.reason());
+    // A node cannot classify a file that it cannot read, and the entry must then say so.
+    const bool was_unreadable =
+        record.detail().find(SimulatedDisk::kIoErrorMessage) != std::string::npos;
+    if (stray.reason.value_or(reason) != reason && !was_unreadable) {
       verdict_.ReportSafetyViolation("quarantine", "{} quarantined {} as {}", node.GetName(),
                                      stray.path, GetQuarantineReasonName(reason));
     }
