@@ -149,5 +149,7 @@ does not prove that the margin is needed.
 - Three read errors in a row send an intact file to the quarantine. Fetches find it there, so it now
   counts as a copy, but only on a disk that had I/O errors.
 - The disk model called a file not durable while an unsynced rename replaced it with equal bytes.
-- A foreign part was quarantined as `unknown`, because an I/O error hid its footer (1 seed in 20,000).
+- A foreign part was quarantined as `unknown`, because an I/O error hid its footer (3 seeds in 20,000).
   Another reason is now accepted only if the entry's detail names that error.
+- A staged segment counted as a copy while its original still existed, although the next start
+  discards it then (1 seed in 20,000). It now counts only without the original.

@@ -73,13 +73,16 @@ std::optional<std::string> DecodePartRows(std::string_view bytes) {
 
 DurableParts FindDurableParts(const SimulatedDisk& disk) {
   DurableParts parts;
-  for (const auto& [path, bytes] : disk.GetDurableFiles()) {
+  const auto files = disk.GetDurableFiles();
+  for (const auto& [path, bytes] : files) {
     const SplitPath split_path(path);
     if (const auto id = split_path.ParsePartId()) parts.emplace(*id, bytes);
-    // A staged segment replaces an unreadable one, also after a crash.
-    const auto generation = split_path.directory_name == kStagingDirectoryName
-                                ? ParseSegmentFileName(split_path.file_name)
-                                : split_path.ParseSegmentGeneration();
+    // A start adopts a staged segment whose unreadable original has moved to the quarantine.
+    const bool is_replacement =
+        split_path.directory_name == kStagingDirectoryName &&
+        !files.contains(JoinPath(GetDataPath(kSegmentsDirectoryName), split_path.file_name));
+    const auto generation = is_replacement ? ParseSegmentFileName(split_path.file_name)
+                                           : split_path.ParseSegmentGeneration();
     if (!generation) continue;
     const auto records = ScanSegment(bytes, *generation);
     if (!records.ok()) continue;
