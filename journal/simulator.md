@@ -153,3 +153,9 @@ does not prove that the margin is needed.
   Another reason is now accepted only if the entry's detail names that error.
 - A staged segment counted as a copy while its original still existed, although the next start
   discards it then (1 seed in 20,000). It now counts only without the original.
+
+### Result
+
+At 342e90e, seeds 1 to 20,000 passed and reached every required counter, in 66 core-minutes of user
+time. The rarest recovery path, damage that only the scrub is left to find, was reached 218 times.
+The log was rebuilt 2,710 times, 1,381 of them with one node absent or emptied.
