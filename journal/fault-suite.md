@@ -4,7 +4,7 @@
 
 The first process-fault tests ran `waybill bench --verify` and counted events at the end. That load
 retries until it succeeds, so a retry can hide a lost write, and the tests had no network or disk
-faults. The suite was written from the promises, by an author who had not written the product.
+faults. The suite was written from the promises, independently of the product's code.
 
 ## The checker
 
