@@ -55,7 +55,7 @@ class QueryService {
   Runtime& runtime_;
   SnapshotProvider& snapshots_;
   JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
-  JobQueue scan_jobs_{Lane::kBackground, kMaxScanJobCount};
+  JobQueue scan_jobs_{Lane::kScan, kMaxScanJobCount};
   ColdLookupLimiter cold_lookups_;
   TaskScope tasks_;
 };

@@ -15,7 +15,8 @@ enum class Lane : uint8_t {
   kCompute,     // Parsing and encoding of large requests.
   kRead,        // Lookups and duplicate checks that miss the caches.
   kMetadata,    // Journals, deletions and directory operations.
-  kBackground,  // Merges, transfers, verification and scans, at a low CPU priority.
+  kScan,        // Counts and exports, at a low CPU priority.
+  kBackground,  // Merges, transfers and verification, at a low CPU priority.
 };
 
 class WorkerPool {

@@ -304,7 +304,7 @@ TEST_P(QueryModelTest, CountAndExportMatchTheModel) {
     request.set_after_row(*cursor);
     ASSERT_EQ(ReadWholeExport(request), Rows(cursor + 1, expected.end()));
   }
-  EXPECT_THAT(job_lanes_, testing::Each(Lane::kBackground));
+  EXPECT_THAT(job_lanes_, testing::Each(Lane::kScan));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, QueryModelTest, testing::Range(0, 30));
