@@ -159,3 +159,25 @@ does not prove that the margin is needed.
 At 342e90e, seeds 1 to 20,000 passed and reached every required counter, in 66 core-minutes of user
 time. The rarest recovery path, damage that only the scrub is left to find, was reached 218 times.
 The log was rebuilt 2,710 times, 1,381 of them with one node absent or emptied.
+
+## Narrower exemptions
+
+A review found that several exemptions outlived their cause, so a later loss could pass unnoticed.
+
+| exemption | why it exists | before | now |
+|---|---|---|---|
+| A damaged or destroyed copy | The fault, not the node, removed the copy. | For the whole run. | Until the node has a healthy copy of the part or of its merge outputs. |
+| A purged entry | The operator may delete a node's last copy. | Every purged part, for the whole run. | Only without a healthy copy, and until there is one. |
+| A relisted part | `recover` may list a part that all replicas but one have merged away. | One copy for the whole run. | Until it has two copies after the recovery. |
+| A quarantined copy | Read errors move an intact file there. | Any entry on a disk that had an I/O error. | Only an entry whose detail names one. |
+
+The check of acknowledged events now also runs after file damage, not only after a wipe. That is
+sound because a node with unhealed damage counts as a holder there too.
+
+"Any intact copy" cannot end an exemption: a released segment record looks intact, which caused two
+of the false alarms above. So the checker records which segments held a part before the damage, and
+ignores their records. The cost is that a node that does reuse such a record stays exempt until the
+part is spilled or merged.
+
+Seeds 1 to 9,000 passed, so the wider exemptions hid no production bug in them. No mutation was
+written that only the narrower checks catch.

@@ -165,8 +165,9 @@ void DamageInjector::DamageFiles(Server& node, const std::vector<std::string>& p
 
 void DamageInjector::DamageFile(Server& node, const std::string& path, std::string bytes,
                                 Damage damage) {
-  for (const PartId id : ListPartsInFile(path, bytes)) {
-    manifest_checker_.RecordDamage(node, id);
+  const std::vector<PartId> ids = ListPartsInFile(path, bytes);
+  manifest_checker_.RecordDamage(node, ids);
+  for (const PartId id : ids) {
     if (damage != Damage::kInversion || IsSegmentPath(path))
       replica_checker_.RecordLostCopy(node, id);
   }

@@ -1,7 +1,9 @@
 #include "simulation/cluster/disk_inspector.h"
 
+#include "manifest/manifest.h"
 #include "part/part_merger.h"
 #include "storage/layout.h"
+#include "storage/metadata_record.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
@@ -102,6 +104,52 @@ DurableParts FindQuarantinedParts(const SimulatedDisk& disk) {
     if (const auto id = ParsePartId(name.substr(0, name.rfind('-')))) parts.emplace(*id, bytes);
   }
   return parts;
+}
+
+DurableParts FindPartsQuarantinedByIoError(const SimulatedDisk& disk) {
+  DurableParts parts;
+  const auto files = disk.GetDurableFiles();
+  for (const auto& [path, bytes] : files) {
+    const SplitPath split_path(path);
+    if (split_path.directory_name != kQuarantineDirectoryName) continue;
+    const auto entry_id = RemoveSuffix(split_path.file_name, ".data");
+    if (!entry_id) continue;
+    const auto record = FindQuarantineRecord(files, *entry_id);
+    if (record && NamesIoError(*record)) parts.emplace(FromProto(record->part_id()), bytes);
+  }
+  return parts;
+}
+
+std::optional<proto::QuarantineRecord> FindQuarantineRecord(
+    const std::map<std::string, std::string_view>& files, std::string_view entry_id) {
+  const auto file =
+      files.find(JoinPath(GetDataPath(kQuarantineDirectoryName), entry_id) + ".record");
+  if (file == files.end()) return std::nullopt;
+  ByteReader reader(file->second);
+  proto::QuarantineRecord record;
+  if (!ReadMetadataRecord(MetadataMagic::kQuarantine, reader, record).ok()) return std::nullopt;
+  return record;
+}
+
+bool NamesIoError(const proto::QuarantineRecord& record) {
+  return record.detail().find(SimulatedDisk::kIoErrorMessage) != std::string::npos;
+}
+
+std::multimap<PartId, PartCopy> FindReadableCopies(const SimulatedDisk& disk) {
+  std::multimap<PartId, PartCopy> copies;
+  for (const auto& [path, bytes] : disk.GetDurableFiles()) {
+    if (disk.HasUnreadableByte(path)) continue;
+    const SplitPath split_path(path);
+    if (const auto id = split_path.ParsePartId()) copies.emplace(*id, PartCopy{path, bytes});
+    const auto generation = split_path.ParseSegmentGeneration();
+    if (!generation) continue;
+    const auto records = ScanSegment(bytes, *generation);
+    if (!records.ok()) continue;
+    for (const SegmentRecord& record : *records) {
+      if (record.is_intact) copies.emplace(record.part_id, PartCopy{path, record.payload});
+    }
+  }
+  return copies;
 }
 
 StoredFiles ListStoredFiles(const SimulatedDisk& disk) {

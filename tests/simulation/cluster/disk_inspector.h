@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "proto/storage.pb.h"
 #include "simulation/world/simulated_disk.h"
 
 namespace waybill {
@@ -28,6 +29,20 @@ using DurableParts = std::multimap<PartId, std::string_view>;
 DurableParts FindDurableParts(const SimulatedDisk& disk);
 // The durable quarantine files whose name starts with a part id.
 DurableParts FindQuarantinedParts(const SimulatedDisk& disk);
+// The subset of FindQuarantinedParts whose entry's detail names an I/O error.
+DurableParts FindPartsQuarantinedByIoError(const SimulatedDisk& disk);
+// files is a result of GetDurableFiles. Empty unless the entry has a valid record.
+std::optional<proto::QuarantineRecord> FindQuarantineRecord(
+    const std::map<std::string, std::string_view>& files, std::string_view entry_id);
+bool NamesIoError(const proto::QuarantineRecord& record);
+
+struct PartCopy {
+  std::string path;  // Of a part file or a segment.
+  std::string_view bytes;
+};
+
+// The readable, durable part files and intact segment records, with their paths.
+std::multimap<PartId, PartCopy> FindReadableCopies(const SimulatedDisk& disk);
 
 struct StoredFiles {
   std::vector<PartId> part_ids;

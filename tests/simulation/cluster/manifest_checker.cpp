@@ -66,25 +66,32 @@ bool ManifestChecker::HasReplicaOn(const Server& node) const {
 }
 
 void ManifestChecker::CheckLivePartsAreDurable() {
+  MarkHealedCopies();
   for (const auto& [shard_id, shard] : shards_) {
     const DurablePartsByReplica disks = ReadDisks(shard);
-    for (const auto& [id, part] : shard.live_parts) CheckPartIsDurable(*part, disks);
+    for (const auto& [id, part] : shard.live_parts) {
+      CheckPartIsDurable(*part, disks);
+      if (!part->is_relisted || IsRecovering()) continue;
+      const size_t copy_count = std::ranges::count_if(
+          disks, [&](const auto& disk) { return HasCopy(disk.second, *part); });
+      if (copy_count >= kRequiredCopyCount) parts_.at(id).is_relisted = false;
+    }
   }
 }
 
 void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration start_time) {
   const bool overlaps_wipe = std::ranges::any_of(
       last_wipes_, [&](const auto& wipe) { return wipe.second.time >= start_time; });
-  if (last_wipes_.empty() || overlaps_wipe) return;
+  if ((last_wipes_.empty() && damaged_copies_.empty()) || overlaps_wipe) return;
   std::map<ShardId, DurablePartsByReplica> disks_by_shard;
   for (const ModelEvent* event : events) {
     const ShardState& shard = GetShardForHash(event->GetRow().GetHash());
     DurablePartsByReplica& disks = disks_by_shard[shard.id];
     if (disks.empty()) disks = ReadDisks(shard);
     const size_t copy_count = std::ranges::count_if(disks, [&](const auto& disk) {
-      const auto was_damaged = [&](PartId id) { return WasDamaged(*disk.first, id); };
+      const auto is_damaged = [&](PartId id) { return HasUnhealedDamage(*disk.first, id); };
       return HasEvent(disk.second, *event) || disk.first->has_duplicate ||
-             std::ranges::any_of(event->part_ids, was_damaged);
+             std::ranges::any_of(event->part_ids, is_damaged);
     });
     if (copy_count < kRequiredCopyCount) {
       verdict_.ReportSafetyViolation("durability", "{} was acknowledged with {} durable copies",
@@ -128,10 +135,43 @@ void ManifestChecker::RecordDiskWipe(const Server& node) {
   last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered};
 }
 
+void ManifestChecker::RecordDamage(const Server& node, const std::vector<PartId>& ids) {
+  for (const PartId id : ids) damaged_copies_[{node.GetName(), id}].is_healed = false;
+  for (const auto& [id, copy] : FindReadableCopies(node.process.GetDisk())) {
+    if (!IsSegmentPath(copy.path) || std::ranges::count(ids, id) == 0) continue;
+    damaged_copies_.at({node.GetName(), id}).stale_segment_paths.insert(copy.path);
+  }
+}
+
+std::set<PartId> ManifestChecker::FilterHealthyParts(const Server& node,
+                                                     std::set<PartId> ids) const {
+  if (ids.empty()) return ids;
+  std::set<PartId> stored_ids;
+  for (const auto& [id, copy] : FindReadableCopies(node.process.GetDisk())) {
+    const CommittedPart* const part = FindCommittedPart(id);
+    if (part == nullptr || copy.bytes != part->bytes) continue;
+    const auto damage = damaged_copies_.find({node.GetName(), id});
+    const bool is_stale =
+        damage != damaged_copies_.end() && damage->second.stale_segment_paths.contains(copy.path);
+    // The segment record of a retired part may be a released one, too.
+    if (!IsSegmentPath(copy.path) || (IsLivePart(id) && !is_stale)) stored_ids.insert(id);
+  }
+  std::erase_if(ids, [&](PartId id) {
+    if (stored_ids.contains(id)) return false;
+    const CommittedPart* const part = FindCommittedPart(id);
+    if (part == nullptr || IsLivePart(id)) return true;
+    return std::ranges::any_of(part->visible_events, [&](const ModelEvent* event) {
+      return std::none_of(std::ranges::find(event->part_ids, id), event->part_ids.end(),
+                          [&](PartId output_id) { return stored_ids.contains(output_id); });
+    });
+  });
+  return ids;
+}
+
 bool ManifestChecker::HasDamagedLivePart(const Server& node) const {
   const DurableParts durable_parts = FindDurableParts(node.process.GetDisk());
   return std::ranges::any_of(damaged_copies_, [&](const auto& damaged_copy) {
-    const auto& [name, id] = damaged_copy;
+    const auto& [name, id] = damaged_copy.first;
     if (name != node.GetName() || !IsLivePart(id)) return false;
     const auto is_damaged = [&](const auto& copy) {
       return copy.second != parts_.at(copy.first).bytes;
@@ -375,7 +415,7 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part,
     const auto wipe = last_wipes_.find(server->GetName());
     if (HasCopy(durable_parts, part)) {
       holders.push_back(server->GetName());
-    } else if (server->has_duplicate || WasDamaged(*server, part.entry.part.id) ||
+    } else if (server->has_duplicate || HasUnhealedDamage(*server, part.entry.part.id) ||
                (wipe != last_wipes_.end() && part.version <= wipe->second.last_excused_version)) {
       ++wiped_count;
     }
@@ -385,6 +425,23 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part,
     verdict_.ReportSafetyViolation("durability", "part {} of version {:#x} is durable only on [{}]",
                                    part.entry.part.id, part.version, fmt::join(holders, " "));
   }
+}
+
+void ManifestChecker::MarkHealedCopies() {
+  std::map<std::string, std::set<PartId>> ids_by_node_name;
+  for (const auto& [key, copy] : damaged_copies_) {
+    if (!copy.is_healed) ids_by_node_name[key.first].insert(key.second);
+  }
+  for (const auto& [name, ids] : ids_by_node_name) {
+    for (const PartId id : FilterHealthyParts(cluster_.GetNode(name), ids)) {
+      damaged_copies_.at({name, id}).is_healed = true;
+    }
+  }
+}
+
+bool ManifestChecker::HasUnhealedDamage(const Server& node, PartId id) const {
+  const auto damage = damaged_copies_.find({node.GetName(), id});
+  return damage != damaged_copies_.end() && !damage->second.is_healed;
 }
 
 bool ManifestChecker::HasEvent(const DurableParts& parts, const ModelEvent& event) const {
@@ -398,7 +455,7 @@ ManifestChecker::DurablePartsByReplica ManifestChecker::ReadDisks(const ShardSta
     const SimulatedDisk& disk = replica->process.GetDisk();
     disks.emplace_back(replica, FindDurableParts(disk));
     // Repeated read errors move an intact copy to the quarantine, where fetches still find it.
-    if (disk.GetIoErrorCount() > 0) disks.back().second.merge(FindQuarantinedParts(disk));
+    if (disk.GetIoErrorCount() > 0) disks.back().second.merge(FindPartsQuarantinedByIoError(disk));
   }
   return disks;
 }

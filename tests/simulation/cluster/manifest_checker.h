@@ -20,6 +20,7 @@ class ManifestChecker {
     std::string bytes;
     EventList visible_events;
     // A recovery has listed it again, perhaps when only one replica had not merged it away.
+    // Cleared once two replicas hold it after the recovery.
     bool is_relisted = false;
   };
 
@@ -53,7 +54,7 @@ class ManifestChecker {
   // Checks that each live part would survive a power loss on two replicas.
   void CheckLivePartsAreDurable();
   // Checks that two replicas durably hold each of events, which a write that began at start_time
-  // has just acknowledged. It can differ from the check above only after a wipe.
+  // has just acknowledged. It can differ from the check above only after a wipe or damage.
   void CheckEventsAreDurable(const EventList& events, Duration start_time);
   // The replicas of the shard of event that have no durable copy of it.
   std::vector<Server*> ListReplicasWithout(const ModelEvent& event) const;
@@ -62,8 +63,12 @@ class ManifestChecker {
   bool CanWipeDisk(const Server& node);
   // A rollback to older contents counts as a wipe.
   void RecordDiskWipe(const Server& node);
-  // From now on, node counts as a holder of the part, because a fault destroyed its copy.
-  void RecordDamage(const Server& node, PartId id) { damaged_copies_.emplace(node.GetName(), id); }
+  // A fault is about to damage node's copies of ids. Until it has a healthy copy of such a part
+  // again, node counts as its holder.
+  void RecordDamage(const Server& node, const std::vector<PartId>& ids);
+  // The subset of ids of which node has a healthy copy: an intact, readable and durable one outside
+  // the quarantine. For a retired part, healthy copies of its merge outputs suffice.
+  std::set<PartId> FilterHealthyParts(const Server& node, std::set<PartId> ids) const;
   // Names the one part that may have no copy, because the simulator has removed them all.
   void SetWithheldPart(PartId id) { withheld_part_ = id; }
   // Whether node has yet to replace a copy that a fault destroyed.
@@ -86,6 +91,12 @@ class ManifestChecker {
     LogIndex last_excused_version;
     bool has_recovered = false;
   };
+  struct DamagedCopy {
+    // The segments that held the part before the damage. Their records may be released ones, which
+    // the node no longer uses, so they are not healthy copies.
+    std::set<std::string> stale_segment_paths;
+    bool is_healed = false;
+  };
   using DurablePartsByReplica = std::vector<std::pair<const Server*, DurableParts>>;
 
   void ApplyRecord(const LogAppend& append);
@@ -98,6 +109,8 @@ class ManifestChecker {
   const CommittedPart* LoadPart(const ShardState& shard, const ManifestEntry& entry,
                                 LogIndex version, const DurablePartsByReplica& disks);
   void CheckPartIsDurable(const CommittedPart& part, const DurablePartsByReplica& disks);
+  void MarkHealedCopies();
+  bool HasUnhealedDamage(const Server& node, PartId id) const;
   bool HasEvent(const DurableParts& parts, const ModelEvent& event) const;
   static DurablePartsByReplica ReadDisks(const ShardState& shard);
 
@@ -109,7 +122,7 @@ class ManifestChecker {
   std::map<ShardId, ShardState> shards_;
   std::map<PartId, CommittedPart> parts_;       // Live or not.
   std::map<std::string, DiskWipe> last_wipes_;  // By node name.
-  std::set<std::pair<std::string, PartId>> damaged_copies_;
+  std::map<std::pair<std::string, PartId>, DamagedCopy> damaged_copies_;
   PartId withheld_part_;
   bool is_log_lost_ = false;
   std::set<ReplicaId> restoring_replica_ids_;

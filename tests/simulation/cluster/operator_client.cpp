@@ -65,7 +65,7 @@ Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id) {
   for (auto& [id, entry] : quarantine_checker_.GetEntries(node)) {
     if (!entry_id.empty() && id != entry_id) continue;
     entry.may_be_purged = true;
-    replica_checker_.RecordLostCopy(node, entry.part_id);
+    replica_checker_.RecordPurge(node, entry.part_id);
   }
   proto::PurgeQuarantineRequest request;
   entry_id.empty() ? request.set_is_all(true) : request.set_entry_id(entry_id);

@@ -1,14 +1,11 @@
 #include "simulation/cluster/quarantine_checker.h"
 
-#include "proto/storage.pb.h"
 #include "storage/layout.h"
-#include "storage/metadata_record.h"
 
 namespace waybill {
 namespace {
 
 constexpr std::string_view kDataSuffix = ".data";
-constexpr std::string_view kRecordSuffix = ".record";
 
 std::string GetEntryPath(std::string_view entry_id, std::string_view suffix) {
   return JoinPath(GetDataPath(kQuarantineDirectoryName), entry_id).append(suffix);
@@ -18,16 +15,6 @@ std::optional<std::string_view> ParseEntryId(std::string_view path) {
   static const std::string kPrefix = GetEntryPath("", "");
   if (!path.starts_with(kPrefix)) return std::nullopt;
   return RemoveSuffix(path.substr(kPrefix.size()), kDataSuffix);
-}
-
-std::optional<proto::QuarantineRecord> FindRecord(
-    const std::map<std::string, std::string_view>& files, std::string_view entry_id) {
-  const auto file = files.find(GetEntryPath(entry_id, kRecordSuffix));
-  if (file == files.end()) return std::nullopt;
-  ByteReader reader(file->second);
-  proto::QuarantineRecord record;
-  if (!ReadMetadataRecord(MetadataMagic::kQuarantine, reader, record).ok()) return std::nullopt;
-  return record;
 }
 
 }  // namespace
@@ -84,7 +71,7 @@ void QuarantineChecker::CheckKnownEntries(const Server& node, const FileMap& fil
     } else if (file == files.end() || file->second != entry.bytes) {
       verdict_.ReportSafetyViolation("quarantine", "{} {} entry {}", node.GetName(),
                                      file == files.end() ? "lost" : "changed", id);
-    } else if (!entry.may_be_purged && !FindRecord(files, id)) {
+    } else if (!entry.may_be_purged && !FindQuarantineRecord(files, id)) {
       verdict_.ReportSafetyViolation("quarantine", "{} lost the reason of entry {}", node.GetName(),
                                      id);
     }
@@ -98,7 +85,7 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
     const auto id = ParseEntryId(path);
     if (!id || entries.contains(std::string(*id)) || !node.process.GetDisk().HasSyncedEntry(path))
       continue;
-    const auto record = FindRecord(files, *id);
+    const auto record = FindQuarantineRecord(files, *id);
     if (!record) {
       verdict_.ReportSafetyViolation("quarantine", "entry {} of {} has no reason", *id,
                                      node.GetName());
@@ -137,12 +124,10 @@ void QuarantineChecker::CheckStrayFiles(const Server& node, const FileMap& files
     const auto id = ParseEntryId(file->first);
     if (!id || !state.entries.contains(std::string(*id))) return false;
     const proto::QuarantineRecord record =
-        FindRecord(files, *id).value_or(proto::QuarantineRecord());
+        FindQuarantineRecord(files, *id).value_or(proto::QuarantineRecord());
     const auto reason = QuarantineReason(record.reason());
     // A node cannot classify a file that it cannot read, and the entry must then say so.
-    const bool was_unreadable =
-        record.detail().find(SimulatedDisk::kIoErrorMessage) != std::string::npos;
-    if (stray.reason.value_or(reason) != reason && !was_unreadable) {
+    if (stray.reason.value_or(reason) != reason && !NamesIoError(record)) {
       verdict_.ReportSafetyViolation("quarantine", "{} quarantined {} as {}", node.GetName(),
                                      stray.path, GetQuarantineReasonName(reason));
     }

@@ -10,10 +10,10 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
     Observation current{disk.GetRestoreCount(), FindHeldEvents(parts)};
     Observation& previous = previous_observations_[node->GetName()];
     if (previous.restore_count != current.restore_count) previous.is_held.clear();
+    std::set<PartId>& lost_parts = lost_parts_[node->GetName()];
     for (size_t index = 0; index < previous.is_held.size(); ++index) {
       if (!previous.is_held[index] || current.is_held[index]) continue;
       const ModelEvent& event = model_.GetEvents()[index];
-      const std::set<PartId>& lost_parts = lost_parts_[node->GetName()];
       if (std::ranges::any_of(event.part_ids, [&](PartId id) { return lost_parts.contains(id); }))
         continue;
       verdict_.ReportSafetyViolation("deletion", "{} deleted its last copy of {}, in parts [{}]",
@@ -21,7 +21,14 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
                                      fmt::join(event.part_ids, " "));
     }
     previous = std::move(current);
+    for (const PartId id : manifest_checker_.FilterHealthyParts(*node, lost_parts)) {
+      lost_parts.erase(id);
+    }
   }
+}
+
+void ReplicaChecker::RecordPurge(const Server& node, PartId id) {
+  if (manifest_checker_.FilterHealthyParts(node, {id}).empty()) RecordLostCopy(node, id);
 }
 
 void ReplicaChecker::CheckNodeIsComplete(const Server& node) {

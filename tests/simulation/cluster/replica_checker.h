@@ -14,8 +14,11 @@ class ReplicaChecker {
   // Reconciliation destroys no data: each event that a disk held at the previous call is still on
   // it, perhaps in another part or in quarantine, unless that disk was replaced meanwhile.
   void CheckNoEventIsDeleted();
-  // A fault or a purge destroys node's copy of the part, so node may lack its events.
+  // A fault destroys node's copy of the part, so node may lack its events until it has a healthy
+  // copy again.
   void RecordLostCopy(const Server& node, PartId id) { lost_parts_[node.GetName()].insert(id); }
+  // Calls RecordLostCopy, unless node has a healthy copy of the part besides the purged one.
+  void RecordPurge(const Server& node, PartId id);
   // Checks that node holds every committed event of its shards.
   void CheckNodeIsComplete(const Server& node);
 
