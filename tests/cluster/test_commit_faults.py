@@ -180,7 +180,7 @@ def test_merge_of_uncommitted_part(cluster):
             cluster.start_processes(third_name)
             wait_until(cluster.get_api(third_name).is_ready, f"the readiness of {third_name}")
             part_ids = list_part_ids(cluster, 0)
-            for _ in range(2):  # Together they outlast the delay of an insert merge.
+            for _ in range(3):  # Together they outlast the delay of an insert merge.
                 post_refused_events(load, third_name)
                 load.wait_for_service([1])
             assert list_part_ids(cluster, 0) == part_ids
