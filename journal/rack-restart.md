@@ -135,3 +135,18 @@ The p99 values differ by less than the noise. The cost is CPU time: cache misses
 and in pinning 98 parts, about 0.1 ms a lookup. At 30,000 lookups a second that would be 3 cores. A
 filter that covers a slice's old days together would remove it. The 4,096 cached descriptors did not
 show in the profile, because a lookup that the filters exclude needs no descriptor.
+
+## At the standard load, without other work on the machine
+
+One run of `258798a`; `docs/performance.md` has the table. All nodes were ready after 2.1 s, 8.4 s
+with the coordinators, and 1.8 s with two replicas of ten shards. Two things remain:
+
+- Acknowledgements waited up to 1.4 s in the two seconds in which the rack started, against 0.1 s
+  before. No write was refused. The 40 starting nodes share the CPUs and the disk of the other 80
+  here, and I did not separate that from a cause in the protocol.
+- etcd's memory grew from 427 to 914 MiB over four runs and then stayed there. My guess is the raft
+  entries that it keeps for slow followers, which carry checkpoint pages.
+
+A run on an oversubscribed host, whose virtual CPUs waited 2,537 s in 321 s, could not carry the load:
+the rack was ready in 3.1 s, but latency grew to 17 s, and the case with the coordinators did not
+finish within its 25 s of load.

@@ -93,3 +93,19 @@ retryable refusals, a longest wait of 5.3 s and no failure.
 Skipping the file would hide its readable records, and writing zeros over the bad block would destroy
 data if the error was transient. The node quarantines the original, and continues with a copy of the
 readable blocks.
+
+## Latency while healing, on a quieter machine
+
+Three runs of `repair.py` at 4 x 3. Each cell is the worst 10-second ack p99 and the longest wait, in
+milliseconds. The bounds are twice the steady p99, and 250 ms.
+
+| run | steady | merged away | missing | corrupt |
+|---|---|---|---|---|
+| idle machine | not captured | not captured | 11, 17 | 12, 29 |
+| beside `coordinator_faults.py` on the same disk | 20, 29 | 34, 58 | 23, 36 | **174**, 202 |
+| beside a build and the simulator | 24, 26 | 24, 43 | 25, 32 | 38, 77 |
+
+The second run missed the p99 bound. Its one slow second came 22 s after the replica had healed, at
+about the time when the other scenario ended and deleted its data; until then no second was above
+24 ms. The third run checked that explanation by leaving out the other cluster. It supports it, but
+does not prove it.
