@@ -147,6 +147,9 @@ with the coordinators, and 1.8 s with two replicas of ten shards. Two things rem
 - etcd's memory grew from 427 to 914 MiB over four runs and then stayed there. My guess is the raft
   entries that it keeps for slow followers, which carry checkpoint pages.
 
+With `--drop-caches` on another machine of the same kind the times were 4.0, 13.8 and 2.6 s, again with
+no failed request. The case with the coordinators has only 1.2 s to spare.
+
 A run on an oversubscribed host, whose virtual CPUs waited 2,537 s in 321 s, could not carry the load:
 the rack was ready in 3.1 s, but latency grew to 17 s, and the case with the coordinators did not
 finish within its 25 s of load.
