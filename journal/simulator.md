@@ -179,5 +179,5 @@ of the false alarms above. So the checker records which segments held a part bef
 ignores their records. The cost is that a node that does reuse such a record stays exempt until the
 part is spilled or merged.
 
-Seeds 1 to 9,000 passed, so the wider exemptions hid no production bug in them. No mutation was
+Seeds 1 to 20,000 passed, so the wider exemptions hid no production bug in them. No mutation was
 written that only the narrower checks catch.
