@@ -45,6 +45,11 @@ Status AddContext(const Status& status, std::string_view context);
 
 bool IsRetryable(const Status& status);
 
+// A kUnavailable that says that the node has no replica for the request's hashes, or is about to
+// have none. The caller's topology, or the node's, is outdated.
+Status MakeMisroutedError(std::string_view detail);
+bool IsMisrouted(const Status& status);
+
 inline Status MakeWouldBlockError() { return absl::CancelledError(); }
 inline bool IsWouldBlock(const Status& status) { return status.code() == StatusCode::kCancelled; }
 

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "manifest/log_record.h"
+
 namespace waybill {
 
 ManifestEntry FromProto(const proto::ManifestEntry& entry) {
@@ -44,6 +46,22 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
 }
 
 Manifest::Manifest(const proto::ManifestSnapshot& snapshot) { MergeSnapshot(snapshot); }
+
+Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
+                                 const proto::Shard& shard) {
+  Manifest successor;
+  successor.version_ = successor.head_version_ = shard.creation_version();
+  successor.head_ = MakeInitialHead(shard.creation_version(), shard.id());
+  const HashRange hash_range = FromProto(shard.hash_range());
+  for (const Manifest* predecessor : predecessors) {
+    for (auto [id, entry] : predecessor->entries_) {
+      if (!entry.visible_range.Overlaps(hash_range)) continue;
+      entry.visible_range = entry.visible_range.Intersect(hash_range);
+      successor.entries_.emplace_hint(successor.entries_.end(), id, entry);
+    }
+  }
+  return successor;
+}
 
 void Manifest::MergeSnapshot(const proto::ManifestSnapshot& snapshot) {
   for (const proto::ManifestEntry& entry : snapshot.entries()) {

@@ -2,9 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include <span>
+
 #include "common/status.h"
 #include "manifest/proto_conversion.h"
 #include "part/part_info.h"
+#include "proto/topology.pb.h"
 
 namespace waybill {
 
@@ -15,8 +18,13 @@ struct ManifestEntry {
   uint32_t level = 0;
   VersionRange insert_versions{0, 0};
 
+  bool IsWhollyVisible() const { return visible_range == part.hash_range; }
+
   bool operator==(const ManifestEntry&) const = default;
 };
+
+// The entry of a new part, all of whose rows are visible.
+inline ManifestEntry MakeEntry(const PartInfo& part) { return {part, part.hash_range}; }
 
 ManifestEntry FromProto(const proto::ManifestEntry& entry);
 void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output);
@@ -29,6 +37,11 @@ class Manifest {
   // Version 0: nothing is known about the shard.
   Manifest() = default;
   explicit Manifest(const proto::ManifestSnapshot& snapshot);
+
+  // The first version of shard, from the final versions of its predecessors: the entries that are
+  // visible within its range, narrowed to that range, and a new head.
+  static Manifest MakeSuccessor(std::span<const Manifest* const> predecessors,
+                                const proto::Shard& shard);
 
   // Changes nothing and fails unless edit follows this version and its removed parts are live.
   Status ApplyEdit(const proto::ShardEdit& edit);

@@ -40,6 +40,10 @@ class Topology {
 // Null if shard has no replica on the node.
 const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id);
 
+inline bool IsActive(const proto::ReplicaAssignment& replica) {
+  return replica.state() == proto::REPLICA_STATE_ACTIVE;
+}
+
 bool IsRestoringReplica(const proto::Shard& shard, ReplicaId replica_id);
 // Whether a recovery is waiting for a replica of any shard.
 bool HasRestoringReplicas(const proto::Topology& topology);

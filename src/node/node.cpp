@@ -54,6 +54,7 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
     replica.set_cluster_id(journal.identity.cluster_id);
     replica.set_shard_id(journal.identity.shard_id);
     replica.set_replica_id(journal.identity.replica_id);
+    replica.set_node_id(journal.identity.node_id);
     proto::ShardCursor& cursor = *request.add_cursors();
     cursor.set_shard_id(journal.identity.shard_id);
     cursor.set_version(journal.manifest.GetVersion());

@@ -159,12 +159,13 @@ Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId 
                                        LogIndex expected_head_version) {
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(part, expected_head_version)));
-  for (Peer& peer : peers_.GetPeers()) {
-    if (!peers_.IsReachable(peer)) continue;
+  for (Peer* peer : peers_.GetPeers()) {
+    if (!peers_.IsReachable(*peer)) continue;
     proto::ReplicateRequest request;
     request.mutable_part()->assign(part->GetMemoryBytes());
     request.set_expected_head_version(expected_head_version);
-    poll.AddVote(peers_.RequestVote(kReplicateMethod, peer, std::move(request), kReplicateTimeout));
+    poll.AddVote(
+        peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
   }
   if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
@@ -172,7 +173,7 @@ Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId 
 
   proto::CommitRequest request;
   const PartInfo& info = part->GetInfo();
-  ToProto(ManifestEntry{.part = info, .visible_range = info.hash_range}, request.add_added());
+  ToProto(MakeEntry(info), request.add_added());
   ToProto(expected_head, request.mutable_expected_head());
   poll.FillHolders(request);
   CO_ASSIGN_OR_RETURN(const auto outcome, co_await session_.SendCommit(state_, std::move(request)));

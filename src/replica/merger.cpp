@@ -152,24 +152,23 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
   for (const PartInfo& output : merge.outputs) {
-    ToProto(ManifestEntry{.part = output, .visible_range = output.hash_range},
-            request.add_outputs());
+    ToProto(MakeEntry(output), request.add_outputs());
     byte_count += output.byte_count;
   }
   const Duration timeout = ComputeTransferTimeout(10s, byte_count, 2);
 
   // One peer checks the rows: the other follower if it can, and otherwise the writer.
   std::vector<Peer*> checkers;
-  for (Peer& peer : peers_.GetPeers()) {
-    if (peers_.IsUsable(peer)) checkers.push_back(&peer);
+  for (Peer* peer : peers_.GetPeers()) {
+    if (peers_.IsUsable(*peer)) checkers.push_back(peer);
   }
   const NodeId writer = peers_.ChooseWriter();
   std::ranges::stable_sort(checkers, {},
                            [&](Peer* peer) { return GetRank(peer->node_id, writer); });
   HolderPoll copies(context_.runtime.clock, tasks_);
-  for (Peer& peer : peers_.GetPeers()) {
-    if (peers_.IsReachable(peer) && !checkers.empty() && &peer != checkers.front()) {
-      copies.AddVote(peers_.RequestVote(kAdoptMergeMethod, peer, request, timeout));
+  for (Peer* peer : peers_.GetPeers()) {
+    if (peers_.IsReachable(*peer) && !checkers.empty() && peer != checkers.front()) {
+      copies.AddVote(peers_.RequestVote(kAdoptMergeMethod, *peer, request, timeout));
     }
   }
   HolderPoll poll(context_.runtime.clock, tasks_);

@@ -68,7 +68,7 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(PartInfo info) {
 }
 
 Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
-  std::vector<Peer>& peers = peers_.GetPeers();
+  const PeerList peers = peers_.GetPeers();
   size_t first_index = next_peer_index_++;
   if (state_.GetIndex().FindPart(info.id) == nullptr) {
     first_index = std::ranges::find(peers, info.id.GetCreator(), &Peer::node_id) - peers.begin();
@@ -77,7 +77,7 @@ Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
   bool is_refused = false;
   bool may_be_supplied = false;
   for (size_t step = 0; step < peers.size(); ++step) {
-    Peer& peer = peers[(first_index + step) % peers.size()];
+    Peer& peer = *peers[(first_index + step) % peers.size()];
     error = co_await DownloadPart(&peer, info);
     if (error.ok()) co_return error;
     if (error.code() == StatusCode::kDataLoss) co_await ReportCorruptCopy(peer, info.id);

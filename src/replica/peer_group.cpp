@@ -25,7 +25,8 @@ PeerGroup::PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession
   for (const auto& replica : context.topology->FindShard(state.GetShardId())->replicas()) {
     assignment_order_.push_back(replica.node_id());
     if (replica.node_id() != context.node_id) {
-      peers_.push_back({.replica_id = replica.replica_id(), .node_id = replica.node_id()});
+      peers_.push_back(&(known_peers_[replica.node_id()] = {replica.replica_id(), replica.node_id(),
+                                                            replica.state()}));
     }
   }
 }
@@ -34,7 +35,7 @@ void PeerGroup::Start() { tasks_.Spawn(RunHeartbeats()); }
 
 Peer* PeerGroup::FindPeer(NodeId node_id) {
   const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
-  return peer == peers_.end() ? nullptr : &*peer;
+  return peer == peers_.end() ? nullptr : *peer;
 }
 
 Recipient PeerGroup::GetRecipient(const Peer& peer) const {
@@ -53,7 +54,7 @@ Status PeerGroup::CheckCanCommit() const {
     return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up", shard_id);
   }
   const size_t replica_count =
-      1 + std::ranges::count_if(peers_, [this](const Peer& peer) { return IsUsable(peer); });
+      1 + std::ranges::count_if(peers_, [this](const Peer* peer) { return IsUsable(*peer); });
   if (!HasWriteQuorum(replica_count)) {
     return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
                      shard_id, replica_count, assignment_order_.size());
@@ -75,7 +76,7 @@ Status PeerGroup::CheckDiskSpace() const {
   size_t replica_count = 0;
   for (const NodeId node_id : assignment_order_) {
     const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
-    if (peer != peers_.end() && !IsUsable(*peer)) continue;
+    if (peer != peers_.end() && !IsUsable(**peer)) continue;
     if (GetHealth(node_id) == proto::HEALTH_DISK_FULL) {
       full_node_names.push_back(context_.topology->FindProcess(node_id)->name());
     } else {
@@ -98,7 +99,7 @@ void PeerGroup::MarkDegraded(std::string_view cause) {
 
 proto::Health PeerGroup::GetHealth(NodeId node_id) const {
   const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
-  if (peer != peers_.end()) return peer->health;
+  if (peer != peers_.end()) return (*peer)->health;
   if (context_.store.GetDiskSpace().IsFull()) return proto::HEALTH_DISK_FULL;
   return context_.GetTime() < degradation_end_ ? proto::HEALTH_DEGRADED : proto::HEALTH_NORMAL;
 }
@@ -125,9 +126,9 @@ NodeId PeerGroup::ChooseWriter() {
 }
 
 bool PeerGroup::HasReturningPeer() const {
-  return std::ranges::any_of(peers_, [this](const Peer& peer) {
-    return peer.can_commit && peer.return_time && !IsReachable(peer) &&
-           context_.GetTime() < *peer.return_time + kReturnTimeout;
+  return std::ranges::any_of(peers_, [this](const Peer* peer) {
+    return peer->can_commit && peer->return_time && !IsReachable(*peer) &&
+           context_.GetTime() < *peer->return_time + kReturnTimeout;
   });
 }
 
@@ -141,8 +142,9 @@ LogIndex PeerGroup::GetHighestIncarnation(const Peer& peer) const {
 }
 
 StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
-  const auto peer = std::ranges::find(peers_, state.replica_id(), &Peer::replica_id);
-  if (peer == peers_.end() || state.incarnation() < GetHighestIncarnation(*peer) ||
+  const auto found = std::ranges::find(peers_, state.replica_id(), &Peer::replica_id);
+  Peer* const peer = found == peers_.end() ? nullptr : *found;
+  if (peer == nullptr || state.incarnation() < GetHighestIncarnation(*peer) ||
       GetEpoch(state.incarnation()) != GetEpoch(context_.incarnation)) {
     return MakeError(StatusCode::kUnavailable,
                      "replica {} at incarnation {:#x} is not a current replica of shard {}",
@@ -170,7 +172,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
   if (state_.IsSameHistory(state.update(), state.entry_digest()))
     state_.ApplyUpdate(state.update());
   if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
-  return &*peer;
+  return peer;
 }
 
 void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
@@ -188,8 +190,8 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
 
 uint64_t PeerGroup::ComputeMembershipDigest() const {
   uint64_t digest = ComputeChecksum(GetValueBytes(context_.incarnation), state_.GetReplicaId());
-  for (const Peer& peer : peers_) {
-    digest += ComputeChecksum(GetValueBytes(GetHighestIncarnation(peer)), peer.replica_id);
+  for (const Peer* peer : peers_) {
+    digest += ComputeChecksum(GetValueBytes(GetHighestIncarnation(*peer)), peer->replica_id);
   }
   return digest;
 }
@@ -228,7 +230,7 @@ Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(); }
 Task<bool> PeerGroup::RunHeartbeatRound() {
   size_t agreeing_count = 0;
   TaskScope calls;
-  for (Peer& peer : peers_) calls.Spawn(SendHeartbeat(peer, agreeing_count));
+  for (Peer* peer : GetPeers()) calls.Spawn(SendHeartbeat(*peer, agreeing_count));
   while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
   co_return agreeing_count == peers_.size();
 }

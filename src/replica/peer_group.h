@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <map>
 #include <vector>
 
 #include "replica/coordinator_session.h"
@@ -11,6 +14,7 @@ namespace waybill {
 struct Peer {
   ReplicaId replica_id = 0;
   NodeId node_id = 0;
+  proto::ReplicaState state = proto::REPLICA_STATE_ACTIVE;  // From this node's topology.
   LogIndex incarnation = 0;
   LogIndex version = 0;
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
@@ -23,6 +27,8 @@ struct Peer {
   std::optional<TimePoint> return_time;
 };
 
+using PeerList = absl::InlinedVector<Peer*, 4>;
+
 // A replica's view of its peers. Every message between replicas carries the sender's standing and
 // its newest edits; heartbeats fill the gaps.
 class PeerGroup {
@@ -31,8 +37,8 @@ class PeerGroup {
 
   void Start();
 
-  // The elements never move.
-  std::vector<Peer>& GetPeers() { return peers_; }
+  // The current members. A Peer stays valid after it has been released.
+  PeerList GetPeers() const { return peers_; }
   Peer* FindPeer(NodeId node_id);
   // The returned view is valid until the topology changes.
   Recipient GetRecipient(const Peer& peer) const;
@@ -107,7 +113,8 @@ class PeerGroup {
   ShardState& state_;
   CoordinatorSession& session_;
   std::vector<NodeId> assignment_order_;
-  std::vector<Peer> peers_;
+  std::map<NodeId, Peer> known_peers_;
+  PeerList peers_;
 
   Status suspension_cause_;
   TimePoint suspension_end_ = TimePoint::min();

@@ -126,7 +126,8 @@ void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* updat
 void ShardState::StartJournal() {
   const Topology& topology = *context_.topology;
   journal_.emplace(context_.runtime, context_.data_directory,
-                   JournalIdentity{topology.GetClusterId(), shard_id_, replica_id_},
+                   JournalIdentity{topology.GetClusterId(), shard_id_, replica_id_,
+                                   context_.node_id, hash_range_},
                    topology.GetFormats());
   RewriteJournal();
 }

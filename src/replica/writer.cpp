@@ -107,9 +107,9 @@ Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) 
   ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
-  for (Peer& peer : peers_.GetPeers()) {
-    if (!peers_.IsUsable(peer)) continue;
-    poll.AddVote(peers_.RequestVote(kConfirmRowsMethod, peer, request, kCommitTimeout));
+  for (Peer* peer : peers_.GetPeers()) {
+    if (!peers_.IsUsable(*peer)) continue;
+    poll.AddVote(peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout));
   }
   if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout)) co_return OkStatus();
   co_return MakeError(StatusCode::kUnavailable,

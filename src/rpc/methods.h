@@ -25,6 +25,14 @@ inline constexpr Method<proto::CommitRequest, proto::CommitResponse> kCommitMeth
 inline constexpr Method<proto::SyncRequest, proto::SyncResponse> kSyncMethod{4};
 inline constexpr Method<proto::ClusterStatusRequest, proto::ClusterStatusResponse>
     kClusterStatusMethod{5};
+inline constexpr Method<proto::SubmitOperationRequest, proto::OperationResponse>
+    kSubmitOperationMethod{6};
+inline constexpr Method<proto::CancelOperationRequest, proto::OperationResponse>
+    kCancelOperationMethod{7};
+inline constexpr Method<proto::UpdateSettingsRequest, proto::UpdateSettingsResponse>
+    kUpdateSettingsMethod{8};
+inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopResponse>
+    kCheckSafeToStopMethod{9};
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
     kRemoveCoordinatorMethod{400};
 

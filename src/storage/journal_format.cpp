@@ -13,6 +13,8 @@ std::string EncodeRecord(const JournalIdentity& identity, uint16_t format_versio
   record.set_cluster_id(identity.cluster_id);
   record.set_shard_id(identity.shard_id);
   record.set_replica_id(identity.replica_id);
+  record.set_node_id(identity.node_id);
+  ToProto(identity.hash_range, record.mutable_hash_range());
   *record.mutable_position() = position;
   std::string bytes;
   AppendMetadataRecord(MetadataMagic::kJournal, format_version, record, bytes);
@@ -20,7 +22,8 @@ std::string EncodeRecord(const JournalIdentity& identity, uint16_t format_versio
 }
 
 JournalIdentity GetIdentity(const proto::JournalRecord& record) {
-  return {record.cluster_id(), record.shard_id(), record.replica_id()};
+  return {record.cluster_id(), record.shard_id(), record.replica_id(), record.node_id(),
+          FromProto(record.hash_range())};
 }
 
 }  // namespace

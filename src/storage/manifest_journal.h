@@ -14,6 +14,8 @@ struct JournalIdentity {
   ClusterId cluster_id = 0;
   ShardId shard_id = 0;
   ReplicaId replica_id = 0;
+  NodeId node_id = 0;
+  HashRange hash_range;
 
   bool operator==(const JournalIdentity&) const = default;
 };
