@@ -108,7 +108,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(const PartitionedBat
                                                             const ShardWrite& shard) {
   Clock& clock = runtime_.clock;
   Status last_error;
-  for (RoundBackoff backoff;;) {
+  for (Backoff backoff = kRoundBackoff;;) {
     const SharedTopology topology = topology_;
     const proto::Shard& assignment = GetShardForHash(*topology, shard.hash_range.first);
     for (const Recipient recipient :
@@ -128,7 +128,8 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(const PartitionedBat
       }
       if (clock.GetTime() - shard.last_progress_time > kCallTimeout + kRetryWindow) break;
     }
-    const TimePoint retry_time = clock.GetTime() + backoff.GetNextDelay(runtime_.random);
+    const TimePoint retry_time =
+        clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     if (shard.has_failed || retry_time - shard.last_progress_time > kRetryWindow) {
       co_return MakeShardError(assignment.id(), last_error);
     }

@@ -37,11 +37,4 @@ Status MakeShardError(ShardId shard_id, const Status& last_error) {
   return MakeError(code, "shard {}: {}", shard_id, last_error);
 }
 
-Duration RoundBackoff::GetNextDelay(std::mt19937_64& random) {
-  constexpr Duration kDelayLimit = 40ms;
-  const Duration min_delay = max_delay_ / 2;
-  max_delay_ = std::min(2 * max_delay_, kDelayLimit);
-  return min_delay + Duration(random() % uint64_t(min_delay.count()));
-}
-
 }  // namespace waybill

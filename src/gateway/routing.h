@@ -5,6 +5,7 @@
 
 #include "manifest/topology.h"
 #include "rpc/rpc_client.h"
+#include "runtime/backoff.h"
 
 namespace waybill {
 
@@ -28,12 +29,7 @@ Status MakeShardError(ShardId shard_id, const Status& last_error);
 
 // The delays between rounds of attempts. They start short, because most failovers are, and grow,
 // so that a longer outage does not flood the remaining replicas.
-class RoundBackoff {
- public:
-  Duration GetNextDelay(std::mt19937_64& random);
-
- private:
-  Duration max_delay_ = 4ms;
-};
+inline constexpr Backoff kRoundBackoff(4ms, 40ms);
+inline constexpr double kRoundJitter = 0.5;
 
 }  // namespace waybill

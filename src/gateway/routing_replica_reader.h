@@ -87,7 +87,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   bool can_decline = policy.should_hedge;  // Only in the first round, and not by its last replica.
   Status last_error;
 
-  for (RoundBackoff backoff;;) {
+  for (Backoff backoff = kRoundBackoff;;) {
     const SharedTopology topology = topology_;
     const proto::Shard& shard = GetShardForHash(*topology, hash);
     const RecipientList replicas = OrderReplicas(*topology, shard);
@@ -115,7 +115,8 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     if (round.result) co_return std::move(*round.result);
 
     if (!round.last_error.ok()) last_error = round.last_error;
-    const TimePoint retry_time = clock.GetTime() + backoff.GetNextDelay(runtime_.random);
+    const TimePoint retry_time =
+        clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     if (round.is_overloaded || retry_time - start_time > kRetryWindow) {
       co_return MakeShardError(shard.id(), last_error);
     }

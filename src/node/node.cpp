@@ -8,6 +8,7 @@
 #include "recovery/survey_service.h"
 #include "repair/repair_service.h"
 #include "replica/replica_set.h"
+#include "runtime/backoff.h"
 #include "storage/data_directory.h"
 #include "storage/job_runner.h"
 #include "storage/stored_topology.h"
@@ -15,8 +16,8 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kMinRegistrationDelay = 20ms;
-constexpr Duration kMaxRegistrationDelay = 400ms;
+constexpr Backoff kRegistrationBackoff(30ms, 600ms);
+constexpr double kRegistrationJitter = 2.0 / 3;
 
 struct RecoveredDirectory {
   std::shared_ptr<DataDirectory> directory;
@@ -182,8 +183,7 @@ class Node::Implementation {
   // Returns a topology in which this run is the registered one.
   Task<StatusOr<proto::Topology>> RegisterProcess(proto::RegisterRequest request) {
     Status last_error;
-    for (Duration delay = kMinRegistrationDelay;;
-         delay = std::min(2 * delay, kMaxRegistrationDelay)) {
+    for (Backoff backoff = kRegistrationBackoff;;) {
       auto response = co_await coordinators_.Call(kRegisterMethod, request);
       if (response.ok()) {
         const Topology topology(response->topology());
@@ -202,7 +202,7 @@ class Node::Implementation {
       } else if (std::exchange(last_error, response.status()) != response.status()) {
         spdlog::info("waiting to register: {}", response.status());
       }
-      co_await SleepFor(runtime_.clock, delay / 2 + Duration(runtime_.random() % delay.count()));
+      co_await SleepFor(runtime_.clock, backoff.GetNextDelay(runtime_.random, kRegistrationJitter));
     }
   }
 

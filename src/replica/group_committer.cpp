@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/backoff.h"
+
 namespace waybill {
 namespace {
 
 constexpr Duration kReplicateTimeout = 2s;
-constexpr Duration kMinRetryDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Backoff kCommitBackoff(2ms, 100ms);
 // A writer that has not heard from a coordinator for this long may have been paused and replaced.
 constexpr Duration kMaxManifestAge = 500ms;
 constexpr Duration kSyncTimeout = 1s;
@@ -142,15 +143,14 @@ Task<> GroupCommitter::CommitGroup() {
 // replica, not one for each attempt.
 Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId expected_head,
                                       LogIndex expected_head_version) {
-  for (Duration delay = kMinRetryDelay; state_.GetManifest().GetHead() == expected_head;
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (Backoff backoff = kCommitBackoff; state_.GetManifest().GetHead() == expected_head;) {
     const Status status = co_await TryCommit(part, expected_head, expected_head_version);
     if (status.ok()) co_return true;
     if (state_.GetManifest().GetHead() != expected_head) break;
     spdlog::debug("shard {}: part {}: {}", state_.GetShardId(), part->GetInfo().id, status);
     if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
     if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);
-    co_await SleepFor(context_.runtime.clock, delay);
+    co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());
   }
   co_return state_.GetManifest().GetHead() == part->GetInfo().id;
 }

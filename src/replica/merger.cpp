@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "part/part_merger.h"
+#include "runtime/backoff.h"
 
 namespace waybill {
 namespace {
@@ -66,7 +67,7 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
 
 Task<> Merger::RunMerges(MergeClass merge_class) {
   Clock& clock = context_.runtime.clock;
-  Duration retry_delay = kPlanInterval;
+  Backoff backoff(kPlanInterval, kMaxRetryDelay);
   while (true) {
     PartIndex::PartList inputs;
     if (ShouldMerge(merge_class)) {
@@ -81,12 +82,11 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
     }
     const Status status = co_await RunMerge(merge_class, std::move(inputs));
     if (status.ok()) {
-      retry_delay = kPlanInterval;
+      backoff.Reset();
       continue;
     }
     spdlog::warn("shard {}: merge failed: {}", state_.GetShardId(), status);
-    co_await SleepFor(clock, retry_delay);
-    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    co_await SleepFor(clock, backoff.GetNextDelay());
   }
 }
 

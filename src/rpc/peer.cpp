@@ -14,8 +14,8 @@ constexpr size_t kMaxPendingCallCount = 8192;
 // therefore uses up one check at most, and the probe reply is read before the next one.
 constexpr int kChecksPerProbeTimeout = 5;
 
-constexpr Duration kMinProbeBackoff = 10ms;
-constexpr Duration kMaxProbeBackoff = 200ms;
+// Keeps all the clients of a failed process from reconnecting at the same instant.
+constexpr double kProbeJitter = 0.25;
 // After a partition, a new connection is faster than TCP's retransmission backoff.
 constexpr Duration kSilentConnectionTimeout = 2s;
 constexpr Duration kUnusedAddressTimeout = 60s;
@@ -148,7 +148,6 @@ void Peer::CheckUnreachablePeer(TimePoint now) {
       std::max(kSilentConnectionTimeout, 4 * context_.options.probe_timeout);
   if (now - last_activity_time_ >= silence_limit) CloseConnection();
   SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
-  probe_backoff_ = std::min(2 * probe_backoff_, kMaxProbeBackoff);
   ScheduleBackgroundProbe(now);
 }
 
@@ -158,9 +157,7 @@ void Peer::ScheduleCheck(TimePoint time) {
 }
 
 void Peer::ScheduleBackgroundProbe(TimePoint now) {
-  // The jitter keeps all the clients of a failed process from reconnecting at the same instant.
-  const Duration jitter(context_.runtime.random() % uint64_t(probe_backoff_.count() / 4));
-  ScheduleCheck(now + probe_backoff_ - jitter);
+  ScheduleCheck(now + probe_backoff_.GetNextDelay(context_.runtime.random, kProbeJitter));
 }
 
 void Peer::MarkUnreachable(std::string_view cause) {
@@ -169,7 +166,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
   if (!was_reachable) return;
   spdlog::debug("{}", failure_);
   FailCalls(failure_);
-  probe_backoff_ = kMinProbeBackoff;
+  probe_backoff_.Reset();
   ScheduleBackgroundProbe(context_.runtime.clock.GetTime());
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "rpc/frame.h"
+#include "runtime/backoff.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -100,7 +101,7 @@ class Peer final : private ConnectionHandler {
   bool has_identity_mismatch_ = false;
   TimePoint check_time_ = TimePoint::max();  // max: nothing is awaited from the peer.
   int silent_check_count_ = 0;
-  Duration probe_backoff_{};
+  Backoff probe_backoff_{10ms, 200ms};
   TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
   TimePoint last_use_time_;
 };
