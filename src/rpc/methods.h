@@ -44,6 +44,12 @@ inline constexpr Method<proto::CountRequest, proto::CountResponse> kCountMethod{
 inline constexpr Method<proto::ExportRequest, proto::ExportResponse> kExportMethod{104};
 inline constexpr Method<proto::ListPartsRequest, proto::ListPartsResponse> kListPartsMethod{105};
 
+// Served by nodes, for coordinators.
+inline constexpr Method<proto::PauseCommitsRequest, proto::PauseCommitsResponse>
+    kPauseCommitsMethod{150};
+inline constexpr Method<proto::AnnounceTopologyRequest, proto::AnnounceTopologyResponse>
+    kAnnounceTopologyMethod{151};
+
 // Served by nodes, for the other replicas of a shard.
 inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeatMethod{200};
 inline constexpr Method<proto::ReplicateRequest, proto::HoldResponse> kReplicateMethod{201};
