@@ -27,7 +27,8 @@ class Coordinator::Implementation {
                    .on_fatal_error = std::move(on_fatal_error)}),
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
-        handler_(runtime, follower_, dispatcher_),
+        topology_changer_(runtime.clock, follower_.GetState(), appender_),
+        handler_(runtime, follower_, dispatcher_, topology_changer_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 
@@ -142,6 +143,7 @@ class Coordinator::Implementation {
   LogFollower follower_;
   Appender appender_;
   Dispatcher dispatcher_;
+  TopologyChanger topology_changer_;
   RequestHandler handler_;
   RecoveryHandler recovery_handler_;
   RpcServer server_;

@@ -17,11 +17,13 @@ constexpr size_t kMaxSyncUpdateSize = 16384;
 
 }  // namespace
 
-RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher)
+RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
+                               TopologyChanger& topology_changer)
     : runtime_(runtime),
       follower_(follower),
       state_(follower.GetState()),
       dispatcher_(dispatcher),
+      topology_changer_(topology_changer),
       node_tracker_(runtime.clock),
       update_pacer_(runtime.clock) {}
 

@@ -52,6 +52,9 @@ class ClusterState {
   // Null if there is no such shard.
   const ShardMetadata* FindShard(ShardId id) const;
 
+  // The unfinished operations and the most recently finished ones, by id.
+  const std::map<uint64_t, proto::Operation>& GetOperations() const { return operations_; }
+
   // Each fails with kFailedPrecondition unless this log contains what the caller has seen. That
   // proves a fork or a regression only if this state is current. A zero position is always valid.
   Status CheckPosition(const proto::LogPosition& position) const;
@@ -95,6 +98,7 @@ class ClusterState {
   LogIndex restore_index_ = 0;
   SharedTopology topology_;  // Its processes are in ascending order of id.
   std::map<ShardId, ShardMetadata> shards_;
+  std::map<uint64_t, proto::Operation> operations_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;
   absl::btree_map<PageId, LogIndex> page_change_indexes_;

@@ -143,6 +143,8 @@ StatusOr<proto::Topology> PlanTopology(const proto::InitRequest& request) {
       replica.set_node_id(node->id);
     }
   }
+  topology.set_last_shard_id(topology.shards_size());
+  topology.set_last_replica_id(last_replica_id);
 
   if (topology.ByteSizeLong() > kMaxInitialTopologySize) {
     return MakeError(StatusCode::kOutOfRange,

@@ -35,6 +35,10 @@ class RecordBuilder {
   // The value is false if the coordinator is removed already.
   Decision<bool> AddCoordinatorRemoval(const proto::RemoveCoordinatorRequest& request);
   Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
+  // The value is the id of command.operation(), or 0. A new operation whose request_id is known has
+  // no effect, and yields the known id. Fails with kFailedPrecondition if an expected version is
+  // stale or the evidence is insufficient, and otherwise as PlanTopologyChange does.
+  Decision<uint64_t> AddTopologyCommand(const proto::TopologyCommand& command);
   // Checks what the sender has seen, and records the replicas that have restored their quarantine.
   void AddSync(const proto::SyncRequest& request);
 

@@ -11,10 +11,12 @@
 
 namespace waybill {
 
+// A partly visible entry adds rows and bytes in proportion to its visible share of hashes.
 struct ShardTotals {
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
   uint64_t entry_digest = 0;  // The sum of HashPartId over the entries.
+  uint64_t partly_visible_count = 0;
 
   bool operator==(const ShardTotals&) const = default;
 };
