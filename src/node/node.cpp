@@ -153,31 +153,28 @@ class Node::Implementation {
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
                                  options_.data_directory, node_id_, incarnation_});
     repair_.Start(*context_);
-    tasks_.Spawn(RunReplicas(std::move(recovered.journals)));
-    for (ShardState* shard : replicas_.ListStates()) {
-      tasks_.Spawn(keeper_.MarkWhenIntact(*shard, incarnation_));
-    }
+    replicas_.Start(
+        *context_, coordinators_,
+        {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
+        {[this](ShardState& shard) { StartShardTasks(shard); },
+         [](const JournalIdentity&) -> Task<> { co_return; }},
+        std::move(recovered.journals));
     co_return OkStatus();
   }
 
-  Task<> RunReplicas(std::vector<RecoveredJournal> journals) {
-    co_await replicas_.Start(*context_, coordinators_,
-                             {[this](proto::Topology update) { SetTopology(std::move(update)); },
-                              [this](const Status& error) { ReportFatalError(error); }},
-                             std::move(journals));
-    for (ShardState* shard : replicas_.ListStates()) {
-      const ReplicaId replica_id = shard->GetReplicaId();
-      if (!IsRestoringReplica(*topology_->FindShard(shard->GetShardId()), replica_id)) continue;
-      if (!keeper_.IsIntact(replica_id)) {
-        spdlog::error(
-            "shard {}: this replica was emptied during a recovery; run `waybill recover --force`",
-            shard->GetShardId());
-        continue;
-      }
-      tasks_.Spawn(RestoreShardQuarantine(*context_, *shard, [this](std::string rows) {
-        return restore_writer_.WriteRows(std::move(rows));
-      }));
+  void StartShardTasks(ShardState& shard) {
+    shard.Spawn(keeper_.MarkWhenIntact(shard, shard.GetCatchUpVersion()));
+    const ReplicaId replica_id = shard.GetReplicaId();
+    if (!IsRestoringReplica(*topology_->FindShard(shard.GetShardId()), replica_id)) return;
+    if (!keeper_.IsIntact(replica_id)) {
+      spdlog::error(
+          "shard {}: this replica was emptied during a recovery; run `waybill recover --force`",
+          shard.GetShardId());
+      return;
     }
+    tasks_.Spawn(RestoreShardQuarantine(*context_, shard, [this](std::string rows) {
+      return restore_writer_.WriteRows(std::move(rows));
+    }));
   }
 
   // Returns a topology in which this run is the registered one.

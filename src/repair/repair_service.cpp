@@ -53,7 +53,8 @@ Status RepairService::CheckStarted() const {
 
 Task<StatusOr<proto::VerifyResponse>> RepairService::HandleVerify(proto::VerifyRequest request) {
   CO_RETURN_IF_ERROR(CheckStarted());
-  CO_ASSIGN_OR_RETURN(Replica* const replica, replicas_.FindReplica(request.shard_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+                      replicas_.FindReplica(request.shard_id()));
   co_return co_await replica->GetScrubber().RunVerification(
       request.job_id(), context_->GetTime() + kMaxProgressDelay);
 }

@@ -17,8 +17,7 @@ CoordinatorSession::CoordinatorSession(NodeContext& context, CoordinatorClient& 
                                        Callbacks callbacks)
     : context_(context), client_(client), callbacks_(std::move(callbacks)) {}
 
-void CoordinatorSession::Start(std::vector<ShardState*> shards) {
-  shards_ = std::move(shards);
+void CoordinatorSession::Start() {
   tasks_.Spawn(RunPeriodicSyncs());
   tasks_.Spawn(RunImmediateSyncs());
   tasks_.Spawn(RunIndexSyncs());
@@ -34,6 +33,17 @@ void CoordinatorSession::RequestIndex(LogIndex index) {
   requested_.NotifyAll();
 }
 
+void CoordinatorSession::RequestTopology() {
+  is_topology_requested_ = true;
+  requested_.NotifyAll();
+}
+
+std::vector<ShardState*> CoordinatorSession::ListShards() const {
+  std::vector<ShardState*> shards = context_.shard_states;
+  std::erase_if(shards, [](const ShardState* shard) { return shard->IsRetired(); });
+  return shards;
+}
+
 Task<> CoordinatorSession::RunPeriodicSyncs() {
   while (true) {
     const TimePoint start_time = context_.GetTime();
@@ -45,7 +55,8 @@ Task<> CoordinatorSession::RunPeriodicSyncs() {
 Task<> CoordinatorSession::RunImmediateSyncs() {
   while (true) {
     const TimePoint time = std::exchange(requested_time_, TimePoint::min());
-    if (time > current_time_) {
+    if (std::ranges::any_of(ListShards(),
+                            [&](auto* shard) { return shard->GetCurrentTime() < time; })) {
       co_await SyncShards(proto::SYNC_MODE_IMMEDIATE, 0);
     } else {
       co_await requested_.Wait();
@@ -56,7 +67,9 @@ Task<> CoordinatorSession::RunImmediateSyncs() {
 Task<> CoordinatorSession::RunIndexSyncs() {
   while (true) {
     const LogIndex index = std::exchange(requested_index_, 0);
-    if (std::ranges::any_of(shards_, [&](auto* shard) { return shard->GetKnownIndex() < index; })) {
+    if (std::exchange(is_topology_requested_, false) ||
+        std::ranges::any_of(ListShards(),
+                            [&](auto* shard) { return shard->GetKnownIndex() < index; })) {
       co_await SyncShards(proto::SYNC_MODE_REACH_INDEX, index);
     } else {
       co_await requested_.Wait();
@@ -71,7 +84,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   request.set_min_index(min_index);
   request.set_sent_request_count(client_.GetSentRequestCount());
   request.set_topology_version(context_.topology->GetVersion());
-  for (const ShardState* shard : shards_) {
+  for (const ShardState* shard : ListShards()) {
     shard->FillCursor(request.add_cursors());
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
   }
@@ -86,25 +99,33 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     co_await SleepFor(context_.runtime.clock,
                       (is_overloaded ? kSyncInterval : kMinRetryDelay) + jitter);
     // Waiters repeat their request when they wake.
-    for (ShardState* shard : shards_) shard->GetChangeSignal().NotifyAll();
+    for (ShardState* shard : ListShards()) shard->GetChangeSignal().NotifyAll();
     co_return;
   }
-  if (response->topology().version() > context_.topology->GetVersion()) {
-    callbacks_.on_topology(std::move(*response->mutable_topology()));
+  ApplyResponse(*response, send_time);
+}
+
+// The updates go first, so that a replaced shard has its final edit when its successors are
+// created.
+void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint send_time) {
+  std::map<ShardId, const proto::ManifestUpdate*> updates;
+  for (const proto::ManifestUpdate& update : response.updates()) {
+    if (update.version() != 0) updates[update.shard_id()] = &update;
   }
-  bool is_current = response->is_current() && size_t(response->updates_size()) == shards_.size();
-  for (size_t index = 0; index < std::min<size_t>(shards_.size(), response->updates_size());
-       ++index) {
-    const proto::ManifestUpdate& update = response->updates(int(index));
-    ShardState& shard = *shards_[index];
-    shard.ApplyUpdate(update);
-    if (update.version() == 0 || shard.GetVersion() < update.version()) {
-      is_current = false;
-    } else if (response->is_current()) {
-      shard.MarkCurrent(send_time);
-    }
+  std::vector<ShardState*> updated_shards;
+  for (ShardState* shard : ListShards()) {
+    const auto update = updates.find(shard->GetShardId());
+    if (update == updates.end()) continue;
+    shard->ApplyUpdate(*update->second);
+    if (shard->GetVersion() >= update->second->version()) updated_shards.push_back(shard);
   }
-  if (is_current) current_time_ = std::max(current_time_, send_time);
+  if (response.topology().version() > context_.topology->GetVersion()) {
+    callbacks_.on_topology(std::move(*response.mutable_topology()));
+  }
+  if (response.is_current()) {
+    for (ShardState* shard : updated_shards) shard->MarkCurrent(send_time);
+  }
+  synced_.NotifyAll();
 }
 
 Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& shard,
@@ -118,6 +139,10 @@ Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& 
     callbacks_.on_fatal_error(MakeError(StatusCode::kFailedPrecondition,
                                         "incarnation {:#x} is superseded by another process",
                                         context_.incarnation));
+  }
+  if (response->header().topology_version() > context_.topology->GetVersion() &&
+      response->outcome() != proto::COMMIT_OUTCOME_COMMITTED) {
+    RequestTopology();
   }
   shard.ApplyUpdate(response->update());
   if (shard.GetVersion() < response->update().version()) {

@@ -20,8 +20,8 @@ class CoordinatorSession {
 
   CoordinatorSession(NodeContext& context, CoordinatorClient& client, Callbacks callbacks);
 
-  // shards must outlive the session's tasks.
-  void Start(std::vector<ShardState*> shards);
+  // Follows the shard states of the context that are not retired.
+  void Start();
   void Stop() { tasks_.CancelTasks(); }
 
   // Asks for every shard's ShardState::GetCurrentTime to reach time.
@@ -29,6 +29,11 @@ class CoordinatorSession {
   // Asks for every shard's ShardState::GetKnownIndex to reach index. If no record has that index,
   // ShardState::GetCurrentTime advances instead.
   void RequestIndex(LogIndex index);
+
+  // Asks a coordinator for its topology soon.
+  void RequestTopology();
+  // Notified after each successful sync.
+  Signal& GetSyncSignal() { return synced_; }
 
   // Fills in the sender and the cursor, and applies the reply's edits to shard. After an error the
   // outcome is unknown.
@@ -44,20 +49,22 @@ class CoordinatorSession {
   Task<> RunIndexSyncs();
   // Sleeps briefly after a failure.
   Task<> SyncShards(proto::SyncMode mode, LogIndex min_index);
+  void ApplyResponse(proto::SyncResponse& response, TimePoint send_time);
+  std::vector<ShardState*> ListShards() const;
   void FillSender(proto::Incarnation* sender) const;
   void RecordResult(const Status& status);
 
   NodeContext& context_;
   CoordinatorClient& client_;
   Callbacks callbacks_;
-  std::vector<ShardState*> shards_;
 
-  TimePoint current_time_ = TimePoint::min();
   TimePoint requested_time_ = TimePoint::min();
   LogIndex requested_index_ = 0;
+  bool is_topology_requested_ = false;
   Status last_error_;
 
   Signal requested_;
+  Signal synced_;
   TaskScope tasks_;
 };
 

@@ -47,15 +47,27 @@ Task<> GroupCommitter::RunCommitChain() {
       FailSubmissions(status);
       continue;
     }
+    if (context_.GetTime() < pause_end_) {
+      co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, pause_end_,
+                                                  [this] { return state_.IsRetired(); });
+      continue;
+    }
     TakeGroup();
     if (group_.empty()) continue;
-    peers_.SetTakingOver(!IsLastWriter());
+    const ShardState::WorkGuard guard = state_.BeginWork();
+    peers_.BeginCommit(!IsLastWriter());
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
     if (queue_.empty()) next_start_time += context_.options.write.group_interval;
     co_await CommitGroup();
-    peers_.SetTakingOver(false);
+    peers_.EndCommit();
+    commit_ended_.NotifyAll();
   }
+}
+
+Task<> GroupCommitter::WaitForCommit(TimePoint deadline) {
+  co_await commit_ended_.WaitUntil(context_.runtime.clock, deadline,
+                                   [this] { return !peers_.IsCommitting(); });
 }
 
 bool GroupCommitter::IsLastWriter() const {
@@ -146,7 +158,7 @@ Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId e
   for (Backoff backoff = kCommitBackoff; state_.GetManifest().GetHead() == expected_head;) {
     const Status status = co_await TryCommit(part, expected_head, expected_head_version);
     if (status.ok()) co_return true;
-    if (state_.GetManifest().GetHead() != expected_head) break;
+    if (state_.GetManifest().GetHead() != expected_head || state_.IsRetired()) break;
     spdlog::debug("shard {}: part {}: {}", state_.GetShardId(), part->GetInfo().id, status);
     if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
     if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);

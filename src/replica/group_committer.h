@@ -22,6 +22,11 @@ class GroupCommitter {
   Task<StatusOr<uint64_t>> CommitBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
                                        TimePoint deadline);
 
+  // Starts no part before end_time, unless the replica is retired meanwhile.
+  void PauseCommits(TimePoint end_time) { pause_end_ = end_time; }
+  // Returns when no part is in flight, or at deadline.
+  Task<> WaitForCommit(TimePoint deadline);
+
  private:
   struct Submission {
     std::shared_ptr<RowBatch> batch;
@@ -51,7 +56,9 @@ class GroupCommitter {
 
   SubmissionQueue queue_;
   SubmissionQueue group_;
+  TimePoint pause_end_ = TimePoint::min();
   Signal submitted_;
+  Signal commit_ended_;
   TaskScope tasks_;
 };
 

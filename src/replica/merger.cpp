@@ -91,6 +91,7 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
 }
 
 Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
   // A merge only compresses better, so the inputs' size bounds the outputs'.
   CO_ASSIGN_OR_RETURN(auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(SumPartBytes(inputs)));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "manifest/topology.h"
 #include "replica/replica_options.h"
@@ -27,6 +28,8 @@ class PartIdGenerator {
   std::shared_ptr<std::atomic<uint64_t>> sequence_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 
+class ShardState;
+
 // What the replicas of one registered node share.
 struct NodeContext {
   Runtime& runtime;
@@ -38,6 +41,8 @@ struct NodeContext {
   NodeId node_id = 0;
   LogIndex incarnation = 0;
   PartIdGenerator part_ids{node_id, incarnation};
+  // Every existing one, retired or not, oldest first. They may share parts.
+  std::vector<ShardState*> shard_states;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
 };

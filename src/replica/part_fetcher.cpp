@@ -44,6 +44,7 @@ Task<Status> PartFetcher::FetchPart(PartInfo info) {
 }
 
 Task<> PartFetcher::RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfer) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
   Status status;
   if (!context_.store.HasPart(info.id)) status = co_await DownloadFromAnyDonor(info);
   if (status.ok()) {

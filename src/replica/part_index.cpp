@@ -23,7 +23,7 @@ LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
     day.last_insert_time = now;
   }
   if (entry.level == 0) {
-    insert_parts_.emplace(entry.insert_versions.last, &part);
+    insert_parts_.emplace(std::pair(entry.insert_versions.last, entry.part.id), &part);
     insert_part_bytes_ += entry.part.byte_count;
   }
   return part;
@@ -40,7 +40,7 @@ void PartIndex::ErasePart(PartId id) {
   day->second.revision = ++revision_;
   if (day->second.parts.empty()) days_.erase(day);
   if (entry.level == 0) {
-    insert_parts_.erase(entry.insert_versions.last);
+    insert_parts_.erase({entry.insert_versions.last, id});
     insert_part_bytes_ -= entry.part.byte_count;
   }
   parts_.erase(id);

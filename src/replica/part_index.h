@@ -33,6 +33,9 @@ class PartIndex {
 
   using PartList = std::vector<const LivePart*>;
 
+  // After a shard merge, two parts may have one insert version.
+  using InsertPartMap = absl::btree_map<std::pair<LogIndex, PartId>, const LivePart*>;
+
   struct Day {
     PartList parts;
     uint64_t revision = 0;  // Changes whenever parts does, and never repeats.
@@ -51,14 +54,14 @@ class PartIndex {
   const std::map<PartId, LivePart>& GetParts() const { return parts_; }
   const absl::btree_map<int64_t, Day>& GetDays() const { return days_; }
   // The parts of level 0, by insert version.
-  const absl::btree_map<LogIndex, const LivePart*>& GetInsertParts() const { return insert_parts_; }
+  const InsertPartMap& GetInsertParts() const { return insert_parts_; }
   uint64_t GetInsertPartBytes() const { return insert_part_bytes_; }
 
  private:
   std::map<PartId, LivePart> parts_;
   absl::btree_map<HashRange, PartList> slices_;
   absl::btree_map<int64_t, Day> days_;
-  absl::btree_map<LogIndex, const LivePart*> insert_parts_;
+  InsertPartMap insert_parts_;
   uint64_t insert_part_bytes_ = 0;
   uint64_t revision_ = 0;
 };

@@ -21,14 +21,55 @@ constexpr Duration kDegradationDuration = 2s;
 }  // namespace
 
 PeerGroup::PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession& session)
-    : context_(context), state_(state), session_(session) {
-  for (const auto& replica : context.topology->FindShard(state.GetShardId())->replicas()) {
+    : context_(context), state_(state), session_(session) {}
+
+void PeerGroup::UpdateMembers(const proto::Shard& shard) {
+  assignment_order_.clear();
+  peers_.clear();
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
     assignment_order_.push_back(replica.node_id());
-    if (replica.node_id() != context.node_id) {
-      peers_.push_back(&(known_peers_[replica.node_id()] = {replica.replica_id(), replica.node_id(),
-                                                            replica.state()}));
-    }
+    if (replica.node_id() == context_.node_id) continue;
+    Peer& peer = known_peers_[replica.node_id()];
+    if (peer.replica_id != replica.replica_id()) peer = {replica.replica_id(), replica.node_id()};
+    peer.state = replica.state();
+    peers_.push_back(&peer);
   }
+  UpdateLeaving();
+  RequestAgreement();
+}
+
+void PeerGroup::InheritPeers(const PeerGroup& predecessor) {
+  for (Peer* peer : peers_) {
+    const auto found = predecessor.known_peers_.find(peer->node_id);
+    if (found == predecessor.known_peers_.end()) continue;
+    const Peer& previous = found->second;
+    peer->incarnation = previous.incarnation;
+    peer->version = state_.GetVersion();
+    peer->health = previous.health;
+    peer->is_caught_up = peer->can_commit = previous.is_caught_up;
+    // The predecessor's last heartbeat may have been refused because of the cutover.
+    peer->is_responding = context_.rpc.IsReachable(GetRecipient(*peer).address);
+  }
+}
+
+void PeerGroup::BeginCommit(bool is_taking_over) {
+  is_committing_ = true;
+  is_taking_over_ = is_taking_over;
+}
+
+void PeerGroup::EndCommit() {
+  is_committing_ = is_taking_over_ = false;
+  UpdateLeaving();
+}
+
+void PeerGroup::MarkStopping() {
+  is_stopping_ = true;
+  UpdateLeaving();
+}
+
+void PeerGroup::UpdateLeaving() {
+  const bool is_leaving = is_stopping_ || state_.IsLeaving();
+  if (!is_committing_ && std::exchange(is_leaving_, is_leaving) != is_leaving) RequestAgreement();
 }
 
 void PeerGroup::Start() { tasks_.Spawn(RunHeartbeats()); }
@@ -46,15 +87,16 @@ bool PeerGroup::IsReachable(const Peer& peer) const {
   return peer.is_responding && context_.rpc.IsReachable(GetRecipient(peer).address);
 }
 
-bool PeerGroup::IsUsable(const Peer& peer) const { return peer.is_caught_up && IsReachable(peer); }
+bool PeerGroup::IsUsable(const Peer& peer) const {
+  return peer.state == proto::REPLICA_STATE_ACTIVE && peer.is_caught_up && IsReachable(peer);
+}
 
 Status PeerGroup::CheckCanCommit() const {
   const ShardId shard_id = state_.GetShardId();
-  if (!state_.IsCaughtUp()) {
-    return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up", shard_id);
-  }
+  RETURN_IF_ERROR(state_.CheckServing());
   const size_t replica_count =
-      1 + std::ranges::count_if(peers_, [this](const Peer* peer) { return IsUsable(*peer); });
+      (state_.IsActive() ? 1 : 0) +
+      std::ranges::count_if(peers_, [this](const Peer* peer) { return IsUsable(*peer); });
   if (!HasWriteQuorum(replica_count)) {
     return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
                      shard_id, replica_count, assignment_order_.size());
@@ -76,7 +118,7 @@ Status PeerGroup::CheckDiskSpace() const {
   size_t replica_count = 0;
   for (const NodeId node_id : assignment_order_) {
     const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
-    if (peer != peers_.end() && !IsUsable(**peer)) continue;
+    if (peer == peers_.end() ? !state_.IsActive() : !IsUsable(**peer)) continue;
     if (GetHealth(node_id) == proto::HEALTH_DISK_FULL) {
       full_node_names.push_back(context_.topology->FindProcess(node_id)->name());
     } else {
@@ -101,6 +143,7 @@ proto::Health PeerGroup::GetHealth(NodeId node_id) const {
   const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
   if (peer != peers_.end()) return (*peer)->health;
   if (context_.store.GetDiskSpace().IsFull()) return proto::HEALTH_DISK_FULL;
+  if (is_leaving_) return proto::HEALTH_LEAVING;
   return context_.GetTime() < degradation_end_ ? proto::HEALTH_DEGRADED : proto::HEALTH_NORMAL;
 }
 
@@ -110,7 +153,7 @@ std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
   std::rotate(node_ids.begin(), std::ranges::find(node_ids, first_node_id), node_ids.end());
   std::erase_if(node_ids, [this](NodeId node_id) {
     const Peer* peer = FindPeer(node_id);
-    return peer == nullptr ? !CheckCanCommit().ok() : !IsUsable(*peer) || !peer->can_commit;
+    return peer == nullptr ? !CheckCanCommit().ok() : !IsReachable(*peer) || !peer->can_commit;
   });
   std::ranges::stable_sort(node_ids, {}, [this](NodeId node_id) { return GetHealth(node_id); });
   return node_ids;
@@ -142,9 +185,14 @@ LogIndex PeerGroup::GetHighestIncarnation(const Peer& peer) const {
 }
 
 StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
+  if (state.membership_version() > context_.topology->GetVersion()) session_.RequestTopology();
   const auto found = std::ranges::find(peers_, state.replica_id(), &Peer::replica_id);
-  Peer* const peer = found == peers_.end() ? nullptr : *found;
-  if (peer == nullptr || state.incarnation() < GetHighestIncarnation(*peer) ||
+  if (found == peers_.end()) {
+    return MakeMisroutedError(fmt::format("replica {} is not assigned to shard {}",
+                                          state.replica_id(), state_.GetShardId()));
+  }
+  Peer* const peer = *found;
+  if (state.incarnation() < GetHighestIncarnation(*peer) ||
       GetEpoch(state.incarnation()) != GetEpoch(context_.incarnation)) {
     return MakeError(StatusCode::kUnavailable,
                      "replica {} at incarnation {:#x} is not a current replica of shard {}",
@@ -172,6 +220,10 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
   if (state_.IsSameHistory(state.update(), state.entry_digest()))
     state_.ApplyUpdate(state.update());
   if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
+  // The final edit arrives before the topology that has the successors.
+  if (state_.IsRetired() && state_.GetVersion() > context_.topology->GetVersion()) {
+    session_.RequestTopology();
+  }
   return peer;
 }
 
@@ -182,6 +234,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_is_caught_up(state_.IsCaughtUp());
   state->set_can_commit(CheckCanCommit().ok());
   state->set_is_taking_over(is_taking_over_);
+  state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);
   state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
@@ -190,6 +243,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
 
 uint64_t PeerGroup::ComputeMembershipDigest() const {
   uint64_t digest = ComputeChecksum(GetValueBytes(context_.incarnation), state_.GetReplicaId());
+  digest += ComputeChecksum(GetValueBytes(state_.GetMembershipVersion()));
   for (const Peer* peer : peers_) {
     digest += ComputeChecksum(GetValueBytes(GetHighestIncarnation(*peer)), peer->replica_id);
   }
@@ -204,7 +258,9 @@ proto::Holder PeerGroup::MakeHolder(ReplicaId replica_id, LogIndex incarnation) 
 }
 
 HolderVote PeerGroup::MakeOwnVote(Task<Status> is_holder) const {
-  if (!(co_await is_holder).ok() || !state_.IsCaughtUp()) co_return std::nullopt;
+  if (!(co_await is_holder).ok() || !state_.IsCaughtUp() || !state_.IsActive()) {
+    co_return std::nullopt;
+  }
   co_return MakeHolder(state_.GetReplicaId(), context_.incarnation);
 }
 
@@ -212,7 +268,7 @@ HolderVote PeerGroup::MakeOwnVote(Task<Status> is_holder) const {
 // So a round in which all replicas answer, and none is ahead, covers every earlier acknowledgement.
 Task<> PeerGroup::RunHeartbeats() {
   Clock& clock = context_.runtime.clock;
-  while (true) {
+  while (!state_.IsRetired()) {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
     is_agreement_requested_ = false;
@@ -228,17 +284,20 @@ Task<> PeerGroup::RunHeartbeats() {
 Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(); }
 
 Task<bool> PeerGroup::RunHeartbeatRound() {
+  const LogIndex membership_version = state_.GetMembershipVersion();
   size_t agreeing_count = 0;
   TaskScope calls;
   for (Peer* peer : GetPeers()) calls.Spawn(SendHeartbeat(*peer, agreeing_count));
   while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
-  co_return agreeing_count == peers_.size();
+  co_return agreeing_count == peers_.size() && state_.GetMembershipVersion() == membership_version;
 }
 
 Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& agreeing_count) {
   const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
   peer.is_responding = response.ok();
-  if (response.ok() && response->state().is_caught_up() &&
+  // A replica that is seeding in its own topology has never acknowledged a write.
+  if (response.ok() &&
+      (response->state().is_caught_up() || peer.state == proto::REPLICA_STATE_SEEDING) &&
       response->membership_digest() == ComputeMembershipDigest() &&
       response->state().update().version() <= state_.GetVersion() &&
       state_.IsSameHistory(response->state().update(), response->state().entry_digest())) {

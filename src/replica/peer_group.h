@@ -36,6 +36,10 @@ class PeerGroup {
   PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession& session);
 
   void Start();
+  // shard lists this replica.
+  void UpdateMembers(const proto::Shard& shard);
+  // Assumes that each peer stands as it did in predecessor, so that commits resume at once.
+  void InheritPeers(const PeerGroup& predecessor);
 
   // The current members. A Peer stays valid after it has been released.
   PeerList GetPeers() const { return peers_; }
@@ -43,7 +47,7 @@ class PeerGroup {
   // The returned view is valid until the topology changes.
   Recipient GetRecipient(const Peer& peer) const;
   bool IsReachable(const Peer& peer) const;
-  // Whether the peer can be expected to become a holder.
+  // Whether the peer is active, and can be expected to become a holder.
   bool IsUsable(const Peer& peer) const;
 
   // Why this replica cannot commit now, or OK.
@@ -67,7 +71,13 @@ class PeerGroup {
   // Exchanges states with every reachable peer. If two replicas call it and then ChooseWriter, at
   // least one sees that the other can commit or is taking over, so they choose the same writer.
   Task<> RefreshPeers();
-  void SetTakingOver(bool is_taking_over) { is_taking_over_ = is_taking_over; }
+  // These enclose the commit of an insert part. Meanwhile the replica keeps the writer role even
+  // if it is leaving, because a takeover would send that part to quarantine.
+  void BeginCommit(bool is_taking_over);
+  void EndCommit();
+  bool IsCommitting() const { return is_committing_; }
+  // Makes the other replicas preferred for good.
+  void MarkStopping();
 
   // Starts a heartbeat round soon, which may advance ShardState::GetFreshTime.
   void RequestAgreement();
@@ -87,6 +97,7 @@ class PeerGroup {
     FillState(peer, request.mutable_state());
     auto response = co_await context_.rpc.Call(method, recipient, request, timeout);
     if (response.ok()) CO_RETURN_IF_ERROR(AcceptState(response->state()).status());
+    if (IsMisrouted(response.status())) session_.RequestTopology();
     co_return response;
   }
 
@@ -94,8 +105,10 @@ class PeerGroup {
   HolderVote RequestVote(Method<Request, proto::HoldResponse> method, Peer& peer, Request request,
                          Duration timeout) {
     const auto response = co_await Call(method, peer, std::move(request), timeout);
-    if (!response.ok() || !response->is_holder()) co_return std::nullopt;
-    co_return MakeHolder(peer.replica_id, response->state().incarnation());
+    if (!response.ok() || !response->is_holder() || peer.state != proto::REPLICA_STATE_ACTIVE) {
+      co_return std::nullopt;
+    }
+    co_return MakeHolder(response->state().replica_id(), response->state().incarnation());
   }
 
   // This replica's vote, which is positive if is_holder resolves to OK.
@@ -104,6 +117,7 @@ class PeerGroup {
  private:
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
+  void UpdateLeaving();
   Task<> RunHeartbeats();
   // Returns whether every peer agreed with this replica on the membership and the version.
   Task<bool> RunHeartbeatRound();
@@ -120,7 +134,10 @@ class PeerGroup {
   TimePoint suspension_end_ = TimePoint::min();
   TimePoint degradation_end_ = TimePoint::min();
   bool is_agreement_requested_ = false;
+  bool is_committing_ = false;
   bool is_taking_over_ = false;
+  bool is_stopping_ = false;
+  bool is_leaving_ = false;  // As announced to the peers.
   uint64_t sequence_ = 0;
 
   Signal heartbeat_changed_;

@@ -38,9 +38,9 @@ void Reconciler::Start() {
 }
 
 Task<> Reconciler::RunReconciliation() {
-  while (true) {
+  while (!state_.IsRetired()) {
     const ReconciliationPlan plan =
-        PlanReconciliation(state_, *context_.topology, context_.incarnation);
+        PlanReconciliation(state_, *context_.topology, state_.GetCatchUpVersion());
     for (const PartId id : plan.parts_to_delete) state_.DeleteUnlistedPart(id);
     for (const auto& [id, reason] : plan.parts_to_quarantine) {
       state_.QuarantinePart(id, reason,

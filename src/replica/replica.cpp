@@ -8,6 +8,9 @@ constexpr Duration kMaxStaleness = 990ms;
 // A coordinator usually answers sooner. After this the replicas are asked as well.
 constexpr Duration kAgreementDelay = 20ms;
 constexpr Duration kFreshnessTimeout = 700ms;
+// Ends the pause if the coordinator that asked for it fails.
+constexpr Duration kPauseDuration = 150ms;
+constexpr Duration kHandOverTimeout = 1s;
 
 }  // namespace
 
@@ -20,7 +23,9 @@ Replica::Replica(NodeContext& context, CoordinatorSession& session, const proto:
       fetcher_(context, state_, peers_),
       reconciler_(context, state_, peers_, fetcher_),
       writer_(context, state_, session, peers_, reconciler_),
-      merger_(context, state_, session, peers_, fetcher_, reconciler_) {}
+      merger_(context, state_, session, peers_, fetcher_, reconciler_) {
+  peers_.UpdateMembers(shard);
+}
 
 void Replica::Start() {
   state_.StartJournal();
@@ -28,19 +33,43 @@ void Replica::Start() {
   peers_.Start();
   writer_.Start();
   merger_.Start();
+  is_started_ = true;
+}
+
+void Replica::UpdateAssignment(const proto::Shard& shard) {
+  if (shard.membership_version() == state_.GetMembershipVersion()) return;
+  state_.UpdateAssignment(shard);
+  peers_.UpdateMembers(shard);
+}
+
+void Replica::SucceedReplicas(std::span<Replica* const> predecessors, const proto::Shard& shard) {
+  std::vector<const ShardState*> states;
+  for (const Replica* predecessor : predecessors) states.push_back(&predecessor->state_);
+  state_.SucceedShards(states, shard);
+  peers_.InheritPeers(predecessors.front()->peers_);
+}
+
+Task<> Replica::PauseCommits() {
+  const TimePoint end_time = context_.GetTime() + kPauseDuration;
+  writer_.GetCommitter().PauseCommits(end_time);
+  return writer_.GetCommitter().WaitForCommit(end_time);
+}
+
+Task<> Replica::HandOverRoles() {
+  peers_.MarkStopping();
+  co_await writer_.GetCommitter().WaitForCommit(context_.GetTime() + kHandOverTimeout);
+  co_await peers_.RefreshPeers();
 }
 
 Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
-  if (!state_.IsCaughtUp()) {
-    co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up",
-                        state_.GetShardId());
-  }
+  CO_RETURN_IF_ERROR(state_.CheckServing());
   if (state_.IsRestoring()) co_return MakeRestoringError();
   const proto::Consistency consistency = options.consistency();
   const LogIndex token_index = options.token_index();
   const TimePoint arrival_time = context_.GetTime();
   const TimePoint deadline = arrival_time + kFreshnessTimeout;
   while (true) {
+    CO_RETURN_IF_ERROR(state_.CheckServing());
     const bool is_current = state_.GetCurrentTime() >= arrival_time;
     if (is_current && state_.GetKnownIndex() < token_index) {
       co_return MakeError(StatusCode::kInvalidArgument,
@@ -80,6 +109,7 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
 
 StatusOr<std::vector<VisiblePart>> Replica::SelectParts(HashRange hash_range,
                                                         TimeRange time_range) const {
+  RETURN_IF_ERROR(state_.CheckServing());
   const PartIndex::PartList parts = state_.GetIndex().SelectParts(hash_range, time_range);
   std::vector<VisiblePart> pinned_parts;
   pinned_parts.reserve(parts.size());

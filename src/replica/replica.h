@@ -11,8 +11,18 @@ class Replica {
   Replica(NodeContext& context, CoordinatorSession& session, const proto::Shard& shard,
           ReplicaId replica_id, std::optional<RecoveredJournal> journal);
 
-  // Call it after a current coordinator has updated the manifest.
+  // Call it after a current coordinator has updated the manifest, or after SucceedReplicas.
   void Start();
+  bool IsStarted() const { return is_started_; }
+  // shard lists this replica.
+  void UpdateAssignment(const proto::Shard& shard);
+  // predecessors have all applied their final edit.
+  void SucceedReplicas(std::span<Replica* const> predecessors, const proto::Shard& shard);
+
+  // As proto::PauseCommitsRequest describes.
+  Task<> PauseCommits();
+  // Returns once the peers know that they should take the writer and merger roles.
+  Task<> HandOverRoles();
 
   ShardState& GetState() { return state_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
@@ -55,6 +65,7 @@ class Replica {
   Reconciler reconciler_;
   Writer writer_;
   Merger merger_;
+  bool is_started_ = false;
 };
 
 }  // namespace waybill

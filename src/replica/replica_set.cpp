@@ -1,21 +1,24 @@
 #include "replica/replica_set.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace waybill {
 namespace {
 
-constexpr Duration kAssignmentRetryDelay = 2s;
-// An I/O error is damage only if it persists for this many attempts.
-constexpr int kMaxAssignmentAttempts = 3;
+constexpr Duration kTopologyTimeout = 100ms;
+constexpr Duration kStopTimeout = 1s;
+constexpr Duration kStopPollInterval = 10ms;
 
-// Parts that leave a manifest are deleted, so a replica continues only from a journal that the
-// coordinator has found to be in its log. The position vouches for no later edit.
-bool IsInCurrentHistory(const RecoveredJournal& journal, LogIndex incarnation) {
-  const LogIndex index = journal.position.index();
-  return GetEpoch(index) == GetEpoch(incarnation) && journal.manifest.GetVersion() <= index;
+StatusOr<std::shared_ptr<Replica>> CheckStarted(const std::shared_ptr<Replica>& replica) {
+  if (replica->IsStarted()) return replica;
+  return MakeError(StatusCode::kUnavailable, "the replica of shard {} is starting",
+                   replica->GetState().GetShardId());
+}
+
+bool HasUndecidedParts(const ShardState* state) {
+  return state->HasWork() || std::ranges::any_of(state->GetUnlistedParts(), [](const auto& part) {
+           return part.second.state != UnlistedPart::State::kRetired;
+         });
 }
 
 }  // namespace
@@ -33,6 +36,12 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   });
   server.AddMethod(kNodeStatusMethod,
                    [this](proto::NodeStatusRequest) { return HandleNodeStatus(); });
+  server.AddMethod(kPauseCommitsMethod, [this](const proto::PauseCommitsRequest& request) {
+    return HandlePauseCommits(request.shard_id());
+  });
+  server.AddMethod(kAnnounceTopologyMethod, [this](const proto::AnnounceTopologyRequest& request) {
+    return HandleAnnouncement(request.topology_version());
+  });
   const auto add_peer_method =
       [&]<typename Request, typename Response>(Method<Request, Response> method) {
         server.AddMethod(method, [this](Request request) {
@@ -46,152 +55,117 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   add_peer_method(kFetchPartMethod);
 }
 
-Task<> ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
-                         CoordinatorSession::Callbacks callbacks,
-                         std::vector<RecoveredJournal> journals) {
-  session_.emplace(context, coordinators, std::move(callbacks));
-  const size_t discarded_journal_count = std::erase_if(journals, [&](const auto& journal) {
-    return !IsInCurrentHistory(journal, context.incarnation);
-  });
-  std::set<PartId> retired_parts;
-  for (const RecoveredJournal& journal : journals) {
-    retired_parts.insert(journal.retired_parts.begin(), journal.retired_parts.end());
-  }
-  for (const proto::Shard& shard : context.topology->GetMessage().shards()) {
-    const auto* assignment = FindAssignment(shard, context.node_id);
-    if (assignment == nullptr) continue;
-    std::optional<RecoveredJournal> own_journal;
-    for (RecoveredJournal& journal : journals) {
-      if (journal.identity.shard_id == shard.id()) own_journal = std::move(journal);
-    }
-    replicas_.push_back(std::make_unique<Replica>(
-        context, *session_, shard, assignment->replica_id(), std::move(own_journal)));
-  }
-
-  const TimePoint start_time = context.GetTime();
-  const std::vector<ShardState*> states = ListStates();
-  session_->Start(states);
-  for (ShardState* state : states) {
-    while (state->GetCurrentTime() < start_time) co_await state->GetChangeSignal().Wait();
-  }
-  std::vector<PartId> unassigned_parts =
-      co_await AssignRecoveredParts(context, context.store.ListParts(), retired_parts, 1);
-  context.store.StartMaintenance();
-  // A new journal would list a file as retired whose bytes are still on their way to quarantine.
-  while (discarded_journal_count > 0 && !co_await context.store.WaitForQuarantineMoves(
-                                            context.GetTime() + kAssignmentRetryDelay)) {
-    spdlog::info("waiting for the unlisted parts to reach the quarantine");
-  }
-  for (const auto& replica : replicas_) replica->Start();
-  is_serving_ = true;
-  for (int attempt = 2; !unassigned_parts.empty(); ++attempt) {
-    co_await SleepFor(context.runtime.clock, kAssignmentRetryDelay);
-    unassigned_parts =
-        co_await AssignRecoveredParts(context, unassigned_parts, retired_parts, attempt);
-  }
-}
-
-Task<std::vector<PartId>> ReplicaSet::AssignRecoveredParts(NodeContext& context,
-                                                           std::vector<PartId> ids,
-                                                           const std::set<PartId>& retired_parts,
-                                                           int attempt) {
-  std::vector<PartId> unassigned_parts;
-  for (const PartId id : ids) {
-    if (IsKnownPart(id)) continue;
-    const Status status =
-        co_await AssignRecoveredPart(context, id, retired_parts.contains(id), attempt);
-    if (status.ok()) continue;
-    spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
-    if (status.code() != StatusCode::kUnimplemented) unassigned_parts.push_back(id);
-  }
-  co_return unassigned_parts;
-}
-
-bool ReplicaSet::IsKnownPart(PartId id) const {
-  return std::ranges::any_of(
-      replicas_, [&](const auto& replica) { return replica->GetState().IsKnownPart(id); });
-}
-
-Task<Status> ReplicaSet::AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired,
-                                             int attempt) {
-  const auto description = co_await context.store.DescribePart(id);
-  if (IsKnownPart(id) || !context.store.HasPart(id)) co_return OkStatus();
-  const auto quarantine = [&](QuarantineReason reason, std::string detail) {
-    spdlog::warn("quarantining part {}: {}", id, detail);
-    context.store.QuarantinePart(id, {0, reason, std::move(detail)});
+void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
+                       CoordinatorSession::Callbacks callbacks, Hooks hooks,
+                       std::vector<RecoveredJournal> journals) {
+  context_ = &context;
+  callbacks.on_topology = [this, set_topology = callbacks.on_topology](proto::Topology message) {
+    set_topology(std::move(message));
+    lifecycle_->FollowTopology();
   };
-  if (!description.ok()) {
-    const bool is_damaged = absl::IsDataLoss(description.status()) ||
-                            (IsDamage(description.status()) && attempt >= kMaxAssignmentAttempts);
-    if (!is_damaged) co_return description.status();
-    quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
-    co_return OkStatus();
+  session_.emplace(context, coordinators, std::move(callbacks));
+  lifecycle_.emplace(context, *session_, std::move(hooks));
+  lifecycle_->Start(std::move(journals));
+}
+
+void ReplicaSet::RequestTopology() {
+  if (session_) session_->RequestTopology();
+}
+
+Task<> ReplicaSet::WaitForTopology(LogIndex version) {
+  co_await session_->GetSyncSignal().WaitUntil(context_->runtime.clock,
+                                               context_->GetTime() + kTopologyTimeout, [&] {
+                                                 if (context_->topology->GetVersion() >= version)
+                                                   return true;
+                                                 session_->RequestTopology();
+                                                 return false;
+                                               });
+}
+
+Task<> ReplicaSet::HandOverRoles() {
+  if (!CheckServing().ok()) co_return;
+  for (const auto& replica : ReplicaLifecycle::ReplicaList(lifecycle_->GetAssignedReplicas())) {
+    if (replica->IsStarted()) co_await replica->HandOverRoles();
   }
-  const PartInfo& info = description->info;
-  const auto owner = std::ranges::find_if(replicas_, [&](const auto& replica) {
-    return replica->GetState().GetHashRange().Contains(info.hash_range);
-  });
-  if (description->cluster_id != context.topology->GetClusterId() || owner == replicas_.end()) {
-    quarantine(QuarantineReason::kForeign,
-               fmt::format("it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
-                           info.hash_range.first, info.hash_range.last, description->cluster_id));
-  } else if (info.id != id) {
-    quarantine(QuarantineReason::kUnknown, fmt::format("the file holds part {}", info.id));
-  } else {
-    (*owner)->GetState().AddRecoveredPart(info, is_retired);
+}
+
+Task<> ReplicaSet::StopReplicas() {
+  if (!CheckServing().ok()) co_return;
+  is_stopped_ = true;
+  Clock& clock = context_->runtime.clock;
+  for (const TimePoint deadline = clock.GetTime() + kStopTimeout;
+       clock.GetTime() < deadline && std::ranges::any_of(ListStates(), HasUndecidedParts);) {
+    session_->RequestCurrentTime(clock.GetTime());
+    co_await SleepFor(clock, kStopPollInterval);
   }
-  co_return OkStatus();
+  const ReplicaLifecycle::ReplicaList replicas = lifecycle_->GetAssignedReplicas();
+  session_->Stop();
+  for (const auto& replica : replicas) replica->GetState().Retire();
+  const TimePoint deadline = clock.GetTime() + kStopTimeout;
+  for (const auto& replica : replicas) {
+    if (replica->IsStarted()) co_await replica->GetState().GetJournal()->Flush(deadline);
+  }
 }
 
 bool ReplicaSet::IsReady() const {
-  return is_serving_ && std::ranges::all_of(replicas_, [](const auto& replica) {
-           return replica->GetState().IsCaughtUp();
+  return CheckServing().ok() && std::ranges::all_of(ListStates(), [](const ShardState* state) {
+           return state->IsCaughtUp() || state->IsSeeding();
          });
 }
 
 std::vector<ShardState*> ReplicaSet::ListStates() const {
   std::vector<ShardState*> states;
-  states.reserve(replicas_.size());
-  for (const auto& replica : replicas_) states.push_back(&replica->GetState());
+  if (!lifecycle_) return states;
+  states.reserve(lifecycle_->GetAssignedReplicas().size());
+  for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
+    states.push_back(&replica->GetState());
+  }
   return states;
 }
 
-StatusOr<Replica*> ReplicaSet::FindReplica(ShardId shard_id) const {
-  if (!is_serving_) return MakeError(StatusCode::kUnavailable, "the node is starting");
-  for (const auto& replica : replicas_) {
-    if (replica->GetState().GetShardId() == shard_id) return replica.get();
-  }
-  return MakeError(StatusCode::kUnavailable, "the node has no replica of shard {}", shard_id);
+Status ReplicaSet::CheckServing() const {
+  if (lifecycle_ && lifecycle_->IsServing() && !is_stopped_) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "the node is {}",
+                   is_stopped_ ? "stopping" : "starting");
 }
 
-StatusOr<Replica*> ReplicaSet::FindReplica(HashRange hash_range) const {
-  if (!is_serving_) return MakeError(StatusCode::kUnavailable, "the node is starting");
-  for (const auto& replica : replicas_) {
-    if (replica->GetState().GetHashRange().Contains(hash_range)) return replica.get();
+StatusOr<std::shared_ptr<Replica>> ReplicaSet::FindReplica(ShardId shard_id) const {
+  RETURN_IF_ERROR(CheckServing());
+  for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
+    if (replica->GetState().GetShardId() == shard_id) return CheckStarted(replica);
   }
-  return MakeError(StatusCode::kUnavailable, "the node has no replica for hashes [{:#x}, {:#x}]",
-                   hash_range.first, hash_range.last);
+  return MakeMisroutedError(fmt::format("the node has no replica of shard {}", shard_id));
+}
+
+StatusOr<std::shared_ptr<Replica>> ReplicaSet::FindReplica(HashRange hash_range) const {
+  RETURN_IF_ERROR(CheckServing());
+  for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
+    if (replica->GetState().GetHashRange().Contains(hash_range)) return CheckStarted(replica);
+  }
+  return MakeMisroutedError(fmt::format("the node has no replica for hashes [{:#x}, {:#x}]",
+                                        hash_range.first, hash_range.last));
 }
 
 Task<Status> ReplicaSet::WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) {
-  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(hash_range));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
   co_return co_await replica->WaitUntilFresh(options);
 }
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
                                                            TimeRange time_range) {
-  ASSIGN_OR_RETURN(const Replica* const replica, FindReplica(hash_range));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
   return replica->SelectParts(hash_range, time_range);
 }
 
 void ReplicaSet::ReportReadError(PartId id, const Status& error) {
-  for (const auto& replica : replicas_) {
+  for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
     if (replica->GetState().IsKnownPart(id)) replica->ReportReadError(id, error);
   }
 }
 
 Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest request) {
-  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(FromProto(request.hash_range())));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+                      FindReplica(FromProto(request.hash_range())));
   // An acknowledged event that is not restored yet would be counted as new.
   if (replica->GetState().IsRestoring() && !request.is_restore()) {
     co_return replica->MakeRestoringError();
@@ -201,8 +175,20 @@ Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest
 
 Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
     proto::ListPartsRequest request) {
-  CO_ASSIGN_OR_RETURN(const Replica* const replica, FindReplica(request.shard_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(request.shard_id()));
   co_return replica->ListParts();
+}
+
+Task<StatusOr<proto::PauseCommitsResponse>> ReplicaSet::HandlePauseCommits(ShardId shard_id) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(shard_id));
+  co_await replica->PauseCommits();
+  co_return proto::PauseCommitsResponse();
+}
+
+Task<StatusOr<proto::AnnounceTopologyResponse>> ReplicaSet::HandleAnnouncement(LogIndex version) {
+  CO_RETURN_IF_ERROR(CheckServing());
+  if (version > context_->topology->GetVersion()) session_->RequestTopology();
+  co_return proto::AnnounceTopologyResponse();
 }
 
 Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
@@ -224,7 +210,19 @@ Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
 
 template <typename Response, typename Request>
 Task<StatusOr<Response>> ReplicaSet::HandlePeerRequest(Request request) {
-  CO_ASSIGN_OR_RETURN(Replica* const replica, FindReplica(request.state().shard_id()));
+  CO_RETURN_IF_ERROR(CheckServing());
+  const proto::PeerState& state = request.state();
+  if (state.membership_version() > context_->topology->GetVersion()) {
+    co_await WaitForTopology(state.membership_version());
+  }
+  StatusOr<std::shared_ptr<Replica>> found = FindReplica(state.shard_id());
+  if constexpr (std::is_same_v<Request, proto::ConfirmRowsRequest>) {
+    // The last commit of a replaced shard may still have duplicates to confirm.
+    for (const auto& retired : lifecycle_->GetUnassignedReplicas()) {
+      if (!found.ok() && retired->GetState().GetShardId() == state.shard_id()) found = retired;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, std::move(found));
   co_return co_await replica->template HandlePeerRequest<Response>(std::move(request));
 }
 

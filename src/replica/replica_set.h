@@ -2,30 +2,39 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
-#include "replica/replica.h"
+#include "replica/replica_lifecycle.h"
 #include "replica/snapshot_provider.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
 
-// The replicas on one node. Until Start has started the replicas, every request gets kUnavailable.
+// Passes each request to the local replica that it is for. Until the replicas have started, every
+// request gets kUnavailable.
 class ReplicaSet : public SnapshotProvider {
  public:
+  using Hooks = ReplicaLifecycle::Hooks;
+
   ReplicaSet() = default;
   ~ReplicaSet() override;
 
   void AddMethods(RpcServer& server);
 
-  // Creates the replicas that the topology assigns to the node, updates their manifests, accounts
-  // for every stored part, and then serves.
-  Task<> Start(NodeContext& context, CoordinatorClient& coordinators,
-               CoordinatorSession::Callbacks callbacks, std::vector<RecoveredJournal> journals);
+  // callbacks.on_topology replaces the context's topology.
+  void Start(NodeContext& context, CoordinatorClient& coordinators,
+             CoordinatorSession::Callbacks callbacks, Hooks hooks,
+             std::vector<RecoveredJournal> journals);
+  // Asks a coordinator for its topology soon.
+  void RequestTopology();
+  // The first step of a graceful stop: it makes other replicas write and merge, if any can.
+  Task<> HandOverRoles();
+  // The last step: it leaves no part of unknown outcome, which a restart would quarantine.
+  Task<> StopReplicas();
 
+  // Whether every replica that is not seeding has caught up.
   bool IsReady() const;
-  // Empty until Start is called.
+  // Those of the assigned replicas. They may be destroyed at the next suspension.
   std::vector<ShardState*> ListStates() const;
   // Why the last request to the coordinators failed, or OK.
   Status GetCoordinatorError() const { return session_ ? session_->GetLastError() : OkStatus(); }
@@ -35,26 +44,27 @@ class ReplicaSet : public SnapshotProvider {
                                                  TimeRange time_range) override;
   void ReportReadError(PartId id, const Status& error) override;
 
-  StatusOr<Replica*> FindReplica(ShardId shard_id) const;
+  // Holding the result delays the disposal of a retired replica.
+  StatusOr<std::shared_ptr<Replica>> FindReplica(ShardId shard_id) const;
 
  private:
-  StatusOr<Replica*> FindReplica(HashRange hash_range) const;
-  bool IsKnownPart(PartId id) const;
-  // Returns the parts that could not be read, but may be readable later.
-  Task<std::vector<PartId>> AssignRecoveredParts(NodeContext& context, std::vector<PartId> ids,
-                                                 const std::set<PartId>& retired_parts,
-                                                 int attempt);
-  Task<Status> AssignRecoveredPart(NodeContext& context, PartId id, bool is_retired, int attempt);
+  Status CheckServing() const;
+  StatusOr<std::shared_ptr<Replica>> FindReplica(HashRange hash_range) const;
+  // Briefly waits for a topology that is known to exist.
+  Task<> WaitForTopology(LogIndex version);
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
   Task<StatusOr<proto::NodeStatusResponse>> HandleNodeStatus() const;
+  Task<StatusOr<proto::PauseCommitsResponse>> HandlePauseCommits(ShardId shard_id);
+  Task<StatusOr<proto::AnnounceTopologyResponse>> HandleAnnouncement(LogIndex version);
   template <typename Response, typename Request>
   Task<StatusOr<Response>> HandlePeerRequest(Request request);
 
+  NodeContext* context_ = nullptr;
   std::optional<CoordinatorSession> session_;
-  std::vector<std::unique_ptr<Replica>> replicas_;
-  bool is_serving_ = false;
+  std::optional<ReplicaLifecycle> lifecycle_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace waybill

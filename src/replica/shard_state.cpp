@@ -24,10 +24,45 @@ ShardState::ShardState(NodeContext& context, const proto::Shard& shard, ReplicaI
       replica_id_(replica_id),
       hash_range_(FromProto(shard.hash_range())),
       is_restoring_(!shard.restoring_replica_ids().empty()) {
+  context.shard_states.push_back(this);
+  UpdateAssignment(shard);
   if (!journal) return;
   manifest_ = std::move(journal->manifest);
   position_ = journal->position;
   for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
+}
+
+ShardState::~ShardState() { std::erase(context_.shard_states, this); }
+
+JournalIdentity ShardState::GetIdentity() const {
+  return {context_.topology->GetClusterId(), shard_id_, replica_id_, context_.node_id, hash_range_};
+}
+
+void ShardState::UpdateAssignment(const proto::Shard& shard) {
+  if (const auto* assignment = FindAssignment(shard, context_.node_id)) assignment_ = *assignment;
+  membership_version_ = shard.membership_version();
+  changed_.NotifyAll();
+}
+
+void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
+                               const proto::Shard& shard) {
+  std::vector<const Manifest*> manifests;
+  is_caught_up_ = !IsSeeding();
+  current_time_ = agreement_time_ = TimePoint::max();
+  for (const ShardState* predecessor : predecessors) {
+    manifests.push_back(&predecessor->manifest_);
+    is_caught_up_ &= predecessor->is_caught_up_;
+    current_time_ = std::min(current_time_, predecessor->current_time_);
+    agreement_time_ = std::min(agreement_time_, predecessor->agreement_time_);
+  }
+  manifest_ = Manifest::MakeSuccessor(manifests, shard);
+  position_ = predecessors.front()->position_;
+  for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
+}
+
+void ShardState::Retire() {
+  is_retired_ = true;
+  changed_.NotifyAll();
 }
 
 void ShardState::FillCursor(proto::ShardCursor* cursor) const {
@@ -83,6 +118,7 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
     if (entry.level == 1) last_merger_ = entry.part.id.GetCreator();
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
+  is_retired_ |= edit.is_final();
   recent_edits_.push_back(edit);
   if (recent_edits_.size() > kRecentEditCount) recent_edits_.pop_front();
   return true;
@@ -124,11 +160,8 @@ void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* updat
 }
 
 void ShardState::StartJournal() {
-  const Topology& topology = *context_.topology;
-  journal_.emplace(context_.runtime, context_.data_directory,
-                   JournalIdentity{topology.GetClusterId(), shard_id_, replica_id_,
-                                   context_.node_id, hash_range_},
-                   topology.GetFormats());
+  journal_.emplace(context_.runtime, context_.data_directory, GetIdentity(),
+                   context_.topology->GetFormats());
   RewriteJournal();
 }
 
@@ -187,6 +220,11 @@ bool ShardState::IsKnownPart(PartId id) const {
   return index_.FindPart(id) != nullptr || unlisted_parts_.contains(id);
 }
 
+bool IsKnownPart(const NodeContext& context, PartId id) {
+  return std::ranges::any_of(context.shard_states,
+                             [&](const ShardState* state) { return state->IsKnownPart(id); });
+}
+
 std::shared_ptr<const StoredPart> ShardState::FindStoredPart(PartId id) const {
   if (const LivePart* part = index_.FindPart(id)) return part->stored;
   const auto unlisted = unlisted_parts_.find(id);
@@ -204,7 +242,9 @@ bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
 }
 
 ManifestEntry ShardState::MakeUnlistedEntry(const PartInfo& info) const {
-  return {.part = info, .visible_range = info.hash_range, .insert_versions = {0, GetVersion()}};
+  ManifestEntry entry = MakeEntry(info);
+  entry.insert_versions = {0, GetVersion()};
+  return entry;
 }
 
 StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
@@ -279,6 +319,13 @@ void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
       .has_seen_all_edits = false};
 }
 
+void ShardState::AddRetiredPart(const ManifestEntry& entry) {
+  if (IsKnownPart(entry.part.id)) return;
+  UnlistedPart& part = unlisted_parts_[entry.part.id] = {.entry = entry};
+  part.entry.visible_range = entry.part.hash_range;
+  changed_.NotifyAll();
+}
+
 void ShardState::AddFetchedPart(const PartInfo& info) {
   if (LivePart* part = index_.FindPart(info.id)) {
     if (!part->stored) AttachStoredPart(*part);
@@ -297,17 +344,31 @@ void ShardState::MarkUnavailable(PartId id) {
   changed_.NotifyAll();
 }
 
+bool ShardState::IsSharedPart(PartId id) const {
+  return std::ranges::any_of(context_.shard_states, [&](const ShardState* state) {
+    return state != this && state->IsKnownPart(id);
+  });
+}
+
 void ShardState::DeleteUnlistedPart(PartId id) {
   unlisted_parts_.erase(id);
-  if (context_.store.HasPart(id)) context_.store.DeletePart(id);
+  if (context_.store.HasPart(id) && !IsSharedPart(id)) context_.store.DeletePart(id);
 }
 
 void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string detail) {
+  if (reason != QuarantineReason::kCorrupt && IsSharedPart(id)) {
+    DetachPart(id);
+    return;
+  }
   if (context_.store.HasPart(id)) {
     spdlog::warn("shard {}: quarantining part {}: {}", shard_id_, id, detail);
     context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});
     has_found_corruption_ |= reason == QuarantineReason::kCorrupt;
   }
+  for (ShardState* state : context_.shard_states) state->DetachPart(id);
+}
+
+void ShardState::DetachPart(PartId id) {
   unlisted_parts_.erase(id);
   if (LivePart* part = index_.FindPart(id)) {
     part->stored = nullptr;
@@ -316,14 +377,29 @@ void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string 
   }
 }
 
+Status ShardState::CheckServing() const {
+  if (is_retired_ || IsSeeding()) {
+    return MakeMisroutedError(fmt::format("the replica of shard {} is {}", shard_id_,
+                                          is_retired_ ? "retired" : "seeding"));
+  }
+  if (is_caught_up_) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "the replica of shard {} is catching up", shard_id_);
+}
+
+LogIndex ShardState::GetCatchUpVersion() const {
+  return std::max(context_.incarnation, assignment_.state_version());
+}
+
 void ShardState::MarkCaughtUp() {
-  spdlog::info("shard {}: caught up at version {:#x} with {} parts", shard_id_, GetVersion(),
-               index_.GetParts().size());
-  is_caught_up_ = true;
+  if (std::exchange(IsSeeding() ? is_seeded_ : is_caught_up_, true)) return;
+  spdlog::info("shard {}: {} at version {:#x} with {} parts", shard_id_,
+               IsSeeding() ? "seeded" : "caught up", GetVersion(), index_.GetParts().size());
   changed_.NotifyAll();
 }
 
 void ShardState::MarkCurrent(TimePoint time) {
+  // The successors of a retired shard may have edits.
+  if (is_retired_) return;
   current_time_ = std::max(current_time_, time);
   // The restored rows were committed before the topology that says so.
   if (is_restoring_ && GetKnownIndex() >= context_.topology->GetVersion()) {
@@ -333,13 +409,27 @@ void ShardState::MarkCurrent(TimePoint time) {
 }
 
 void ShardState::MarkAgreed(TimePoint time) {
+  if (is_retired_) return;
   agreement_time_ = std::max(agreement_time_, time);
   changed_.NotifyAll();
 }
 
+LogIndex ShardState::ComputeCompleteVersion() const {
+  LogIndex version = GetKnownIndex();
+  for (const PartId id : incomplete_parts_) {
+    const LogIndex first_version = index_.FindPart(id)->entry.insert_versions.first;
+    version = std::min(version, std::max<LogIndex>(first_version, 1) - 1);
+  }
+  return version;
+}
+
 void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_shard_id(shard_id_);
+  report->set_replica_id(replica_id_);
+  report->set_membership_version(membership_version_);
   report->set_is_caught_up(is_caught_up_);
+  report->set_is_seeded(is_seeded_ && IsSeeding());
+  report->set_complete_version(ComputeCompleteVersion());
   report->set_unrestored_entry_count(unrestored_entry_count_);
   report->set_restored_row_count(restored_row_count_);
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);

@@ -34,12 +34,37 @@ class ShardState {
  public:
   ShardState(NodeContext& context, const proto::Shard& shard, ReplicaId replica_id,
              std::optional<RecoveredJournal> journal);
+  ShardState(const ShardState&) = delete;
+  ShardState& operator=(const ShardState&) = delete;
+  ~ShardState();
 
   ShardId GetShardId() const { return shard_id_; }
   ReplicaId GetReplicaId() const { return replica_id_; }
   HashRange GetHashRange() const { return hash_range_; }
   // Notified after every change that a getter of this class can show.
   Signal& GetChangeSignal() { return changed_; }
+  JournalIdentity GetIdentity() const;
+  // task is destroyed with this object.
+  void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
+
+  // The assignment.
+
+  // shard lists this replica.
+  void UpdateAssignment(const proto::Shard& shard);
+  LogIndex GetMembershipVersion() const { return membership_version_; }
+  bool IsActive() const { return assignment_.state() == proto::REPLICA_STATE_ACTIVE; }
+  bool IsSeeding() const { return assignment_.state() == proto::REPLICA_STATE_SEEDING; }
+  bool IsLeaving() const { return assignment_.state() == proto::REPLICA_STATE_LEAVING; }
+  // Takes the manifest and the standing of predecessors, which have all applied their final edit.
+  void SucceedShards(std::span<const ShardState* const> predecessors, const proto::Shard& shard);
+  // True once the shard's final edit has been applied or the replica is not assigned any more. It
+  // then starts no work and deletes nothing, but keeps its parts until it is destroyed.
+  bool IsRetired() const { return is_retired_; }
+  void Retire();
+  // Work that may add a part to the store holds a guard, which delays the replica's destruction.
+  using WorkGuard = std::shared_ptr<const void>;
+  WorkGuard BeginWork() const { return work_guard_; }
+  bool HasWork() const { return work_guard_.use_count() > 1; }
 
   // The manifest.
 
@@ -58,6 +83,8 @@ class ShardState {
   void FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const;
   // Starts to keep the journal. Call it once every recovered part has been accounted for.
   void StartJournal();
+  // Null before StartJournal.
+  ManifestJournal* GetJournal() { return journal_ ? &*journal_ : nullptr; }
 
   // The local parts.
 
@@ -79,9 +106,12 @@ class ShardState {
   void AbandonMerge(std::span<const PartInfo> outputs);
   // Takes over a part from an earlier run that is not in the manifest, or quarantines it.
   void AddRecoveredPart(const PartInfo& info, bool is_retired);
+  // Takes over a part that another local replica was done with, unless this one knows it.
+  void AddRetiredPart(const ManifestEntry& entry);
   // Records that a fetch has put the part into the store.
   void AddFetchedPart(const PartInfo& info);
   void MarkUnavailable(PartId id);
+  // Both leave the bytes to the last local replica that knows the part, unless they are corrupt.
   void DeleteUnlistedPart(PartId id);
   // A live part becomes missing.
   void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
@@ -89,8 +119,12 @@ class ShardState {
 
   // The replica's standing.
 
-  // Once true, it stays true for the incarnation.
+  // Once true, it stays true for the incarnation. Never true while the replica is seeding.
   bool IsCaughtUp() const { return is_caught_up_; }
+  // Fails unless the replica is caught up and not retired.
+  Status CheckServing() const;
+  // To be caught up, or seeded, the replica must hold the manifest as of this version.
+  LogIndex GetCatchUpVersion() const;
   void MarkCaughtUp();
   // The manifest has every edit that was committed before this time.
   TimePoint GetCurrentTime() const { return current_time_; }
@@ -117,11 +151,18 @@ class ShardState {
   Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
   ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
   void RewriteJournal();
+  bool IsSharedPart(PartId id) const;
+  void DetachPart(PartId id);
+  LogIndex ComputeCompleteVersion() const;
 
   NodeContext& context_;
   const ShardId shard_id_;
   const ReplicaId replica_id_;
   const HashRange hash_range_;
+  proto::ReplicaAssignment assignment_;
+  LogIndex membership_version_ = 0;
+  bool is_retired_ = false;
+  const WorkGuard work_guard_ = std::make_shared<char>();
 
   Manifest manifest_;
   proto::LogPosition position_;
@@ -134,6 +175,7 @@ class ShardState {
   std::map<PartId, UnlistedPart> unlisted_parts_;
 
   bool has_found_corruption_ = false;
+  bool is_seeded_ = false;
   bool is_caught_up_ = false;
   TimePoint current_time_ = TimePoint::min();
   TimePoint agreement_time_ = TimePoint::min();
@@ -146,5 +188,8 @@ class ShardState {
   Signal changed_;
   TaskScope tasks_;
 };
+
+// Whether any replica on the node knows the part.
+bool IsKnownPart(const NodeContext& context, PartId id);
 
 }  // namespace waybill

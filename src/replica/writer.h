@@ -14,6 +14,8 @@ class Writer {
 
   void Start() { committer_.Start(); }
 
+  GroupCommitter& GetCommitter() { return committer_; }
+
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
 
   // Succeeds once this replica durably holds every row of request.version within its ranges.

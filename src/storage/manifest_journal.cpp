@@ -46,6 +46,16 @@ StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_sy
   return journals;
 }
 
+Status RemoveManifestJournal(FileSystem& file_system, const std::string& data_directory,
+                             ReplicaId replica_id) {
+  const std::string directory = JoinPath(data_directory, kManifestsDirectoryName);
+  const std::string path = JoinPath(directory, std::to_string(replica_id));
+  RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  RETURN_IF_ERROR(RemoveFileIfPresent(file_system, std::string(path).append(kTemporarySuffix)));
+  RETURN_IF_ERROR(RemoveFileIfPresent(file_system, path));
+  return file_system.SyncDirectory(directory);
+}
+
 // All methods block.
 class ManifestJournal::JournalFile {
  public:
@@ -115,6 +125,15 @@ void ManifestJournal::AppendEdit(const proto::ShardEdit& edit, const proto::LogP
   edit_bytes_ += record.size();
 }
 
+Task<> ManifestJournal::Flush(TimePoint deadline) {
+  is_flush_requested_ = true;
+  work_available_.NotifyAll();
+  co_await write_finished_.WaitUntil(runtime_.clock, deadline, [this] {
+    return !is_writing_ && !pending_snapshot_ && pending_edits_.empty();
+  });
+  is_flush_requested_ = false;
+}
+
 void ManifestJournal::StopAppending() {
   is_appending_ = false;
   pending_edits_ = {};
@@ -125,8 +144,11 @@ Task<> ManifestJournal::RunWriteLoop() {
   while (true) {
     while (!pending_snapshot_ && pending_edits_.empty()) co_await work_available_.Wait();
     co_await work_available_.WaitUntil(clock, clock.GetTime() + kFlushDelay,
-                                       [this] { return pending_snapshot_ != nullptr; });
+                                       [this] { return pending_snapshot_ || is_flush_requested_; });
+    is_writing_ = true;
     const Status status = co_await (pending_snapshot_ ? WriteSnapshot() : WriteEdits());
+    is_writing_ = false;
+    write_finished_.NotifyAll();
     if (status.ok()) continue;
     spdlog::warn("cannot write the manifest journal of replica {}: {}", identity_.replica_id,
                  status);

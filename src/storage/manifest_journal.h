@@ -34,6 +34,10 @@ struct RecoveredJournal {
 StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_system,
                                                              const std::string& data_directory);
 
+// Durably removes the journal of a replica, if there is one. Blocks.
+Status RemoveManifestJournal(FileSystem& file_system, const std::string& data_directory,
+                             ReplicaId replica_id);
+
 // A replica's local copy of its manifest: a snapshot followed by edits, written in the background.
 // A crash loses a suffix. After a write error it stops appending and asks for a rewrite.
 class ManifestJournal {
@@ -49,6 +53,10 @@ class ManifestJournal {
                const std::vector<PartId>& retired_parts);
   // position is at or before the log position through which the manifest is known after edit.
   void AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position);
+  // Whether a snapshot from this object is durable.
+  bool HasSnapshot() const { return snapshot_bytes_ > 0; }
+  // Returns when everything so far has been written, or at deadline.
+  Task<> Flush(TimePoint deadline);
 
  private:
   struct Snapshot {
@@ -73,7 +81,10 @@ class ManifestJournal {
   std::string pending_edits_;  // Encoded records that follow the latest snapshot.
   uint64_t snapshot_bytes_ = 0;
   uint64_t edit_bytes_ = 0;  // Since the latest snapshot.
+  bool is_writing_ = false;
+  bool is_flush_requested_ = false;
   Signal work_available_;
+  Signal write_finished_;
   TaskScope tasks_;
 };
 

@@ -102,6 +102,9 @@ class PartStore {
   void QuarantinePart(PartId id, QuarantineCause cause);
   // Deleted parts that a restart could find again, such as those in a segment that is still in use.
   std::vector<PartId> ListResidualParts() const;
+  // Frees the segments that have a record of one of ids, and returns when none has, or after a few
+  // seconds.
+  Task<> ReclaimRecords(std::vector<PartId> ids);
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
   // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.
   Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();

@@ -121,12 +121,9 @@ Task<std::shared_ptr<const Part>> PartStore::FindQuarantinedCopy(PartInfo expect
   return files_->FindQuarantinedCopy(expected);
 }
 
-Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entries) {
-  // A restart would quarantine a part again while a segment has a record of it.
+Task<> PartStore::ReclaimRecords(std::vector<PartId> ids) {
   const auto has_record = [&] {
-    return std::ranges::any_of(entries, [this](const QuarantineEntry& entry) {
-      return segments_->HasRecord(entry.record.part_id);
-    });
+    return std::ranges::any_of(ids, [this](PartId id) { return segments_->HasRecord(id); });
   };
   Clock& clock = runtime_.clock;
   if (has_record()) {
@@ -137,6 +134,14 @@ Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entr
        has_record() && clock.GetTime() < deadline;) {
     co_await SleepFor(clock, kRecordRemovalPollInterval);
   }
+}
+
+Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entries) {
+  // A restart would quarantine a part again while a segment has a record of it.
+  std::vector<PartId> ids;
+  ids.reserve(entries.size());
+  for (const QuarantineEntry& entry : entries) ids.push_back(entry.record.part_id);
+  co_await ReclaimRecords(std::move(ids));
   co_return co_await files_->RemoveQuarantineEntries(std::move(entries));
 }
 

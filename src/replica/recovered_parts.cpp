@@ -1,0 +1,84 @@
+#include "replica/recovered_parts.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// An I/O error is damage only if it persists for this many attempts.
+constexpr int kMaxAssignmentAttempts = 3;
+
+}  // namespace
+
+RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals)
+    : context_(context), unassigned_parts_(context.store.ListParts()) {
+  for (const RecoveredJournal& journal : journals) {
+    retired_parts_.insert(journal.retired_parts.begin(), journal.retired_parts.end());
+  }
+}
+
+Task<> RecoveredParts::AssignParts() {
+  ++attempt_count_;
+  for (const PartId id : std::exchange(unassigned_parts_, {})) {
+    if (IsKnownPart(context_, id)) continue;
+    const Status status = co_await AssignPart(id);
+    if (status.ok()) continue;
+    spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
+    if (status.code() != StatusCode::kUnimplemented) unassigned_parts_.push_back(id);
+  }
+}
+
+Task<Status> RecoveredParts::AssignPart(PartId id) {
+  const auto description = co_await context_.store.DescribePart(id);
+  if (IsKnownPart(context_, id) || !context_.store.HasPart(id)) co_return OkStatus();
+  const auto quarantine = [&](QuarantineReason reason, std::string detail) {
+    spdlog::warn("quarantining part {}: {}", id, detail);
+    context_.store.QuarantinePart(id, {0, reason, std::move(detail)});
+  };
+  if (!description.ok()) {
+    const bool is_damaged =
+        absl::IsDataLoss(description.status()) ||
+        (IsDamage(description.status()) && attempt_count_ >= kMaxAssignmentAttempts);
+    if (!is_damaged) co_return description.status();
+    quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
+    co_return OkStatus();
+  }
+  const PartInfo& info = description->info;
+  const bool is_own_cluster = description->cluster_id == context_.topology->GetClusterId();
+  if (is_own_cluster && info.id != id) {
+    quarantine(QuarantineReason::kUnknown, fmt::format("the file holds part {}", info.id));
+  } else if (!is_own_cluster || !AssignToReplicas(info)) {
+    quarantine(QuarantineReason::kForeign,
+               fmt::format("it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
+                           info.hash_range.first, info.hash_range.last, description->cluster_id));
+  }
+  co_return OkStatus();
+}
+
+bool RecoveredParts::AssignToReplicas(const PartInfo& info) {
+  const bool is_retired = retired_parts_.contains(info.id);
+  bool is_assigned = false;
+  ShardState* released = nullptr;
+  for (ShardState* state : context_.shard_states) {
+    if (!state->GetHashRange().Overlaps(info.hash_range)) continue;
+    if (!state->IsRetired()) {
+      if (context_.store.HasPart(info.id)) state->AddRecoveredPart(info, is_retired);
+      is_assigned = true;
+    } else if (state->GetVersion() != 0) {
+      released = state;
+    }
+  }
+  if (is_assigned) return true;
+  // No local replica has these hashes any more, so a committed release covers the part, unless it
+  // comes from an earlier epoch and may still have to be restored.
+  if (released != nullptr && GetEpoch(info.id.incarnation) == GetEpoch(context_.incarnation)) {
+    released->AddRetiredPart(MakeEntry(info));
+    return true;
+  }
+  if (is_retired) context_.store.DeletePart(info.id);
+  return is_retired;
+}
+
+}  // namespace waybill

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "replica/shard_state.h"
+
+namespace waybill {
+
+// Accounts for the parts that a node finds at start-up and that no local manifest lists.
+class RecoveredParts {
+ public:
+  // journals are those of the current history.
+  RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals);
+
+  // Gives each such part to the replicas that it may belong to, or quarantines it. Keeps the parts
+  // that cannot be read now for the next call.
+  Task<> AssignParts();
+  bool HasUnassignedParts() const { return !unassigned_parts_.empty(); }
+
+ private:
+  Task<Status> AssignPart(PartId id);
+  // Returns false if part overlaps no local replica.
+  bool AssignToReplicas(const PartInfo& info);
+
+  NodeContext& context_;
+  std::set<PartId> retired_parts_;
+  std::vector<PartId> unassigned_parts_;
+  int attempt_count_ = 0;
+};
+
+}  // namespace waybill
