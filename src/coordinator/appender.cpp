@@ -170,11 +170,10 @@ Task<Status> Appender::AppendBatch() {
 }
 
 void Appender::FillBatch(RecordBuilder& builder) {
-  for (const bool is_registration_pass : {true, false}) {
+  for (const bool is_priority_pass : {true, false}) {
     for (auto next = queue_.begin(); next != queue_.end();) {
       const auto waiter = next++;
-      if ((waiter->urgency == Urgency::kRegistration) == is_registration_pass &&
-          waiter->command(builder)) {
+      if ((waiter->urgency == Urgency::kPriority) == is_priority_pass && waiter->command(builder)) {
         batch_.splice(batch_.end(), queue_, waiter);
       }
     }

@@ -16,8 +16,8 @@ enum class Urgency : uint8_t {
   kDelayable,  // May wait briefly for a write to share.
   kImmediate,
   // Also precedes the waiting commands, so that no commit counts an incarnation that ends in the
-  // same record.
-  kRegistration,
+  // same record, and a shard's commits cannot keep deferring a change of that shard.
+  kPriority,
 };
 
 // Offers a request to a record. It runs again for each attempt, and returns false to wait for the

@@ -19,6 +19,8 @@ std::string MakePageKey(PageId id) {
       return "root";
     case proto::PAGE_KIND_TOPOLOGY:
       return "topology";
+    case proto::PAGE_KIND_OPERATIONS:
+      return "operations";
     case proto::PAGE_KIND_PROCESSES:
       return fmt::format("processes/{}", id.number);
     case proto::PAGE_KIND_HISTORY:

@@ -4,6 +4,7 @@
 
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
+#include "coordinator/topology_changer.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
 
@@ -27,8 +28,8 @@ class Coordinator::Implementation {
                    .on_fatal_error = std::move(on_fatal_error)}),
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
-        topology_changer_(runtime.clock, follower_.GetState(), appender_),
-        handler_(runtime, follower_, dispatcher_, topology_changer_),
+        topology_changer_(follower_.GetState(), appender_, rpc_),
+        handler_(runtime, follower_, dispatcher_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 

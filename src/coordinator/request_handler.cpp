@@ -17,13 +17,11 @@ constexpr size_t kMaxSyncUpdateSize = 16384;
 
 }  // namespace
 
-RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
-                               TopologyChanger& topology_changer)
+RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher)
     : runtime_(runtime),
       follower_(follower),
       state_(follower.GetState()),
       dispatcher_(dispatcher),
-      topology_changer_(topology_changer),
       node_tracker_(runtime.clock),
       update_pacer_(runtime.clock) {}
 
@@ -62,9 +60,8 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
     decision = builder.AddRegistration(request);
     return decision.has_value();
   };
-  CO_ASSIGN_OR_RETURN(auto forwarded,
-                      co_await dispatcher_.DispatchRequest(kRegisterMethod, request,
-                                                           Urgency::kRegistration, command));
+  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                          kRegisterMethod, request, Urgency::kPriority, command));
   if (forwarded) co_return *std::move(forwarded);
 
   const proto::Process* process = state_.GetTopology()->FindProcessByName(request.process().name());
@@ -205,7 +202,8 @@ bool RequestHandler::CanAnswerWithoutWrite(const proto::SyncRequest& request) co
          request.min_index() <= state_.GetIndex() &&
          (!request.has_sender() || FindSender(request.sender()) != nullptr) &&
          std::ranges::all_of(request.cursors(), [&](const proto::ShardCursor& cursor) {
-           return cursor.version() <= state_.GetIndex() && state_.CheckCursor(cursor).ok();
+           return cursor.shard_id() <= state_.GetTopology()->GetMessage().last_shard_id() &&
+                  cursor.version() <= state_.GetIndex() && state_.CheckCursor(cursor).ok();
          });
 }
 

@@ -2,7 +2,6 @@
 
 #include "coordinator/dispatcher.h"
 #include "coordinator/node_tracker.h"
-#include "coordinator/topology_changer.h"
 #include "coordinator/update_pacer.h"
 
 namespace waybill {
@@ -10,8 +9,7 @@ namespace waybill {
 // Turns each request into a command, and the state after its record into the response.
 class RequestHandler {
  public:
-  RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
-                 TopologyChanger& topology_changer);
+  RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher);
 
   Task<StatusOr<proto::InitResponse>> HandleInit(proto::InitRequest request);
   Task<StatusOr<proto::RegisterResponse>> HandleRegister(proto::RegisterRequest request);
@@ -40,7 +38,6 @@ class RequestHandler {
   LogFollower& follower_;
   const ClusterState& state_;
   Dispatcher& dispatcher_;
-  TopologyChanger& topology_changer_;
   NodeTracker node_tracker_;
   UpdatePacer update_pacer_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/topology_effects.h"
+
 namespace waybill {
 
 Status ClusterState::ApplyRecord(std::string_view bytes) {
@@ -25,20 +27,27 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
   if (record.has_initial_topology()) {
     RETURN_IF_ERROR(SetTopology(record.initial_topology()));
     MarkPage({proto::PAGE_KIND_TOPOLOGY});
+    MarkPage({proto::PAGE_KIND_OPERATIONS});
     for (const proto::Process& process : record.initial_topology().processes()) {
       MarkPage({proto::PAGE_KIND_PROCESSES, 0, process.id() / kProcessesPerPage});
     }
   }
-  if (!record.processes().empty()) ApplyProcesses(record);
-  if (!record.restored_replica_ids().empty()) ApplyRestoredReplicas(record);
+  RETURN_IF_ERROR(ApplyTopologyEffects(record));
+  if (record.has_operation() && index_ > operations_page_index_) {
+    operations_.SetOperation(record.operation());
+    MarkPage({proto::PAGE_KIND_OPERATIONS});
+  }
   for (const proto::ShardEffect& effect : record.shards()) {
     RETURN_IF_ERROR(ApplyShardEffect(effect, is_replay));
   }
+  if (IsCutover(record.topology(), index_)) RETURN_IF_ERROR(ApplyCutover(record.topology()));
   if (record.has_completed_checkpoint()) {
     checkpoint_ = record.completed_checkpoint();
     absl::erase_if(page_change_indexes_,
                    [&](const auto& change) { return change.second <= checkpoint_.index(); });
+    ReleaseReplacedShards();
   }
+  if (is_replay && !IsRestoring()) RETURN_IF_ERROR(FinishRestore());
 
   // Replicas delete the parts that leave a manifest, so a lost page must never go unnoticed.
   if (!IsRestoring() && entry_digest_ != record.entry_digest()) {
@@ -80,71 +89,33 @@ Status ClusterState::SetTopology(proto::Topology message) {
   return OkStatus();
 }
 
-void ClusterState::ApplyProcesses(const proto::LogRecord& record) {
+Status ClusterState::ApplyTopologyEffects(const proto::LogRecord& record) {
+  if (record.processes().empty() && record.restored_replica_ids().empty() &&
+      !record.has_topology()) {
+    return OkStatus();
+  }
   proto::Topology message = topology_->GetMessage();
   message.set_version(index_);
-  auto& processes = *message.mutable_processes();
   for (const proto::Process& process : record.processes()) {
-    const auto index = int(std::partition_point(processes.begin(), processes.end(),
-                                                [&](const proto::Process& other) {
-                                                  return other.id() < process.id();
-                                                }) -
-                           processes.begin());
-    if (index == processes.size() || processes[index].id() != process.id()) {
-      processes.Add();
-      std::rotate(processes.pointer_begin() + index, processes.pointer_end() - 1,
-                  processes.pointer_end());
-    }
-    processes[index] = process;
+    SetProcess(process, message);
     MarkPage({proto::PAGE_KIND_PROCESSES, 0, process.id() / kProcessesPerPage});
   }
+  if (index_ > topology_page_index_) {
+    RETURN_IF_ERROR(ApplyTopologyEffect(record.topology(), index_, message));
+  }
+  // After the effect, whose shard may still list them.
+  for (const ReplicaId id : record.restored_replica_ids()) MarkReplicaRestored(id, message);
   MarkPage({proto::PAGE_KIND_TOPOLOGY});
   topology_ = std::make_shared<Topology>(std::move(message));
-}
-
-void ClusterState::ApplyRestoredReplicas(const proto::LogRecord& record) {
-  proto::Topology message = topology_->GetMessage();
-  message.set_version(index_);
-  for (proto::Shard& shard : *message.mutable_shards()) {
-    auto& ids = *shard.mutable_restoring_replica_ids();
-    for (const ReplicaId id : record.restored_replica_ids()) {
-      ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
-    }
-  }
-  MarkPage({proto::PAGE_KIND_TOPOLOGY});
-  topology_ = std::make_shared<Topology>(std::move(message));
-}
-
-Status ClusterState::ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay) {
-  const auto found = shards_.find(effect.shard_id());
-  if (found == shards_.end() || effect.edit().version() != index_) {
-    return MakeError(StatusCode::kDataLoss, "log record {} has an invalid edit {} of shard {}",
-                     index_, effect.edit().version(), effect.shard_id());
-  }
-  ShardMetadata& shard = found->second;
-  if (!is_replay) {
-    if (const Status status = shard.GetManifest().CheckEdit(effect.edit()); !status.ok()) {
-      return MakeError(StatusCode::kDataLoss, "shard {}: {}", effect.shard_id(), status);
-    }
-  }
-  entry_digest_ -= shard.GetTotals().entry_digest;
-  shard.ApplyEffect(effect, [&](uint32_t number) {
-    MarkPage({proto::PAGE_KIND_SHARD, effect.shard_id(), number});
-  });
-  entry_digest_ += shard.GetTotals().entry_digest;
   return OkStatus();
 }
 
-proto::LogPosition ClusterState::GetPosition() const {
+proto::LogPosition ClusterState::GetPositionAt(LogIndex index) const {
+  const auto next_run = std::ranges::upper_bound(history_, index, {}, &HistoryRun::first_index);
   proto::LogPosition position;
-  position.set_index(index_);
-  position.set_history_id(GetHistoryId());
+  position.set_index(index);
+  if (next_run != history_.begin()) position.set_history_id(std::prev(next_run)->history_id);
   return position;
-}
-
-const ShardMetadata* ClusterState::FindShard(ShardId id) const {
-  const auto found = shards_.find(id);
-  return found == shards_.end() ? nullptr : &found->second;
 }
 
 Status ClusterState::CheckPosition(const proto::LogPosition& position) const {
@@ -153,9 +124,7 @@ Status ClusterState::CheckPosition(const proto::LogPosition& position) const {
     return MakeError(StatusCode::kFailedPrecondition, "record {} is beyond the log's head {}",
                      position.index(), index_);
   }
-  const auto next_run =
-      std::ranges::upper_bound(history_, position.index(), {}, &HistoryRun::first_index);
-  const uint64_t history_id = next_run == history_.begin() ? 0 : std::prev(next_run)->history_id;
+  const uint64_t history_id = GetPositionAt(position.index()).history_id();
   if (history_id != position.history_id()) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "record {} was seen with history id {:016x}, but the log has {:016x}",
@@ -174,28 +143,6 @@ Status ClusterState::CheckCursor(const proto::ShardCursor& cursor) const {
                      cursor.shard_id(), shard->GetManifest().GetVersion());
   }
   return OkStatus();
-}
-
-Status ClusterState::FillUpdate(const proto::ShardCursor& cursor,
-                                proto::ManifestUpdate* update) const {
-  const ShardMetadata* shard = FindShard(cursor.shard_id());
-  if (shard == nullptr) {
-    return MakeError(StatusCode::kNotFound, "shard {} does not exist", cursor.shard_id());
-  }
-  if (cursor.version() > shard->GetManifest().GetVersion()) {
-    return MakeError(StatusCode::kUnavailable,
-                     "the cursor of shard {} has version {}, but this coordinator has version {}",
-                     cursor.shard_id(), cursor.version(), shard->GetManifest().GetVersion());
-  }
-  update->set_shard_id(cursor.shard_id());
-  *update->mutable_position() = GetPosition();
-  shard->FillUpdate(cursor.version(), update);
-  return OkStatus();
-}
-
-size_t ClusterState::GetUpdateSize(const proto::ShardCursor& cursor) const {
-  const ShardMetadata* shard = FindShard(cursor.shard_id());
-  return shard == nullptr ? 0 : shard->GetUpdateSize(cursor.version());
 }
 
 }  // namespace waybill

@@ -2,11 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "manifest/log_record.h"
+#include "manifest/operation_table.h"
 #include "manifest/shard_metadata.h"
 #include "manifest/topology.h"
 #include "proto/coordinator.pb.h"
@@ -42,25 +44,33 @@ class ClusterState {
   LogIndex GetFirstRetainedIndex() const { return first_retained_index_; }
   uint64_t GetEntryDigest() const { return entry_digest_; }
   const std::string& GetFreezeReason() const { return freeze_reason_; }
-  proto::LogPosition GetPosition() const;
+  proto::LogPosition GetPosition() const { return GetPositionAt(index_); }
 
   LogIndex GetNextIndex() const { return index_ == 0 ? first_index_ : index_ + 1; }
   size_t GetHistoryRunCount() const { return history_.size(); }
 
   // Null until the cluster is initialized.
   const SharedTopology& GetTopology() const { return topology_; }
-  // Null if there is no such shard.
+  // Null unless the shard is in the topology.
   const ShardMetadata* FindShard(ShardId id) const;
+  // Whether a split or a shard merge has removed the shard.
+  bool IsReplaced(ShardId id) const;
+  // The entries of replaced shards that the checkpoint still needs.
+  size_t CountReplacedEntries() const;
 
   // The unfinished operations and the most recently finished ones, by id.
-  const std::map<uint64_t, proto::Operation>& GetOperations() const { return operations_; }
+  const std::map<uint64_t, proto::Operation>& GetOperations() const {
+    return operations_.GetOperations();
+  }
+  const OperationTable& GetOperationTable() const { return operations_; }
 
   // Each fails with kFailedPrecondition unless this log contains what the caller has seen. That
   // proves a fork or a regression only if this state is current. A zero position is always valid.
   Status CheckPosition(const proto::LogPosition& position) const;
   Status CheckCursor(const proto::ShardCursor& cursor) const;
 
-  // Brings cursor, which has passed CheckCursor, up to the last record.
+  // Brings cursor, which has passed CheckCursor, up to the last record. A replaced shard is
+  // brought up to its cutover by edits, and gets version 0 if they are not retained.
   Status FillUpdate(const proto::ShardCursor& cursor, proto::ManifestUpdate* update) const;
   // The number of edits or snapshot entries that FillUpdate would produce.
   size_t GetUpdateSize(const proto::ShardCursor& cursor) const;
@@ -80,11 +90,27 @@ class ClusterState {
     uint64_t history_id;
   };
 
+  // A replay from an index before its cutover needs its pages, so they are written like any others
+  // until a round that began at or after the cutover has completed.
+  struct ReplacedShard {
+    ShardId id;
+    ShardMetadata metadata;
+    bool has_pages = true;
+  };
+
   Status CheckSuccession(const proto::LogRecord& record) const;
   Status SetTopology(proto::Topology message);
-  void ApplyProcesses(const proto::LogRecord& record);
-  void ApplyRestoredReplicas(const proto::LogRecord& record);
+  Status ApplyTopologyEffects(const proto::LogRecord& record);
   Status ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay);
+  Status ApplyCutover(const proto::TopologyEffect& effect);
+  void ReleaseReplacedShards();
+  Status FinishRestore();
+  proto::LogPosition GetPositionAt(LogIndex index) const;
+  const ReplacedShard* FindReplacedShard(ShardId id) const;
+  // Null if no update can be made for cursor.
+  const ShardMetadata* FindUpdateSource(const proto::ShardCursor& cursor) const;
+  proto::ManifestSnapshot MakeShardPage(PageId id) const;
+  void MarkShardPages(ShardId id, const ShardMetadata& shard);
   void MarkPage(PageId id) { page_change_indexes_[id] = index_; }
 
   size_t retained_edits_per_shard_;
@@ -96,9 +122,13 @@ class ClusterState {
   LogIndex first_retained_index_ = 0;
   uint64_t entry_digest_ = 0;
   LogIndex restore_index_ = 0;
+  // The last records that the loaded pages reflect.
+  LogIndex topology_page_index_ = 0;
+  LogIndex operations_page_index_ = 0;
   SharedTopology topology_;  // Its processes are in ascending order of id.
   std::map<ShardId, ShardMetadata> shards_;
-  std::map<uint64_t, proto::Operation> operations_;
+  std::deque<ReplacedShard> replaced_shards_;  // In the order of their cutovers.
+  OperationTable operations_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;
   absl::btree_map<PageId, LogIndex> page_change_indexes_;

@@ -2,6 +2,19 @@
 #include "manifest/cluster_state.h"
 
 namespace waybill {
+namespace {
+
+Status MakeMissingPageError(std::string_view contents) {
+  return MakeError(StatusCode::kDataLoss, "the checkpoint lacks the page with {}", contents);
+}
+
+Status CheckHeaderPage(const ClusterState& state, ShardId id) {
+  const ShardMetadata* shard = state.FindShard(id);
+  if (shard != nullptr && shard->GetManifest().GetVersion() != 0) return OkStatus();
+  return MakeMissingPageError(fmt::format("the header of shard {}", id));
+}
+
+}  // namespace
 
 std::vector<PageId> ClusterState::ListChangedPages() const {
   std::vector<PageId> ids;
@@ -37,12 +50,43 @@ proto::StatePage ClusterState::MakePage(PageId id) const {
       }
       break;
     case proto::PAGE_KIND_SHARD:
-      *page.mutable_manifest() = shards_.at(id.shard_id).MakePage(id.number);
+      *page.mutable_manifest() = MakeShardPage(id);
+      break;
+    case proto::PAGE_KIND_OPERATIONS:
+      operations_.FillPage(&page);
       break;
     default:
       break;
   }
   return page;
+}
+
+proto::ManifestSnapshot ClusterState::MakeShardPage(PageId id) const {
+  if (const ShardMetadata* shard = FindShard(id.shard_id)) return shard->MakePage(id.number);
+  const ReplacedShard* replaced = FindReplacedShard(id.shard_id);
+  if (replaced != nullptr && replaced->has_pages) return replaced->metadata.MakePage(id.number);
+  return {};  // Deletes the page.
+}
+
+// Only now do the topology, the processes and the shards reflect the same record.
+Status ClusterState::FinishRestore() {
+  entry_digest_ = 0;
+  for (const proto::Shard& shard : topology_->GetMessage().shards()) {
+    RETURN_IF_ERROR(CheckHeaderPage(*this, shard.id()));
+    entry_digest_ += FindShard(shard.id())->GetTotals().entry_digest;
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (topology_->FindProcess(replica.node_id()) == nullptr) {
+        return MakeMissingPageError(fmt::format("process {}", replica.node_id()));
+      }
+    }
+  }
+  // The others were replaced before the checkpoint, and their pages have yet to be deleted.
+  std::erase_if(shards_, [&](const auto& shard) {
+    if (topology_->FindShard(shard.first) != nullptr) return false;
+    MarkShardPages(shard.first, shard.second);
+    return true;
+  });
+  return OkStatus();
 }
 
 Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
@@ -54,7 +98,14 @@ Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
                      cluster_id_, page.cluster_id());
   }
   if (page.has_root()) state_.checkpoint_ = page.root();
-  if (page.has_topology()) topology_ = page.topology();
+  if (page.has_topology()) {
+    topology_ = page.topology();
+    state_.topology_page_index_ = page.index();
+  }
+  if (page.kind() == proto::PAGE_KIND_OPERATIONS) {
+    state_.operations_.LoadPage(page);
+    state_.operations_page_index_ = page.index();
+  }
   for (const proto::Process& process : page.processes()) processes_[process.id()] = process;
   for (const proto::LogPosition& run : page.history()) history_ids_[run.index()] = run.history_id();
   if (page.has_manifest()) {
@@ -65,9 +116,6 @@ Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
 }
 
 StatusOr<ClusterState> ClusterStateLoader::FinishLoading(LogIndex head_index) && {
-  const auto make_missing_page_error = [](std::string_view contents) {
-    return MakeError(StatusCode::kDataLoss, "the checkpoint lacks the page with {}", contents);
-  };
   state_.index_ = state_.checkpoint_.index();
   state_.record_checksum_ = state_.checkpoint_.record_checksum();
   state_.restore_index_ = head_index;
@@ -80,19 +128,13 @@ StatusOr<ClusterState> ClusterStateLoader::FinishLoading(LogIndex head_index) &&
   for (const auto& [first_index, history_id] : history_ids_) {
     if (first_index <= state_.index_) state_.history_.push_back({first_index, history_id});
   }
-  if (state_.history_.empty()) return make_missing_page_error("the history");
-
-  if (topology_.shards().empty()) return make_missing_page_error("the topology");
+  if (state_.history_.empty()) return MakeMissingPageError("the history");
+  if (state_.operations_page_index_ == 0) return MakeMissingPageError("the operations");
+  if (topology_.shards().empty()) return MakeMissingPageError("the topology");
   for (const proto::Shard& shard : topology_.shards()) {
-    const ShardMetadata* metadata = state_.FindShard(shard.id());
-    if (metadata == nullptr || metadata->GetManifest().GetVersion() == 0) {
-      return make_missing_page_error(fmt::format("the header of shard {}", shard.id()));
-    }
-    state_.entry_digest_ += metadata->GetTotals().entry_digest;
-    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-      if (!processes_.contains(replica.node_id())) {
-        return make_missing_page_error(fmt::format("process {}", replica.node_id()));
-      }
+    // The replay creates the others.
+    if (shard.creation_version() <= state_.index_) {
+      RETURN_IF_ERROR(CheckHeaderPage(state_, shard.id()));
     }
   }
   for (auto& [id, process] : processes_) *topology_.add_processes() = std::move(process);

@@ -15,6 +15,7 @@ struct EntrySummary {
   VersionRange insert_versions = VersionRange::MakeEmpty();
   uint32_t max_level = 0;
   bool is_wholly_visible = true;
+  uint64_t min_visible_row_count = 0;
 };
 
 EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries) {
@@ -25,7 +26,8 @@ EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries) {
     summary.time_range.Include(entry.part.time_range);
     summary.insert_versions.Include(entry.insert_versions);
     summary.max_level = std::max(summary.max_level, entry.level);
-    summary.is_wholly_visible &= entry.visible_range == entry.part.hash_range;
+    summary.is_wholly_visible &= entry.IsWhollyVisible();
+    if (entry.IsWhollyVisible()) summary.min_visible_row_count += entry.part.row_count;
   }
   return summary;
 }
@@ -35,14 +37,16 @@ Status CheckShape(const proto::CommitRequest& request) {
     return absl::InvalidArgumentError("a commit must have either expected_head or inputs");
   }
   const int max_added_count = request.has_expected_head() ? 1 : kMaxMergeOutputCount;
-  if (request.added().empty() || request.added_size() > max_added_count ||
+  // A partly visible input may have no visible row, so a merge may have no output.
+  const int min_added_count = request.has_expected_head() ? 1 : 0;
+  if (request.added_size() < min_added_count || request.added_size() > max_added_count ||
       request.inputs_size() > kMaxMergeInputCount || request.holders_size() > kMaxHolderCount) {
     return MakeError(
         StatusCode::kInvalidArgument,
         "the commit has {} added entries, {} inputs and {} holders, but the limits are "
-        "1 to {}, {} and {}",
-        request.added_size(), request.inputs_size(), request.holders_size(), max_added_count,
-        kMaxMergeInputCount, kMaxHolderCount);
+        "{} to {}, {} and {}",
+        request.added_size(), request.inputs_size(), request.holders_size(), min_added_count,
+        max_added_count, kMaxMergeInputCount, kMaxHolderCount);
   }
   return OkStatus();
 }
@@ -96,7 +100,8 @@ Status CheckMergeOutputs(const EntrySummary& inputs, const EntrySummary& outputs
   }
   // The totals of a partly visible input include rows that the merge drops.
   if (inputs.is_wholly_visible ? outputs.rows != inputs.rows
-                               : outputs.rows.row_count > inputs.rows.row_count) {
+                               : outputs.rows.row_count > inputs.rows.row_count ||
+                                     outputs.rows.row_count < inputs.min_visible_row_count) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the merge outputs have {} rows with digest {:016x}, but the inputs have {} "
                      "rows with digest {:016x}",

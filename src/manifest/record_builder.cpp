@@ -4,6 +4,8 @@
 
 #include "manifest/quorum.h"
 #include "manifest/registration.h"
+#include "manifest/topology_effects.h"
+#include "manifest/topology_rules.h"
 
 namespace waybill {
 namespace {
@@ -22,6 +24,7 @@ static_assert(GetMaxCommitSize(kMaxMergeOutputCount, kMaxMergeInputCount) <=
               RecordBuilder::kMaxEffectsSize);
 
 bool IsAlreadyCommitted(const Manifest& manifest, const Commit& commit) {
+  if (commit.added.empty()) return false;
   return std::ranges::all_of(commit.added, [&](const ManifestEntry& added) {
     const ManifestEntry* live = manifest.FindEntry(added.part.id);
     // The head may have been merged away.
@@ -74,7 +77,9 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
       RETURN_IF_ERROR(CheckCursor(cursor, process.id()));
     }
   }
-  if (registered_names_.contains(process.name())) return std::nullopt;
+  if (registered_names_.contains(process.name()) || record_.has_topology()) return std::nullopt;
+  // After the cursors: a replica that the log does not know may be due to a regression.
+  RETURN_IF_ERROR(CheckReplicaAssignments(topology, request));
   RETURN_IF_ERROR(CheckProcessIdentity(topology, process));
 
   const proto::Process* found = topology.FindProcessByName(process.name());
@@ -111,33 +116,81 @@ Decision<bool> RecordBuilder::AddCoordinatorRemoval(
   const proto::Process& logged = *state_.GetTopology()->FindProcessByName(request.name());
   if (logged.role() == proto::ROLE_REMOVED) return false;
   if (!ReserveBytes(kMaxProcessSize)) return std::nullopt;
+  AddTombstone(logged);
+  return true;
+}
 
-  // The new incarnation supersedes the running process, which therefore exits.
+// The new incarnation supersedes the running process, which therefore exits.
+void RecordBuilder::AddTombstone(const proto::Process& process) {
   proto::Process& tombstone = *record_.add_processes();
-  tombstone.set_id(logged.id());
-  tombstone.set_name(logged.name());
+  tombstone.set_id(process.id());
+  tombstone.set_name(process.name());
   tombstone.set_role(proto::ROLE_REMOVED);
   tombstone.set_incarnation(index_);
-  registered_names_.insert(logged.name());
-  return true;
+  registered_names_.insert(process.name());
+}
+
+Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyCommand& command) {
+  if (record_.has_topology() || record_.has_operation()) return std::nullopt;
+  proto::Operation operation;
+  if (command.has_operation()) {
+    const OperationTable& table = state_.GetOperationTable();
+    const proto::Operation* known = table.FindByRequestId(command.operation().request_id());
+    if (command.operation().id() == 0 && known != nullptr) return known->id();
+    ASSIGN_OR_RETURN(operation, table.PlanChange(command.operation(), index_));
+  }
+  ASSIGN_OR_RETURN(const proto::TopologyEffect effect, PlanTopologyChange(state_, command));
+
+  const size_t effect_size = effect.ByteSizeLong();
+  std::vector<ShardId> shard_ids = ListOutdatedShards(effect, index_);
+  if ((effect_size > 0 && !record_.processes().empty()) ||
+      std::ranges::any_of(shard_ids, [&](ShardId id) { return edits_.contains(id); }) ||
+      !ReserveBytes(effect_size + operation.ByteSizeLong() + kMaxProcessSize +
+                    shard_ids.size() * kMaxEditHeaderSize)) {
+    return std::nullopt;
+  }
+  changed_shard_ids_ = std::move(shard_ids);
+  if (effect_size > 0) *record_.mutable_topology() = effect;
+  if (IsCutover(effect, index_)) AddCutover(effect);
+  if (effect.forgotten_node_id() != 0) {
+    AddTombstone(*state_.GetTopology()->FindProcess(effect.forgotten_node_id()));
+  }
+  if (command.has_operation()) *record_.mutable_operation() = operation;
+  return operation.id();
+}
+
+void RecordBuilder::AddCutover(const proto::TopologyEffect& effect) {
+  for (const ShardId shard_id : changed_shard_ids_) {
+    const Manifest& manifest = state_.FindShard(shard_id)->GetManifest();
+    GetEdit(shard_id, manifest.GetVersion()).set_is_final(true);
+    if (effect.shards_size() == 1) continue;
+    // A part that straddles the cut enters both manifests.
+    const uint64_t cut = effect.shards(1).hash_range().first();
+    for (const auto& [id, entry] : manifest.GetEntries()) {
+      if (entry.visible_range.Contains(HashRange{cut - 1, cut})) {
+        entry_digest_change_ += HashPartId(id);
+      }
+    }
+  }
 }
 
 Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitRequest& request) {
   const Topology& topology = *state_.GetTopology();
   const NodeId sender_id = request.sender().node_id();
   RETURN_IF_ERROR(CheckCursor(request.cursor(), sender_id));
-  const proto::Shard* shard = topology.FindShard(request.cursor().shard_id());
-  if (shard == nullptr) {
-    return MakeError(StatusCode::kNotFound, "shard {} does not exist", request.cursor().shard_id());
+  const ShardId shard_id = request.cursor().shard_id();
+  const proto::Shard* shard = topology.FindShard(shard_id);
+  if (shard == nullptr && !state_.IsReplaced(shard_id)) {
+    return MakeError(StatusCode::kNotFound, "shard {} does not exist", shard_id);
   }
   if (!IsCurrent(sender_id, request.sender().incarnation())) {
     return proto::COMMIT_OUTCOME_SUPERSEDED;
   }
-  if (std::ranges::none_of(shard->replicas(), [&](const proto::ReplicaAssignment& replica) {
-        return replica.node_id() == sender_id;
-      })) {
-    return MakeError(StatusCode::kFailedPrecondition, "node {} is not a replica of shard {}",
-                     sender_id, shard->id());
+  if (std::ranges::count(changed_shard_ids_, shard_id) > 0) return std::nullopt;
+  // A seeding replica never commits, so the request is from an earlier replica on that node.
+  const auto* replica = shard == nullptr ? nullptr : FindAssignment(*shard, sender_id);
+  if (replica == nullptr || replica->state() == proto::REPLICA_STATE_SEEDING) {
+    return proto::COMMIT_OUTCOME_UNASSIGNED;
   }
   ASSIGN_OR_RETURN(const Commit commit,
                    ParseCommit(request, *shard, topology.GetFormats(), index_));
@@ -216,6 +269,7 @@ bool RecordBuilder::IsCurrent(NodeId node_id, LogIndex incarnation) const {
 size_t RecordBuilder::CountHolders(const proto::CommitRequest& request,
                                    const proto::Shard& shard) const {
   return std::ranges::count_if(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
+    if (!IsActive(replica)) return false;
     return std::ranges::any_of(request.holders(), [&](const proto::Holder& holder) {
       return holder.replica_id() == replica.replica_id() &&
              IsCurrent(replica.node_id(), holder.incarnation());

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "manifest/cluster_state.h"
 #include "manifest/commit_rules.h"
@@ -20,7 +21,7 @@ using Decision = std::optional<StatusOr<Value>>;
 // the next log record. Apart from AddInitialTopology, every command needs an initialized state.
 class RecordBuilder {
  public:
-  // Bounds the effects of registrations and commits in one record.
+  // Bounds the effects of the commands in one record.
   static constexpr size_t kMaxEffectsSize = 384 * kKiB;
   // Keeps a snapshot within one message, and a checkpoint page within one append.
   static constexpr size_t kMaxEntriesPerShard = 150'000;
@@ -36,8 +37,9 @@ class RecordBuilder {
   Decision<bool> AddCoordinatorRemoval(const proto::RemoveCoordinatorRequest& request);
   Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
   // The value is the id of command.operation(), or 0. A new operation whose request_id is known has
-  // no effect, and yields the known id. Fails with kFailedPrecondition if an expected version is
-  // stale or the evidence is insufficient, and otherwise as PlanTopologyChange does.
+  // no effect, and yields the known id. Fails as PlanTopologyChange and OperationTable::PlanChange
+  // do. A record takes one such command. If that changes the topology, the record has no
+  // registration and no commit to a changed shard, so each rule sees the state that it applies to.
   Decision<uint64_t> AddTopologyCommand(const proto::TopologyCommand& command);
   // Checks what the sender has seen, and records the replicas that have restored their quarantine.
   void AddSync(const proto::SyncRequest& request);
@@ -54,6 +56,9 @@ class RecordBuilder {
   // Checks cursor against the state's history, and remembers the first mismatch.
   Status CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id);
   void AddHistoryMismatch(const Status& mismatch, NodeId sender_id);
+  void AddTombstone(const proto::Process& process);
+  // Adds the final edits of the predecessors.
+  void AddCutover(const proto::TopologyEffect& effect);
   bool ReserveBytes(size_t byte_count);
   bool IsCurrent(NodeId node_id, LogIndex incarnation) const;
   size_t CountHolders(const proto::CommitRequest& request, const proto::Shard& shard) const;
@@ -70,6 +75,7 @@ class RecordBuilder {
   absl::flat_hash_set<PartId> edited_part_ids_;
   absl::flat_hash_set<NodeId> registered_ids_;
   absl::flat_hash_set<std::string> registered_names_;
+  std::vector<ShardId> changed_shard_ids_;  // By the topology command.
   NodeId joined_process_count_ = 0;
   uint64_t entry_digest_change_ = 0;
   size_t effects_size_ = 0;

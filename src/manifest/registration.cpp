@@ -20,14 +20,8 @@ Status MakeProcessIdError(const Topology& topology, const proto::Process& proces
       process.name(), named ? fmt::format("has id {}", named->id()) : "is not in this cluster");
 }
 
-Status CheckReplicaOwner(const Topology& topology, const proto::Process& process,
-                         const proto::ReplicaIdentity& replica) {
-  const proto::Shard* shard = topology.FindShard(replica.shard_id());
-  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, process.id());
-  if (replica.cluster_id() == topology.GetClusterId() && assignment != nullptr &&
-      assignment->replica_id() == replica.replica_id()) {
-    return OkStatus();
-  }
+Status MakeJournalError(const Topology& topology, const proto::Process& process,
+                        const proto::ReplicaIdentity& replica) {
   return MakeError(
       StatusCode::kFailedPrecondition,
       "the data directory holds the journal of replica {} of shard {} of cluster {:016x}, which "
@@ -35,6 +29,18 @@ Status CheckReplicaOwner(const Topology& topology, const proto::Process& process
       "its own data directory or an empty one",
       replica.replica_id(), replica.shard_id(), replica.cluster_id(), topology.GetClusterId(),
       process.name());
+}
+
+// Replica ids restart from the recovered topology's, so an earlier epoch may have used higher ones.
+bool HasOnlyCurrentEpoch(const Topology& topology, const proto::RegisterRequest& request,
+                         ShardId shard_id) {
+  bool has_cursor = false;
+  for (const proto::ShardCursor& cursor : request.cursors()) {
+    if (cursor.shard_id() != shard_id || cursor.position().index() == 0) continue;
+    if (GetEpoch(cursor.position().index()) != GetEpoch(topology.GetVersion())) return false;
+    has_cursor = true;
+  }
+  return has_cursor;
 }
 
 // Replicas are placed by rack, so another rack could put two of one shard in a failure domain.
@@ -90,7 +96,28 @@ Status CheckRegisterRequest(const Topology& topology, const proto::RegisterReque
                      process.name(), request.cluster_id(), topology.GetClusterId());
   }
   for (const proto::ReplicaIdentity& replica : request.replicas()) {
-    RETURN_IF_ERROR(CheckReplicaOwner(topology, process, replica));
+    if (replica.cluster_id() != topology.GetClusterId() || replica.node_id() != process.id()) {
+      return MakeJournalError(topology, process, replica);
+    }
+  }
+  return OkStatus();
+}
+
+Status CheckReplicaAssignments(const Topology& topology, const proto::RegisterRequest& request) {
+  absl::flat_hash_map<ReplicaId, std::pair<ShardId, NodeId>> owners;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      owners[replica.replica_id()] = {shard.id(), replica.node_id()};
+    }
+  }
+  for (const proto::ReplicaIdentity& replica : request.replicas()) {
+    const auto owner = owners.find(replica.replica_id());
+    const bool has_other_owner =
+        owner != owners.end() && owner->second != std::pair(replica.shard_id(), replica.node_id());
+    if (has_other_owner || (replica.replica_id() > topology.GetMessage().last_replica_id() &&
+                            HasOnlyCurrentEpoch(topology, request, replica.shard_id()))) {
+      return MakeJournalError(topology, request.process(), replica);
+    }
   }
   return OkStatus();
 }

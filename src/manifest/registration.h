@@ -17,8 +17,12 @@ inline constexpr size_t kMaxProcessTextSize = 255;
 Status CheckProcessText(const proto::Process& process);
 
 // Fails with kInvalidArgument if request is malformed, and with kFailedPrecondition if its data
-// directory belongs to another cluster or holds another node's replica.
+// directory belongs to another cluster or holds another node's journal.
 Status CheckRegisterRequest(const Topology& topology, const proto::RegisterRequest& request);
+
+// Fails with kFailedPrecondition if a journal's replica is assigned to another node or shard, or
+// was never assigned. A journal of a released replica or a replaced shard is valid.
+Status CheckReplicaAssignments(const Topology& topology, const proto::RegisterRequest& request);
 
 // Fails with kFailedPrecondition if the id, role or versions of process contradict topology.
 Status CheckProcessIdentity(const Topology& topology, const proto::Process& process);

@@ -16,7 +16,26 @@ uint32_t GetHashedPageNumber(PartId id) {
   return 1 + HashPartId(id) % ShardMetadata::kHashedPageCount;
 }
 
+uint32_t ChoosePageNumber(const ManifestEntry& entry, uint32_t header_level_limit) {
+  return entry.level < header_level_limit ? ShardMetadata::kHeaderPageNumber
+                                          : GetHashedPageNumber(entry.part.id);
+}
+
+// Hashes are uniform, so this estimates how much of count belongs to the visible rows.
+uint64_t GetVisibleShare(const ManifestEntry& entry, uint64_t count) {
+  if (entry.IsWhollyVisible()) return count;
+  const auto get_width = [](HashRange range) { return __uint128_t{range.last - range.first} + 1; };
+  return uint64_t(count * get_width(entry.visible_range) / get_width(entry.part.hash_range));
+}
+
 }  // namespace
+
+ShardMetadata::ShardMetadata(size_t retained_edit_count, Manifest manifest)
+    : retained_edit_count_(retained_edit_count), manifest_(std::move(manifest)) {
+  for (const auto& [id, entry] : manifest_.GetEntries()) {
+    TrackEntry(entry, ChoosePageNumber(entry, ChooseHeaderLevelLimit(1)));
+  }
+}
 
 void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
                                 absl::FunctionRef<void(uint32_t)> mark_page) {
@@ -28,10 +47,9 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
   };
   for (const proto::PartId& id : edit.removed()) remove_entry(id);
   for (const proto::ManifestEntry& entry : edit.added()) remove_entry(entry.id());
-  for (const proto::ManifestEntry& entry : edit.added()) {
-    const uint32_t number = entry.level() < effect.header_level_limit()
-                                ? kHeaderPageNumber
-                                : GetHashedPageNumber(FromProto(entry.id()));
+  for (const proto::ManifestEntry& added : edit.added()) {
+    const ManifestEntry entry = FromProto(added);
+    const uint32_t number = ChoosePageNumber(entry, effect.header_level_limit());
     TrackEntry(entry, number);
     mark_page(number);
   }
@@ -42,12 +60,23 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
   if (recent_edits_.size() > retained_edit_count_) recent_edits_.pop_front();
 }
 
-void ShardMetadata::TrackEntry(const proto::ManifestEntry& entry, uint32_t page_number) {
-  const PartId id = FromProto(entry.id());
+void ShardMetadata::ReleaseEntries(size_t edit_count) {
+  proto::ManifestSnapshot header;
+  header.set_version(manifest_.GetVersion());
+  manifest_ = Manifest(header);
+  totals_ = {};
+  entries_by_page_.clear();
+  header_entry_count_ = 0;
+  while (recent_edits_.size() > edit_count) recent_edits_.pop_front();
+}
+
+void ShardMetadata::TrackEntry(const ManifestEntry& entry, uint32_t page_number) {
+  const PartId id = entry.part.id;
   entries_by_page_.emplace(page_number, id);
   if (page_number == kHeaderPageNumber) ++header_entry_count_;
-  totals_.row_count += entry.row_count();
-  totals_.byte_count += entry.byte_count();
+  totals_.row_count += GetVisibleShare(entry, entry.part.row_count);
+  totals_.byte_count += GetVisibleShare(entry, entry.part.byte_count);
+  if (!entry.IsWhollyVisible()) ++totals_.partly_visible_count;
   totals_.entry_digest += HashPartId(id);
 }
 
@@ -57,8 +86,9 @@ std::optional<uint32_t> ShardMetadata::UntrackEntry(PartId id) {
   for (const uint32_t number : {kHeaderPageNumber, GetHashedPageNumber(id)}) {
     if (entries_by_page_.erase({number, id}) == 0) continue;
     if (number == kHeaderPageNumber) --header_entry_count_;
-    totals_.row_count -= entry->part.row_count;
-    totals_.byte_count -= entry->part.byte_count;
+    totals_.row_count -= GetVisibleShare(*entry, entry->part.row_count);
+    totals_.byte_count -= GetVisibleShare(*entry, entry->part.byte_count);
+    if (!entry->IsWhollyVisible()) --totals_.partly_visible_count;
     totals_.entry_digest -= HashPartId(id);
     return number;
   }
@@ -99,6 +129,15 @@ uint32_t ShardMetadata::ChooseHeaderLevelLimit(size_t added_count) const {
   return entry_count <= kMaxHeaderEntryCount ? 1 : 0;
 }
 
+std::vector<uint32_t> ShardMetadata::ListPageNumbers() const {
+  std::vector<uint32_t> numbers = {kHeaderPageNumber};
+  while (true) {
+    const auto next = entries_by_page_.lower_bound({numbers.back() + 1, PartId{}});
+    if (next == entries_by_page_.end()) return numbers;
+    numbers.push_back(next->first);
+  }
+}
+
 proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
   proto::ManifestSnapshot page;
   if (number == kHeaderPageNumber) {
@@ -114,7 +153,7 @@ proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
 }
 
 void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& page) {
-  for (const proto::ManifestEntry& entry : page.entries()) TrackEntry(entry, number);
+  for (const proto::ManifestEntry& entry : page.entries()) TrackEntry(FromProto(entry), number);
   manifest_.MergeSnapshot(page);
 }
 

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "manifest/log_record.h"
 #include "manifest/manifest.h"
@@ -29,6 +30,8 @@ class ShardMetadata {
   static constexpr uint32_t kHashedPageCount = 256;  // Numbered from 1.
 
   explicit ShardMetadata(size_t retained_edit_count) : retained_edit_count_(retained_edit_count) {}
+  // A successor. Its pages depend on manifest alone.
+  ShardMetadata(size_t retained_edit_count, Manifest manifest);
 
   const Manifest& GetManifest() const { return manifest_; }
   const ShardTotals& GetTotals() const { return totals_; }
@@ -36,6 +39,10 @@ class ShardMetadata {
   // Idempotent and unchecked. Calls mark_page with the number of each page that changes.
   void ApplyEffect(const proto::ShardEffect& effect, absl::FunctionRef<void(uint32_t)> mark_page);
 
+  // Keeps only the version and the last edit_count edits.
+  void ReleaseEntries(size_t edit_count);
+
+  bool HasEditsAfter(LogIndex version) const { return CountEditsAfter(version).has_value(); }
   // Fills in the edits after version if they are retained, and otherwise a snapshot.
   void FillUpdate(LogIndex version, proto::ManifestUpdate* update) const;
   // The number of entries that FillUpdate would produce, in edits or in a snapshot.
@@ -43,6 +50,8 @@ class ShardMetadata {
 
   // The ShardEffect::header_level_limit for an edit that adds added_count entries.
   uint32_t ChooseHeaderLevelLimit(size_t added_count) const;
+  // The header page and the hashed pages that have entries.
+  std::vector<uint32_t> ListPageNumbers() const;
   proto::ManifestSnapshot MakePage(uint32_t number) const;
   void LoadPage(uint32_t number, const proto::ManifestSnapshot& page);
 
@@ -56,7 +65,7 @@ class ShardMetadata {
 
   // Returns nullopt if a snapshot is needed.
   std::optional<size_t> CountEditsAfter(LogIndex version) const;
-  void TrackEntry(const proto::ManifestEntry& entry, uint32_t page_number);
+  void TrackEntry(const ManifestEntry& entry, uint32_t page_number);
   // Returns the number of the entry's page, or nullopt if the entry is not tracked.
   std::optional<uint32_t> UntrackEntry(PartId id);
 

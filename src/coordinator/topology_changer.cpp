@@ -1,0 +1,105 @@
+#include "coordinator/topology_changer.h"
+
+#include <algorithm>
+
+namespace waybill {
+namespace {
+
+// Several insert commits take less. The replicas that have answered are paused meanwhile.
+constexpr Duration kPauseTimeout = 50ms;
+// By then the node's periodic sync has fetched the topology.
+constexpr Duration kAnnouncementTimeout = 200ms;
+
+// The shards that change alters or replaces, as far as they exist.
+std::vector<const proto::Shard*> ListShards(const Topology& topology,
+                                            const proto::ShardChange& change) {
+  const proto::Shard* shard = topology.FindShard(change.shard_id());
+  if (shard == nullptr) return {};
+  if (change.kind() != proto::SHARD_CHANGE_KIND_MERGE) return {shard};
+  const size_t next_index = topology.GetShardIndex(shard->hash_range().last() + 1);
+  return {shard, &topology.GetMessage().shards(int(next_index))};
+}
+
+// The two shards of a merge have the same nodes.
+std::vector<NodeId> ListNodeIds(const Topology& topology, const proto::ShardChange& change) {
+  const proto::Shard* shard = topology.FindShard(change.shard_id());
+  if (shard == nullptr) return {};
+  std::vector<NodeId> node_ids;
+  for (const proto::ReplicaAssignment& replica : shard->replicas()) {
+    node_ids.push_back(replica.node_id());
+  }
+  if (change.kind() == proto::SHARD_CHANGE_KIND_ADD) node_ids.push_back(change.node_id());
+  return node_ids;
+}
+
+template <typename Response>
+Task<> DiscardReply(Task<StatusOr<Response>> call) {
+  (co_await std::move(call)).IgnoreError();
+}
+
+// The request is sent before this returns.
+template <typename Request, typename Response>
+std::optional<Task<>> CallNode(RpcClient& rpc, const Topology& topology, NodeId node_id,
+                               Method<Request, Response> method, const Request& request,
+                               Duration timeout) {
+  const proto::Process* node = topology.FindProcess(node_id);
+  if (node == nullptr || node->rpc_address().empty()) return std::nullopt;
+  return DiscardReply(rpc.Call(method, {node->rpc_address(), node_id}, request, timeout));
+}
+
+}  // namespace
+
+Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand command) {
+  CO_RETURN_IF_ERROR(CheckIsAppender());
+  const proto::ShardChange& change = command.shard_change();
+  const std::vector<NodeId> node_ids = ListNodeIds(*state_.GetTopology(), change);
+  const bool is_cutover = change.kind() == proto::SHARD_CHANGE_KIND_SPLIT ||
+                          change.kind() == proto::SHARD_CHANGE_KIND_MERGE;
+  // A command that will be refused must not pause the shard.
+  if (is_cutover && RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok()) {
+    co_await PauseCommits(change);
+    CO_RETURN_IF_ERROR(CheckIsAppender());
+  }
+
+  Decision<uint64_t> decision;
+  const auto add_command = [&](RecordBuilder& builder) {
+    decision = builder.AddTopologyCommand(command);
+    return decision.has_value();
+  };
+  const Status status = co_await appender_.SubmitCommand(Urgency::kPriority, add_command);
+  if (status.code() == StatusCode::kAborted) co_return absl::UnavailableError(status.message());
+  CO_RETURN_IF_ERROR(status);
+  if (decision->ok()) AnnounceTopology(node_ids);
+  co_return *decision;
+}
+
+Status TopologyChanger::CheckIsAppender() const {
+  if (appender_.IsActive()) return OkStatus();
+  return absl::UnavailableError("this coordinator is not the appender");
+}
+
+Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change) {
+  std::vector<Task<>> calls;
+  for (const proto::Shard* shard : ListShards(*state_.GetTopology(), change)) {
+    proto::PauseCommitsRequest request;
+    request.set_shard_id(shard->id());
+    for (const proto::ReplicaAssignment& replica : shard->replicas()) {
+      auto call = CallNode(rpc_, *state_.GetTopology(), replica.node_id(), kPauseCommitsMethod,
+                           request, kPauseTimeout);
+      if (call) calls.push_back(*std::move(call));
+    }
+  }
+  for (Task<>& call : calls) co_await std::move(call);
+}
+
+void TopologyChanger::AnnounceTopology(const std::vector<NodeId>& node_ids) {
+  proto::AnnounceTopologyRequest request;
+  request.set_topology_version(state_.GetTopology()->GetVersion());
+  for (const NodeId node_id : node_ids) {
+    auto call = CallNode(rpc_, *state_.GetTopology(), node_id, kAnnounceTopologyMethod, request,
+                         kAnnouncementTimeout);
+    if (call) tasks_.Spawn(*std::move(call));
+  }
+}
+
+}  // namespace waybill
