@@ -9,6 +9,7 @@
 
 #include "cli/client/bench_command.h"
 #include "cli/local/local_cluster.h"
+#include "cli/session.h"
 
 namespace waybill {
 namespace {
@@ -128,6 +129,7 @@ Status RunScenario(const UpOptions& up_options, Duration duration, OutputFormat 
 }  // namespace
 
 Status RunDemo(const DemoOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ContinueInNewSession());
   std::signal(SIGPIPE, SIG_IGN);  // A closed output must not prevent the clean-up.
   UpOptions up_options{.shape = {.shard_count = kShardCount, .base_port = options.base_port},
                        .should_exit_with_parent = true,

@@ -236,9 +236,19 @@ HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options, std::vector<
     : runtime_(runtime),
       options_(std::move(options)),
       endpoints_(std::move(endpoints)),
-      next_endpoint_index_(runtime.random() % endpoints_.size()) {}
+      next_endpoint_index_(options_.selection == EndpointSelection::kRoundRobin
+                               ? runtime.random() % endpoints_.size()
+                               : 0) {}
 
 HttpClient::~HttpClient() = default;
+
+Status HttpClient::AddEndpoint(std::string_view url) {
+  ASSIGN_OR_RETURN(std::string address, ParseEndpoint(url));
+  if (std::ranges::count(endpoints_, address, &Endpoint::address) == 0) {
+    endpoints_.push_back({.address = std::move(address)});
+  }
+  return OkStatus();
+}
 
 HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
   const TimePoint now = runtime_.clock.GetTime();
@@ -277,6 +287,9 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
   for (Endpoint* endpoint = &SelectEndpoint(nullptr);;) {
     auto response = co_await SendAttempt(*endpoint, request, has_streamed);
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
+    if (!IsRetryable(status) && options_.selection == EndpointSelection::kUntilFailure) {
+      next_endpoint_index_ = endpoint - endpoints_.data();
+    }
     if (!IsRetryable(status) || has_streamed) co_return response;
 
     endpoint = &SelectEndpoint(endpoint);

@@ -29,9 +29,15 @@ struct HttpResponse {
   std::string body;
 };
 
+enum class EndpointSelection : uint8_t {
+  kRoundRobin,    // From a random one.
+  kUntilFailure,  // From the first one. Only a failure moves on to the next.
+};
+
 struct HttpClientOptions {
-  // Each is "http://HOST:PORT" or "HOST:PORT". Requests rotate over them.
+  // Each is "http://HOST:PORT" or "HOST:PORT".
   std::vector<std::string> endpoints;
+  EndpointSelection selection = EndpointSelection::kRoundRobin;
   // An attempt fails when its connection has delivered nothing for this long.
   Duration attempt_timeout = 10s;
   // No attempt starts later than this after the call began. Zero allows a single attempt.
@@ -46,6 +52,9 @@ class HttpClient {
   // Fails with kInvalidArgument if options.endpoints is empty or has a malformed element.
   static StatusOr<std::unique_ptr<HttpClient>> Create(Runtime& runtime, HttpClientOptions options);
   ~HttpClient();
+
+  // Has no effect if url is an endpoint already. No request may be in flight.
+  Status AddEndpoint(std::string_view url);
 
   // Retries on the next endpoint after a connection error, a timeout, a 503 or a 429, so request
   // must be idempotent. Returns the response of the last attempt, whatever its status code, or

@@ -2,13 +2,17 @@
 
 #include <absl/strings/cord.h>
 #include <absl/strings/str_split.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <boost/locale/utf.hpp>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 namespace waybill {
@@ -17,6 +21,15 @@ namespace {
 constexpr size_t kColumnGap = 2;
 constexpr const char* kDetailPayloadKey = "waybill/detail";
 
+constexpr size_t kDefaultColumnCount = 80;
+constexpr std::string_view kEraseLine = "\r\x1b[K";
+
+std::atomic<bool> is_progress_line_visible = false;
+
+void WriteStandardError(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
+
+bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }
+
 bool IsControlCharacter(uint32_t code_point) {
   return code_point < 0x20 || (code_point >= 0x7f && code_point <= 0x9f) ||
          (code_point >= 0x2028 && code_point <= 0x202e) ||
@@ -24,7 +37,7 @@ bool IsControlCharacter(uint32_t code_point) {
 }
 
 size_t CountCodePoints(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+  return std::ranges::count_if(text, std::not_fn(IsContinuationByte));
 }
 
 }  // namespace
@@ -97,8 +110,23 @@ Status FlushOutput() {
 }
 
 void PrintDiagnostic(std::string_view text) {
-  const std::string line = std::string(text) + '\n';
-  std::fwrite(line.data(), 1, line.size(), stderr);
+  ClearProgressLine();
+  WriteStandardError(std::string(text) + '\n');
+}
+
+bool ShowProgressLine(std::string_view text) {
+  winsize window{};
+  if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) != 0) return false;
+  // A line that wraps could not be erased. No character has fewer bytes than columns.
+  size_t size = (window.ws_col == 0 ? kDefaultColumnCount : window.ws_col) - 1;
+  while (size > 0 && size < text.size() && IsContinuationByte(text[size])) --size;
+  WriteStandardError(fmt::format("{}{}", kEraseLine, text.substr(0, size)));
+  is_progress_line_visible = true;
+  return true;
+}
+
+void ClearProgressLine() {
+  if (is_progress_line_visible.exchange(false)) WriteStandardError(kEraseLine);
 }
 
 Status AttachDetail(Status error, const std::string& lines) {

@@ -38,6 +38,11 @@ Status FlushOutput();
 // Writes text and a newline to standard error.
 void PrintDiagnostic(std::string_view text);
 
+// If standard error is a terminal, replaces the previous progress line with text and returns true.
+// The next diagnostic overwrites the line.
+bool ShowProgressLine(std::string_view text);
+void ClearProgressLine();
+
 // Returns error with lines of text that PrintError shows below its message.
 Status AttachDetail(Status error, const std::string& lines);
 // Writes the escaped message and detail of error to standard error.

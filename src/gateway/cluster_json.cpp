@@ -4,8 +4,10 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "gateway/operation_json.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
+#include "manifest/settings.h"
 #include "manifest/topology.h"
 
 namespace waybill {
@@ -19,6 +21,33 @@ bool CanCommit(const proto::ClusterStatusResponse& status) {
 
 const char* GetDownState(const proto::NodeStatus& node) {
   return node.halt_reason().empty() ? "down" : "halted";
+}
+
+const char* GetMembershipName(const proto::ReplicaAssignment& replica) {
+  if (IsActive(replica)) return "active";
+  return replica.state() == proto::REPLICA_STATE_SEEDING ? "seeding" : "leaving";
+}
+
+// A replica's first report follows a split or merge by one heartbeat. Until then, the report of its
+// predecessor on the same node describes it.
+const proto::ReplicaReport& FindReport(const proto::NodeStatus& node, const proto::Shard& shard) {
+  auto report = std::ranges::find(node.reports(), shard.id(), &proto::ReplicaReport::shard_id);
+  if (report == node.reports().end()) {
+    report = std::ranges::find_first_of(node.reports(), shard.predecessor_ids(), {},
+                                        &proto::ReplicaReport::shard_id);
+  }
+  return report == node.reports().end() ? proto::ReplicaReport::default_instance() : *report;
+}
+
+Json RenderUnfinishedOperations(const proto::ClusterStatusResponse& status) {
+  Json operations = Json::array();
+  for (const proto::OperationStatus& entry : status.operations()) {
+    const proto::OperationState state = entry.operation().state();
+    if (state == proto::OPERATION_STATE_RUNNING || state == proto::OPERATION_STATE_CANCELLING) {
+      operations.push_back(RenderOperation(entry));
+    }
+  }
+  return operations;
 }
 
 // Finds messages by id. An unknown id gives the default message.
@@ -60,6 +89,9 @@ class StatusRenderer {
         entry["state"] = node.is_up() ? "up" : GetDownState(node);
         entry["http_url"] = MakeOptionalText(process.http_url());
         entry["halt_reason"] = MakeOptionalText(node.halt_reason());
+        entry["load"] = status_.coordinator_error().empty() ? Json(node.load()) : Json();
+        entry["drained"] =
+            std::ranges::count(status_.topology().drained_node_ids(), process.id()) > 0;
         entry["disk_full"] = node.disk().is_full();
         uint64_t entry_count = node.disk().unowned_entry_count();
         for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
@@ -78,7 +110,7 @@ class StatusRenderer {
     Json replicas = Json::array();
     Json restoring_nodes = Json::array();
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-      replicas.push_back(RenderReplica(shard.id(), replica.node_id()));
+      replicas.push_back(RenderReplica(shard, replica));
       if (IsRestoringReplica(shard, replica.replica_id())) {
         restoring_nodes.push_back(replicas.back().at("node"));
       }
@@ -106,12 +138,12 @@ class StatusRenderer {
   static bool IsReady(const Json& replica) { return replica.at("state") == "ready"; }
 
  private:
-  Json RenderReplica(ShardId shard_id, NodeId node_id) const {
+  Json RenderReplica(const proto::Shard& shard, const proto::ReplicaAssignment& replica) const {
+    const NodeId node_id = replica.node_id();
     const proto::NodeStatus& node = nodes_.FindMessage(node_id);
-    const proto::ReplicaReport& report =
-        MessageIndex<proto::ReplicaReport>(node.reports(), &proto::ReplicaReport::shard_id)
-            .FindMessage(shard_id);
-    const char* const up_state = report.is_caught_up() ? "ready" : "catching_up";
+    const proto::ReplicaReport& report = FindReport(node, shard);
+    const char* const active_state = report.is_caught_up() ? "ready" : "catching_up";
+    const char* const up_state = IsActive(replica) ? active_state : GetMembershipName(replica);
     // The entries that belong to no shard count toward the node's first replica.
     const bool is_first = !node.reports().empty() && &node.reports(0) == &report;
     const uint64_t unowned_count = is_first ? node.disk().unowned_entry_count() : 0;
@@ -121,6 +153,7 @@ class StatusRenderer {
     }
     return {{"node", processes_.FindMessage(node_id).name()},
             {"state", node.is_up() ? up_state : GetDownState(node)},
+            {"membership", GetMembershipName(replica)},
             {"missing_parts", report.missing_part_count()},
             {"quarantined_parts", report.quarantined_part_count() + unowned_count},
             {"unavailable_parts", std::move(unavailable_parts)}};
@@ -154,10 +187,12 @@ Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
           {"healthy", is_healthy},
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},
           {"coordinator_error", MakeOptionalText(status.coordinator_error())},
+          {"maintenance_mode", FromProto(status.topology().settings()).is_maintenance_mode},
+          {"rebuild_suspension_reason", MakeOptionalText(status.rebuild_suspension_reason())},
           {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
           {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},
           {"shards", std::move(shards)},
-          {"operations", Json::array()}};
+          {"operations", RenderUnfinishedOperations(status)}};
 }
 
 Json RenderPartList(const proto::ListPartsResponse& list, bool has_node) {

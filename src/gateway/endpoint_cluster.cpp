@@ -2,6 +2,7 @@
 
 #include "gateway/cluster_json.h"
 #include "gateway/endpoints.h"
+#include "gateway/shard_lookup.h"
 
 namespace waybill {
 
@@ -14,6 +15,7 @@ EndpointResult DescribeParts(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
   if (!shard_id)
     co_return MakeError(StatusCode::kInvalidArgument, "parameter \"shard\" is required");
+  CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
   const std::string* const node = call.parameters.FindValue("node");
   const std::string node_name = node == nullptr ? "" : *node;
   CO_ASSIGN_OR_RETURN(const auto list, co_await call.router.ListParts(*shard_id, node_name));

@@ -6,6 +6,7 @@
 #include "gateway/cursor.h"
 #include "gateway/read_request.h"
 #include "gateway/repair_json.h"
+#include "gateway/shard_lookup.h"
 
 namespace waybill {
 namespace {
@@ -14,15 +15,6 @@ using Json = nlohmann::ordered_json;
 
 // Below the default attempt timeout of the command line.
 constexpr Duration kCallTimeout = 8s;
-
-// Moves the members of the JSON body to call.parameters.
-Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names) {
-  JsonReader reader;
-  return ReadJsonBody(call, reader, flag_names, [&](std::string_view key, JsonValue& value) {
-    if (value.token != "true" && value.token != "false") return MakeTypeError("a boolean", value);
-    return call.parameters.AddValue(key, std::string(value.token));
-  });
-}
 
 StatusOr<std::string> GetRequiredValue(const EndpointCall& call, std::string_view name) {
   if (const std::string* const value = call.parameters.FindValue(name)) return *value;
@@ -77,10 +69,8 @@ EndpointResult VerifyReplicas(EndpointCall& call) {
   CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));
   CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
   CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
+  if (shard_id) CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
   const SharedTopology topology = call.router.GetTopology();
-  if (shard_id && topology->FindShard(*shard_id) == nullptr) {
-    co_return MakeError(StatusCode::kNotFound, "shard {} does not exist", *shard_id);
-  }
 
   std::vector<ReplicaVerification> replicas;
   std::vector<Task<StatusOr<proto::VerifyResponse>>> replies;
@@ -90,6 +80,7 @@ EndpointResult VerifyReplicas(EndpointCall& call) {
     if (shard_id && shard.id() != *shard_id) continue;
     request.set_shard_id(shard.id());
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (replica.state() == proto::REPLICA_STATE_SEEDING) continue;  // It is incomplete.
       const proto::Process& node = *topology->FindProcess(replica.node_id());
       replicas.push_back({shard.id(), node.name(), proto::VerifyResponse()});
       replies.push_back(call.router.CallNode(kVerifyMethod, node, request, kCallTimeout));

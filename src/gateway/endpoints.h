@@ -40,5 +40,12 @@ EndpointResult ListQuarantine(EndpointCall& call);
 EndpointResult InspectQuarantineEntry(EndpointCall& call);
 EndpointResult RestoreQuarantinedRows(EndpointCall& call);
 EndpointResult PurgeQuarantine(EndpointCall& call);
+EndpointResult SubmitOperation(EndpointCall& call);
+EndpointResult ListOperations(EndpointCall& call);
+EndpointResult DescribeOperation(EndpointCall& call);
+EndpointResult CancelOperation(EndpointCall& call);
+EndpointResult DescribeSettings(EndpointCall& call);
+EndpointResult UpdateSettings(EndpointCall& call);
+EndpointResult CheckSafeToStop(EndpointCall& call);
 
 }  // namespace waybill

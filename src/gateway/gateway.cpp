@@ -6,6 +6,7 @@
 
 #include "event/json_text.h"
 #include "gateway/endpoints.h"
+#include "gateway/settings_json.h"
 
 namespace waybill {
 namespace {
@@ -26,6 +27,8 @@ constexpr std::string_view kQuarantineParameters[] = {"node"};
 constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
 constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
 constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
+constexpr std::string_view kOperationParameters[] = {"kind",        "shards",  "node",
+                                                     "target_node", "dry_run", "request_id"};
 
 constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
 constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
@@ -33,13 +36,19 @@ constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
 struct Route {
   std::string_view method;
   std::string_view path;
-  // If not empty, an argument lies between path and path_suffix.
+  // If path ends with a slash, an argument lies between it and path_suffix.
   std::string_view path_suffix;
   EndpointResult (*handler)(EndpointCall&);  // Null for a probe, which needs no topology.
   NameList parameter_names;
   NameList media_types;  // Of the request body.
+
+  bool HasArgument() const { return path.ends_with('/'); }
+  bool AcceptsMethod(std::string_view name) const {
+    return name == method || (method == "GET" && name == "HEAD");
+  }
 };
 
+// The routes of one path are adjacent. The first path that matches is used.
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/shipments/", "/events", ReadShipmentEvents, kTimelineParameters, {}},
     {"POST", "/v1/events", "", IngestEvents, kIngestParameters, kBatchMediaTypes},
@@ -55,38 +64,49 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/quarantine/restore", "", RestoreQuarantinedRows, kRestoreParameters,
      kJsonMediaTypes},
     {"POST", "/v1/quarantine/purge", "", PurgeQuarantine, kPurgeParameters, kJsonMediaTypes},
+    {"GET", "/v1/operations", "", ListOperations, {}, {}},
+    {"POST", "/v1/operations", "", SubmitOperation, kOperationParameters, kJsonMediaTypes},
+    {"POST", "/v1/operations/", "/cancel", CancelOperation, {}, {}},
+    {"GET", "/v1/operations/", "", DescribeOperation, {}, {}},
+    {"GET", "/v1/settings", "", DescribeSettings, {}, {}},
+    {"POST", "/v1/settings", "", UpdateSettings, kSettingNames, kJsonMediaTypes},
+    {"GET", "/v1/nodes/", "/safe-to-stop", CheckSafeToStop, {}, {}},
     {"GET", "/healthz", "", nullptr, {}, {}},
     {"GET", "/readyz", "", nullptr, {}, {}},
 });
 
-// Returns null if no route matches.
-const Route* FindRoute(std::string_view path, std::string_view& argument) {
+// Returns a route for each method of path.
+std::span<const Route> FindRoutes(std::string_view path, std::string_view& argument) {
   for (const Route& route : kRoutes) {
     if (!path.starts_with(route.path)) continue;
     argument = path.substr(route.path.size());
-    if (route.path_suffix.empty() ? argument.empty() : argument.ends_with(route.path_suffix)) {
+    if (route.HasArgument() ? argument.ends_with(route.path_suffix) : argument.empty()) {
       argument.remove_suffix(route.path_suffix.size());
-      return &route;
+      return {&route, std::find_if(&route, kRoutes.end(), [&](const Route& other) {
+                return other.path != route.path || other.path_suffix != route.path_suffix;
+              })};
     }
   }
-  return nullptr;
+  return {};
 }
 
 ServerResponse MakeNotFoundResponse(std::string_view path) {
   std::string message = fmt::format("unknown path {}; the endpoints are", QuoteText(path));
   for (const Route& route : kRoutes) {
     message += fmt::format("{} {} {}{}{}", &route == kRoutes.data() ? "" : ",", route.method,
-                           route.path, route.path_suffix.empty() ? "" : "{id}", route.path_suffix);
+                           route.path, route.HasArgument() ? "{id}" : "", route.path_suffix);
   }
   return MakeErrorResponse(404, message);
 }
 
-std::optional<ServerResponse> CheckMethod(const Route& route, std::string_view method) {
-  const bool is_get = route.method == "GET";
-  if (method == route.method || (is_get && method == "HEAD")) return std::nullopt;
-  ServerResponse response = MakeErrorResponse(
-      405, fmt::format("method {} is not allowed here; use {}", QuoteText(method), route.method));
-  response.extra_headers = is_get ? "Allow: GET, HEAD\r\n" : "Allow: POST\r\n";
+ServerResponse MakeMethodRefusal(std::span<const Route> routes, std::string_view method) {
+  std::vector<std::string_view> methods;
+  for (const Route& route : routes) methods.push_back(route.method);
+  ServerResponse response =
+      MakeErrorResponse(405, fmt::format("method {} is not allowed here; use {}", QuoteText(method),
+                                         fmt::join(methods, " or ")));
+  if (std::ranges::count(methods, "GET") > 0) methods.emplace_back("HEAD");
+  response.extra_headers = fmt::format("Allow: {}\r\n", fmt::join(methods, ", "));
   return response;
 }
 
@@ -135,8 +155,11 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   const std::string_view path = target.substr(0, target.find('?'));
   const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
   std::string_view path_argument;
-  const Route* const route = FindRoute(path, path_argument);
-  if (route == nullptr) co_return MakeNotFoundResponse(path);
+  const std::span<const Route> routes = FindRoutes(path, path_argument);
+  if (routes.empty()) co_return MakeNotFoundResponse(path);
+  const auto route = std::ranges::find_if(
+      routes, [&](const Route& candidate) { return candidate.AcceptsMethod(request.method); });
+  if (route == routes.end()) co_return MakeMethodRefusal(routes, request.method);
 
   EndpointCall call{.runtime = runtime_,
                     .router = router_,
@@ -144,7 +167,6 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
                     .request = request,
                     .path_argument = path_argument,
                     .parameters = Parameters(route->parameter_names)};
-  if (auto refusal = CheckMethod(*route, request.method)) co_return std::move(*refusal);
   if (auto refusal = CheckBodyFormat(*route, request, call.media_type)) {
     co_return std::move(*refusal);
   }

@@ -85,6 +85,18 @@ Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
   });
 }
 
+Status AddBooleanParameter(EndpointCall& call, std::string_view key, const JsonValue& value) {
+  if (value.token != "true" && value.token != "false") return MakeTypeError("a boolean", value);
+  return call.parameters.AddValue(key, std::string(value.token));
+}
+
+Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names) {
+  JsonReader reader;
+  return ReadJsonBody(call, reader, flag_names, [&](std::string_view key, JsonValue& value) {
+    return AddBooleanParameter(call, key, value);
+  });
+}
+
 StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows) {
   auto views = ParseRows(rows);
   if (views.ok()) return views;

@@ -21,6 +21,12 @@ using MemberVisitor = absl::FunctionRef<Status(std::string_view key, JsonValue& 
 Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
                     std::initializer_list<std::string_view> member_names, MemberVisitor visit);
 
+// Adds the member key, which must be a boolean, to call.parameters.
+Status AddBooleanParameter(EndpointCall& call, std::string_view key, const JsonValue& value);
+
+// Moves the members of the JSON body to call.parameters. Those in flag_names are booleans.
+Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names);
+
 // As ParseRows, for a replica's response: malformed rows are not the client's error.
 StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows);
 

@@ -49,6 +49,11 @@ class Router {
     if (node.rpc_address().empty()) return FailUnregistered<Response>(node.name());
     return rpc_.Call(method, {node.rpc_address(), node.id()}, request, timeout);
   }
+  // Calls whichever coordinator can serve request.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallCoordinator(Method<Request, Response> method, Request request) {
+    return coordinators_.Call(method, std::move(request));
+  }
 
  private:
   template <typename Response>

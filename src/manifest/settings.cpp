@@ -5,7 +5,6 @@ namespace {
 
 constexpr uint64_t kLowestTransferRate = kKiB;
 constexpr uint64_t kHighestTransferRate = 100'000 * kMiB;
-constexpr uint64_t kHighestSeedCount = 1000;
 // Longer than it takes a new appender to hear from every running node.
 constexpr uint64_t kLowestRebuildDelayMs = 3000;
 constexpr uint64_t kHighestRebuildDelayMs = uint64_t{365} * 24 * 3600 * 1000;

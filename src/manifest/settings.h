@@ -8,6 +8,8 @@
 
 namespace waybill {
 
+inline constexpr uint32_t kHighestSeedCount = 1000;
+
 // proto::Settings, with the defaults filled in.
 struct Settings {
   uint64_t max_transfer_bytes_per_second = 400 * kMiB;

@@ -3,6 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/client/job_polling.h"
+#include "cli/client/operation_text.h"
+
 namespace waybill {
 namespace {
 
@@ -17,12 +20,19 @@ std::string FormatReplica(const Json& replica) {
   return text;
 }
 
+// The leading digits suffice to show the order and the size of the shards.
+std::string FormatHashRange(const Json& range) {
+  return fmt::format("{:.4}-{:.4}", FormatCell(range, "first"), FormatCell(range, "last"));
+}
+
 std::string FormatShards(const Json& shards) {
-  std::vector<TableRow> rows = {{"SHARD", "WRITABLE", "PARTS", "ROWS", "SIZE", "REPLICAS"}};
+  std::vector<TableRow> rows = {
+      {"SHARD", "HASHES", "WRITABLE", "PARTS", "ROWS", "SIZE", "REPLICAS"}};
   for (const Json& shard : shards) {
     std::vector<std::string> replicas;
     for (const Json& replica : shard.at("replicas")) replicas.push_back(FormatReplica(replica));
-    rows.push_back({FormatCell(shard, "id"), shard.at("writable").get<bool>() ? "yes" : "no",
+    rows.push_back({FormatCell(shard, "id"), FormatHashRange(shard.value("hash_range", Json())),
+                    shard.at("writable").get<bool>() ? "yes" : "no",
                     FormatCell(shard, "part_count"), FormatCell(shard, "row_count"),
                     FormatByteCount(shard.at("bytes")), fmt::to_string(fmt::join(replicas, " "))});
   }
@@ -30,12 +40,15 @@ std::string FormatShards(const Json& shards) {
 }
 
 std::string FormatNodes(const Json& nodes) {
-  std::vector<TableRow> rows = {{"NODE", "RACK", "STATE", "VERSION", "URL"}};
+  std::vector<TableRow> rows = {{"NODE", "RACK", "STATE", "VERSION", "URL", "LOAD"}};
   for (const Json& node : nodes) {
     TableRow& row = rows.emplace_back();
     for (const char* key : {"name", "rack", "state", "binary_version", "http_url"}) {
       row.push_back(FormatCell(node, key));
     }
+    const Json load = node.value("load", Json());
+    row.push_back(load.is_number() ? fmt::format("{:.2f}", load.get<double>()) : "-");
+    if (IsTrue(node, "drained")) row.emplace_back("drained");
     if (node.value("halt_reason", Json()).is_string())
       row.push_back(FormatCell(node, "halt_reason"));
     if (node.value("disk_full", false)) row.emplace_back("the disk is full");
@@ -61,6 +74,17 @@ std::string FormatUnavailableParts(const Json& shards) {
   return text;
 }
 
+std::string FormatOperationSummary(const Json& status) {
+  std::string text;
+  if (IsTrue(status, "maintenance_mode")) text += "Maintenance mode is on.\n";
+  if (status.value("rebuild_suspension_reason", Json()).is_string()) {
+    text += "Automatic rebuilds are suspended: " +
+            EscapeText(FormatCell(status, "rebuild_suspension_reason")) + '\n';
+  }
+  const Json& operations = GetArray(status, "operations");
+  return operations.empty() ? text : text + '\n' + FormatOperationTable(operations);
+}
+
 std::string FormatClusterStatus(const Json& status) {
   std::string text = fmt::format("{}\n{}\nThe cluster is {}, at cluster version {}.\n",
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
@@ -83,7 +107,7 @@ std::string FormatClusterStatus(const Json& status) {
             FormatCell(shard, "id"), fmt::join(names, ", "))) +
         '\n';
   }
-  return text;
+  return text + FormatOperationSummary(status);
 }
 
 std::string FormatParts(const Json& response) {

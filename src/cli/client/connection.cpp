@@ -38,7 +38,8 @@ StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& opt
 }
 
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
-                                                   const ConnectionOptions& options) {
+                                                   const ConnectionOptions& options,
+                                                   EndpointSelection selection) {
   ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
   auto report_retry = [&clock = runtime.clock,
                        next_time = TimePoint()](const Status& cause) mutable {
@@ -47,6 +48,7 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
     PrintDiagnostic("retrying: " + EscapeText(GetMessage(cause)));
   };
   return HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
+                                      .selection = selection,
                                       .attempt_timeout = options.attempt_timeout,
                                       .total_timeout = options.total_timeout,
                                       .on_retry = report_retry});

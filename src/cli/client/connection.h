@@ -32,8 +32,9 @@ struct ReadParameters {
 StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& options);
 
 // The client reports its retries on standard error, at most once a second.
-StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
-                                                   const ConnectionOptions& options);
+StatusOr<std::unique_ptr<HttpClient>> CreateClient(
+    Runtime& runtime, const ConnectionOptions& options,
+    EndpointSelection selection = EndpointSelection::kRoundRobin);
 
 // Blocks. Returns the JSON object that answers a GET of target.
 StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target);

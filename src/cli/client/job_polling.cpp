@@ -9,16 +9,20 @@ constexpr Duration kPollInterval = 1s;
 
 }  // namespace
 
+HttpRequest MakeJsonRequest(const std::string& target, const Json& body) {
+  return {.method = "POST",
+          .target = target,
+          .content_type = "application/json",
+          .body = body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
 Task<StatusOr<Json>> FetchJson(HttpClient& client, HttpRequest request) {
   CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
   co_return ParseJsonObject(request.target, body);
 }
 
 Task<StatusOr<Json>> PostJson(HttpClient& client, const std::string& target, const Json& body) {
-  return FetchJson(client, {.method = "POST",
-                            .target = target,
-                            .content_type = "application/json",
-                            .body = body.dump(-1, ' ', false, Json::error_handler_t::replace)});
+  return FetchJson(client, MakeJsonRequest(target, body));
 }
 
 std::string GenerateJobId(Runtime& runtime) { return fmt::format("{:016x}", runtime.random() | 1); }

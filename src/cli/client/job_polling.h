@@ -8,6 +8,9 @@
 
 namespace waybill {
 
+// A POST of body.
+HttpRequest MakeJsonRequest(const std::string& target, const Json& body);
+
 // Returns the JSON object that answers request.
 Task<StatusOr<Json>> FetchJson(HttpClient& client, HttpRequest request);
 Task<StatusOr<Json>> PostJson(HttpClient& client, const std::string& target, const Json& body);

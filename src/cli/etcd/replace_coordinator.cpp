@@ -8,6 +8,7 @@
 #include "cli/etcd/replacement_plan.h"
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
+#include "cli/session.h"
 #include "coordinator/coordinator_client.h"
 #include "manifest/topology.h"
 
@@ -199,6 +200,7 @@ Task<Status> ReplaceHost(Runtime& runtime, const HostReplacement& replacement) {
 }
 
 Status ReplaceLocalHost(const ReplaceOptions& options) {
+  RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(LocalCluster cluster,
                    LocalCluster::Open(options.directory, LocalCluster::Access::kExclusive));
   ASSIGN_OR_RETURN(const LocalCluster::ProcessList new_host,

@@ -6,7 +6,7 @@
 #include "cli/client/ingest.h"
 #include "cli/client/quarantine.h"
 #include "cli/client/verify.h"
-#include "cli/flags/command_set.h"
+#include "cli/flags/client_command.h"
 #include "event/event_limits.h"
 
 namespace waybill {
@@ -16,27 +16,6 @@ constexpr int64_t kMaxBenchBatchSize = 1'000'000;
 constexpr int64_t kMaxConcurrency = 256;
 constexpr int64_t kMaxRate = 1'000'000'000;
 constexpr int64_t kMaxEventCount = int64_t{1} << 50;
-
-// Adds a command that runs run(options, format). Options has a ConnectionOptions member.
-template <typename Options>
-CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
-                           const std::string& description, Options& options,
-                           Status (*run)(const Options&, OutputFormat),
-                           CLI::App* parent = nullptr) {
-  CLI::App& command =
-      commands.AddCommand(parent != nullptr ? *parent : commands.GetRoot(), name, description,
-                          [&options, run](OutputFormat format) { return run(options, format); });
-  ConnectionOptions& connection = options.connection;
-  CLI::Option* const endpoint = AddListFlag(command, "--endpoint", connection.endpoints,
-                                            "Node URLs; by default, those in WAYBILL_ENDPOINT");
-  command.add_option("--dir", connection.directory, "Directory of a local cluster")
-      ->excludes(endpoint);
-  AddDurationFlag(command, "--timeout", connection.total_timeout, 1s, 0,
-                  "Seconds to keep retrying a request");
-  AddDurationFlag(command, "--attempt-timeout-ms", connection.attempt_timeout, 1ms, 1,
-                  "Turn to another node after this long without data");
-  return command;
-}
 
 void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
   command.add_option("--from", parameters.from, "Earliest event_time, inclusive");
@@ -63,12 +42,10 @@ void AddRepairCommands(CommandSet& commands) {
   verify.add_option("--shard", verify_options.shard_id, "Shard id; by default, every shard");
   verify.add_option("--job", verify_options.job_id, "Follow this earlier job");
 
-  CLI::App* const group =
-      commands.GetRoot().add_subcommand("quarantine", "Manage the parts that nodes have set aside");
-  group->require_subcommand(1);
+  CLI::App& group = commands.AddGroup("quarantine", "Manage the parts that nodes have set aside");
   auto& options = commands.CreateOptions<QuarantineOptions>();
   const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
-    CLI::App& command = AddClientCommand(commands, name, description, options, run, group);
+    CLI::App& command = AddClientCommand(commands, name, description, options, run, &group);
     command.add_option("--node", options.node_name, "Node name; by default, every node");
     command.add_option("id", options.entry_id, "Entry id");
     return &command;

@@ -40,9 +40,14 @@ CommandSet::CommandSet()
   root_.require_subcommand(0, 1);
 }
 
+CLI::App& CommandSet::AddGroup(const std::string& name, const std::string& description) {
+  return *root_.add_subcommand(name, description)->require_subcommand(0, 1);
+}
+
 CLI::App& CommandSet::AddCommand(CLI::App& parent, const std::string& name,
                                  const std::string& description, Action action) {
   CLI::App& command = *parent.add_subcommand(name, description);
+  command.footer("");  // CLI11 copies the parent's.
   command.add_flag("--json", is_json_, "Print the result as JSON")->configurable(false);
   commands_[&command].action = std::move(action);
   return command;
@@ -123,6 +128,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddClientCommands(commands);
   AddServerCommands(commands);
   AddEtcdCommands(commands);
+  AddOperationCommands(commands);
   return commands.Run(argument_count, arguments);
 }
 

@@ -29,6 +29,8 @@ class CommandSet {
     return *options;
   }
 
+  // Adds a top-level command that only has subcommands.
+  CLI::App& AddGroup(const std::string& name, const std::string& description);
   // Adds a subcommand that takes --json.
   CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
                        Action action);
@@ -67,7 +69,8 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
                          std::vector<std::string>& values, const std::string& description);
 
 void AddServerCommands(CommandSet& commands);
-void AddEtcdCommands(CommandSet& commands);  // After AddServerCommands.
+void AddEtcdCommands(CommandSet& commands);       // After AddServerCommands.
+void AddOperationCommands(CommandSet& commands);  // After AddServerCommands.
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);
 

@@ -71,6 +71,17 @@ void AddProcessCommands(CommandSet& commands, CLI::App& local) {
                  "Start these etcd members without a quorum although another is absent");
 }
 
+void AddNodeCreationCommand(CommandSet& commands, CLI::App& local) {
+  auto& options = commands.CreateOptions<AddNodeOptions>();
+  CLI::App& command = commands.AddCommand(
+      local, "add-node", "Start one more node, without replicas, and wait until it has joined",
+      [&](OutputFormat format) { return RunLocalAddNode(options, format); });
+  AddDirectoryFlag(command, options.directory);
+  command.add_option("--rack", options.rack, "By default, the rack with the fewest running nodes");
+  AddBinaryFlag(command, options.binary_path);
+  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to wait for readiness");
+}
+
 void AddDemoCommand(CommandSet& commands) {
   auto& options = commands.CreateOptions<DemoOptions>();
   CLI::App& command = commands.AddCommand(
@@ -85,10 +96,10 @@ void AddDemoCommand(CommandSet& commands) {
 
 void AddLocalCommands(CommandSet& commands) {
   AddDemoCommand(commands);
-  CLI::App& local = *commands.GetRoot().add_subcommand("local", "Manage a cluster on this machine");
-  local.require_subcommand(0, 1);
+  CLI::App& local = commands.AddGroup("local", "Manage a cluster on this machine");
   AddUpCommand(commands, local);
   AddProcessCommands(commands, local);
+  AddNodeCreationCommand(commands, local);
 }
 
 }  // namespace waybill

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/system.h"
+#include "manifest/registration.h"
 
 namespace waybill {
 
@@ -29,12 +30,23 @@ constexpr uint64_t kPortsPerProcess = 2;
 constexpr uint64_t kMaxPortCount = 4000;
 constexpr uint64_t kMaxPort = 65535;
 
+std::string FormatRackName(uint64_t index) { return fmt::format("rack-{}", index); }
+
+// Returns the first of the ports for process_count more processes.
+StatusOr<uint16_t> FindUnusedPorts(const ClusterLayout& layout, uint64_t process_count) {
+  const uint64_t port =
+      std::ranges::max(layout.processes, {}, &LocalProcess::rpc_port).rpc_port + 1;
+  const uint64_t end_port = std::min(layout.base_port + kMaxPortCount, kMaxPort + 1);
+  if (port + process_count * kPortsPerProcess <= end_port) return uint16_t(port);
+  return MakeError(StatusCode::kOutOfRange, "the cluster's ports end at {}", port - 1);
+}
+
 void AddProcesses(ClusterLayout& layout, ProcessRole role, uint64_t count) {
   for (uint64_t index = 0; index < count; ++index) {
     const uint64_t port = layout.base_port + kPortsPerProcess * layout.processes.size();
     layout.processes.push_back({.name = fmt::format("{}-{}", GetRoleName(role), index),
                                 .role = role,
-                                .rack = fmt::format("rack-{}", index % layout.rack_count),
+                                .rack = FormatRackName(index % layout.rack_count),
                                 .http_port = uint16_t(port),
                                 .rpc_port = uint16_t(port + 1)});
   }
@@ -142,11 +154,7 @@ StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& lay
                      "{:?} and {:?} must be unused names of letters, digits and hyphens", new_name,
                      GetEtcdName(new_name));
   }
-  const uint64_t port =
-      std::ranges::max(layout.processes, {}, &LocalProcess::rpc_port).rpc_port + 1;
-  if (port + 2 * kPortsPerProcess > std::min(layout.base_port + kMaxPortCount, kMaxPort + 1)) {
-    return MakeError(StatusCode::kOutOfRange, "the cluster's ports end at {}", port - 1);
-  }
+  ASSIGN_OR_RETURN(const uint16_t port, FindUnusedPorts(layout, 2));
   std::vector<LocalProcess> host = {*old_coordinator, {.role = ProcessRole::kEtcd}};
   for (size_t index = 0; index < host.size(); ++index) {
     host[index].name = index == 0 ? new_name : GetEtcdName(new_name);
@@ -155,6 +163,34 @@ StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& lay
     host[index].rpc_port = host[index].http_port + 1;
   }
   return host;
+}
+
+StatusOr<LocalProcess> PlanNode(const ClusterLayout& layout, const std::string& rack) {
+  const auto is_printable = [](char byte) { return std::isgraph(uint8_t(byte)) != 0; };
+  if (rack.size() > kMaxProcessTextSize || !std::ranges::all_of(rack, is_printable)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--rack must have at most {} printable ASCII characters, without spaces",
+                     kMaxProcessTextSize);
+  }
+  ASSIGN_OR_RETURN(const uint16_t port, FindUnusedPorts(layout, 1));
+  // A forgotten node stays in the layout, so its name is not used again.
+  size_t index = 0;
+  while (layout.FindProcess(fmt::format("node-{}", index)) != nullptr) ++index;
+  return LocalProcess{.name = fmt::format("node-{}", index),
+                      .rack = rack,
+                      .http_port = port,
+                      .rpc_port = uint16_t(port + 1)};
+}
+
+std::string SelectEmptiestRack(const ClusterLayout& layout, std::span<const LocalProcess> nodes) {
+  const auto count_nodes = [&](uint64_t rack_index) {
+    return std::ranges::count(nodes, FormatRackName(rack_index), &LocalProcess::rack);
+  };
+  uint64_t best_index = 0;
+  for (uint64_t index = 1; index < layout.rack_count; ++index) {
+    if (count_nodes(index) < count_nodes(best_index)) best_index = index;
+  }
+  return FormatRackName(best_index);
 }
 
 Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape) {

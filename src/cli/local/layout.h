@@ -69,6 +69,12 @@ StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& lay
                                                         const std::string& old_name,
                                                         const std::string& new_name);
 
+// Returns a node with the next name and unused ports.
+StatusOr<LocalProcess> PlanNode(const ClusterLayout& layout, const std::string& rack);
+
+// Returns the rack that has the fewest of nodes, among the racks that layout was created with.
+std::string SelectEmptiestRack(const ClusterLayout& layout, std::span<const LocalProcess> nodes);
+
 // Fails if a value that shape sets differs from the layout's.
 Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape);
 

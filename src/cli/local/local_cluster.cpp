@@ -98,10 +98,27 @@ StatusOr<LocalCluster> LocalCluster::BringUp(const UpOptions& options) {
   // etcd comes first, because its election takes longest.
   const ProcessList processes(cluster.layout_.processes.rbegin(), cluster.layout_.processes.rend());
   RETURN_IF_ERROR(cluster.StartProcesses(processes, {options.binary_path}));
-  const auto check_progress = cluster.MakeProgressCheck(processes, options.stop_flag);
-  cluster.ReleaseLock();
-  RETURN_IF_ERROR(WaitUntilReady(cluster.layout_, options.timeout, check_progress));
+  RETURN_IF_ERROR(cluster.WaitUntilReady(options));
   return cluster;
+}
+
+Status LocalCluster::WaitUntilReady(const UpOptions& options) {
+  // A forgotten node exits, so the nodes are checked only once the coordinators have named those.
+  ProcessList processes = layout_.processes;
+  std::erase_if(processes, [](const auto& process) { return process.role == ProcessRole::kNode; });
+  ReadinessOptions readiness{options.timeout, MakeProgressCheck(processes, options.stop_flag)};
+  ReleaseLock();
+  ASSIGN_OR_RETURN(const ProcessList forgotten_nodes, WaitForCoordinators(layout_, readiness));
+  RETURN_IF_ERROR(StopProcesses(forgotten_nodes));
+
+  ProcessList nodes = SelectByRole(ProcessRole::kNode);
+  std::erase_if(nodes, [&](const LocalProcess& node) {
+    return std::ranges::count(forgotten_nodes, node.name, &LocalProcess::name) > 0;
+  });
+  processes.insert(processes.end(), nodes.begin(), nodes.end());
+  readiness.check_progress = MakeProgressCheck(processes, options.stop_flag);
+  RETURN_IF_ERROR(WaitForNodes(nodes, readiness));
+  return WaitForShards(nodes.back(), readiness);
 }
 
 std::string LocalCluster::GetProcessDirectory(const LocalProcess& process) const {
@@ -132,6 +149,14 @@ LocalCluster::ProcessList LocalCluster::SelectByRole(ProcessRole role) const {
   return processes;
 }
 
+LocalCluster::ProcessList LocalCluster::SelectRunningNodes() const {
+  ProcessList nodes = SelectByRole(ProcessRole::kNode);
+  std::erase_if(nodes, [this](const LocalProcess& node) {
+    return GetHandle(node).GetState() != ProcessState::kRunning;
+  });
+  return nodes;
+}
+
 StatusOr<LocalCluster::ProcessList> LocalCluster::SelectByName(
     const std::vector<std::string>& names) const {
   ProcessList processes;
@@ -150,11 +175,7 @@ StatusOr<LocalCluster::ProcessList> LocalCluster::SelectByName(
 
 StatusOr<std::vector<std::string>> LocalCluster::ListEndpoints() const {
   std::vector<std::string> endpoints;
-  for (const LocalProcess& node : SelectByRole(ProcessRole::kNode)) {
-    if (GetHandle(node).GetState() == ProcessState::kRunning) {
-      endpoints.push_back(node.GetHttpUrl());
-    }
-  }
+  for (const LocalProcess& node : SelectRunningNodes()) endpoints.push_back(node.GetHttpUrl());
   if (!endpoints.empty()) return endpoints;
   return MakeError(StatusCode::kUnavailable,
                    "no node of {} is running; start them with `waybill local up`", directory_);

@@ -40,7 +40,8 @@ class LocalCluster {
   static StatusOr<LocalCluster> Open(const std::string& directory, Access access);
 
   // Creates the cluster if the directory has none, starts the processes that are not running, and
-  // waits until the cluster is healthy. A failure leaves the started processes running.
+  // waits until the cluster is healthy. Forgotten nodes end up stopped. A failure leaves the
+  // started processes running.
   static StatusOr<LocalCluster> BringUp(const UpOptions& options);
 
   const std::string& GetDirectory() const { return directory_; }
@@ -50,6 +51,8 @@ class LocalCluster {
   ProcessHandle GetHandle(const LocalProcess& process) const;
 
   ProcessList SelectByRole(ProcessRole role) const;
+  // Omits those that are paused.
+  ProcessList SelectRunningNodes() const;
   // Fails if a name is unknown.
   StatusOr<ProcessList> SelectByName(const std::vector<std::string>& names) const;
   // The URLs of the nodes that are running and not paused. Fails if there is none.
@@ -81,6 +84,7 @@ class LocalCluster {
   Status SaveLayout() const;
   Status LoadOrCreateLayout(const ClusterShape& shape);
   Status Initialize(const UpOptions& options);
+  Status WaitUntilReady(const UpOptions& options);
   StatusOr<SpawnOptions> BuildSpawnOptions(const LocalProcess& process) const;
   std::vector<std::string> BuildArguments(const LocalProcess& process) const;
 

@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/local/readiness.h"
+#include "cli/session.h"
+
 namespace waybill {
 namespace {
 
@@ -51,15 +54,36 @@ Status PrintResult(const LocalCluster& cluster, OutputFormat format, std::string
 
 }  // namespace
 
+Status RunLocalAddNode(const AddNodeOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ContinueInNewSession());
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(options.directory, Access::kExclusive));
+  RETURN_IF_ERROR(cluster.ListEndpoints().status());  // A node cannot join a stopped cluster.
+  const std::string rack =
+      options.rack.empty() ? SelectEmptiestRack(cluster.GetLayout(), cluster.SelectRunningNodes())
+                           : options.rack;
+  ASSIGN_OR_RETURN(const LocalProcess node, PlanNode(cluster.GetLayout(), rack));
+  RETURN_IF_ERROR(cluster.AddProcesses({node}));
+  if (Status status = cluster.StartProcesses({node}, {options.binary_path}); !status.ok()) {
+    status.Update(cluster.RemoveProcesses({node.name}));
+    return status;
+  }
+  const ReadinessOptions readiness{options.timeout, cluster.MakeProgressCheck({node}, nullptr)};
+  cluster.ReleaseLock();
+  RETURN_IF_ERROR(WaitForNodes({&node, 1}, readiness));
+  format == OutputFormat::kJson ? PrintJson(DescribeProcess(cluster, node))
+                                : PrintText(FormatProcessTable(cluster, {node}));
+  return OkStatus();
+}
+
 Status RunLocalUp(const UpOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::BringUp(options));
-  const LocalCluster::ProcessList nodes = cluster.SelectByRole(ProcessRole::kNode);
+  ASSIGN_OR_RETURN(const std::vector<std::string> endpoints, cluster.ListEndpoints());
   return PrintResult(
       cluster, format,
-      fmt::format("The cluster in {} is ready: {} shard(s) on {} nodes.\n"
+      fmt::format("The cluster in {} is ready, with {} nodes.\n"
                   "Endpoint: {}\n",
-                  EscapeText(cluster.GetDirectory()), cluster.GetLayout().shard_count, nodes.size(),
-                  nodes.at(0).GetHttpUrl()));
+                  EscapeText(cluster.GetDirectory()), endpoints.size(), endpoints.front()));
 }
 
 Status RunLocalDown(const std::string& directory, OutputFormat format) {
@@ -72,6 +96,7 @@ Status RunLocalDown(const std::string& directory, OutputFormat format) {
 
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
                      const StartOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
   ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
   RETURN_IF_ERROR(cluster.StartProcesses(processes, options));

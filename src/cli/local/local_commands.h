@@ -1,4 +1,5 @@
-// The subcommands of `waybill local`. With OutputFormat::kJson, each prints the process list.
+// The subcommands of `waybill local`. With OutputFormat::kJson, each prints the process list,
+// except add-node, which prints the new process.
 #pragma once
 
 #include <string>
@@ -9,6 +10,14 @@
 
 namespace waybill {
 
+struct AddNodeOptions {
+  std::string directory;
+  std::string rack;  // Empty: the one with the fewest running nodes.
+  std::string binary_path;
+  Duration timeout = 120s;
+};
+
+Status RunLocalAddNode(const AddNodeOptions& options, OutputFormat format);
 Status RunLocalUp(const UpOptions& options, OutputFormat format);
 Status RunLocalDown(const std::string& directory, OutputFormat format);
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,

@@ -95,7 +95,6 @@ StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
 // Runs between fork and exec, and therefore makes only async-signal-safe calls.
 [[noreturn]] void ExecuteChild(const SpawnOptions& options, const ChildDescriptors& descriptors,
                                char* const* arguments, char* const* environment) {
-  setsid();
   if (options.should_exit_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   close(descriptors.barrier_writer.Get());
   char byte = 0;

@@ -43,8 +43,8 @@ struct SpawnOptions {
   bool should_exit_with_parent = false;
 };
 
-// Starts a process in a new session. The program runs only once the pid file names it, so that a
-// crash of the caller leaves no untracked process.
+// Starts a process in the caller's session. The program runs only once the pid file names it, so
+// that a crash of the caller leaves no untracked process.
 StatusOr<ProcessHandle> SpawnProcess(const SpawnOptions& options);
 
 // Runs the program in this process, with only the standard descriptors. Returns only an error.

@@ -1,12 +1,15 @@
 #include "cli/local/readiness.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/client/job_polling.h"
 #include "cli/etcd/etcd_command.h"
 #include "cli/etcd/member_directory.h"
-#include "cli/http_client.h"
 #include "cli/run_task.h"
+#include "coordinator/coordinator_client.h"
 #include "coordinator/etcd_log.h"
+#include "manifest/topology.h"
 
 namespace waybill {
 namespace {
@@ -14,42 +17,49 @@ namespace {
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kAttemptTimeout = 2s;
 constexpr std::string_view kClusterTarget = "/v1/cluster";
-constexpr std::string_view kMembersTarget = "/members";  // At an etcd member's peer URL.
 
-struct Probe {
-  const LocalProcess* process;
-  std::string_view target;
-};
-
-std::vector<Probe> ListProbes(const ClusterLayout& layout) {
-  std::vector<Probe> probes;
-  for (const LocalProcess& process : layout.processes) {
-    if (process.role != ProcessRole::kEtcd) continue;
-    probes.push_back({&process, kMembersTarget});
-    probes.push_back({&process, "/health"});
-  }
-  const LocalProcess* node = nullptr;
-  for (const LocalProcess& process : layout.processes) {
-    if (process.role != ProcessRole::kNode) continue;
-    probes.push_back({&process, "/readyz"});
-    node = &process;
-  }
-  if (node != nullptr) probes.push_back({node, kClusterTarget});
-  return probes;
-}
-
-Status CheckVoterCount(std::string_view member_list) {
+Status CheckVoterCount(const std::string& member_list) {
   ASSIGN_OR_RETURN(const EtcdMembers members, ParseMemberList(member_list));
   if (CountVoters(members) >= kEtcdVoterCount) return OkStatus();
   return MakeError(StatusCode::kUnavailable, "etcd has {} voters", CountVoters(members));
 }
 
-// The cluster was initialized, so an empty log means that every etcd member has lost its data.
-Task<Status> CheckLogExists(Runtime& runtime, const ClusterLayout& layout) {
-  std::vector<std::string> endpoints;
-  for (const LocalProcess& process : layout.processes) {
-    if (process.role == ProcessRole::kEtcd) endpoints.push_back(process.GetHttpUrl());
+Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const std::string& body) {
+  ASSIGN_OR_RETURN(const Json status, ParseJsonObject(kClusterTarget, body));
+  const Json& entries = GetArray(status, "nodes");
+  for (const LocalProcess& node : nodes) {
+    if (std::none_of(entries.begin(), entries.end(), [&](const Json& entry) {
+          return FormatCell(entry, "name") == node.name && FormatCell(entry, "state") == "up";
+        })) {
+      return MakeError(StatusCode::kUnavailable, "{} has sent no heartbeat", node.name);
+    }
   }
+  return OkStatus();
+}
+
+// An operation may take hours, and the shard does not depend on the replicas that it moves.
+bool IsReadyDuringOperation(const Json& shard) {
+  const Json& replicas = GetArray(shard, "replicas");
+  return IsTrue(shard, "writable") &&
+         std::all_of(replicas.begin(), replicas.end(), [](const Json& replica) {
+           const std::string state = FormatCell(replica, "state");
+           return state == "seeding" || state == "leaving" ||
+                  (state == "ready" && GetCount(replica, "missing_parts") == 0);
+         });
+}
+
+Status CheckShardsAreReady(const std::string& body) {
+  ASSIGN_OR_RETURN(const Json status, ParseJsonObject(kClusterTarget, body));
+  const Json& shards = GetArray(status, "shards");
+  if (IsTrue(status, "healthy") ||
+      (!shards.empty() && std::all_of(shards.begin(), shards.end(), IsReadyDuringOperation))) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kUnavailable, "the cluster is not healthy; see `waybill status`");
+}
+
+// The cluster was initialized, so an empty log means that every etcd member has lost its data.
+Task<Status> CheckLogExists(Runtime& runtime, std::vector<std::string> endpoints) {
   EtcdLog log(runtime, endpoints);
   const StatusOr<std::vector<StoredRecord>> records = co_await log.ReadRecords(0);
   if (!records.ok() || !records->empty()) co_return OkStatus();
@@ -58,51 +68,119 @@ Task<Status> CheckLogExists(Runtime& runtime, const ClusterLayout& layout) {
       "nothing; rebuild the manifests with `waybill recover`");
 }
 
-Task<Status> SendProbe(Runtime& runtime, Probe probe) {
-  const std::string url = probe.target == kMembersTarget
-                              ? MakeEtcdUrl(probe.process->GetRpcAddress())
-                              : probe.process->GetHttpUrl();
-  CO_ASSIGN_OR_RETURN(
-      const auto client,
-      HttpClient::Create(
-          runtime, {.endpoints = {url}, .attempt_timeout = kAttemptTimeout, .total_timeout = 0s}));
-  CO_ASSIGN_OR_RETURN(const std::string body,
-                      co_await client->FetchBody({.target = std::string(probe.target)}));
-  if (probe.target == kMembersTarget) co_return CheckVoterCount(body);
-  if (probe.target != kClusterTarget) co_return OkStatus();
-  auto status = nlohmann::json::parse(body, nullptr, false);
-  if (status.is_object() && status["healthy"] == true) co_return OkStatus();
-  co_return MakeError(StatusCode::kUnavailable, "the cluster is not healthy; see `waybill status`");
-}
+// Repeats requests until they succeed, under one deadline.
+class Poller {
+ public:
+  using BodyCheck = std::function<Status(const std::string&)>;
 
-Task<Status> PollUntilReady(Runtime& runtime, const ClusterLayout& layout, Duration timeout,
-                            const std::function<Status()>& check_progress) {
-  const TimePoint deadline = runtime.clock.GetTime() + timeout;
-  bool has_checked_log = false;
-  for (const Probe& probe : ListProbes(layout)) {
-    if (probe.process->role == ProcessRole::kNode && !std::exchange(has_checked_log, true)) {
-      CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, layout));
-    }
+  Poller(Runtime& runtime, const ReadinessOptions& options)
+      : runtime_(runtime),
+        options_(options),
+        deadline_(runtime.clock.GetTime() + options.timeout) {}
+
+  Task<Status> PollUrl(std::string process_name, std::string url, std::string target,
+                       BodyCheck check_body = nullptr) {
+    CO_ASSIGN_OR_RETURN(const auto client,
+                        HttpClient::Create(runtime_, {.endpoints = {url},
+                                                      .attempt_timeout = kAttemptTimeout,
+                                                      .total_timeout = 0s}));
     while (true) {
-      const Status status = co_await SendProbe(runtime, probe);
-      if (status.ok()) break;
-      CO_RETURN_IF_ERROR(check_progress());
-      if (runtime.clock.GetTime() >= deadline) {
-        co_return MakeError(StatusCode::kDeadlineExceeded,
-                            "the cluster is not ready after {} s: GET {} on {}: {}", timeout / 1.0s,
-                            probe.target, probe.process->name, status);
-      }
-      co_await SleepFor(runtime.clock, kPollInterval);
+      const StatusOr<std::string> body = co_await client->FetchBody({.target = target});
+      const Status status = body.ok() && check_body ? check_body(*body) : body.status();
+      if (status.ok()) co_return OkStatus();
+      CO_RETURN_IF_ERROR(co_await WaitBeforeRetry(
+          AddContext(status, fmt::format("GET {} on {}", target, process_name))));
     }
   }
-  co_return check_progress();
+
+  Task<StatusOr<proto::Topology>> PollTopology(std::vector<std::string> addresses) {
+    RpcClient rpc(runtime_);
+    CoordinatorClient coordinators(runtime_, rpc, addresses);
+    while (true) {
+      const auto status = co_await coordinators.Call(kClusterStatusMethod, {});
+      if (status.ok()) co_return status->topology();
+      CO_RETURN_IF_ERROR(co_await WaitBeforeRetry(status.status()));
+    }
+  }
+
+ private:
+  Task<Status> WaitBeforeRetry(Status cause) {
+    CO_RETURN_IF_ERROR(options_.check_progress());
+    if (runtime_.clock.GetTime() >= deadline_) {
+      co_return MakeError(StatusCode::kDeadlineExceeded, "the cluster is not ready after {} s: {}",
+                          options_.timeout / 1.0s, cause);
+    }
+    co_await SleepFor(runtime_.clock, kPollInterval);
+    co_return OkStatus();
+  }
+
+  Runtime& runtime_;
+  const ReadinessOptions& options_;
+  TimePoint deadline_;
+};
+
+Task<StatusOr<proto::Topology>> PollCoordinators(Runtime& runtime, const ClusterLayout& layout,
+                                                 const ReadinessOptions& options) {
+  Poller poller(runtime, options);
+  std::vector<std::string> etcd_urls;
+  std::vector<std::string> coordinator_addresses;
+  for (const LocalProcess& process : layout.processes) {
+    if (process.role == ProcessRole::kCoordinator) {
+      coordinator_addresses.push_back(process.GetRpcAddress());
+    } else if (process.role == ProcessRole::kEtcd) {
+      etcd_urls.push_back(process.GetHttpUrl());
+      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, MakeEtcdUrl(process.GetRpcAddress()),
+                                                 "/members", CheckVoterCount));
+      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, process.GetHttpUrl(), "/health"));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls));
+  co_return co_await poller.PollTopology(coordinator_addresses);
+}
+
+Task<Status> PollNodes(Runtime& runtime, std::span<const LocalProcess> nodes,
+                       const ReadinessOptions& options) {
+  Poller poller(runtime, options);
+  for (const LocalProcess& node : nodes) {
+    CO_RETURN_IF_ERROR(co_await poller.PollUrl(node.name, node.GetHttpUrl(), "/readyz"));
+  }
+  co_return co_await poller.PollUrl(nodes.back().name, nodes.back().GetHttpUrl(),
+                                    std::string(kClusterTarget),
+                                    std::bind_front(CheckNodesAreUp, nodes));
+}
+
+Task<Status> PollShards(Runtime& runtime, const LocalProcess& node,
+                        const ReadinessOptions& options) {
+  Poller poller(runtime, options);
+  CO_RETURN_IF_ERROR(co_await poller.PollUrl(node.name, node.GetHttpUrl(),
+                                             std::string(kClusterTarget), CheckShardsAreReady));
+  co_return options.check_progress();
 }
 
 }  // namespace
 
-Status WaitUntilReady(const ClusterLayout& layout, Duration timeout,
-                      const std::function<Status()>& check_progress) {
-  return RunTask(PollUntilReady, layout, timeout, check_progress);
+StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& layout,
+                                                        const ReadinessOptions& options) {
+  ASSIGN_OR_RETURN(proto::Topology message, RunTask(PollCoordinators, layout, options));
+  const Topology topology(std::move(message));
+  std::vector<LocalProcess> forgotten_nodes;
+  for (const LocalProcess& process : layout.processes) {
+    const proto::Process* const logged = topology.FindProcessByName(process.name);
+    if (process.role == ProcessRole::kNode && logged != nullptr &&
+        logged->role() == proto::ROLE_REMOVED) {
+      forgotten_nodes.push_back(process);
+    }
+  }
+  return forgotten_nodes;
+}
+
+Status WaitForNodes(std::span<const LocalProcess> nodes, const ReadinessOptions& options) {
+  if (nodes.empty()) return absl::NotFoundError("the directory has no node of the cluster");
+  return RunTask(PollNodes, nodes, options);
+}
+
+Status WaitForShards(const LocalProcess& node, const ReadinessOptions& options) {
+  return RunTask(PollShards, node, options);
 }
 
 }  // namespace waybill

@@ -1,3 +1,5 @@
+// Waits for the processes of a local cluster. Each wait ends early if check_progress, which is
+// called periodically, returns an error.
 #pragma once
 
 #include <functional>
@@ -7,10 +9,20 @@
 
 namespace waybill {
 
-// Waits until every node is ready, every etcd member is a healthy voter, and /v1/cluster is
-// healthy. Ends early if etcd has lost the log, or if check_progress, which is called periodically,
-// returns an error.
-Status WaitUntilReady(const ClusterLayout& layout, Duration timeout,
-                      const std::function<Status()>& check_progress);
+struct ReadinessOptions {
+  Duration timeout;
+  std::function<Status()> check_progress;
+};
+
+// Waits until every etcd member is a healthy voter and a coordinator answers. Returns the nodes of
+// layout that the cluster has forgotten. Fails at once if etcd has lost the log.
+StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& layout,
+                                                        const ReadinessOptions& options);
+
+// Waits until each of nodes is ready, and the coordinators have its heartbeat.
+Status WaitForNodes(std::span<const LocalProcess> nodes, const ReadinessOptions& options);
+
+// Waits until the status from node is healthy, apart from replicas that are seeding or leaving.
+Status WaitForShards(const LocalProcess& node, const ReadinessOptions& options);
 
 }  // namespace waybill

@@ -1,0 +1,135 @@
+// The flags of the commands that change the topology or the settings.
+#include "cli/client/operation_commands.h"
+#include "cli/client/settings_commands.h"
+#include "cli/flags/client_command.h"
+
+namespace waybill {
+namespace {
+
+constexpr int64_t kMaxOperationId = int64_t{1} << 53;
+
+struct SubmitCommand {
+  CLI::App& command;
+  SubmitOptions& options;
+
+  SubmitCommand& AddShardArgument(const std::string& name, const std::string& description) {
+    const auto add_id = [&ids = options.shard_ids](ShardId id) { ids.push_back(id); };
+    command.add_option_function<ShardId>(name, add_id, description)
+        ->check(MakeRangeValidator(0, UINT32_MAX))
+        ->required();
+    return *this;
+  }
+
+  SubmitCommand& AddNodeArgument(const std::string& name, const std::string& description) {
+    command.add_option(name, options.node_name, description)->required();
+    return *this;
+  }
+};
+
+SubmitCommand AddSubmitCommand(CommandSet& commands, CLI::App& parent, const std::string& name,
+                               const std::string& kind, const std::string& description) {
+  auto& options = commands.CreateOptions<SubmitOptions>();
+  options.kind = kind;
+  CLI::App& command =
+      AddClientCommand(commands, name, description, options, RunSubmitOperation, &parent);
+  CLI::Option* const wait =
+      command.add_flag("--wait", options.should_wait, "Show the progress until the operation ends");
+  command.add_flag("--dry-run", options.is_dry_run, "Print the plan, and change nothing")
+      ->excludes(wait);
+  command.add_option("--request-id", options.request_id,
+                     "Repeating a command with the same text returns the first one's operation");
+  return {command, options};
+}
+
+void AddReplicaCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("replica", "Add or remove one replica of a shard");
+  AddSubmitCommand(commands, group, "add", "add_replica", "Copy a shard to one more node")
+      .AddShardArgument("--shard", "Shard id")
+      .AddNodeArgument("--node", "Node that receives the replica");
+  AddSubmitCommand(commands, group, "remove", "remove_replica",
+                   "Remove a replica of a shard that has more than three")
+      .AddShardArgument("--shard", "Shard id")
+      .AddNodeArgument("--node", "Node that has the replica");
+}
+
+void AddNodeCommands(CommandSet& commands) {
+  CLI::App& group = *commands.GetRoot().get_subcommand("node");
+  group.description("Run a storage node, or replace, drain or forget one")
+      ->require_subcommand(0, 1);
+  SubmitCommand replace = AddSubmitCommand(commands, group, "replace", "replace_node",
+                                           "Move every replica of a node to another node");
+  replace.AddNodeArgument("old", "Node that has the replicas; it may be down");
+  replace.command.add_option("new", replace.options.target_node_name, "Node that receives them")
+      ->required();
+  AddSubmitCommand(commands, group, "drain", "drain_node",
+                   "Move every replica off a node, and place no more on it")
+      .AddNodeArgument("name", "Node name");
+  AddSubmitCommand(commands, group, "undrain", "undrain_node",
+                   "Let a drained node receive replicas again")
+      .AddNodeArgument("name", "Node name");
+  AddSubmitCommand(commands, group, "forget", "forget_node",
+                   "Permanently remove a node that has no replica")
+      .AddNodeArgument("name", "Node name");
+
+  auto& options = commands.CreateOptions<SafeToStopOptions>();
+  AddClientCommand(commands, "safe-to-stop",
+                   "Exit with 0 only if every shard can do without a node", options, RunSafeToStop,
+                   &group)
+      .add_option("name", options.node_name, "Node name")
+      ->required();
+}
+
+void AddShardCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("shard", "Change the number of shards");
+  AddSubmitCommand(commands, group, "split", "split_shard", "Replace a shard with its two halves")
+      .AddShardArgument("shard", "Shard id");
+  AddSubmitCommand(commands, group, "merge", "merge_shards",
+                   "Replace two shards that have adjacent hash ranges with one")
+      .AddShardArgument("first", "Shard id")
+      .AddShardArgument("second", "Shard id");
+  AddSubmitCommand(commands, commands.GetRoot(), "rebalance", "rebalance",
+                   "Even out the data over the nodes, by moves and splits");
+}
+
+void AddTrackingCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("operations", "Follow or cancel operations");
+  auto& options = commands.CreateOptions<OperationOptions>();
+  AddClientCommand(commands, "list", "List the unfinished and the recent operations", options,
+                   RunListOperations, &group);
+  const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
+    CLI::App& command = AddClientCommand(commands, name, description, options, run, &group);
+    command.add_option("id", options.operation_id, "Operation id")
+        ->check(MakeRangeValidator(1, kMaxOperationId))
+        ->required();
+    return &command;
+  };
+  add_command("show", "Show an operation and its steps", RunShowOperation);
+  add_command("wait", "Show the progress until an operation ends", RunWaitForOperation);
+  add_command("cancel", "Stop an operation; its finished steps remain", RunCancelOperation)
+      ->add_flag("--wait", options.should_wait, "Wait until the operation has stopped");
+}
+
+void AddSettingsCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("settings", "Show or change the live settings");
+  auto& options = commands.CreateOptions<SettingsOptions>();
+  const CLI::IsMember is_setting_name(ListSettingNames());
+  AddClientCommand(commands, "get", "Show the settings", options, RunGetSettings, &group)
+      .add_option("name", options.name, "Show only this setting")
+      ->check(is_setting_name);
+  CLI::App& set =
+      AddClientCommand(commands, "set", "Change a setting", options, RunSetSetting, &group);
+  set.add_option("name", options.name, "Setting")->check(is_setting_name)->required();
+  set.add_option("value", options.value, "For example 100MB/s, 4, 30m or true")->required();
+}
+
+}  // namespace
+
+void AddOperationCommands(CommandSet& commands) {
+  AddReplicaCommands(commands);
+  AddNodeCommands(commands);
+  AddShardCommands(commands);
+  AddTrackingCommands(commands);
+  AddSettingsCommands(commands);
+}
+
+}  // namespace waybill
