@@ -27,8 +27,9 @@ def test_up_starts_separate_processes(new_cluster):
     ] * 3
     for key in ("name", "pid", "data_dir", "log_file"):
         assert len({entry[key] for entry in processes}) == len(processes)
+    [session_id] = {os.getsid(entry["pid"]) for entry in processes}
+    assert session_id != os.getsid(0)
     for entry in processes:
-        assert os.getsid(entry["pid"]) == entry["pid"]
         assert Path(entry["data_dir"]).is_dir()
         assert Path(entry["log_file"]).stat().st_size > 0
     assert processes[0]["http_url"] == f"http://127.0.0.1:{new_cluster.base_port}"
@@ -69,6 +70,34 @@ def test_start_and_stop_affect_only_the_named_processes(cluster):
     result = cluster.run_command("local", "stop", "node-0", "node-99", expected_exit_code=1)
     assert "node-99" in result.stderr
     assert cluster.get_pids() == pids
+
+
+def test_started_processes_share_a_new_session(cluster):
+    names = ("node-0", "node-1")
+    cluster.run_command("local", "stop", *names)
+    cluster.start_processes(*names)
+    pids = cluster.get_pids()
+    [session_id] = {os.getsid(pids[name]) for name in names}
+    assert session_id not in (os.getsid(0), os.getsid(pids["node-2"]))
+
+
+def test_add_node(cluster):
+    first_node = cluster.run_json_command("local", "add-node")
+    second_node = cluster.run_json_command("local", "add-node")
+    assert (first_node["name"], first_node["rack"]) == ("node-6", "rack-0")
+    assert (second_node["name"], second_node["rack"]) == ("node-7", "rack-1")
+    assert "node-8" in cluster.run_command("local", "add-node", "--rack=annex").stdout
+    assert cluster.list_processes()["node-6"] == first_node
+    assert os.getsid(first_node["pid"]) != os.getsid(0)
+    nodes = {node["name"]: node for node in cluster.get_status()["nodes"]}
+    assert (nodes["node-8"]["state"], nodes["node-8"]["rack"]) == ("up", "annex")
+    assert cluster.get_api("node-8").save_events(make_batch(5))["inserted"] == 5
+
+    for flag, cause in [("--rack=a b", "--rack"), ("--binary=/absent", "not an executable")]:
+        assert cause in cluster.run_command("local", "add-node", flag, expected_exit_code=1).stderr
+    cluster.run_command("local", "down")
+    assert "local up" in cluster.run_command("local", "add-node", expected_exit_code=1).stderr
+    assert "9 nodes" in cluster.bring_up("--spare-nodes=0").stdout
 
 
 def test_start_directly_after_a_kill(cluster):
