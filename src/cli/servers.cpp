@@ -41,15 +41,9 @@ namespace {
   ExitOnFatalError(ReexecuteProcess());
 }
 
-template <typename Server>
-Status ServeUntilTerminated(EventLoop& loop, Server& server) {
-  loop.SetTerminationHandler([&loop] {
-    spdlog::info("stopping on a signal");
-    loop.RequestStop();
-  });
-  RETURN_IF_ERROR(server.Start());
-  loop.Run();
-  return OkStatus();
+Task<> StopNode(EventLoop& loop, Node& node) {
+  co_await node.Stop();
+  loop.RequestStop();
 }
 
 }  // namespace
@@ -72,8 +66,21 @@ Status RunNode(NodeConfig config) {
                options.rpc_advertised_address, options.http_url, options.data_directory);
 
   EventLoop loop;
-  Node node(loop.GetRuntime(), std::move(options), RestartOrExit);
-  return ServeUntilTerminated(loop, node);
+  bool is_stopping = false;
+  Node node(loop.GetRuntime(), std::move(options), [&is_stopping](const Status& error) {
+    is_stopping ? ExitOnFatalError(error) : RestartOrExit(error);
+  });
+  TaskScope stop_task;
+  loop.SetTerminationHandler([&] {
+    if (std::exchange(is_stopping, true)) {
+      ExitOnFatalError(absl::AbortedError("exiting at once on a second signal"));
+    }
+    spdlog::info("stopping on a signal");
+    stop_task.Spawn(StopNode(loop, node));
+  });
+  RETURN_IF_ERROR(node.Start());
+  loop.Run();
+  return OkStatus();
 }
 
 Status RunCoordinator(CoordinatorConfig config) {
@@ -90,7 +97,13 @@ Status RunCoordinator(CoordinatorConfig config) {
   EventLoop loop;
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints);
   Coordinator coordinator(loop.GetRuntime(), log, std::move(options), ExitOnFatalError);
-  return ServeUntilTerminated(loop, coordinator);
+  loop.SetTerminationHandler([&loop] {
+    spdlog::info("stopping on a signal");
+    loop.RequestStop();
+  });
+  RETURN_IF_ERROR(coordinator.Start());
+  loop.Run();
+  return OkStatus();
 }
 
 }  // namespace waybill

@@ -28,7 +28,8 @@ struct CoordinatorConfig {
 Status PrepareProcess(const std::string& log_level);
 
 // These return OK at SIGTERM or SIGINT, and an error if the server cannot start. A later fatal
-// error is logged, and ends the process with exit code 1.
+// error is logged, and ends the process with exit code 1, as does a second signal to a node that is
+// still in Node::Stop.
 Status RunNode(NodeConfig config);
 Status RunCoordinator(CoordinatorConfig config);
 

@@ -186,6 +186,9 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
 }
 
 ServerResponse Gateway::AnswerProbe(std::string_view path) const {
+  if (path == "/readyz" && server_.IsDraining()) {
+    return MakeErrorResponse(503, "this node is stopping");
+  }
   if (path == "/readyz" && !(topology_ && is_ready_())) {
     return MakeErrorResponse(503, "this node has not registered, or its replicas are catching up");
   }

@@ -17,6 +17,8 @@ class Gateway {
   ~Gateway();
 
   Status Listen(const std::string& address);
+  // Makes /readyz fail, and returns once every request has been answered. See HttpServer::Drain.
+  Task<> Drain() { return server_.Drain(); }
 
  private:
   Task<ServerResponse> HandleRequest(ServerRequest& request);

@@ -16,6 +16,9 @@ struct HttpServerOptions {
   size_t response_budget_bytes = 32 * kMiB;
   // Between requests. It exceeds the idle timeout of common clients, so that they close first.
   Duration idle_timeout = 120s;
+  // While the server drains: how long it still accepts connections, and how long an idle one stays
+  // open for a request that the client may have sent already.
+  Duration drain_grace_period = 250ms;
   // Without progress, within a request or a response.
   Duration stall_timeout = 30s;
   // A request may take stall_timeout plus its size divided by this rate.

@@ -24,6 +24,14 @@ Status HttpServer::Listen(const std::string& address) {
   return OkStatus();
 }
 
+Task<> HttpServer::Drain() {
+  context_.drain_start_time = context_.clock.GetTime();
+  context_.drain_started.NotifyAll();
+  co_await SleepFor(context_.clock, context_.options.drain_grace_period);
+  listener_.reset();
+  co_await sessions_.WaitForAll();
+}
+
 Task<> HttpServer::ServeConnection(std::unique_ptr<Connection> connection) {
   Reservation reservation;
   HttpSession session(context_, std::move(connection));

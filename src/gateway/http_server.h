@@ -2,11 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "gateway/http_message.h"
 #include "gateway/http_options.h"
 #include "runtime/runtime.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 
@@ -20,6 +22,8 @@ struct HttpServerContext {
   RequestHandler handler;
   Budget request_budget{options.request_budget_bytes};
   Budget response_budget{options.response_budget_bytes};
+  std::optional<TimePoint> drain_start_time;
+  Signal drain_started;
 };
 
 // An HTTP/1.1 server. Each connection has one request in progress at a time. The response to a
@@ -30,6 +34,11 @@ class HttpServer {
 
   Status Listen(const std::string& address);
 
+  // Stops accepting after the grace period, and returns once every connection has closed. Each
+  // request that has arrived is answered, and a connection's last response says that it closes.
+  Task<> Drain();
+  bool IsDraining() const { return context_.drain_start_time.has_value(); }
+
  private:
   Task<> ServeConnection(std::unique_ptr<Connection> connection);
 
@@ -38,7 +47,7 @@ class HttpServer {
   Budget served_connections_;
   Budget refused_connections_;
   std::unique_ptr<Listener> listener_;
-  TaskScope sessions_;
+  TaskGroup sessions_;
 };
 
 }  // namespace waybill

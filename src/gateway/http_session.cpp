@@ -26,13 +26,16 @@ HttpSession::HttpSession(HttpServerContext& context, std::unique_ptr<Connection>
 
 // Enforces the read timeouts with one lazily renewed timer, so that a request starts none.
 Task<> HttpSession::ServeRequests() {
-  const Duration min_timeout =
-      std::min(context_.options.idle_timeout, context_.options.stall_timeout);
+  const HttpServerOptions& options = context_.options;
   tasks_.Spawn(RunRequestLoop());
+  tasks_.Spawn(WatchForDrain());
   while (state_ == State::kReading || state_ == State::kResponding) {
     const TimePoint now = clock_.GetTime();
     const TimePoint deadline = state_ == State::kReading ? GetReadDeadline() : TimePoint::max();
     if (now < deadline) {
+      const Duration min_timeout = context_.drain_start_time
+                                       ? options.drain_grace_period
+                                       : std::min(options.idle_timeout, options.stall_timeout);
       co_await stopped_.WaitUntil(clock_, std::min(deadline, now + min_timeout));
     } else if (received_size_ == 0) {
       co_return;
@@ -123,6 +126,9 @@ void HttpSession::ReleaseRequestBody() {
 
 TimePoint HttpSession::GetReadDeadline() const {
   const HttpServerOptions& options = context_.options;
+  if (received_size_ == 0 && context_.drain_start_time) {
+    return std::max(last_activity_time_, *context_.drain_start_time) + options.drain_grace_period;
+  }
   if (received_size_ == 0) return last_activity_time_ + options.idle_timeout;
   const std::chrono::milliseconds allowance(1000 * received_size_ /
                                             options.min_upload_bytes_per_second);
@@ -136,13 +142,21 @@ Task<> HttpSession::RunRequestLoop() {
     while (state_ != State::kResponding) co_await progress_.Wait();
     ServerResponse response = co_await context_.handler(request_);
     ReleaseRequestBody();
+    // A draining server still answers the pipelined requests that it has received.
+    should_keep_alive_ =
+        parser_->ShouldKeepAlive() && (!context_.drain_start_time || !input_.empty());
     if (!co_await SendResponse(std::move(response))) break;
-    if (!parser_->ShouldKeepAlive()) {
+    if (!should_keep_alive_) {
       co_await WaitForSendQueue(0);
       break;
     }
   }
   SetState(State::kClosed);
+}
+
+Task<> HttpSession::WatchForDrain() {
+  co_await context_.drain_started.Wait();
+  stopped_.NotifyAll();
 }
 
 Task<bool> HttpSession::SendResponse(ServerResponse response) {
@@ -155,7 +169,7 @@ Task<bool> HttpSession::SendResponse(ServerResponse response) {
         429, fmt::format("the unread responses of this node would exceed {} bytes",
                          context_.options.response_budget_bytes));
   }
-  QueueResponse(response, parser_->ShouldKeepAlive());
+  QueueResponse(response, should_keep_alive_);
   std::string().swap(response.body);
   if (response.stream && request_.method != "HEAD") co_return co_await SendStream(*response.stream);
   co_return connection_->GetQueuedByteCount() <= kMaxSendQueueSize ||

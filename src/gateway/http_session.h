@@ -34,6 +34,7 @@ class HttpSession final : private ConnectionHandler {
   void SetState(State state);
 
   Task<> RunRequestLoop();
+  Task<> WatchForDrain();
   // Each returns whether the client kept reading and the response is complete.
   Task<bool> SendResponse(ServerResponse response);
   Task<bool> SendStream(BodyStream& stream);
@@ -48,11 +49,12 @@ class HttpSession final : private ConnectionHandler {
   std::optional<HttpRequestParser> parser_;
   std::string input_;  // Received and not yet consumed by the parser.
   bool is_reading_enabled_ = true;
+  bool should_keep_alive_ = false;  // After the current response.
   TimePoint last_activity_time_;
   TimePoint request_start_time_;
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.
-  Signal stopped_;            // The state has become kDiscarding or kClosed.
+  Signal stopped_;            // The state has become kDiscarding or kClosed, or a drain began.
   std::unique_ptr<Connection> connection_;
   TaskScope tasks_;
 };

@@ -31,13 +31,23 @@ class FanOut {
   TaskScope tasks_;
 };
 
+HashRange ComputeHashRange(const proto::LatestRequest& request) {
+  HashRange hash_range = HashRange::MakeEmpty();
+  for (const std::string& id : request.shipment_ids()) hash_range.Include(HashShipmentId(id));
+  return hash_range;
+}
+
+Status MakeUnknownShardError(ShardId shard_id) {
+  return MakeError(StatusCode::kNotFound, "shard {} does not exist", shard_id);
+}
+
 }  // namespace
 
 Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-               const SharedTopology& topology)
+               TopologyWatcher& topology)
     : rpc_(rpc),
       coordinators_(coordinators),
-      topology_(topology),
+      topology_(topology.GetTopology()),
       writer_(runtime, rpc, topology),
       reader_(runtime, rpc, topology) {}
 
@@ -53,32 +63,36 @@ Task<WriteResult> Router::WriteRows(std::string rows) { return writer_.WriteRows
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {
   const uint64_t hash = HashShipmentId(request.shipment_id());
-  return reader_.ReadShard(kTimelineMethod, hash, std::move(request), kPointReadPolicy);
+  return reader_.ReadShard(kTimelineMethod, {hash, hash}, std::move(request), kPointReadPolicy);
 }
 
 Task<StatusOr<std::string>> Router::ReadLatestRows(proto::LatestRequest request) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
+  std::string rows;
+  CO_RETURN_IF_ERROR(co_await AppendLatestRows(std::move(request), rows));
+  co_return rows;
+}
+
+Task<Status> Router::AppendLatestRows(proto::LatestRequest request, std::string& rows) {
   std::map<size_t, proto::LatestRequest> shard_requests;
   for (std::string& shipment_id : *request.mutable_shipment_ids()) {
     const size_t shard_index = topology_->GetShardIndex(HashShipmentId(shipment_id));
     shard_requests[shard_index].add_shipment_ids(std::move(shipment_id));
   }
-
-  std::string rows;
   FanOut fan_out;
   for (auto& [shard_index, shard_request] : shard_requests) {
     *shard_request.mutable_options() = request.options();
-    fan_out.Spawn(AppendLatestRows(std::move(shard_request), rows));
+    fan_out.Spawn(AppendLatestRowsOfShard(std::move(shard_request), rows));
   }
-  CO_RETURN_IF_ERROR(co_await fan_out.WaitForAll());
-  co_return rows;
+  co_return co_await fan_out.WaitForAll();
 }
 
-Task<Status> Router::AppendLatestRows(proto::LatestRequest request, std::string& rows) {
+Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows) {
   while (request.shipment_ids_size() > 0) {
-    const uint64_t hash = HashShipmentId(request.shipment_ids(0));
-    CO_ASSIGN_OR_RETURN(const proto::LatestResponse response,
-                        co_await reader_.ReadShard(kLatestMethod, hash, request, kPointReadPolicy));
+    auto result = co_await reader_.ReadShard(kLatestMethod, ComputeHashRange(request), request,
+                                             kPointReadPolicy);
+    if (IsMisrouted(result.status())) co_return co_await AppendLatestRows(std::move(request), rows);
+    CO_ASSIGN_OR_RETURN(const proto::LatestResponse response, std::move(result));
     const uint32_t answered_count = response.answered_count();
     if (answered_count == 0 || answered_count > uint32_t(request.shipment_ids_size())) {
       co_return MakeError(StatusCode::kUnavailable, "a replica answered {} of {} shipment_ids",
@@ -99,34 +113,43 @@ Task<StatusOr<uint64_t>> Router::CountRows(proto::ReadOptions options) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   proto::CountRequest request;
   *request.mutable_options() = std::move(options);
-
+  ToProto(HashRange{}, request.mutable_hash_range());
   uint64_t row_count = 0;
-  FanOut fan_out;
-  for (const proto::Shard& shard : topology_->GetMessage().shards()) {
-    *request.mutable_hash_range() = shard.hash_range();
-    fan_out.Spawn(AddRowCount(request, row_count));
-  }
-  CO_RETURN_IF_ERROR(co_await fan_out.WaitForAll());
+  CO_RETURN_IF_ERROR(co_await AddRowCounts(std::move(request), row_count));
   co_return row_count;
 }
 
-Task<Status> Router::AddRowCount(proto::CountRequest request, uint64_t& row_count) {
-  const uint64_t hash = request.hash_range().first();
-  CO_ASSIGN_OR_RETURN(
-      const proto::CountResponse response,
-      co_await reader_.ReadShard(kCountMethod, hash, std::move(request), kScanPolicy));
-  row_count += response.row_count();
-  co_return OkStatus();
+Task<Status> Router::AddRowCounts(proto::CountRequest request, uint64_t& row_count) {
+  FanOut fan_out;
+  for (const HashRange range : PartitionHashRange(*topology_, FromProto(request.hash_range()))) {
+    ToProto(range, request.mutable_hash_range());
+    fan_out.Spawn(AddRowCountOfShard(request, row_count));
+  }
+  co_return co_await fan_out.WaitForAll();
+}
+
+Task<Status> Router::AddRowCountOfShard(proto::CountRequest request, uint64_t& row_count) {
+  const auto response = co_await reader_.ReadShard(kCountMethod, FromProto(request.hash_range()),
+                                                   request, kScanPolicy);
+  if (IsMisrouted(response.status()))
+    co_return co_await AddRowCounts(std::move(request), row_count);
+  if (response.ok()) row_count += response->row_count();
+  co_return response.status();
 }
 
 Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportRequest request) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   const HashRange range = request.has_hash_range() ? FromProto(request.hash_range()) : HashRange{};
-  const HashRange shard_range =
-      range.Intersect(FromProto(GetShardForHash(*topology_, range.first).hash_range()));
-  ToProto(shard_range, request.mutable_hash_range());
-  CO_ASSIGN_OR_RETURN(proto::ExportResponse response,
-                      co_await reader_.ReadShard(kExportMethod, range.first, request, kScanPolicy));
+  HashRange shard_range = range;
+  StatusOr<proto::ExportResponse> result;
+  // Each repeat follows a split, and narrows shard_range.
+  do {
+    shard_range =
+        shard_range.Intersect(FromProto(GetShardForHash(*topology_, range.first).hash_range()));
+    ToProto(shard_range, request.mutable_hash_range());
+    result = co_await reader_.ReadShard(kExportMethod, shard_range, request, kScanPolicy);
+  } while (IsMisrouted(result.status()));
+  CO_ASSIGN_OR_RETURN(proto::ExportResponse response, std::move(result));
 
   if (response.has_next()) {
     response.mutable_next()->mutable_hash_range()->set_last(range.last);
@@ -149,14 +172,14 @@ Task<StatusOr<proto::ListPartsResponse>> Router::ListParts(ShardId shard_id,
   const SharedTopology topology = topology_;
   CO_RETURN_IF_ERROR(CheckTopology(topology));
   const proto::Shard* const shard = topology->FindShard(shard_id);
-  if (shard == nullptr) {
-    co_return MakeError(StatusCode::kNotFound, "shard {} does not exist", shard_id);
-  }
+  if (shard == nullptr) co_return MakeUnknownShardError(shard_id);
   proto::ListPartsRequest request;
   request.set_shard_id(shard_id);
   if (node_name.empty()) {
-    co_return co_await reader_.ReadShard(kListPartsMethod, shard->hash_range().first(), request,
-                                         kScanPolicy);
+    auto response = co_await reader_.ReadShard(kListPartsMethod, FromProto(shard->hash_range()),
+                                               request, kScanPolicy);
+    if (response.ok() || topology_->FindShard(shard_id) != nullptr) co_return response;
+    co_return MakeUnknownShardError(shard_id);
   }
 
   const proto::Process* const node = topology->FindProcessByName(node_name);

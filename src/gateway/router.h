@@ -15,9 +15,8 @@ namespace waybill {
 // returns within a bounded time; a failure that another attempt could fix is retryable.
 class Router {
  public:
-  // topology is the node's current pointer, and must outlive the router.
   Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-         const SharedTopology& topology);
+         TopologyWatcher& topology);
   ~Router();
 
   // Makes reads prefer the replicas of this node.
@@ -61,8 +60,12 @@ class Router {
     co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);
   }
 
+  // Each partitions request by the current topology. Its counterpart for one shard calls it again
+  // if that shard is split meanwhile.
   Task<Status> AppendLatestRows(proto::LatestRequest request, std::string& rows);
-  Task<Status> AddRowCount(proto::CountRequest request, uint64_t& row_count);
+  Task<Status> AddRowCounts(proto::CountRequest request, uint64_t& row_count);
+  Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows);
+  Task<Status> AddRowCountOfShard(proto::CountRequest request, uint64_t& row_count);
 
   RpcClient& rpc_;
   CoordinatorClient& coordinators_;

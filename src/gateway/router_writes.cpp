@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "runtime/task_group.h"
+
 namespace waybill {
 namespace {
 
@@ -10,6 +12,9 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 // No new round of attempts starts this long after the shard last saved a piece of the batch.
 constexpr Duration kRetryWindow = 800ms;
+// After a misrouted error the other replicas would mostly give the same one, so the new topology is
+// awaited first. The wait is short, because it may be the replica whose topology is outdated.
+constexpr Duration kTopologyTimeout = 5ms;
 // How much row data the event loop handles without a break.
 constexpr size_t kMaxBytesPerEvent = kMiB;
 
@@ -43,17 +48,15 @@ struct WriteRouter::BatchWrite {
   std::unique_ptr<PartitionedBatch> rows;
   std::vector<ShardWrite> shards;
   WriteResult result;
-  size_t sender_count = 0;
-  Signal senders_finished;
-  TaskScope senders;
+  TaskGroup senders;
 };
 
-WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology)
+WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology)
     : runtime_(runtime), rpc_(rpc), topology_(topology) {}
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   if (rows.empty()) co_return WriteResult();
-  const SharedTopology topology = topology_;
+  const SharedTopology topology = topology_.GetTopology();
   if (const Status status = CheckTopology(topology); !status.ok()) {
     co_return MakeUnsavedResult(rows, status);
   }
@@ -74,76 +77,107 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
       co_await SleepFor(runtime_.clock, 1us);
     }
   }
-  while (batch.sender_count > 0) co_await batch.senders_finished.Wait();
+  co_await batch.senders.WaitForAll();
   std::ranges::sort(batch.result.unsaved_indexes);
   co_return std::move(batch.result);
 }
 
 Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
-  ++batch.sender_count;
-  WriteResult& result = batch.result;
   while (!shard.unsent_pieces.empty()) {
     const PartitionedBatch::Piece& piece = shard.unsent_pieces.front();
     shard.unsent_pieces = shard.unsent_pieces.subspan(1);
-    if (!shard.has_failed) {
-      const auto response = co_await SendPiece(*batch.rows, piece, shard);
-      if (response.ok()) {
-        result.inserted_count += response->inserted_count();
-        result.duplicate_count += response->duplicate_count();
-        result.token_index = std::max(result.token_index, response->version());
-        shard.last_progress_time = runtime_.clock.GetTime();
-        continue;
-      }
-      shard.has_failed = true;
-      // An error that a retry cannot fix must reach the client.
-      if (result.error.ok() || !IsRetryable(response.status())) result.error = response.status();
+    if (shard.has_failed) {
+      batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
+    } else {
+      co_await WritePiece(batch, shard, {piece, shard.hash_range});
     }
-    batch.rows->AppendRowIndexes(piece, result.unsaved_indexes);
   }
-  if (--batch.sender_count == 0) batch.senders_finished.NotifyAll();
 }
 
-Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(const PartitionedBatch& rows,
-                                                            const PartitionedBatch::Piece& piece,
-                                                            const ShardWrite& shard) {
+Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows) {
+  WriteResult& result = batch.result;
+  const auto response = co_await SendRows(*batch.rows, rows, shard);
+  if (response.ok()) {
+    result.inserted_count += response->inserted_count();
+    result.duplicate_count += response->duplicate_count();
+    result.token_index = std::max(result.token_index, response->version());
+    shard.last_progress_time = runtime_.clock.GetTime();
+  } else if (IsMisrouted(response.status())) {
+    TaskGroup writes;
+    for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
+      if (!batch.rows->HasRows(rows.piece, range)) continue;
+      writes.Spawn(WritePiece(batch, shard, {rows.piece, range}));
+    }
+    co_await writes.WaitForAll();
+  } else {
+    shard.has_failed = true;
+    // An error that a retry cannot fix must reach the client.
+    if (result.error.ok() || !IsRetryable(response.status())) result.error = response.status();
+    batch.rows->AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
+  }
+}
+
+Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
+                                                           PieceRows rows,
+                                                           const ShardWrite& shard) {
   Clock& clock = runtime_.clock;
   Status last_error;
   for (Backoff backoff = kRoundBackoff;;) {
-    const SharedTopology topology = topology_;
-    const proto::Shard& assignment = GetShardForHash(*topology, shard.hash_range.first);
-    for (const Recipient recipient :
-         ListReachableReplicas(*topology, assignment, GetWriterIndex(assignment), rpc_)) {
-      ToProto(shard.hash_range, request_.mutable_hash_range());
-      rows.CopyRows(piece, *request_.mutable_rows());
+    const SharedTopology topology = topology_.GetTopology();
+    CO_ASSIGN_OR_RETURN(const proto::Shard* const assignment,
+                        FindShardForRange(*topology, rows.hash_range));
+    const RecipientList replicas = OrderReplicas(*topology, *assignment);
+    for (const Recipient recipient : replicas) {
+      ToProto(rows.hash_range, request_.mutable_hash_range());
+      batch.CopyRows(rows.piece, rows.hash_range, *request_.mutable_rows());
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
       if (response.ok()) {
-        writers_[assignment.id()] = response->writer_node_id();
+        RecordWriter(assignment->id(), response->writer_node_id());
         co_return response;
       }
       last_error = response.status();
       if (IsRequestError(last_error)) co_return last_error;
       // Another replica would only forward the rows to the same overloaded writer.
       if (last_error.code() == StatusCode::kResourceExhausted) {
-        co_return MakeShardError(assignment.id(), last_error);
+        co_return MakeShardError(assignment->id(), last_error);
       }
       if (clock.GetTime() - shard.last_progress_time > kCallTimeout + kRetryWindow) break;
+      if (!IsMisrouted(last_error)) continue;
+      topology_.RequestRefresh(*topology);
+      if (co_await topology_.WaitForChange(*topology, clock.GetTime() + kTopologyTimeout)) break;
     }
+    if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);
     const TimePoint retry_time =
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     if (shard.has_failed || retry_time - shard.last_progress_time > kRetryWindow) {
-      co_return MakeShardError(assignment.id(), last_error);
+      co_return MakeShardError(assignment->id(), last_error);
     }
-    co_await SleepUntil(clock, retry_time);
+    co_await topology_.WaitForChange(*topology, retry_time);
   }
 }
 
-size_t WriteRouter::GetWriterIndex(const proto::Shard& shard) const {
-  const auto writer = writers_.find(shard.id());
-  if (writer == writers_.end()) return 0;
-  for (int index = 0; index < shard.replicas_size(); ++index) {
-    if (shard.replicas(index).node_id() == writer->second) return index;
+RecipientList WriteRouter::OrderReplicas(const Topology& topology,
+                                         const proto::Shard& shard) const {
+  size_t writer_index = 0;
+  if (const auto writer = writers_.find(shard.id()); writer != writers_.end()) {
+    // The end of the list, for a writer that was released, rotates nothing.
+    writer_index =
+        std::ranges::find(shard.replicas(), writer->second, &proto::ReplicaAssignment::node_id) -
+        shard.replicas().begin();
   }
-  return 0;
+  RecipientList replicas;
+  for (const auto state : {proto::REPLICA_STATE_ACTIVE, proto::REPLICA_STATE_LEAVING}) {
+    AppendReachableReplicas(topology, shard, state, writer_index, rpc_, replicas);
+  }
+  return replicas;
+}
+
+void WriteRouter::RecordWriter(ShardId shard_id, NodeId node_id) {
+  writers_[shard_id] = node_id;
+  const Topology& topology = *topology_.GetTopology();
+  if (writers_.size() <= size_t(topology.GetMessage().shards_size())) return;
+  absl::erase_if(writers_,
+                 [&](const auto& writer) { return topology.FindShard(writer.first) == nullptr; });
 }
 
 }  // namespace waybill

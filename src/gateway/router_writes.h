@@ -26,7 +26,7 @@ class WriteRouter {
   // For one batch and shard. It keeps a large batch well within the writer's queue.
   static constexpr size_t kMaxPiecesInFlight = 4;
 
-  WriteRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology);
+  WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology);
 
   Task<WriteResult> WriteRows(std::string rows);
   // Sets WriteRequest::is_restore in all later requests.
@@ -35,17 +35,27 @@ class WriteRouter {
  private:
   struct ShardWrite;
   struct BatchWrite;
+  struct PieceRows {
+    const PartitionedBatch::Piece& piece;
+    HashRange hash_range;
+  };
 
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
-  Task<StatusOr<proto::WriteResponse>> SendPiece(const PartitionedBatch& rows,
-                                                 const PartitionedBatch::Piece& piece,
-                                                 const ShardWrite& shard);
-  size_t GetWriterIndex(const proto::Shard& shard) const;
+  // Adds the outcome of each of the rows to the batch's result.
+  Task<> WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows);
+  // Fails with a misrouted error only if the rows' range spans shards of the current topology.
+  Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
+                                                const ShardWrite& shard);
+
+  // The last known writer and the other active replicas, then the leaving ones.
+  RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;
+  void RecordWriter(ShardId shard_id, NodeId node_id);
 
   Runtime& runtime_;
   RpcClient& rpc_;
-  const SharedTopology& topology_;
+  TopologyWatcher& topology_;
+  // A shard without an entry starts at its first replica, which is its predecessor's writer.
   absl::flat_hash_map<ShardId, NodeId> writers_;
   // Shared by all calls, since RpcClient::Call serializes it before it returns.
   proto::WriteRequest request_;

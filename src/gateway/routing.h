@@ -3,7 +3,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "manifest/topology.h"
+#include <vector>
+
+#include "gateway/topology_watcher.h"
 #include "rpc/rpc_client.h"
 #include "runtime/backoff.h"
 
@@ -14,9 +16,19 @@ using RecipientList = absl::InlinedVector<Recipient, 4>;
 
 const proto::Shard& GetShardForHash(const Topology& topology, uint64_t hash);
 
-// Returns the shard's reachable replicas in assignment order, rotated to start at first_index.
-RecipientList ListReachableReplicas(const Topology& topology, const proto::Shard& shard,
-                                    size_t first_index, const RpcClient& rpc);
+// Fails with a misrouted error if hash_range spans shards, so that the caller partitions it again.
+StatusOr<const proto::Shard*> FindShardForRange(const Topology& topology, HashRange hash_range);
+// Cuts hash_range at the shard boundaries.
+std::vector<HashRange> PartitionHashRange(const Topology& topology, HashRange hash_range);
+
+// Appends the shard's reachable replicas that are in state, in assignment order, rotated to start
+// at first_index.
+void AppendReachableReplicas(const Topology& topology, const proto::Shard& shard,
+                             proto::ReplicaState state, size_t first_index, const RpcClient& rpc,
+                             RecipientList& recipients);
+
+// If it is false, the replicas may all have been replaced.
+bool HasReachableRecipient(const RecipientList& recipients, const RpcClient& rpc);
 
 // Fails with kUnavailable until the node has received a topology with shards.
 Status CheckTopology(const SharedTopology& topology);

@@ -23,22 +23,31 @@ PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
 }
 
 template <typename Visitor>
-void PartitionedBatch::VisitRowIndexes(const Piece& piece, Visitor visitor) const {
+void PartitionedBatch::VisitRowIndexes(const Piece& piece, HashRange hash_range,
+                                       Visitor visitor) const {
   uint32_t index = piece.first_row_index;
   for (uint32_t visited_count = 0; visited_count < piece.row_count; ++visited_count) {
-    visitor(index);
+    if (hash_range.Contains(rows_[index].GetHash())) visitor(index);
     index = next_row_indexes_[index];
   }
 }
 
-void PartitionedBatch::CopyRows(const Piece& piece, std::string& output) const {
-  output.clear();
-  output.reserve(piece.byte_count);
-  VisitRowIndexes(piece, [&](uint32_t index) { output += rows_[index].GetBytes(); });
+bool PartitionedBatch::HasRows(const Piece& piece, HashRange hash_range) const {
+  bool has_rows = false;
+  VisitRowIndexes(piece, hash_range, [&](uint32_t) { has_rows = true; });
+  return has_rows;
 }
 
-void PartitionedBatch::AppendRowIndexes(const Piece& piece, std::vector<uint32_t>& indexes) const {
-  VisitRowIndexes(piece, [&](uint32_t index) { indexes.push_back(index); });
+void PartitionedBatch::CopyRows(const Piece& piece, HashRange hash_range,
+                                std::string& output) const {
+  output.clear();
+  output.reserve(piece.byte_count);
+  VisitRowIndexes(piece, hash_range, [&](uint32_t index) { output += rows_[index].GetBytes(); });
+}
+
+void PartitionedBatch::AppendRowIndexes(const Piece& piece, HashRange hash_range,
+                                        std::vector<uint32_t>& indexes) const {
+  VisitRowIndexes(piece, hash_range, [&](uint32_t index) { indexes.push_back(index); });
 }
 
 }  // namespace waybill

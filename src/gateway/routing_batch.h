@@ -32,14 +32,18 @@ class PartitionedBatch {
 
   // shard_index is an index into the topology's shards.
   std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
-  // Replaces output with the piece's rows.
-  void CopyRows(const Piece& piece, std::string& output) const;
-  // Appends the indexes, within the batch, of the piece's rows.
-  void AppendRowIndexes(const Piece& piece, std::vector<uint32_t>& indexes) const;
+
+  // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
+  bool HasRows(const Piece& piece, HashRange hash_range) const;
+  // Replaces output with the rows.
+  void CopyRows(const Piece& piece, HashRange hash_range, std::string& output) const;
+  // Appends the rows' indexes within the batch.
+  void AppendRowIndexes(const Piece& piece, HashRange hash_range,
+                        std::vector<uint32_t>& indexes) const;
 
  private:
   template <typename Visitor>
-  void VisitRowIndexes(const Piece& piece, Visitor visitor) const;
+  void VisitRowIndexes(const Piece& piece, HashRange hash_range, Visitor visitor) const;
 
   std::string bytes_;
   std::vector<RowView> rows_;

@@ -5,12 +5,15 @@
 namespace waybill {
 
 RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto::Shard& shard) {
-  RecipientList replicas = ListReachableReplicas(topology, shard, 0, rpc_);
-  if (replicas.empty()) return replicas;
-  // Rotating after the unreachable replicas are removed spreads their load evenly.
-  std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
-  auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
-  if (local != replicas.end()) std::swap(*local, replicas.front());
+  RecipientList replicas;
+  AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, replicas);
+  if (!replicas.empty()) {
+    // Rotating after the unreachable replicas are removed spreads their load evenly.
+    std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
+    auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
+    if (local != replicas.end()) std::swap(*local, replicas.front());
+  }
+  AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_LEAVING, 0, rpc_, replicas);
   return replicas;
 }
 

@@ -25,14 +25,15 @@ class ReplicaReader {
   // No new round of attempts starts this long after the read began.
   static constexpr Duration kRetryWindow = 1s;
 
-  ReplicaReader(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology)
+  ReplicaReader(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology)
       : runtime_(runtime), rpc_(rpc), topology_(topology) {}
 
   void SetLocalNodeId(NodeId node_id) { local_node_id_ = node_id; }
 
-  // Asks the shard that holds hash. An error is retryable unless the request is at fault.
+  // Asks the shard that holds hash_range. An error is retryable unless the request is at fault. It
+  // is a misrouted error only if hash_range spans shards of the current topology.
   template <typename Request, typename Response>
-  Task<StatusOr<Response>> ReadShard(Method<Request, Response> method, uint64_t hash,
+  Task<StatusOr<Response>> ReadShard(Method<Request, Response> method, HashRange hash_range,
                                      Request request, ReadPolicy policy);
 
  private:
@@ -48,25 +49,28 @@ class ReplicaReader {
   };
 
   template <typename Response>
-  static Task<> RecordOutcome(Task<StatusOr<Response>> call, Round<Response>& round);
+  Task<> RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
+                       Round<Response>& round);
 
-  // The local replica first, then the others from a random one on.
+  // The local replica first, then the other active ones from a random one on, then leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard);
   void AddHedgeCredit();
   bool TakeHedgeCredit();
 
   Runtime& runtime_;
   RpcClient& rpc_;
-  const SharedTopology& topology_;
+  TopologyWatcher& topology_;
   NodeId local_node_id_ = 0;
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
 };
 
 template <typename Response>
-Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, Round<Response>& round) {
+Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
+                                    Round<Response>& round) {
   ++round.pending_count;
   StatusOr<Response> response = co_await call;
   --round.pending_count;
+  if (IsMisrouted(response.status())) topology_.RequestRefresh(topology);
   if (response.ok() || IsRequestError(response.status())) {
     if (!round.result) round.result = std::move(response);
   } else if (!round.is_overloaded) {
@@ -77,9 +81,10 @@ Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, Round<Respons
 }
 
 template <typename Request, typename Response>
-Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> method, uint64_t hash,
-                                                  Request request, ReadPolicy policy) {
-  CO_RETURN_IF_ERROR(CheckTopology(topology_));
+Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> method,
+                                                  HashRange hash_range, Request request,
+                                                  ReadPolicy policy) {
+  CO_RETURN_IF_ERROR(CheckTopology(topology_.GetTopology()));
   Clock& clock = runtime_.clock;
   const TimePoint start_time = clock.GetTime();
   if (policy.should_hedge) AddHedgeCredit();
@@ -88,9 +93,9 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   Status last_error;
 
   for (Backoff backoff = kRoundBackoff;;) {
-    const SharedTopology topology = topology_;
-    const proto::Shard& shard = GetShardForHash(*topology, hash);
-    const RecipientList replicas = OrderReplicas(*topology, shard);
+    const SharedTopology topology = topology_.GetTopology();
+    CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
+    const RecipientList replicas = OrderReplicas(*topology, *shard);
     Round<Response> round;
     size_t called_count = 0;
     size_t max_pending_count = 1;
@@ -101,8 +106,9 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
           can_decline &= called_count + 1 < replicas.size();
           request.mutable_options()->set_can_decline(can_decline);
         }
-        round.calls.Spawn(RecordOutcome(
-            rpc_.Call(method, replicas[called_count++], request, policy.call_timeout), round));
+        round.calls.Spawn(
+            RecordOutcome(rpc_.Call(method, replicas[called_count++], request, policy.call_timeout),
+                          *topology, round));
       } else if (has_next_replica && can_hedge) {
         co_await round.call_finished.WaitUntil(clock, clock.GetTime() + kHedgeDelay);
         if (round.pending_count == 0) continue;
@@ -115,12 +121,13 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     if (round.result) co_return std::move(*round.result);
 
     if (!round.last_error.ok()) last_error = round.last_error;
+    if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);
     const TimePoint retry_time =
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     if (round.is_overloaded || retry_time - start_time > kRetryWindow) {
-      co_return MakeShardError(shard.id(), last_error);
+      co_return MakeShardError(shard->id(), last_error);
     }
-    co_await SleepUntil(clock, retry_time);
+    co_await topology_.WaitForChange(*topology, retry_time);
   }
 }
 

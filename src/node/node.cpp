@@ -9,6 +9,7 @@
 #include "repair/repair_service.h"
 #include "replica/replica_set.h"
 #include "runtime/backoff.h"
+#include "runtime/task_group.h"
 #include "storage/data_directory.h"
 #include "storage/job_runner.h"
 #include "storage/stored_topology.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr Backoff kRegistrationBackoff(30ms, 600ms);
 constexpr double kRegistrationJitter = 2.0 / 3;
+constexpr Duration kRpcDrainTimeout = 2s;
 
 struct RecoveredDirectory {
   std::shared_ptr<DataDirectory> directory;
@@ -74,8 +76,10 @@ class Node::Implementation {
         on_fatal_error_(std::move(on_fatal_error)),
         rpc_(runtime, options_.probe),
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
-        router_(runtime, rpc_, coordinators_, topology_),
-        restore_writer_(runtime, rpc_, topology_),
+        topology_watcher_(runtime.clock, topology_, topology_changed_,
+                          [this] { replicas_.RequestTopology(); }),
+        router_(runtime, rpc_, coordinators_, topology_watcher_),
+        restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
         repair_(replicas_, std::bind_front(&Router::WriteRows, &router_)),
         keeper_(runtime, options_.data_directory),
@@ -97,6 +101,23 @@ class Node::Implementation {
     }
     tasks_.Spawn(RunStartUp());
     return OkStatus();
+  }
+
+  // The gateway calls the local replicas by RPC too, so the RPC server drains last.
+  Task<> Stop() {
+    Clock& clock = runtime_.clock;
+    const TimePoint deadline = clock.GetTime() + kMaxStopDuration;
+    TaskGroup steps;
+    if (gateway_) steps.Spawn(gateway_->Drain());
+    steps.Spawn(replicas_.HandOverRoles());
+    if (!co_await steps.WaitForAll(clock, deadline - kRpcDrainTimeout)) {
+      spdlog::warn("stopping before the HTTP requests or the role handover have finished");
+    }
+    TaskGroup last_step;
+    last_step.Spawn(server_.Drain());
+    if (!co_await last_step.WaitForAll(clock, clock.GetTime() + kRpcDrainTimeout)) {
+      spdlog::warn("stopping before the RPCs have finished");
+    }
   }
 
   bool IsReady() const { return replicas_.IsReady(); }
@@ -215,7 +236,9 @@ class Node::Implementation {
     rpc_.SetCluster(topology->GetClusterId(), topology->GetMessage().cluster_version());
     coordinators_.UpdateAddresses(topology->GetMessage());
     keeper_.SetTopology(topology->GetMessage());
+    if (topology_ != nullptr) ForgetDepartedPeers(*topology_, *topology, rpc_);
     topology_ = std::move(topology);
+    topology_changed_.NotifyAll();
   }
 
   void ReportFatalError(const Status& error) {
@@ -228,6 +251,7 @@ class Node::Implementation {
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
   SharedTopology topology_;
+  Signal topology_changed_;
 
   // Each member may use those above it.
   RpcClient rpc_;
@@ -236,6 +260,7 @@ class Node::Implementation {
   std::unique_ptr<PartStore> store_;
   std::optional<NodeContext> context_;
   ReplicaSet replicas_;
+  TopologyWatcher topology_watcher_;
   Router router_;
   WriteRouter restore_writer_;
   QueryService queries_;
@@ -254,6 +279,8 @@ Node::Node(Runtime& runtime, NodeOptions options, std::function<void(Status)> on
 Node::~Node() = default;
 
 Status Node::Start() { return implementation_->Start(); }
+
+Task<> Node::Stop() { return implementation_->Stop(); }
 
 bool Node::IsReady() const { return implementation_->IsReady(); }
 

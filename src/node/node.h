@@ -29,6 +29,8 @@ struct NodeOptions {
 // it at any moment is equivalent to a crash.
 class Node {
  public:
+  static constexpr Duration kMaxStopDuration = 8s;
+
   // on_fatal_error is called at most once, if the process must exit, or with kAborted if it must
   // start again. It must not destroy this.
   Node(Runtime& runtime, NodeOptions options, std::function<void(Status)> on_fatal_error);
@@ -36,6 +38,11 @@ class Node {
 
   // Listens, then opens the data directory, registers and catches up in the background.
   Status Start();
+
+  // Prepares for destruction at no cost to clients: fails /readyz, hands over the writer and merger
+  // roles, and finishes the HTTP requests and RPCs in flight. Returns within kMaxStopDuration. Call
+  // it at most once, and destroy the task before the node.
+  Task<> Stop();
 
   // True once the node is registered and each of its replicas has caught up.
   bool IsReady() const;

@@ -39,7 +39,10 @@ PendingCall::~PendingCall() {
   if (peer != nullptr) peer->AbandonCall(*this);
 }
 
-Peer::~Peer() { FailCalls(absl::UnavailableError("the RPC client was destroyed")); }
+Peer::~Peer() {
+  FailCalls(
+      MakeError(StatusCode::kUnavailable, "the connection to {} was closed locally", address_));
+}
 
 Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                        const google::protobuf::MessageLite& request, Duration timeout) {

@@ -32,6 +32,11 @@ bool RpcClient::IsReachable(std::string_view address) const {
   return false;
 }
 
+void RpcClient::ForgetPeer(std::string_view address) {
+  peers_by_address_.erase(address);
+  std::erase_if(peers_, [&](const auto& peer) { return peer->GetAddress() == address; });
+}
+
 internal::Peer& RpcClient::GetOrAddPeer(std::string_view address) {
   const auto entry = peers_by_address_.find(address);
   if (entry != peers_by_address_.end()) return *entry->second;

@@ -52,6 +52,9 @@ class RpcClient {
 
   // True for an address that has not been called yet.
   bool IsReachable(std::string_view address) const;
+  // For a process that has left: closes the connection, stops probing, and fails the pending calls
+  // with kUnavailable.
+  void ForgetPeer(std::string_view address);
 
  private:
   template <typename Response>

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "common/version.h"
@@ -19,6 +20,7 @@ constexpr size_t kDisconnectQueueLimit = kResponseQueueLimit + kMaxFramePayloadS
 // A probe cannot overtake a large request on a slow link, so the server sends unsolicited probe
 // replies at this interval while one arrives.
 constexpr Duration kProgressReportInterval = 25ms;
+constexpr Duration kDrainPollInterval = 1ms;
 
 FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
   return {.message_version = std::min(request.message_version, kMaxReadableFormats.message),
@@ -51,6 +53,8 @@ class RpcServer::Session final : private ConnectionHandler {
     header.status_code = uint8_t(error.code());
     SendFrame(*connection_, header, GetMessage(error).substr(0, kMaxErrorMessageSize));
   }
+
+  bool HasUnsentBytes() const { return connection_->GetQueuedByteCount() > 0; }
 
  private:
   void HandleData(std::string_view bytes) override {
@@ -122,6 +126,14 @@ void RpcServer::SetIdentity(ClusterId cluster_id, NodeId node_id) {
   node_id_ = node_id;
 }
 
+Task<> RpcServer::Drain() {
+  is_draining_ = true;
+  const auto has_unsent_bytes = [](const auto& entry) { return entry.second->HasUnsentBytes(); };
+  while (running_call_count_ > 0 || std::ranges::any_of(sessions_, has_unsent_bytes)) {
+    co_await SleepFor(runtime_.clock, kDrainPollInterval);
+  }
+}
+
 Status RpcServer::CheckIdentity(const FrameHeader& header) const {
   const auto is_match = [](uint64_t left, uint64_t right) {
     return left == 0 || right == 0 || left == right;
@@ -137,6 +149,7 @@ Status RpcServer::CheckIdentity(const FrameHeader& header) const {
 Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) {
   const FrameHeader& header = call.header;
   RETURN_IF_ERROR(CheckIdentity(header));
+  if (is_draining_) return absl::UnavailableError("the recipient is stopping");
   if (header.message_version == 0 || header.message_version > kMaxReadableFormats.message) {
     return MakeError(StatusCode::kUnimplemented,
                      "message version {} is not supported; the recipient supports 1 to {}",

@@ -27,6 +27,10 @@ class RpcServer {
   // an error that names both identities. An id of 0, on either side, matches any.
   void SetIdentity(ClusterId cluster_id, NodeId node_id);
 
+  // From now on, a request fails with kUnavailable, which sends its caller to another process.
+  // Returns once the running handlers have finished and their responses are sent.
+  Task<> Drain();
+
   // handler is callable as Task<StatusOr<Response>>(Request).
   template <typename Request, typename Response, typename Handler>
   void AddMethod(Method<Request, Response> method, Handler handler) {
@@ -71,6 +75,7 @@ class RpcServer {
   uint64_t last_session_id_ = 0;
   size_t running_call_count_ = 0;
   size_t running_request_byte_count_ = 0;
+  bool is_draining_ = false;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;
 };

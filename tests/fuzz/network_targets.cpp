@@ -168,7 +168,9 @@ bool FuzzGateway(std::string_view input) {
   RpcClient rpc(runtime);
   rpc.SetCluster(kFuzzClusterId, kMinClusterVersion);
   CoordinatorClient coordinators(runtime, rpc, {"coordinator:1"});
-  Router router(runtime, rpc, coordinators, kTopology);
+  Signal topology_changed;
+  TopologyWatcher watcher(runtime.clock, kTopology, topology_changed, [] {});
+  Router router(runtime, rpc, coordinators, watcher);
   Gateway gateway(runtime, router, kTopology, [] { return true; });
   WAYBILL_CHECK(gateway.Listen("gateway:80").ok());
 

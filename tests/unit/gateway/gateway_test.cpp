@@ -218,7 +218,9 @@ class GatewayTest : public testing::Test {
   bool is_ready_ = true;
   RpcClient rpc_{runtime_};
   CoordinatorClient coordinators_{runtime_, rpc_, {"coordinator:1"}};
-  Router router_{runtime_, rpc_, coordinators_, topology_};
+  Signal topology_changed_;
+  TopologyWatcher watcher_{runtime_.clock, topology_, topology_changed_, [] {}};
+  Router router_{runtime_, rpc_, coordinators_, watcher_};
   Gateway gateway_{runtime_, router_, topology_, [this] { return is_ready_; }};
   std::optional<RawHttpClient> client_;
 };

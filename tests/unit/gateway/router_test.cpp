@@ -267,7 +267,9 @@ class RouterTest : public testing::Test {
   Runtime& runtime_ = gateway_.GetRuntime();
   RpcClient rpc_{runtime_};
   CoordinatorClient coordinators_{runtime_, rpc_, {"coordinator:1"}};
-  Router router_{runtime_, rpc_, coordinators_, topology_};
+  Signal topology_changed_;
+  TopologyWatcher watcher_{runtime_.clock, topology_, topology_changed_, [] {}};
+  Router router_{runtime_, rpc_, coordinators_, watcher_};
   const std::string batch_ = MakeRows(100);
   Duration elapsed_{};
 };

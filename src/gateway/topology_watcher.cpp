@@ -1,0 +1,35 @@
+#include "gateway/topology_watcher.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace waybill {
+
+void TopologyWatcher::RequestRefresh(const Topology& used_topology) {
+  if (topology_.get() != &used_topology) return;
+  const TimePoint now = clock_.GetTime();
+  if (std::exchange(reported_version_, used_topology.GetVersion()) != used_topology.GetVersion()) {
+    request_backoff_.Reset();
+  } else if (now < next_request_time_) {
+    return;
+  }
+  next_request_time_ = now + request_backoff_.GetNextDelay();
+  request_topology_();
+}
+
+Task<bool> TopologyWatcher::WaitForChange(const Topology& used_topology, TimePoint deadline) {
+  return changed_.WaitUntil(clock_, deadline,
+                            [this, &used_topology] { return topology_.get() != &used_topology; });
+}
+
+void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topology,
+                         RpcClient& rpc) {
+  absl::flat_hash_set<std::string_view> addresses;
+  for (const proto::Process& process : new_topology.GetMessage().processes()) {
+    if (process.role() != proto::ROLE_REMOVED) addresses.insert(process.rpc_address());
+  }
+  for (const proto::Process& process : old_topology.GetMessage().processes()) {
+    if (!addresses.contains(process.rpc_address())) rpc.ForgetPeer(process.rpc_address());
+  }
+}
+
+}  // namespace waybill
