@@ -19,6 +19,8 @@ namespace {
 
 constexpr Backoff kRegistrationBackoff(30ms, 600ms);
 constexpr double kRegistrationJitter = 2.0 / 3;
+// With the two seconds of ReplicaSet::StopReplicas, these add up to Node::kMaxStopDuration.
+constexpr Duration kHttpDrainTimeout = 5s;
 constexpr Duration kRpcDrainTimeout = 2s;
 
 struct RecoveredDirectory {
@@ -103,21 +105,21 @@ class Node::Implementation {
     return OkStatus();
   }
 
-  // The gateway calls the local replicas by RPC too, so the RPC server drains last.
+  // The gateway calls the local replicas by RPC too, so the RPC server drains after it.
   Task<> Stop() {
     Clock& clock = runtime_.clock;
-    const TimePoint deadline = clock.GetTime() + kMaxStopDuration;
-    TaskGroup steps;
-    if (gateway_) steps.Spawn(gateway_->Drain());
-    steps.Spawn(replicas_.HandOverRoles());
-    if (!co_await steps.WaitForAll(clock, deadline - kRpcDrainTimeout)) {
+    TaskGroup http_drain_and_handover;
+    if (gateway_) http_drain_and_handover.Spawn(gateway_->Drain());
+    http_drain_and_handover.Spawn(replicas_.HandOverRoles());
+    if (!co_await http_drain_and_handover.WaitForAll(clock, clock.GetTime() + kHttpDrainTimeout)) {
       spdlog::warn("stopping before the HTTP requests or the role handover have finished");
     }
-    TaskGroup last_step;
-    last_step.Spawn(server_.Drain());
-    if (!co_await last_step.WaitForAll(clock, clock.GetTime() + kRpcDrainTimeout)) {
+    TaskGroup rpc_drain;
+    rpc_drain.Spawn(server_.Drain());
+    if (!co_await rpc_drain.WaitForAll(clock, clock.GetTime() + kRpcDrainTimeout)) {
       spdlog::warn("stopping before the RPCs have finished");
     }
+    co_await replicas_.StopReplicas();
   }
 
   bool IsReady() const { return replicas_.IsReady(); }

@@ -29,7 +29,7 @@ struct NodeOptions {
 // it at any moment is equivalent to a crash.
 class Node {
  public:
-  static constexpr Duration kMaxStopDuration = 8s;
+  static constexpr Duration kMaxStopDuration = 9s;
 
   // on_fatal_error is called at most once, if the process must exit, or with kAborted if it must
   // start again. It must not destroy this.
