@@ -26,9 +26,11 @@ def wait_for_merge_of_merges(cluster):
 
 def run_scenario(cluster, output_directory):
     endpoints = [node["http_url"] for node in cluster.list_processes("node").values()]
-    with record_load(cluster, has_other_events=True) as load:
-        with run_load(endpoints, output_directory):
-            wait_for_merge_of_merges(cluster)
+    with (
+        record_load(cluster, has_other_events=True) as load,
+        run_load(endpoints, output_directory),
+    ):
+        wait_for_merge_of_merges(cluster)
         # In turn, so that the writer and the appending coordinator fail, whichever they are.
         for index in range(3):
             names = [f"node-{index}", f"coordinator-{index}", f"etcd-{index}"]

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bench/load_driver.h"
+#include "cli/client/export_stream.h"
 #include "runtime/event_loop.h"
 
 namespace waybill {
@@ -25,7 +26,6 @@ constexpr Duration kPollInterval = 5ms;
 // Lets the threads start before their first request is due.
 constexpr Duration kStartDelay = 50ms;
 constexpr Duration kExportAttemptTimeout = 60s;
-constexpr int kMaxExportAttemptCount = 3;
 
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -299,25 +299,25 @@ class BenchRun {
                         HttpClient::Create(runtime, {.endpoints = options_.endpoints,
                                                      .attempt_timeout = kExportAttemptTimeout,
                                                      .total_timeout = options_.request_timeout}));
-    Status status;
-    for (int attempt = 0; attempt < kMaxExportAttemptCount; ++attempt) {
-      ExportChecker checker(*workload_);
-      HttpRequest request{.target = "/v1/export?consistency=strong&from=" +
-                                    EncodeUrlComponent(workload_->generator.FormatEarliestTime())};
-      request.on_body = [&, report_time = runtime.clock.GetTime()](std::string_view bytes) mutable {
-        checker.AddBytes(bytes);
-        if (runtime.clock.GetTime() >= report_time + 1s) {
-          report_time = runtime.clock.GetTime();
-          PrintProgress("verifying: {} of {} events", checker.GetExportedCount(),
-                        workload_->ledger.GetAcknowledgedEventCount());
-        }
-        return OkStatus();
-      };
-      status = (co_await client->FetchBody(std::move(request))).status();
-      if (status.ok()) result_.verified_event_count = checker.CheckCompleteness();
-      if (!IsRetryable(status)) break;
-    }
-    co_return status;
+    ExportChecker checker(*workload_);
+    const auto check_lines = [&, report_time =
+                                     runtime.clock.GetTime()](std::string_view lines) mutable {
+      checker.CheckLines(lines);
+      if (runtime.clock.GetTime() >= report_time + 1s) {
+        report_time = runtime.clock.GetTime();
+        PrintProgress("verifying: {} of {} events", checker.GetExportedCount(),
+                      workload_->ledger.GetAcknowledgedEventCount());
+      }
+      return OkStatus();
+    };
+    CO_RETURN_IF_ERROR(co_await StreamExport(
+        runtime.clock, *client,
+        {.read = {.from = workload_->generator.FormatEarliestTime(), .consistency = "strong"},
+         .progress_timeout = options_.request_timeout,
+         .on_lines = check_lines,
+         .on_resume = [this](const std::string& message) { PrintProgress("{}", message); }}));
+    result_.verified_event_count = checker.CheckCompleteness();
+    co_return OkStatus();
   }
 
   template <typename... Arguments>

@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
-#include "common/bytes.h"
-
 namespace waybill {
 namespace {
-
-// Escapes can make the text of a valid event six times its size.
-constexpr size_t kMaxExportLineSize = 8 * kMiB;
 
 // Returns whether member is one of names, is not yet matched, and has the corresponding value.
 template <typename Parsed, typename Value, size_t kCount>
@@ -146,15 +141,11 @@ std::optional<uint64_t> AnswerChecker::CheckExportLine(std::string_view line) {
 ExportChecker::ExportChecker(BenchWorkload& workload)
     : workload_(workload), checker_(workload), is_exported_(workload.ledger.GetEventCount()) {}
 
-void ExportChecker::AddBytes(std::string_view bytes) {
-  for (size_t end = bytes.find('\n'); end != std::string_view::npos; end = bytes.find('\n')) {
-    const std::string_view line = bytes.substr(0, end);
-    CheckLine(partial_line_.empty() ? line : partial_line_.append(line));
-    partial_line_.clear();
-    bytes.remove_prefix(end + 1);
+void ExportChecker::CheckLines(std::string_view lines) {
+  for (size_t end = lines.find('\n'); end != std::string_view::npos; end = lines.find('\n')) {
+    CheckLine(lines.substr(0, end));
+    lines.remove_prefix(end + 1);
   }
-  // A longer line is cut, and is then reported as malformed.
-  if (partial_line_.size() < kMaxExportLineSize) partial_line_ += bytes;
 }
 
 void ExportChecker::CheckLine(std::string_view line) {
@@ -168,7 +159,6 @@ void ExportChecker::CheckLine(std::string_view line) {
 }
 
 uint64_t ExportChecker::CheckCompleteness() {
-  if (!partial_line_.empty()) CheckLine(std::exchange(partial_line_, {}));
   uint64_t verified_count = 0;
   for (uint64_t index = 0; index < is_exported_.size(); ++index) {
     if (!workload_.ledger.WasAcknowledgedBy(index, TimePoint::max())) continue;

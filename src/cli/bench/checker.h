@@ -55,8 +55,8 @@ class ExportChecker {
  public:
   explicit ExportChecker(BenchWorkload& workload);
 
-  // bytes may end anywhere in a line.
-  void AddBytes(std::string_view bytes);
+  // Each line ends with a newline.
+  void CheckLines(std::string_view lines);
   // How many different events of this run the export has held so far.
   uint64_t GetExportedCount() const { return exported_count_; }
   // Call it at the end of the export. Returns how many acknowledged events it held.
@@ -69,7 +69,6 @@ class ExportChecker {
   AnswerChecker checker_;
   std::vector<bool> is_exported_;  // By event index.
   uint64_t exported_count_ = 0;
-  std::string partial_line_;
 };
 
 }  // namespace waybill

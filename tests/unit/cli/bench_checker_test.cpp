@@ -47,9 +47,7 @@ class BenchCheckerTest : public testing::Test {
   }
   uint64_t CheckExport(std::string_view text) {
     ExportChecker checker(workload_);
-    for (size_t offset = 0; offset < text.size(); offset += 101) {
-      checker.AddBytes(text.substr(offset, 101));
-    }
+    checker.CheckLines(text);
     return checker.CheckCompleteness();
   }
 
@@ -162,7 +160,7 @@ TEST_F(BenchCheckerTest, FindsEachKindOfWrongExport) {
   Json altered = GetEvent(0);
   altered["status"] = "lost";
   EXPECT_EQ(CheckExport(altered.dump() + "\n" + MakeExport(3, 96) + MakeExport(50, 53) +
-                        MakeExport(200, 204) + R"({"shipment_id": "cut)"),
+                        MakeExport(200, 204) + "{\"shipment_id\": \"cut\n"),
             94);
   const WrongAnswerCounts counts = workload_.errors.GetCounts();
   EXPECT_EQ(counts.altered, 1);
