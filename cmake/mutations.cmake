@@ -26,8 +26,8 @@ waybill_add_mutation(no_segment_sync storage segment_file.cpp
   "RETURN_IF_ERROR(MarkSyncResult(segment_file.SyncData()));" "")
 waybill_add_mutation(no_merge_output_sync part part_merger.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
-waybill_add_mutation(no_fetched_part_sync replica part_fetcher.cpp
-  "RETURN_IF_ERROR(file->SyncData());" "")
+waybill_add_mutation(no_fetched_part_sync storage staged_download.cpp
+  "RETURN_IF_ERROR(file_->SyncData());" "")
 waybill_add_mutation(no_head_check manifest record_builder.cpp
   "FromProto(request.expected_head()) != manifest.GetHead()" "false")
 waybill_add_mutation(single_holder manifest quorum.cpp

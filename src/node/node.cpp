@@ -175,6 +175,8 @@ class Node::Implementation {
                                     topology.GetFormats(), options_.store, report_fatal_error));
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
                                  options_.data_directory, node_id_, incarnation_});
+    queries_.SetLookupObserver(
+        [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
     repair_.Start(*context_);
     replicas_.Start(
         *context_, coordinators_,

@@ -1,6 +1,7 @@
 #include "part/part.h"
 
 #include "part/part_cursor.h"
+#include "part/part_stream.h"
 #include "part/part_verifier.h"
 
 namespace waybill {
@@ -119,13 +120,23 @@ StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range) const {
   }
 }
 
-StatusOr<std::string> Part::ReadEncodedBytes(uint64_t offset, size_t size) const {
+StatusOr<std::string> Part::ReadEncodedBytes(uint64_t offset, size_t size,
+                                             OpenMode open_mode) const {
   const uint64_t part_size = GetInfo().byte_count;
   if (offset >= part_size) return std::string();
   if (!bytes_.empty()) return bytes_.substr(offset, size);
   std::string bytes(std::min(size, part_size - offset), '\0');
-  RETURN_IF_ERROR(source_.AnnotateError(source_.ReadFromFile(offset, bytes, ReadMode::kBlocking)));
+  const auto copy = open_mode == OpenMode::kRead ? nullptr : source_.MakeUncachedCopy(open_mode);
+  const PageSource& source = copy ? *copy : source_;
+  RETURN_IF_ERROR(source.AnnotateError(source.ReadFromFile(offset, bytes, ReadMode::kBlocking)));
   return bytes;
+}
+
+StatusOr<std::string> Part::ReadEncodedIndex(OpenMode open_mode) const {
+  const auto copy = open_mode == OpenMode::kRead ? nullptr : source_.MakeUncachedCopy(open_mode);
+  StatusOr<std::string> index = ReadPartIndex(copy ? *copy : source_);
+  if (!index.ok()) return source_.AnnotateError(index.status());
+  return index;
 }
 
 Status Part::VerifyChecksums(OpenMode open_mode) const {

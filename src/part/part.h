@@ -73,7 +73,10 @@ class Part {
   // Uses the stored summary if hash_range covers the part, and otherwise decodes the rows.
   StatusOr<RowSummary> SummarizeRows(HashRange hash_range) const;
   // Unverified bytes for a transfer. The result is shorter than size at the end of the part.
-  StatusOr<std::string> ReadEncodedBytes(uint64_t offset, size_t size) const;
+  StatusOr<std::string> ReadEncodedBytes(uint64_t offset, size_t size,
+                                         OpenMode open_mode = OpenMode::kRead) const;
+  // The index with which PartStreamVerifier verifies those bytes.
+  StatusOr<std::string> ReadEncodedIndex(OpenMode open_mode = OpenMode::kRead) const;
 
   // Reads every byte from the backing store, ignoring cached copies, and checks every checksum.
   Status VerifyChecksums(OpenMode open_mode = OpenMode::kRead) const;

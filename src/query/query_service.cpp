@@ -151,11 +151,14 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
   CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectParts(hash_range, time_range));
-  co_return co_await RunLookup(
+  const TimePoint start_time = runtime_.clock.GetTime();
+  auto response = co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
         return ReadTimeline(lookup, limit, context);
       },
       request.options().can_decline());
+  if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
+  co_return response;
 }
 
 Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRequest request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "query/cold_lookup_limiter.h"
 #include "query/lookup.h"
 #include "query/scan.h"
@@ -18,6 +20,10 @@ class QueryService {
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
 
   void AddMethods(RpcServer& server);
+  // observer receives the time that each timeline lookup took to read its parts.
+  void SetLookupObserver(std::function<void(Duration)> observer) {
+    lookup_observer_ = std::move(observer);
+  }
 
   // The procedures. The service must outlive their tasks.
   Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request);
@@ -57,6 +63,7 @@ class QueryService {
   JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
   JobQueue scan_jobs_{Lane::kScan, kMaxScanJobCount};
   ColdLookupLimiter cold_lookups_;
+  std::function<void(Duration)> lookup_observer_;
   TaskScope tasks_;
 };
 

@@ -153,7 +153,10 @@ Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& 
 }
 
 void CoordinatorSession::FillDiskReport(proto::DiskReport* report) const {
-  report->set_is_full(context_.store.GetDiskSpace().IsFull());
+  const DiskSpaceMonitor& disk_space = context_.store.GetDiskSpace();
+  report->set_is_full(disk_space.IsFull());
+  report->set_available_byte_count(disk_space.GetAvailableBytes());
+  report->set_capacity_byte_count(disk_space.GetCapacityBytes());
   report->set_unowned_entry_count(context_.store.CountQuarantinedParts(0));
 }
 

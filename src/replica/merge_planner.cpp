@@ -1,15 +1,96 @@
 #include "replica/merge_planner.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <ranges>
 
 namespace waybill {
 namespace {
+
+// Slicing rarely cuts an output below this fraction of the target size.
+constexpr uint64_t kSmallPartDivisor = 8;
 
 // Merging fan_in parts of one tier gives a part of the next.
 int GetTier(uint64_t row_count, size_t fan_in) {
   int tier = 0;
   for (; row_count >= fan_in; row_count /= fan_in) ++tier;
   return tier;
+}
+
+bool IsIdle(const PartIndex::Day& day, const MergePolicy& policy, TimePoint now) {
+  return now - day.last_insert_time >= policy.idle_merge_delay;
+}
+
+// Groups the merged parts of one day by tier and hash range. A partly visible part is a group of
+// its own, because a shard merge has to wait for its rewrite.
+std::vector<PartIndex::PartList> GroupParts(const PartIndex::PartList& parts,
+                                            const MergePolicy& policy) {
+  std::vector<PartIndex::PartList> groups;
+  // Within a tier, a range precedes those that it contains.
+  std::vector<std::pair<std::tuple<int, uint64_t, uint64_t>, const LivePart*>> sorted_parts;
+  for (const LivePart* part : parts) {
+    const ManifestEntry& entry = part->entry;
+    // Slicing cannot divide one shipment, so the parts of a huge one stop growing here.
+    const bool is_oversized = entry.part.byte_count > 2 * policy.target_part_bytes;
+    if (entry.level == 0) continue;
+    if (!entry.IsWhollyVisible()) {
+      groups.push_back({part});
+    } else if (!is_oversized) {
+      sorted_parts.emplace_back(std::tuple(GetTier(entry.part.row_count, policy.fan_in),
+                                           entry.visible_range.first, ~entry.visible_range.last),
+                                part);
+    }
+  }
+  std::ranges::stable_sort(sorted_parts, {}, &decltype(sorted_parts)::value_type::first);
+
+  // The indexes of this tier's groups whose ranges contain the current part's, widest first.
+  std::vector<size_t> enclosing_groups;
+  const auto get_range = [&](size_t index) { return groups[index].front()->entry.visible_range; };
+  int current_tier = 0;
+  for (const auto& [key, part] : sorted_parts) {
+    const HashRange range = part->entry.visible_range;
+    if (std::exchange(current_tier, std::get<0>(key)) != std::get<0>(key)) enclosing_groups.clear();
+    std::erase_if(enclosing_groups,
+                  [&](size_t index) { return !get_range(index).Contains(range); });
+    // A small part is narrow not because it was sliced, but because its shard was narrower. No more
+    // parts of its range will come, so it joins those of a wider one.
+    const bool is_small =
+        part->entry.part.byte_count <= policy.target_part_bytes / kSmallPartDivisor;
+    if (enclosing_groups.empty() || (!is_small && get_range(enclosing_groups.back()) != range)) {
+      enclosing_groups.push_back(groups.size());
+      groups.emplace_back();
+    }
+    groups[enclosing_groups.back()].push_back(part);
+  }
+  return groups;
+}
+
+bool IsDue(const PartIndex::PartList& group, bool is_idle, const MergePolicy& policy) {
+  return group.size() >= (is_idle ? 2 : policy.fan_in) || !group.front()->entry.IsWhollyVisible();
+}
+
+// A greater value predicts a later merge.
+struct Stability {
+  enum class Level : uint8_t { kDue, kIncompleteGroup, kSinglePart, kNeverMerged };
+
+  Level level = Level::kNeverMerged;
+  uint64_t byte_count = 0;
+
+  auto operator<=>(const Stability&) const = default;
+};
+
+Stability EstimateStability(const PartIndex::PartList& group, bool is_idle,
+                            const MergePolicy& policy) {
+  const uint64_t byte_count = SumPartBytes(group);
+  // Of the merges that are due, the smallest runs first.
+  if (IsDue(group, is_idle, policy)) {
+    return {Stability::Level::kDue,
+            byte_count * std::min(group.size(), policy.fan_in) / group.size()};
+  }
+  // The bytes that the group has yet to receive. A single part also survives an idle merge.
+  return {group.size() == 1 ? Stability::Level::kSinglePart : Stability::Level::kIncompleteGroup,
+          byte_count * (policy.fan_in - group.size()) / group.size()};
 }
 
 }  // namespace
@@ -32,7 +113,7 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
   PartIndex::PartList best_inputs;
   uint64_t best_byte_count = std::numeric_limits<uint64_t>::max();
   for (const auto& [day_key, day] : index.GetDays()) {
-    const DayStamp stamp{day.revision, now - day.last_insert_time >= policy_.idle_merge_delay};
+    const DayStamp stamp{day.revision, IsIdle(day, policy_, now)};
     if (settled_days_[day_key] == stamp) continue;
     const auto merges = ListTierMerges(day, stamp.is_idle, busy_parts);
     // A missing or busy part can become eligible without a new revision.
@@ -65,28 +146,41 @@ PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePo
       return inputs;
     }
   }
+  if (!inputs.empty() && !inputs.front()->entry.IsWhollyVisible()) return inputs;
   if (inputs.size() < 2 || now - inputs.front()->listed_time < insert_merge_delay_) return {};
   return inputs;
 }
 
 std::vector<PartIndex::PartList> MergePlanner::ListTierMerges(
     const PartIndex::Day& day, bool is_idle, const std::set<PartId>& busy_parts) const {
-  std::map<std::pair<HashRange, int>, PartIndex::PartList> groups;
-  for (const LivePart* part : day.parts) {
-    const ManifestEntry& entry = part->entry;
-    // Slicing cannot divide one shipment, so the parts of a huge one stop growing here.
-    const bool is_oversized = entry.part.byte_count > 2 * policy_.target_part_bytes;
-    if (entry.level == 0 || is_oversized || !part->stored || busy_parts.contains(entry.part.id)) {
-      continue;
+  PartIndex::PartList parts = day.parts;
+  std::erase_if(parts, [&](const LivePart* part) {
+    return !part->stored || busy_parts.contains(part->entry.part.id);
+  });
+  std::vector<PartIndex::PartList> groups = GroupParts(parts, policy_);
+  std::erase_if(groups, [&](const auto& group) { return !IsDue(group, is_idle, policy_); });
+  for (PartIndex::PartList& group : groups) group.resize(std::min(group.size(), policy_.fan_in));
+  return groups;
+}
+
+void SortByStability(PartIndex::PartList& parts, const PartIndex& index, const MergePolicy& policy,
+                     TimePoint now) {
+  std::set<int64_t> day_keys;
+  for (const LivePart* part : parts) day_keys.insert(PartIndex::GetDayKey(part->entry));
+  absl::flat_hash_map<const LivePart*, Stability> stabilities;
+  for (const int64_t day_key : day_keys) {
+    const PartIndex::Day& day = index.GetDays().at(day_key);
+    for (const PartIndex::PartList& group : GroupParts(day.parts, policy)) {
+      const Stability stability = EstimateStability(group, IsIdle(day, policy, now), policy);
+      for (const LivePart* part : group) stabilities.emplace(part, stability);
     }
-    auto& group = groups[{entry.visible_range, GetTier(entry.part.row_count, policy_.fan_in)}];
-    if (group.size() < policy_.fan_in) group.push_back(part);
   }
-  std::vector<PartIndex::PartList> merges;
-  for (auto& [key, group] : groups) {
-    if (group.size() >= (is_idle ? 2 : policy_.fan_in)) merges.push_back(std::move(group));
-  }
-  return merges;
+  std::vector<std::pair<Stability, const LivePart*>> ranking;
+  ranking.reserve(parts.size());
+  // A part that is in no group is never merged, and gets the default.
+  for (const LivePart* part : parts) ranking.emplace_back(stabilities[part], part);
+  std::ranges::stable_sort(ranking, std::greater(), &decltype(ranking)::value_type::first);
+  std::ranges::copy(ranking | std::views::values, parts.begin());
 }
 
 }  // namespace waybill

@@ -15,6 +15,10 @@ enum class MergeClass : uint8_t { kInsert, kSmall, kLarge };
 
 uint64_t SumPartBytes(const PartIndex::PartList& parts);
 
+// Puts first the parts, all of index, that MergePlanner is expected to choose last.
+void SortByStability(PartIndex::PartList& parts, const PartIndex& index, const MergePolicy& policy,
+                     TimePoint now);
+
 // Chooses what to merge. Performs no I/O.
 class MergePlanner {
  public:

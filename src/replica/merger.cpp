@@ -161,15 +161,19 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   // One peer checks the rows: the other follower if it can, and otherwise the writer.
   std::vector<Peer*> checkers;
   for (Peer* peer : peers_.GetPeers()) {
-    if (peers_.IsUsable(*peer)) checkers.push_back(peer);
+    if (peer->state == proto::REPLICA_STATE_ACTIVE && peers_.IsUsable(*peer))
+      checkers.push_back(peer);
   }
   const NodeId writer = peers_.ChooseWriter();
   std::ranges::stable_sort(checkers, {},
                            [&](Peer* peer) { return GetRank(peer->node_id, writer); });
   HolderPoll copies(context_.runtime.clock, tasks_);
+  // A replica that is seeding or catching up answers no reads, so the commit never waits for it.
+  HolderPoll unawaited_copies(context_.runtime.clock, tasks_);
   for (Peer* peer : peers_.GetPeers()) {
     if (peers_.IsReachable(*peer) && !checkers.empty() && peer != checkers.front()) {
-      copies.AddVote(peers_.RequestVote(kAdoptMergeMethod, *peer, request, timeout));
+      (peer->is_caught_up ? copies : unawaited_copies)
+          .AddVote(peers_.RequestVote(kAdoptMergeMethod, *peer, request, timeout));
     }
   }
   HolderPoll poll(context_.runtime.clock, tasks_);
@@ -205,10 +209,7 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
   Merge merge;
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
   for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
-  if (merge.inputs.empty() || merge.outputs.empty()) {
-    co_return MakeError(StatusCode::kInvalidArgument, "the merge has {} inputs and {} outputs",
-                        merge.inputs.size(), merge.outputs.size());
-  }
+  if (merge.inputs.empty()) co_return absl::InvalidArgumentError("the merge has no inputs");
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + 500ms,
       [&] { return state_.GetVersion() >= request.state().update().version(); });
@@ -217,6 +218,9 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
     if (entry == nullptr || *entry != input) {
       co_return MakeError(StatusCode::kUnavailable, "input {} is not live", input.part.id);
     }
+  }
+  if (!state_.IsCaughtUp() && !HoldsMostInputBytes(merge)) {
+    co_return MakeError(StatusCode::kUnavailable, "the outputs are left to the backfill");
   }
   CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
   if (!request.should_check_rows()) {
@@ -228,17 +232,32 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
     status = co_await CheckOutputRows(merge);
   }
   if (!status.ok()) {
-    spdlog::warn("shard {}: refusing the merge output {}: {}", state_.GetShardId(),
-                 merge.outputs.front().id, status);
+    spdlog::warn("shard {}: refusing the merge of part {}: {}", state_.GetShardId(),
+                 merge.inputs.front().part.id, status);
     co_return status;
   }
   co_return co_await CheckOutputsStored(merge.outputs);
 }
 
+// Adoption is not paced, so it must not carry the backfill. But without it, each merge of new rows
+// with old ones would enlarge the backlog, and a slow backfill would never end.
+bool Merger::HoldsMostInputBytes(const Merge& merge) const {
+  uint64_t stored_bytes = 0;
+  uint64_t missing_bytes = 0;
+  for (const ManifestEntry& input : merge.inputs) {
+    (state_.FindStoredPart(input.part.id) ? stored_bytes : missing_bytes) += input.part.byte_count;
+  }
+  return stored_bytes >= missing_bytes;
+}
+
 Task<Status> Merger::FetchOutputs(const Merge& merge) {
   state_.AddPendingMerge(merge.inputs, merge.outputs);
+  VersionRange insert_versions = VersionRange::MakeEmpty();
+  for (const ManifestEntry& input : merge.inputs) insert_versions.Include(input.insert_versions);
   for (const PartInfo& output : merge.outputs) {
-    CO_RETURN_IF_ERROR(co_await fetcher_.FetchPart(output));
+    ManifestEntry entry = MakeEntry(output);
+    entry.insert_versions = insert_versions;
+    CO_RETURN_IF_ERROR(co_await fetcher_.FetchPart(entry, TransferClass::kLive));
   }
   co_return OkStatus();
 }
@@ -250,7 +269,7 @@ Task<bool> Merger::QuarantineDamagedCopies(const Merge& merge) {
     if (co_await scrubber.CheckSuspectPart(output.id)) is_damaged = true;
   }
   for (const ManifestEntry& input : merge.inputs) {
-    const bool is_read = input.visible_range != input.part.hash_range;
+    const bool is_read = !input.IsWhollyVisible();
     if (is_read && co_await scrubber.CheckSuspectPart(input.part.id)) is_damaged = true;
   }
   co_return is_damaged;
@@ -273,7 +292,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   std::vector<VisiblePart> narrowed_inputs;
   std::vector<std::shared_ptr<const Part>> outputs;
   for (const ManifestEntry& input : merge.inputs) {
-    if (input.visible_range == input.part.hash_range) {
+    if (input.IsWhollyVisible()) {
       expected += {input.part.row_count, input.part.row_digest};
     } else if (const auto stored = state_.FindStoredPart(input.part.id)) {
       narrowed_inputs.push_back({stored->part, input.visible_range});

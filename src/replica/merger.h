@@ -23,7 +23,7 @@ class Merger {
  private:
   struct Merge {
     std::vector<ManifestEntry> inputs;
-    std::vector<PartInfo> outputs;
+    std::vector<PartInfo> outputs;  // Empty if no row of the inputs is visible.
   };
 
   // A lower rank is preferred, for merging and for checking rows.
@@ -35,6 +35,7 @@ class Merger {
                                                      std::vector<VisiblePart> inputs);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge);
+  bool HoldsMostInputBytes(const Merge& merge) const;
   Task<Status> FetchOutputs(const Merge& merge);
   // Returns whether one of the local copies that CheckOutputRows reads was damaged.
   Task<bool> QuarantineDamagedCopies(const Merge& merge);

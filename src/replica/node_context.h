@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manifest/topology.h"
+#include "replica/node_transfers.h"
 #include "replica/replica_options.h"
 #include "rpc/rpc_client.h"
 #include "storage/part_store.h"
@@ -41,6 +42,8 @@ struct NodeContext {
   NodeId node_id = 0;
   LogIndex incarnation = 0;
   PartIdGenerator part_ids{node_id, incarnation};
+  std::shared_ptr<NodeTransfers> transfers =
+      std::make_shared<NodeTransfers>(runtime, store, topology);
   // Every existing one, retired or not, oldest first. They may share parts.
   std::vector<ShardState*> shard_states;
 

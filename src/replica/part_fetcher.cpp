@@ -1,52 +1,50 @@
 #include "replica/part_fetcher.h"
 
 #include <algorithm>
+#include <deque>
 
 namespace waybill {
 namespace {
 
 constexpr Duration kChunkTimeout = 10s;
-// Small syncs keep a large transfer from stalling the write path's syncs on the same disk.
-constexpr uint64_t kSyncIntervalBytes = 4 * kMiB;
+// An event loop handles a chunk of this size in about 0.1 ms, which its lookups wait for.
+constexpr uint64_t kMaxBulkChunkBytes = 256 * kKiB;
+constexpr size_t kMaxBulkChunksInFlight = 8;
+// A throttled transfer keeps fewer chunks in flight, since a failure discards them.
+constexpr Duration kSlowChunkDelay = 250ms;
 
-struct StagedDownload {
-  StagingArea staging;
-  PartInfo info;
-  std::unique_ptr<File> file;
-  uint64_t size = 0;
-  uint64_t synced_size = 0;
+using ChunkFuture = Future<StatusOr<std::string>>;
 
-  // Blocks. The last chunk also verifies the file.
-  Status AppendChunk(std::string_view chunk) {
-    if (!file) {
-      ASSIGN_OR_RETURN(file, staging.CreateFile(info.id));
-    }
-    RETURN_IF_ERROR(file->WriteAt(size, chunk));
-    size += chunk.size();
-    if (size < info.byte_count && size - synced_size < kSyncIntervalBytes) return OkStatus();
-    RETURN_IF_ERROR(file->SyncData());
-    synced_size = size;
-    return size < info.byte_count ? OkStatus() : staging.OpenPart(info)->VerifyChecksums();
-  }
-};
+Task<> StoreChunk(Task<StatusOr<std::string>> request, ChunkFuture chunk) {
+  chunk.SetValue(co_await request);
+}
 
 }  // namespace
 
 PartFetcher::PartFetcher(NodeContext& context, ShardState& state, PeerGroup& peers)
-    : context_(context), state_(state), peers_(peers) {}
+    : context_(context), state_(state), peers_(peers), donor_(context, state, peers) {
+  context_.transfers->AddReplica(state_);
+}
 
-Task<Status> PartFetcher::FetchPart(PartInfo info) {
-  const auto [iterator, is_new] = transfers_.try_emplace(info.id, std::make_shared<Transfer>());
+PartFetcher::~PartFetcher() { context_.transfers->RemoveReplica(state_); }
+
+Task<Status> PartFetcher::FetchPart(ManifestEntry entry, TransferClass transfer_class) {
+  const auto [iterator, is_new] = transfers_.try_emplace(entry.part.id);
+  if (is_new) {
+    iterator->second = std::make_shared<Transfer>(entry, transfer_class == TransferClass::kBulk);
+  }
   const std::shared_ptr<Transfer> transfer = iterator->second;
-  if (is_new) tasks_.Spawn(RunTransfer(info, transfer));
+  if (is_new) tasks_.Spawn(RunTransfer(transfer));
   if (!transfer->result) co_await transfer->finished.Wait();
   co_return *transfer->result;
 }
 
-Task<> PartFetcher::RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfer) {
-  const ShardState::WorkGuard guard = state_.BeginWork();
+Task<> PartFetcher::RunTransfer(std::shared_ptr<Transfer> transfer) {
+  const PartInfo& info = transfer->entry.part;
+  const OperationSequencer::Ticket ticket(context_.transfers->GetSequencer(), {info.id});
+  co_await ticket.WaitForPredecessors();
   Status status;
-  if (!context_.store.HasPart(info.id)) status = co_await DownloadFromAnyDonor(info);
+  if (!context_.store.HasPart(info.id)) status = co_await DownloadFromAnyDonor(*transfer);
   if (status.ok()) {
     const auto stored = context_.store.FindPart(info);
     state_.AddFetchedPart(info);
@@ -59,40 +57,68 @@ Task<> PartFetcher::RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfe
   transfer->finished.NotifyAll();
 }
 
-Task<Status> PartFetcher::DownloadFromAnyDonor(PartInfo info) {
+Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
+  const PartInfo& info = transfer.entry.part;
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(info.byte_count));
-  const Status status = co_await DownloadFromPeers(info);
-  if (status.ok() || !co_await context_.store.FindQuarantinedCopy(info)) co_return status;
-  const Status local_status = co_await DownloadPart(nullptr, info);
-  co_return local_status.ok() ? local_status : status;
+  if (info.id.GetOrigin() != PartOrigin::kInsert) {
+    transfer.is_resumable =
+        transfer.is_bulk || context_.transfers->GetPartialFiles().contains(info.id);
+    transfer.download = std::make_shared<StagedDownload>(
+        context_.store.GetStagingArea(), PartDescription{context_.topology->GetClusterId(), info},
+        transfer.is_resumable);
+  }
+  const Status status = co_await DownloadFromPeers(transfer);
+  if (status.ok() || (co_await context_.store.FindQuarantinedCopy(info) &&
+                      (co_await DownloadPart(nullptr, transfer)).ok())) {
+    co_return OkStatus();
+  }
+  if (transfer.download && transfer.download->IsOpen() && !transfer.is_resumable) {
+    CO_RETURN_IF_ERROR(co_await RunDownloadJob(transfer, [](StagedDownload& download) {
+      download.DiscardFile();
+      return OkStatus();
+    }));
+  }
+  co_return status;
 }
 
-Task<Status> PartFetcher::DownloadFromPeers(PartInfo info) {
-  const PeerList peers = peers_.GetPeers();
-  size_t first_index = next_peer_index_++;
-  if (state_.GetIndex().FindPart(info.id) == nullptr) {
-    first_index = std::ranges::find(peers, info.id.GetCreator(), &Peer::node_id) - peers.begin();
-  }
+// Each part has one donor at a time. Choosing the least busy one gives a faster donor more parts.
+PeerList PartFetcher::OrderDonors(PartId id) {
+  PeerList donors = peers_.GetPeers();
+  if (donors.empty()) return donors;
+  std::ranges::rotate(donors, donors.begin() + next_peer_index_++ % donors.size());
+  const bool is_committed = state_.GetIndex().FindPart(id) != nullptr;
+  std::ranges::stable_sort(donors, {}, [&](const Peer* peer) {
+    const auto transfer_count = std::ranges::count_if(
+        transfers_, [&](const auto& element) { return element.second->donor == peer; });
+    return std::tuple(is_committed || peer->node_id != id.GetCreator(), !peers_.IsUsable(*peer),
+                      peer->health == proto::HEALTH_DEGRADED, transfer_count);
+  });
+  return donors;
+}
+
+Task<Status> PartFetcher::DownloadFromPeers(Transfer& transfer) {
+  const PartId id = transfer.entry.part.id;
   Status error = MakeError(StatusCode::kUnavailable, "no peer is reachable");
   bool is_refused = false;
   bool may_be_supplied = false;
-  for (size_t step = 0; step < peers.size(); ++step) {
-    Peer& peer = *peers[(first_index + step) % peers.size()];
-    error = co_await DownloadPart(&peer, info);
+  for (Peer* peer : OrderDonors(id)) {
+    CO_RETURN_IF_ERROR(CheckStillNeeded(id));
+    error = co_await DownloadPart(peer, transfer);
     if (error.ok()) co_return error;
-    if (error.code() == StatusCode::kDataLoss) co_await ReportCorruptCopy(peer, info.id);
+    if (error.code() == StatusCode::kDataLoss) co_await ReportCorruptCopy(*peer, id);
     if (error.code() == StatusCode::kNotFound || error.code() == StatusCode::kDataLoss) {
-      is_refused = true;
+      // That a seeding peer lacks the part says nothing about the shard.
+      is_refused |= peer->state != proto::REPLICA_STATE_SEEDING;
       // A peer that is ahead may have seen the part replaced.
-      may_be_supplied |= peer.version > state_.GetVersion();
+      may_be_supplied |= peer->version > state_.GetVersion();
     } else {
-      may_be_supplied |= peers_.IsReachable(peer);
+      may_be_supplied |= peers_.IsReachable(*peer);
     }
   }
   co_return MakeError(
       is_refused && !may_be_supplied ? StatusCode::kNotFound : StatusCode::kUnavailable,
-      "cannot fetch part {}: {}", info.id, error);
+      "cannot fetch part {}: {}", id, error);
 }
 
 Task<> PartFetcher::ReportCorruptCopy(Peer& peer, PartId id) {
@@ -102,16 +128,17 @@ Task<> PartFetcher::ReportCorruptCopy(Peer& peer, PartId id) {
   (co_await peers_.Call(kFetchPartMethod, peer, request, kChunkTimeout)).IgnoreError();
 }
 
-Task<Status> PartFetcher::DownloadPart(Peer* donor, PartInfo info) {
-  // Insert parts are small, and belong in a segment.
-  return info.id.GetOrigin() == PartOrigin::kInsert ? DownloadToMemory(donor, info)
-                                                    : DownloadToFile(donor, info);
+Task<Status> PartFetcher::DownloadPart(Peer* donor, Transfer& transfer) {
+  transfer.donor = donor;
+  return transfer.download ? DownloadToFile(donor, transfer) : DownloadToMemory(donor, transfer);
 }
 
-Task<Status> PartFetcher::DownloadToMemory(Peer* donor, PartInfo info) {
+Task<Status> PartFetcher::DownloadToMemory(Peer* donor, const Transfer& transfer) {
+  const PartInfo& info = transfer.entry.part;
   std::string bytes;
   while (bytes.size() < info.byte_count) {
-    CO_ASSIGN_OR_RETURN(const std::string chunk, co_await RequestChunk(donor, info, bytes.size()));
+    CO_ASSIGN_OR_RETURN(const std::string chunk,
+                        co_await RequestChunk(donor, transfer, bytes.size()));
     bytes += chunk;
   }
   CO_ASSIGN_OR_RETURN(auto part, Part::OpenFromMemory(std::move(bytes)));
@@ -122,60 +149,112 @@ Task<Status> PartFetcher::DownloadToMemory(Peer* donor, PartInfo info) {
   co_return context_.store.AddPart(std::move(part)).status();
 }
 
-Task<Status> PartFetcher::DownloadToFile(Peer* donor, PartInfo info) {
-  Status status = co_await WriteStagedFile(donor, info);
-  if (status.ok()) co_return co_await context_.store.PublishParts({info});
-  co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
-                       [staging = context_.store.GetStagingArea(), info] {
-                         staging.DiscardFile(info.id);
-                         return true;
-                       });
-  co_return status;
+Task<Status> PartFetcher::DownloadToFile(Peer* donor, const Transfer& transfer) {
+  const PartInfo& info = transfer.entry.part;
+  transfer.download->DiscardUnverifiedBytes();
+  if (!transfer.download->IsOpen()) {
+    proto::FetchPartRequest request;
+    request.set_is_index(true);
+    CO_ASSIGN_OR_RETURN(std::string index, co_await RequestBytes(donor, transfer, request));
+    CO_RETURN_IF_ERROR(co_await RunDownloadJob(
+        transfer,
+        [index = std::move(index)](StagedDownload& download) { return download.Open(index); }));
+  }
+  CO_RETURN_IF_ERROR(co_await AppendRemainingChunks(donor, transfer));
+  CO_RETURN_IF_ERROR(co_await RunDownloadJob(
+      transfer, [](StagedDownload& download) { return download.Finish(); }));
+  context_.transfers->ForgetPartialFile(info.id);
+  co_return co_await context_.store.PublishParts({info});
 }
 
-Task<Status> PartFetcher::WriteStagedFile(Peer* donor, PartInfo info) {
-  const auto download = std::make_shared<StagedDownload>(context_.store.GetStagingArea(), info);
-  while (download->size < info.byte_count) {
-    CO_ASSIGN_OR_RETURN(std::string chunk, co_await RequestChunk(donor, info, download->size));
-    CO_RETURN_IF_ERROR(co_await RunOnWorker(
-        context_.runtime.workers, Lane::kBackground,
-        [download, chunk = std::move(chunk)] { return download->AppendChunk(chunk); }));
+Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, const Transfer& transfer) {
+  const uint64_t part_size = transfer.entry.part.byte_count;
+  const size_t max_window_size = transfer.is_bulk ? kMaxBulkChunksInFlight : 1;
+  size_t window_size = std::min<size_t>(2, max_window_size);
+  uint64_t offset = transfer.download->GetReceivedSize();
+  std::deque<ChunkFuture> chunks;
+  TaskScope requests;
+  const auto fill_window = [&] {
+    for (; offset < part_size && chunks.size() < window_size;
+         offset += GetChunkSize(transfer, offset)) {
+      requests.Spawn(StoreChunk(RequestChunk(donor, transfer, offset), chunks.emplace_back()));
+    }
+  };
+  for (fill_window(); !chunks.empty();) {
+    const TimePoint start_time = context_.GetTime();
+    CO_ASSIGN_OR_RETURN(std::string chunk, co_await chunks.front().TakeValue());
+    chunks.pop_front();
+    const bool is_slow = context_.GetTime() - start_time > kSlowChunkDelay;
+    window_size = is_slow ? 1 : std::min(2 * window_size, max_window_size);
+    fill_window();
+    CO_RETURN_IF_ERROR(
+        co_await RunDownloadJob(transfer, [chunk = std::move(chunk)](StagedDownload& download) {
+          return download.AppendChunk(chunk);
+        }));
   }
   co_return OkStatus();
 }
 
-Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer* donor, const PartInfo& info,
-                                                      uint64_t offset) {
-  proto::FetchPartResponse response;
-  if (donor == nullptr) {
-    CO_ASSIGN_OR_RETURN(*response.mutable_chunk(), co_await ReadChunk(info.id, offset));
-  } else {
-    proto::FetchPartRequest request;
-    ToProto(info.id, request.mutable_id());
-    request.set_offset(offset);
-    CO_ASSIGN_OR_RETURN(response,
-                        co_await peers_.Call(kFetchPartMethod, *donor, request, kChunkTimeout));
+template <typename Work>
+Task<Status> PartFetcher::RunDownloadJob(const Transfer& transfer, Work work) {
+  const Status status = co_await RunOnWorker(
+      context_.runtime.workers, transfer.is_bulk ? Lane::kTransfer : Lane::kBackground,
+      [download = transfer.download, work = std::move(work)] { return work(*download); });
+  if (transfer.is_resumable) {
+    context_.transfers->SetPartialFile(transfer.entry.part.id,
+                                       transfer.download->GetReceivedSize());
   }
-  if (response.chunk().empty() || offset + response.chunk().size() > info.byte_count) {
+  co_return status;
+}
+
+uint64_t PartFetcher::GetChunkSize(const Transfer& transfer, uint64_t offset) const {
+  const uint64_t size = std::min<uint64_t>(context_.options.fetch_chunk_bytes,
+                                           transfer.entry.part.byte_count - offset);
+  return transfer.is_bulk ? std::min(size, kMaxBulkChunkBytes) : size;
+}
+
+Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer* donor, const Transfer& transfer,
+                                                      uint64_t offset) {
+  proto::FetchPartRequest request;
+  request.set_offset(offset);
+  request.set_size(GetChunkSize(transfer, offset));
+  CO_ASSIGN_OR_RETURN(std::string chunk, co_await RequestBytes(donor, transfer, request));
+  if (chunk.size() != request.size()) {
+    co_return MakeError(StatusCode::kDataLoss, "received {} bytes at offset {}, expected {}",
+                        chunk.size(), offset, request.size());
+  }
+  if (!state_.IsCaughtUp() && state_.PredatesStart(transfer.entry)) {
+    state_.AddCopiedBytes(chunk.size());
+  }
+  co_return chunk;
+}
+
+Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfer& transfer,
+                                                      proto::FetchPartRequest request) {
+  const PartId id = transfer.entry.part.id;
+  ToProto(id, request.mutable_id());
+  request.set_is_bulk(transfer.is_bulk);
+  proto::FetchPartResponse response;
+  do {
+    CO_RETURN_IF_ERROR(CheckStillNeeded(id));
+    if (donor == nullptr) {
+      CO_ASSIGN_OR_RETURN(*response.mutable_chunk(), co_await donor_.ReadChunk(request));
+    } else {
+      RpcClient* const rpc = transfer.is_bulk ? &context_.transfers->GetBulkRpc() : &context_.rpc;
+      CO_ASSIGN_OR_RETURN(
+          response, co_await peers_.Call(kFetchPartMethod, *donor, request, kChunkTimeout, rpc));
+    }
+  } while (response.is_throttled());
+  if (response.chunk().empty()) {
     co_return MakeError(StatusCode::kNotFound, "node {} has no intact copy",
                         donor == nullptr ? context_.node_id : donor->node_id);
   }
   co_return std::move(*response.mutable_chunk());
 }
 
-Task<StatusOr<std::string>> PartFetcher::ReadChunk(PartId id, uint64_t offset) {
-  std::shared_ptr<const Part> part;
-  if (const auto stored = state_.FindStoredPart(id)) {
-    part = stored->part;
-  } else if (const LivePart* missing_part = state_.GetIndex().FindPart(id)) {
-    part = co_await context_.store.FindQuarantinedCopy(missing_part->entry.part);
-  }
-  if (!part) co_return std::string();
-  auto read = [part, offset, size = context_.options.fetch_chunk_bytes] {
-    return part->ReadEncodedBytes(offset, size);
-  };
-  if (!part->GetMemoryBytes().empty()) co_return read();
-  co_return co_await RunOnWorker(context_.runtime.workers, Lane::kRead, std::move(read));
+Status PartFetcher::CheckStillNeeded(PartId id) const {
+  if (state_.IsKnownPart(id)) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "part {} was retired during its transfer", id);
 }
 
 }  // namespace waybill

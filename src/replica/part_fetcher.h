@@ -3,44 +3,70 @@
 #include <map>
 #include <memory>
 
-#include "replica/peer_group.h"
+#include "replica/part_donor.h"
+#include "storage/staged_download.h"
 
 namespace waybill {
 
-// Copies parts from peers into the store, and serves the peers' copies.
+enum class TransferClass : uint8_t {
+  // Commits or reads may be waiting for the part, and will read it.
+  kLive,
+  // Paced by the donor, resumable, on separate connections and outside the page caches.
+  kBulk,
+};
+
+// Copies parts from peers into the store.
 class PartFetcher {
  public:
   PartFetcher(NodeContext& context, ShardState& state, PeerGroup& peers);
+  ~PartFetcher();
 
-  // Verifies the part and makes it durable. Tries the part's creator first if it is not committed,
-  // then the other peers, then the local quarantine. Concurrent calls for one part share a
-  // transfer. Fails with kNotFound if a peer answered, and none that answered has an intact copy,
-  // and with kResourceExhausted if the part does not fit on the disk.
-  Task<Status> FetchPart(PartInfo info);
+  // Verifies the part, which is live or a pending merge output, and makes it durable. Tries the
+  // part's creator first if it is not committed, then the other peers, then the local quarantine.
+  // Concurrent calls for one part share a transfer, which ends early if the part is retired. Fails
+  // with kNotFound if a peer answered, and none that answered has an intact copy, and with
+  // kResourceExhausted if the part does not fit on the disk.
+  Task<Status> FetchPart(ManifestEntry entry, TransferClass transfer_class);
 
-  // An empty chunk means that this replica has no readable copy, in its store or its quarantine.
-  Task<StatusOr<std::string>> ReadChunk(PartId id, uint64_t offset);
+  PartDonor& GetDonor() { return donor_; }
 
  private:
   struct Transfer {
+    ManifestEntry entry;
+    bool is_bulk = false;
+    const Peer* donor = nullptr;  // The peer that it is trying.
+    // Null for an insert part, which is small and belongs in a segment.
+    std::shared_ptr<StagedDownload> download;
+    bool is_resumable = false;
     std::optional<Status> result;
     Signal finished;
   };
 
-  Task<> RunTransfer(PartInfo info, std::shared_ptr<Transfer> transfer);
-  Task<Status> DownloadFromAnyDonor(PartInfo info);
-  Task<Status> DownloadFromPeers(PartInfo info);
+  Task<> RunTransfer(std::shared_ptr<Transfer> transfer);
+  Task<Status> DownloadFromAnyDonor(Transfer& transfer);
+  PeerList OrderDonors(PartId id);
+  Task<Status> DownloadFromPeers(Transfer& transfer);
   Task<> ReportCorruptCopy(Peer& peer, PartId id);
   // A null donor is the local quarantine.
-  Task<Status> DownloadPart(Peer* donor, PartInfo info);
-  Task<Status> DownloadToMemory(Peer* donor, PartInfo info);
-  Task<Status> DownloadToFile(Peer* donor, PartInfo info);
-  Task<Status> WriteStagedFile(Peer* donor, PartInfo info);
-  Task<StatusOr<std::string>> RequestChunk(Peer* donor, const PartInfo& info, uint64_t offset);
+  Task<Status> DownloadPart(Peer* donor, Transfer& transfer);
+  Task<Status> DownloadToMemory(Peer* donor, const Transfer& transfer);
+  Task<Status> DownloadToFile(Peer* donor, const Transfer& transfer);
+  Task<Status> AppendRemainingChunks(Peer* donor, const Transfer& transfer);
+  // work is callable with the transfer's StagedDownload, and returns a Status.
+  template <typename Work>
+  Task<Status> RunDownloadJob(const Transfer& transfer, Work work);
+
+  uint64_t GetChunkSize(const Transfer& transfer, uint64_t offset) const;
+  Task<StatusOr<std::string>> RequestChunk(Peer* donor, const Transfer& transfer, uint64_t offset);
+  // Repeats the request while the donor throttles it. The result is not empty.
+  Task<StatusOr<std::string>> RequestBytes(Peer* donor, const Transfer& transfer,
+                                           proto::FetchPartRequest request);
+  Status CheckStillNeeded(PartId id) const;
 
   NodeContext& context_;
   ShardState& state_;
   PeerGroup& peers_;
+  PartDonor donor_;
   std::map<PartId, std::shared_ptr<Transfer>> transfers_;
   size_t next_peer_index_ = 0;
   TaskScope tasks_;

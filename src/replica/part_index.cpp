@@ -1,14 +1,11 @@
 #include "replica/part_index.h"
 
 namespace waybill {
-namespace {
 
-int64_t GetDayKey(const ManifestEntry& entry) {
+int64_t PartIndex::GetDayKey(const ManifestEntry& entry) {
   const int64_t day = GetDay(entry.part.time_range.first);
-  return day == GetDay(entry.part.time_range.last) ? day : PartIndex::kMixedDays;
+  return day == GetDay(entry.part.time_range.last) ? day : kMixedDays;
 }
-
-}  // namespace
 
 LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
   const auto [iterator, is_new] = parts_.try_emplace(entry.part.id, LivePart{entry, now});

@@ -43,6 +43,8 @@ class PartIndex {
     TimePoint last_insert_time;  // When last_insert_version last rose.
   };
 
+  static int64_t GetDayKey(const ManifestEntry& entry);
+
   LivePart& InsertPart(const ManifestEntry& entry, TimePoint now);
   // The part must exist.
   void ErasePart(PartId id);

@@ -87,15 +87,16 @@ class PeerGroup {
   void FillState(const Peer& recipient, proto::PeerState* state);
   uint64_t ComputeMembershipDigest() const;
 
+  // A null rpc is the node's main client.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> Call(Method<Request, Response> method, Peer& peer, Request request,
-                                Duration timeout) {
+                                Duration timeout, RpcClient* rpc = nullptr) {
     const Recipient recipient = GetRecipient(peer);
     if (recipient.address.empty()) {
       co_return MakeError(StatusCode::kUnavailable, "node {} has not registered", peer.node_id);
     }
     FillState(peer, request.mutable_state());
-    auto response = co_await context_.rpc.Call(method, recipient, request, timeout);
+    auto response = co_await (rpc ? *rpc : context_.rpc).Call(method, recipient, request, timeout);
     if (response.ok()) CO_RETURN_IF_ERROR(AcceptState(response->state()).status());
     if (IsMisrouted(response.status())) session_.RequestTopology();
     co_return response;

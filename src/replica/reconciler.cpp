@@ -18,9 +18,19 @@ constexpr size_t kMaxBusyParts = 256;
 constexpr Duration kMaxFetchDelay = 1s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLongRetryDelay = 500ms;
-// A plan costs time in proportion to the missing parts, so a long list is planned less often.
-constexpr Duration kPlanDelayPerMissingPart = 2us;
-constexpr size_t kMaxUndelayedMissingParts = 500;
+// A bulk transfer weighs its size, within these limits: from 4 to 16 run at a time.
+constexpr uint64_t kMinBulkWeight = 512 * kKiB;
+constexpr uint64_t kMaxBulkWeight = 2 * kMiB;
+constexpr uint64_t kMaxTotalBulkWeight = 8 * kMiB;
+// A plan with bulk parts costs time in proportion to the manifest, so it is followed for a while.
+constexpr Duration kMinBulkPlanDuration = 20ms;
+constexpr Duration kBulkPlanDurationPerPart = 40us;
+
+bool IsSeeding(const ShardState& state, const NodeContext& context) {
+  const proto::Shard* shard = context.topology->FindShard(state.GetShardId());
+  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, context.node_id);
+  return assignment != nullptr && assignment->state() == proto::REPLICA_STATE_SEEDING;
+}
 
 }  // namespace
 
@@ -38,56 +48,83 @@ void Reconciler::Start() {
 }
 
 Task<> Reconciler::RunReconciliation() {
-  while (!state_.IsRetired()) {
-    const ReconciliationPlan plan =
-        PlanReconciliation(state_, *context_.topology, state_.GetCatchUpVersion());
-    for (const PartId id : plan.parts_to_delete) state_.DeleteUnlistedPart(id);
-    for (const auto& [id, reason] : plan.parts_to_quarantine) {
-      state_.QuarantinePart(id, reason,
-                            fmt::format("not in manifest version {:#x}, and can no longer commit",
-                                        state_.GetVersion()));
+  while (true) {
+    FetchPlan plan = Reconcile();
+    if (!plan.bulk_parts.empty()) {
+      co_await FollowBulkPlan(std::move(plan));
+      continue;
     }
-    if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
-    if (state_.IsCaughtUp() && std::ranges::any_of(plan.parts_to_fetch, [&](const LivePart* part) {
-          return context_.GetTime() - part->listed_time > kMaxFetchDelay && !part->is_unavailable;
-        })) {
-      peers_.MarkDegraded("the fetch of a live part is overdue");
-    }
-    StartFetches(plan.parts_to_fetch);
-    if (plan.parts_to_fetch.size() > kMaxUndelayedMissingParts) {
-      co_await SleepFor(context_.runtime.clock,
-                        kPlanDelayPerMissingPart * plan.parts_to_fetch.size());
-    } else {
-      co_await state_.GetChangeSignal().Wait();
-    }
+    for (const PartId id : plan.live_parts) StartLiveFetch(id);
+    co_await state_.GetChangeSignal().Wait();
   }
 }
 
-void Reconciler::StartFetches(const std::vector<const LivePart*>& missing_parts) {
-  // Parts that have been refused before go last, so that they cannot starve the others.
-  std::vector<PartInfo> candidates;
-  for (const bool is_unavailable : {false, true}) {
-    for (const LivePart* part : missing_parts) {
-      if (part->is_unavailable == is_unavailable && !busy_parts_.contains(part->entry.part.id)) {
-        candidates.push_back(part->entry.part);
-      }
-    }
+FetchPlan Reconciler::Reconcile() {
+  const ReconciliationPlan plan =
+      PlanReconciliation(state_, *context_.topology, context_.incarnation);
+  for (const PartId id : plan.parts_to_delete) state_.DeleteUnlistedPart(id);
+  for (const auto& [id, reason] : plan.parts_to_quarantine) {
+    state_.QuarantinePart(id, reason,
+                          fmt::format("not in manifest version {:#x}, and can no longer commit",
+                                      state_.GetVersion()));
   }
-  for (const PartInfo& info : candidates) {
-    if (busy_parts_.size() >= kMaxBusyParts) return;
-    const bool is_small = info.byte_count <= kMaxSmallPartBytes;
-    size_t& transfer_count = is_small ? small_transfer_count_ : large_transfer_count_;
-    if (transfer_count < (is_small ? kMaxSmallTransfers : kMaxLargeTransfers)) {
-      tasks_.Spawn(FetchPart(info, transfer_count));
+  if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
+  if (state_.IsCaughtUp() && std::ranges::any_of(plan.parts_to_fetch, [&](const LivePart* part) {
+        return context_.GetTime() - part->listed_time > kMaxFetchDelay && !part->is_unavailable;
+      })) {
+    peers_.MarkDegraded("the fetch of a live part is overdue");
+  }
+  return PlanFetches(plan.parts_to_fetch, state_, context_, IsSeeding(state_, context_));
+}
+
+Task<> Reconciler::FollowBulkPlan(FetchPlan plan) {
+  const PartIndex& index = state_.GetIndex();
+  const TimePoint end_time = context_.GetTime() + kMinBulkPlanDuration +
+                             kBulkPlanDurationPerPart * std::ssize(index.GetParts());
+  for (auto next = plan.bulk_parts.begin(); context_.GetTime() < end_time;) {
+    for (const PartId id : plan.live_parts) StartLiveFetch(id);
+    for (const auto& [version, part] : index.GetInsertParts()) {
+      if (!part->stored) StartLiveFetch(part->entry.part.id);
     }
+    while (next != plan.bulk_parts.end() && StartBulkFetch(*next)) ++next;
+    co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, end_time);
   }
 }
 
-Task<> Reconciler::FetchPart(PartInfo info, size_t& transfer_count) {
+const LivePart* Reconciler::FindFetchablePart(PartId id) const {
+  const LivePart* part = state_.GetIndex().FindPart(id);
+  return part == nullptr || part->stored || busy_parts_.contains(id) ? nullptr : part;
+}
+
+void Reconciler::StartLiveFetch(PartId id) {
+  const LivePart* part = FindFetchablePart(id);
+  if (part == nullptr || busy_parts_.size() >= kMaxBusyParts) return;
+  const bool is_small = part->entry.part.byte_count <= kMaxSmallPartBytes;
+  uint64_t& transfer_count = is_small ? small_transfer_count_ : large_transfer_count_;
+  if (transfer_count < (is_small ? kMaxSmallTransfers : kMaxLargeTransfers)) {
+    tasks_.Spawn(FetchPart(part->entry, TransferClass::kLive, transfer_count, 1));
+  }
+}
+
+bool Reconciler::StartBulkFetch(PartId id) {
+  const LivePart* part = FindFetchablePart(id);
+  if (part == nullptr) return true;
+  const uint64_t weight = std::clamp(part->entry.part.byte_count, kMinBulkWeight, kMaxBulkWeight);
+  if (bulk_transfer_weight_ + weight > kMaxTotalBulkWeight ||
+      busy_parts_.size() >= kMaxBusyParts / 2) {
+    return false;
+  }
+  tasks_.Spawn(FetchPart(part->entry, TransferClass::kBulk, bulk_transfer_weight_, weight));
+  return true;
+}
+
+Task<> Reconciler::FetchPart(ManifestEntry entry, TransferClass transfer_class, uint64_t& load,
+                             uint64_t weight) {
+  const PartInfo& info = entry.part;
   busy_parts_.insert(info.id);
-  ++transfer_count;
-  const Status status = co_await fetcher_.FetchPart(info);
-  --transfer_count;
+  load += weight;
+  const Status status = co_await fetcher_.FetchPart(entry, transfer_class);
+  load -= weight;
   if (!status.ok()) {
     spdlog::debug("shard {}: {}", state_.GetShardId(), status);
     const bool is_unavailable = status.code() == StatusCode::kNotFound;

@@ -2,13 +2,14 @@
 
 #include <set>
 
+#include "replica/fetch_plan.h"
 #include "replica/part_fetcher.h"
 #include "replica/scrubber.h"
 
 namespace waybill {
 
 // Carries out PlanReconciliation whenever the shard's state changes. Catch-up and repair are this
-// one loop; it keeps no queue, so nothing can get stuck in one.
+// one loop, and so is seeding. Each plan replaces the last, so nothing can get stuck in a queue.
 class Reconciler {
  public:
   Reconciler(NodeContext& context, ShardState& state, PeerGroup& peers, PartFetcher& fetcher);
@@ -21,8 +22,17 @@ class Reconciler {
 
  private:
   Task<> RunReconciliation();
-  void StartFetches(const std::vector<const LivePart*>& missing_parts);
-  Task<> FetchPart(PartInfo info, size_t& transfer_count);
+  FetchPlan Reconcile();
+  // Fetches the plan's parts until the next plan is due.
+  Task<> FollowBulkPlan(FetchPlan plan);
+  // Returns null unless the part is live and missing, and not busy.
+  const LivePart* FindFetchablePart(PartId id) const;
+  void StartLiveFetch(PartId id);
+  // Returns false if the part must wait for another transfer to end.
+  bool StartBulkFetch(PartId id);
+  // Adds weight to load for the duration of the transfer.
+  Task<> FetchPart(ManifestEntry entry, TransferClass transfer_class, uint64_t& load,
+                   uint64_t weight);
 
   NodeContext& context_;
   ShardState& state_;
@@ -33,8 +43,9 @@ class Reconciler {
   // Parts that are in transit, or are waiting before another attempt.
   std::set<PartId> busy_parts_;
   // Counted apart, so that a small part that a write waits for never queues behind large ones.
-  size_t small_transfer_count_ = 0;
-  size_t large_transfer_count_ = 0;
+  uint64_t small_transfer_count_ = 0;
+  uint64_t large_transfer_count_ = 0;
+  uint64_t bulk_transfer_weight_ = 0;
 
   TaskScope tasks_;
 };

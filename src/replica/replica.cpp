@@ -162,14 +162,9 @@ Task<Status> Replica::FillResponse(proto::AdoptMergeRequest request,
 Task<Status> Replica::FillResponse(proto::FetchPartRequest request,
                                    proto::FetchPartResponse& response) {
   const PartId id = FromProto(request.id());
-  StatusOr<std::string> chunk = absl::DataLossError("a peer received a corrupt copy");
-  if (!request.is_corruption_report()) chunk = co_await fetcher_.ReadChunk(id, request.offset());
-  if (chunk.ok()) {
-    response.set_chunk(*std::move(chunk));
-    co_return OkStatus();
-  }
-  reconciler_.ReportReadError(id, chunk.status());
-  co_return absl::IsDataLoss(chunk.status()) ? OkStatus() : chunk.status();
+  const Status status = co_await fetcher_.GetDonor().FillResponse(std::move(request), response);
+  reconciler_.ReportReadError(id, status);
+  co_return absl::IsDataLoss(status) ? OkStatus() : status;
 }
 
 // A refusal is a response, not an error, because its state tells the caller what it has missed.

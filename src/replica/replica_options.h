@@ -51,6 +51,8 @@ struct ReplicaOptions {
   MergePolicy merge;
   ScrubOptions scrub;
   size_t fetch_chunk_bytes = 1 * kMiB;
+  // A replica that lacks no more than this, as after a short outage, fetches it without pacing.
+  uint64_t max_live_backlog_bytes = 64 * kMiB;
 };
 
 }  // namespace waybill

@@ -160,6 +160,7 @@ void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* updat
 }
 
 void ShardState::StartJournal() {
+  start_version_ = GetVersion();
   journal_.emplace(context_.runtime, context_.data_directory, GetIdentity(),
                    context_.topology->GetFormats());
   RewriteJournal();
@@ -271,6 +272,7 @@ StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
 
 void ShardState::AddPendingMerge(std::span<const ManifestEntry> inputs,
                                  std::span<const PartInfo> outputs) {
+  if (outputs.empty()) return;
   std::vector<PartId> input_ids;
   for (const ManifestEntry& input : inputs) input_ids.push_back(input.part.id);
   std::ranges::sort(input_ids);
@@ -436,14 +438,24 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));
   const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
   uint64_t missing_part_count = 0;
+  uint64_t missing_byte_count = 0;
   for (const PartId id : incomplete_parts_) {
     const LivePart& part = *index_.FindPart(id);
-    if (!is_caught_up_ || part.is_unavailable || part.listed_time < cutoff) ++missing_part_count;
+    if (!is_caught_up_ || part.is_unavailable || part.listed_time < cutoff) {
+      ++missing_part_count;
+      missing_byte_count += part.entry.part.byte_count;
+    }
     if (part.is_unavailable && report->unavailable_parts_size() < kMaxReportedUnavailableParts) {
       ToProto(id, report->add_unavailable_parts());
     }
   }
+  for (const auto& [id, received_size] : context_.transfers->GetPartialFiles()) {
+    if (incomplete_parts_.contains(id))
+      missing_byte_count -= std::min(missing_byte_count, received_size);
+  }
   report->set_missing_part_count(missing_part_count);
+  report->set_missing_byte_count(missing_byte_count);
+  report->set_copied_byte_count(copied_byte_count_);
 }
 
 }  // namespace waybill

@@ -116,6 +116,11 @@ class ShardState {
   // A live part becomes missing.
   void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
   bool HasFoundCorruption() const { return has_found_corruption_; }
+  // Whether entry may hold rows that were inserted before StartJournal.
+  bool PredatesStart(const ManifestEntry& entry) const {
+    return entry.insert_versions.first <= start_version_;
+  }
+  void AddCopiedBytes(uint64_t byte_count) { copied_byte_count_ += byte_count; }
 
   // The replica's standing.
 
@@ -174,6 +179,8 @@ class ShardState {
   std::set<PartId> incomplete_parts_;
   std::map<PartId, UnlistedPart> unlisted_parts_;
 
+  LogIndex start_version_ = 0;
+  uint64_t copied_byte_count_ = 0;
   bool has_found_corruption_ = false;
   bool is_seeded_ = false;
   bool is_caught_up_ = false;

@@ -73,6 +73,7 @@ class FileSystem {
   // Changes no file. Fails with kFailedPrecondition while another process holds the lock.
   virtual StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) = 0;
   virtual StatusOr<uint64_t> GetAvailableBytes(const std::string& path) = 0;
+  virtual StatusOr<uint64_t> GetCapacityBytes(const std::string& path) = 0;
 };
 
 }  // namespace waybill

@@ -173,6 +173,12 @@ struct PosixDirectoryLock final : DirectoryLock {
   FileDescriptor directory;
 };
 
+StatusOr<struct statvfs> ReadFileSystemAttributes(const std::string& path) {
+  struct statvfs attributes{};
+  if (statvfs(path.c_str(), &attributes) != 0) return MakeSystemError("stat", path);
+  return attributes;
+}
+
 int GetOpenFlags(OpenMode mode) {
   switch (mode) {
     case OpenMode::kRead:
@@ -262,9 +268,13 @@ StatusOr<std::unique_ptr<DirectoryLock>> PosixFileSystem::LockDirectory(const st
 }
 
 StatusOr<uint64_t> PosixFileSystem::GetAvailableBytes(const std::string& path) {
-  struct statvfs attributes{};
-  if (statvfs(path.c_str(), &attributes) != 0) return MakeSystemError("stat", path);
+  ASSIGN_OR_RETURN(const auto attributes, ReadFileSystemAttributes(path));
   return uint64_t{attributes.f_bavail} * attributes.f_frsize;
+}
+
+StatusOr<uint64_t> PosixFileSystem::GetCapacityBytes(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto attributes, ReadFileSystemAttributes(path));
+  return uint64_t{attributes.f_blocks} * attributes.f_frsize;
 }
 
 }  // namespace waybill

@@ -16,6 +16,7 @@ class PosixFileSystem final : public FileSystem {
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override;
+  StatusOr<uint64_t> GetCapacityBytes(const std::string& path) override;
 };
 
 }  // namespace waybill

@@ -16,7 +16,8 @@ enum class Lane : uint8_t {
   kRead,        // Lookups and duplicate checks that miss the caches.
   kMetadata,    // Journals, deletions and directory operations.
   kScan,        // Counts and exports, at a low CPU priority.
-  kBackground,  // Merges, transfers and verification, at a low CPU priority.
+  kBackground,  // Merges, live transfers and verification, at a low CPU priority.
+  kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
 };
 
 class WorkerPool {

@@ -58,12 +58,16 @@ StatusOr<DiskSpaceMonitor::Reservation> DiskSpaceMonitor::ReserveBytes(uint64_t 
 
 Task<> DiskSpaceMonitor::RunPolling() {
   while (true) {
-    const StatusOr<uint64_t> available_bytes =
+    const auto [available_bytes, capacity_bytes] =
         co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
                              [&file_system = runtime_.file_system, directory = directory_] {
-                               return file_system.GetAvailableBytes(directory);
+                               return std::pair{file_system.GetAvailableBytes(directory),
+                                                file_system.GetCapacityBytes(directory)};
                              });
-    if (available_bytes.ok()) SetAvailableBytes(*available_bytes);
+    if (available_bytes.ok()) {
+      SetAvailableBytes(*available_bytes);
+      capacity_bytes_ = capacity_bytes.value_or(capacity_bytes_);
+    }
     co_await SleepFor(runtime_.clock,
                       available_bytes_ < kLowSpaceBytes ? kLowSpacePollInterval : kPollInterval);
   }

@@ -25,6 +25,10 @@ class DiskSpaceMonitor {
 
   void StartPolling();
 
+  // Both are 0 until they are measured.
+  uint64_t GetAvailableBytes() const { return capacity_bytes_ == 0 ? 0 : available_bytes_; }
+  uint64_t GetCapacityBytes() const { return capacity_bytes_; }
+
   bool IsFull() const { return is_full_; }
   // Fails with kResourceExhausted while the disk is full.
   Status CheckNotFull() const;
@@ -40,6 +44,7 @@ class DiskSpaceMonitor {
   const std::string directory_;
   const uint64_t& stored_bytes_;
   uint64_t available_bytes_ = std::numeric_limits<uint64_t>::max();
+  uint64_t capacity_bytes_ = 0;
   bool is_full_ = false;
   const std::shared_ptr<uint64_t> reserved_bytes_ = std::make_shared<uint64_t>(0);
   TaskScope tasks_;

@@ -17,6 +17,8 @@ inline constexpr std::string_view kSegmentsDirectoryName = "segments";
 inline constexpr std::string_view kManifestsDirectoryName = "manifests";
 inline constexpr std::string_view kQuarantineDirectoryName = "quarantine";
 inline constexpr std::string_view kTemporarySuffix = ".tmp";
+// Follows the part file name of a resumable download.
+inline constexpr std::string_view kPartialSuffix = ".partial";
 
 std::string JoinPath(std::string_view directory, std::string_view name);
 std::optional<std::string_view> RemoveSuffix(std::string_view name, std::string_view suffix);

@@ -45,6 +45,7 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
       cluster_id_(cluster_id),
       options_(options),
       on_sync_failure_(std::move(on_sync_failure)),
+      recovered_partial_files_(std::move(recovered.partial_files)),
       disk_space_(runtime, data_directory, file_bytes_) {
   const JobRunner jobs(runtime.workers, std::bind_front(&PartStore::HandleSyncFailure, this));
   segments_ =
@@ -301,6 +302,7 @@ Task<> PartStore::WriteToSegment(std::shared_ptr<PartState> state,
                                  std::shared_ptr<MemoryCopy> copy) {
   const auto record = co_await segments_->AppendPart(copy->part);
   if (record.ok()) copy->segment_record = *record;
+  if (sync_observer_) sync_observer_(runtime_.clock.GetTime() - copy->add_time);
   CompleteWrite(*state, record.status());
 }
 

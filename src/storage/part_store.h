@@ -73,6 +73,12 @@ class PartStore {
   // damage that Open found. Call it once a coordinator has answered. AddPart, PublishParts,
   // DeletePart and QuarantinePart also start it; until then the store changes no file.
   void StartMaintenance();
+  bool IsMaintenanceStarted() const { return is_maintenance_started_; }
+  // observer, unless it is null, receives the time that each append to a segment took to be
+  // durable.
+  void SetSyncObserver(std::function<void(Duration)> observer) {
+    sync_observer_ = std::move(observer);
+  }
 
   // In id order.
   std::vector<PartId> ListParts() const;
@@ -90,6 +96,10 @@ class PartStore {
   Task<Status> WaitUntilDurable(std::shared_ptr<const StoredPart> part);
 
   StagingArea GetStagingArea() const;
+  // The sizes of the partial files that Open found. The caller resumes or discards them.
+  absl::btree_map<PartId, uint64_t> TakeRecoveredPartialFiles() {
+    return std::exchange(recovered_partial_files_, {});
+  }
   // Moves staged files, which the caller has synced, into the store durably. A file whose id is
   // already stored is discarded, and the stored part is awaited as by FindPart and
   // WaitUntilDurable. The staged files are also discarded on failure.
@@ -175,6 +185,8 @@ class PartStore {
   const ClusterId cluster_id_;
   const PartStoreOptions options_;
   const std::function<void(Status)> on_sync_failure_;
+  std::function<void(Duration)> sync_observer_;
+  absl::btree_map<PartId, uint64_t> recovered_partial_files_;
   Status sync_failure_;
   bool is_maintenance_started_ = false;
   size_t memory_bytes_ = 0;

@@ -22,9 +22,25 @@ StatusOr<std::unique_ptr<File>> StagingArea::CreateFile(PartId id) const {
   return file_system_->OpenFile(GetPath(id), OpenMode::kTruncate);
 }
 
-void StagingArea::DiscardFile(PartId id) const {
-  if (const Status status = RemoveFileIfPresent(*file_system_, GetPath(id)); !status.ok()) {
-    spdlog::warn("the staged file of part {} remains until the next start: {}", id, status);
+void StagingArea::DiscardFile(PartId id) const { RemoveFile(GetPath(id)); }
+
+std::string StagingArea::GetPartialPath(PartId id) const {
+  return GetPath(id).append(kPartialSuffix);
+}
+
+StatusOr<std::unique_ptr<File>> StagingArea::OpenPartialFile(PartId id, OpenMode mode) const {
+  return file_system_->OpenFile(GetPartialPath(id), mode);
+}
+
+Status StagingArea::CompletePartialFile(PartId id) const {
+  return file_system_->RenameFile(GetPartialPath(id), GetPath(id));
+}
+
+void StagingArea::DiscardPartialFile(PartId id) const { RemoveFile(GetPartialPath(id)); }
+
+void StagingArea::RemoveFile(const std::string& path) const {
+  if (const Status status = RemoveFileIfPresent(*file_system_, path); !status.ok()) {
+    spdlog::warn("a staged file remains until the next start: {}", status);
   }
 }
 

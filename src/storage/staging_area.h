@@ -20,7 +20,16 @@ class StagingArea {
   // A reader for a complete staged file, to verify it before it is published.
   std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
 
+  // The file of a resumable download, which a restart keeps.
+  StatusOr<std::unique_ptr<File>> OpenPartialFile(PartId id, OpenMode mode) const;
+  // Makes it the part's staged file.
+  Status CompletePartialFile(PartId id) const;
+  void DiscardPartialFile(PartId id) const;
+
  private:
+  std::string GetPartialPath(PartId id) const;
+  void RemoveFile(const std::string& path) const;
+
   FileSystem* file_system_;
   std::shared_ptr<PartCache> cache_;
   std::string directory_;

@@ -226,11 +226,16 @@ class StoreScanner {
   absl::btree_map<PartId, PartInfo> record_parts_;
 };
 
-Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory) {
+Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory,
+                         RecoveredStore& store) {
   ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(directory));
   for (const DirectoryEntry& entry : entries) {
     if (entry.is_directory) continue;
-    RETURN_IF_ERROR(file_system.RemoveFile(JoinPath(directory, entry.name)));
+    if (const auto id = ParsePartFileName(RemoveSuffix(entry.name, kPartialSuffix).value_or(""))) {
+      store.partial_files.emplace(*id, entry.size);
+    } else {
+      RETURN_IF_ERROR(file_system.RemoveFile(JoinPath(directory, entry.name)));
+    }
   }
   return OkStatus();
 }
@@ -256,7 +261,8 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
   RETURN_IF_ERROR(scanner.FinishSegmentReplacements());
   RETURN_IF_ERROR(scanner.ScanSegments());
   ASSIGN_OR_RETURN(store.quarantine_entries, quarantine.ListEntries());
-  RETURN_IF_ERROR(RemoveStagedFiles(file_system, JoinPath(data_directory, kStagingDirectoryName)));
+  RETURN_IF_ERROR(
+      RemoveStagedFiles(file_system, JoinPath(data_directory, kStagingDirectoryName), store));
   return store;
 }
 

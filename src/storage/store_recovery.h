@@ -33,11 +33,14 @@ struct RecoveredStore {
   std::vector<RecoveredSegment> segments;
   std::vector<QuarantineRequest> rejected_files;
   std::vector<QuarantineEntry> quarantine_entries;
+  // The sizes of the files of interrupted downloads.
+  absl::btree_map<PartId, uint64_t> partial_files;
 };
 
-// Creates missing directories, syncs what it finds and removes staged files, and replaces a segment
-// that has a persistent I/O error with its readable blocks, quarantining the original. It changes
-// nothing else. Opens a part file only if a segment has a record of the same id. Blocks.
+// Creates missing directories, syncs what it finds and removes staged files other than partial
+// ones, and replaces a segment that has a persistent I/O error with its readable blocks,
+// quarantining the original. It changes nothing else. Opens a part file only if a segment has a
+// record of the same id. Blocks.
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
                                       ClusterId cluster_id, FormatVersions formats,
                                       int64_t wall_time_us);

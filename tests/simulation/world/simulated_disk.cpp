@@ -255,6 +255,11 @@ StatusOr<uint64_t> SimulatedDisk::GetAvailableBytes(const std::string& path) {
   return options_.capacity_bytes - std::min(options_.capacity_bytes, GetUsedBytes());
 }
 
+StatusOr<uint64_t> SimulatedDisk::GetCapacityBytes(const std::string& path) {
+  RETURN_IF_ERROR(BeginAccess(path));
+  return options_.capacity_bytes;
+}
+
 uint64_t SimulatedDisk::GetUsedBytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [path, inode] : files_) used_bytes += inode->cached.size();

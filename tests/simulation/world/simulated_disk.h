@@ -52,6 +52,7 @@ class SimulatedDisk final : public FileSystem {
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override;
+  StatusOr<uint64_t> GetCapacityBytes(const std::string& path) override;
 
   DiskOptions& GetOptions() { return options_; }
   uint64_t GetMutationCount() const { return mutation_count_; }

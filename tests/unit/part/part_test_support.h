@@ -97,6 +97,9 @@ class PartFiles final : public FileSystem {
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override {
     return disk_.GetAvailableBytes(path);
   }
+  StatusOr<uint64_t> GetCapacityBytes(const std::string& path) override {
+    return disk_.GetCapacityBytes(path);
+  }
 
  private:
   PartId GenerateId() { return {1, ++part_count_}; }

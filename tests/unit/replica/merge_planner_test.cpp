@@ -77,9 +77,10 @@ TEST_F(MergePlannerTest, KeepsDaysSlicesAndTiersApart) {
   const size_t count = policy_.fan_in - 1;
   AddParts(count, {});
   AddParts(count, {.day = 1});
-  AddParts(count, {.hash_range = {0, 1000}});
+  AddParts(count, {.byte_count = policy_.target_part_bytes / 2, .hash_range = {0, 1000}});
   AddParts(count, {.row_count = 100 * policy_.fan_in});
   EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), IsEmpty());
 
   AddParts(1, {.day = 1});
   const auto inputs = PlanMerge(MergeClass::kSmall);

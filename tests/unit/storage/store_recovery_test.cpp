@@ -37,6 +37,9 @@ class NoOpenFileSystem final : public FileSystem {
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override {
     return target_.GetAvailableBytes(path);
   }
+  StatusOr<uint64_t> GetCapacityBytes(const std::string& path) override {
+    return target_.GetCapacityBytes(path);
+  }
 
  private:
   FileSystem& target_;

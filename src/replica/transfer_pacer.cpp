@@ -1,0 +1,106 @@
+#include "replica/transfer_pacer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <absl/cleanup/cleanup.h>
+#include <algorithm>
+
+#include "manifest/settings.h"
+
+namespace waybill {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr size_t kSteadySampleCount = 2048;
+constexpr size_t kSamplesPerSlowSample = 100;
+
+constexpr Duration kAdjustmentInterval = 250ms;
+constexpr Duration kIdleDelay = 1s;
+constexpr Seconds kBurstDuration = 10ms;
+constexpr double kInitialRate = 100 * kMiB;
+constexpr double kMaxRateIncrement = 25 * kMiB;
+constexpr double kMinIncrementsToCeiling = 16;
+constexpr double kRateDecreaseFactor = 0.7;
+
+}  // namespace
+
+void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
+  ++sample_count_;
+  if (latency > limit_) ++slow_sample_count_;
+  if (!is_steady) return;
+  if (steady_samples_.size() < kSteadySampleCount) steady_samples_.emplace_back();
+  steady_samples_[steady_sample_count_++ % kSteadySampleCount] = latency;
+}
+
+bool LatencyMonitor::FinishInterval() {
+  // Without steady samples the limit is low, so the rate falls to the floor, which provides them.
+  limit_ = margin_;
+  if (std::vector<Duration> samples = steady_samples_; !samples.empty()) {
+    const auto percentile = samples.end() - 1 - int64_t(samples.size() / kSamplesPerSlowSample);
+    std::ranges::nth_element(samples, percentile);
+    limit_ += std::chrono::duration_cast<Duration>(*percentile * factor_);
+  }
+  return std::exchange(slow_sample_count_, 0) * kSamplesPerSlowSample >
+         std::exchange(sample_count_, 0);
+}
+
+TransferPacer::TransferPacer(Clock& clock, const SharedTopology& topology)
+    : clock_(clock), topology_(topology), lookups_(1.25, 1ms), syncs_(1.5, 2ms) {}
+
+Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) {
+  const auto waiter = waiters_.emplace(waiters_.end());
+  const absl::Cleanup remove_waiter = [this, waiter] {
+    waiters_.erase(waiter);
+    if (!waiters_.empty()) waiters_.front().NotifyAll();
+  };
+  while (true) {
+    const TimePoint now = clock_.GetTime();
+    UpdateBalance(now);
+    const bool is_first = waiter == waiters_.begin();
+    if (is_first && balance_ >= 0) break;
+    if (now >= deadline) co_return false;
+    has_delayed_chunk_ = true;
+    TimePoint wake_time = deadline;
+    if (is_first) {
+      wake_time = std::min({deadline, adjustment_time_ + kAdjustmentInterval,
+                            now + std::chrono::ceil<Duration>(Seconds(-balance_ / rate_))});
+    }
+    co_await waiter->WaitUntil(clock_, wake_time);
+  }
+  balance_ -= double(byte_count);
+  co_return true;
+}
+
+bool TransferPacer::IsIdle(TimePoint now) const { return update_time_ < now - kIdleDelay; }
+
+void TransferPacer::UpdateBalance(TimePoint now) {
+  if (rate_ > 0) {
+    balance_ = std::min(balance_ + rate_ * Seconds(now - update_time_).count(),
+                        rate_ * kBurstDuration.count());
+  }
+  if (adjustment_time_ <= now - kAdjustmentInterval) AdjustRate(now);
+  update_time_ = now;
+}
+
+void TransferPacer::AdjustRate(TimePoint now) {
+  const Settings settings = FromProto(topology_->GetMessage().settings());
+  const auto max_rate = double(settings.max_transfer_bytes_per_second);
+  min_rate_ = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
+  const bool are_lookups_slow = lookups_.FinishInterval();
+  const bool are_syncs_slow = syncs_.FinishInterval();
+  if (IsIdle(now)) {
+    rate_ = kInitialRate;
+  } else if (are_lookups_slow || are_syncs_slow) {
+    rate_ *= kRateDecreaseFactor;
+  } else if (has_delayed_chunk_) {
+    rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+  }
+  rate_ = std::clamp(rate_, min_rate_, max_rate);
+  has_delayed_chunk_ = false;
+  adjustment_time_ = now;
+  spdlog::debug("bulk transfer rate: {:.0f} bytes/s; slow lookups: {}, slow syncs: {}", rate_,
+                are_lookups_slow, are_syncs_slow);
+}
+
+}  // namespace waybill

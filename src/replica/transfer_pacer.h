@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "manifest/topology.h"
+#include "runtime/signal.h"
+
+namespace waybill {
+
+// Compares the latency of one kind of request with its steady value.
+class LatencyMonitor {
+ public:
+  // A request is slow if it takes more than factor times the steady p99, plus margin.
+  LatencyMonitor(double factor, Duration margin) : factor_(factor), margin_(margin) {}
+
+  // is_steady: no transfer, or only one at the lowest rate, can have delayed the request.
+  void AddSample(Duration latency, bool is_steady);
+  // Returns whether more than 1% of the samples since the last call were slow.
+  bool FinishInterval();
+
+ private:
+  const double factor_;
+  const Duration margin_;
+  std::vector<Duration> steady_samples_;  // A ring buffer.
+  size_t steady_sample_count_ = 0;
+  Duration limit_ = Duration::max();
+  size_t sample_count_ = 0;
+  size_t slow_sample_count_ = 0;
+};
+
+// Limits the rate at which a node sends bulk chunks, for all of its replicas together. The rate
+// rises additively while the node's lookups and syncs are as fast as without a transfer, and
+// otherwise falls multiplicatively, within the cluster's settings. See journal/seeding.md.
+class TransferPacer {
+ public:
+  TransferPacer(Clock& clock, const SharedTopology& topology);
+
+  void RecordLookup(Duration latency) { lookups_.AddSample(latency, IsSteady()); }
+  void RecordSync(Duration latency) { syncs_.AddSample(latency, IsSteady()); }
+
+  // Waits, in arrival order, until byte_count bytes may be sent. Returns false at deadline.
+  Task<bool> AcquireBytes(uint64_t byte_count, TimePoint deadline);
+
+ private:
+  bool IsIdle(TimePoint now) const;
+  bool IsSteady() const { return rate_ <= min_rate_ || IsIdle(clock_.GetTime()); }
+  void UpdateBalance(TimePoint now);
+  void AdjustRate(TimePoint now);
+
+  Clock& clock_;
+  const SharedTopology& topology_;
+  LatencyMonitor lookups_;
+  LatencyMonitor syncs_;
+
+  // In bytes per second.
+  double rate_ = 0;
+  double min_rate_ = 0;
+  // In bytes. A chunk is sent when it is not negative, so a chunk may exceed the burst size.
+  double balance_ = 0;
+  bool has_delayed_chunk_ = false;  // Since adjustment_time_.
+  TimePoint update_time_ = TimePoint::min();
+  TimePoint adjustment_time_ = TimePoint::min();
+  std::list<Signal> waiters_;
+};
+
+}  // namespace waybill
