@@ -43,7 +43,8 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
     PrintJson({{"epoch", result.epoch},
                {"part_count", result.part_count},
                {"row_count", result.row_count},
-               {"absent_nodes", result.absent_node_names}});
+               {"absent_nodes", result.absent_node_names},
+               {"overreplicated_shards", result.overreplicated_shard_ids}});
     return OkStatus();
   }
   PrintText(fmt::format("Recovered {} events in {} parts, in epoch {}.\n", result.row_count,
@@ -52,6 +53,12 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
     PrintText(EscapeText(fmt::format("These nodes will catch up when they return: {}",
                                      fmt::join(result.absent_node_names, ", "))) +
               '\n');
+  }
+  if (!result.overreplicated_shard_ids.empty()) {
+    PrintText(fmt::format(
+        "These shards have an extra replica; repeat the interrupted operation, or run `waybill "
+        "replica remove`: {}\n",
+        fmt::join(result.overreplicated_shard_ids, ", ")));
   }
   return OkStatus();
 }

@@ -1,5 +1,6 @@
 // The endpoints for verification and the quarantine. The gateway keeps no state for them: a job
 // lives on the nodes, and a request that repeats its id returns its progress.
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "event/json_text.h"
@@ -69,7 +70,15 @@ EndpointResult VerifyReplicas(EndpointCall& call) {
   CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));
   CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
   CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
-  if (shard_id) CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
+  // A job continues on the successors of a shard that is replaced meanwhile.
+  const auto is_selected = [&](const proto::Shard& shard) {
+    return !shard_id || shard.id() == *shard_id ||
+           std::ranges::count(shard.predecessor_ids(), *shard_id) > 0;
+  };
+  if (shard_id &&
+      std::ranges::none_of(call.router.GetTopology()->GetMessage().shards(), is_selected)) {
+    CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
+  }
   const SharedTopology topology = call.router.GetTopology();
 
   std::vector<ReplicaVerification> replicas;
@@ -77,7 +86,7 @@ EndpointResult VerifyReplicas(EndpointCall& call) {
   proto::VerifyRequest request;
   request.set_job_id(job_id);
   for (const proto::Shard& shard : topology->GetMessage().shards()) {
-    if (shard_id && shard.id() != *shard_id) continue;
+    if (!is_selected(shard)) continue;
     request.set_shard_id(shard.id());
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       if (replica.state() == proto::REPLICA_STATE_SEEDING) continue;  // It is incomplete.

@@ -31,7 +31,7 @@ Status MakeJournalError(const Topology& topology, const proto::Process& process,
       process.name());
 }
 
-// Replica ids restart from the recovered topology's, so an earlier epoch may have used higher ones.
+// Whether the journals of the shard prove that their replica ids belong to the current epoch.
 bool HasOnlyCurrentEpoch(const Topology& topology, const proto::RegisterRequest& request,
                          ShardId shard_id) {
   bool has_cursor = false;

@@ -83,7 +83,7 @@ class Node::Implementation {
         router_(runtime, rpc_, coordinators_, topology_watcher_),
         restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
-        repair_(replicas_, std::bind_front(&Router::WriteRows, &router_)),
+        repair_(replicas_, router_),
         keeper_(runtime, options_.data_directory),
         survey_(runtime, keeper_, options_.name, options_.rpc_advertised_address,
                 {[this] { return replicas_.GetCoordinatorError(); },
@@ -182,22 +182,22 @@ class Node::Implementation {
         *context_, coordinators_,
         {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
         {[this](ShardState& shard) { StartShardTasks(shard); },
-         [](const JournalIdentity&) -> Task<> { co_return; }},
+         [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
         std::move(recovered.journals));
     co_return OkStatus();
   }
 
   void StartShardTasks(ShardState& shard) {
-    shard.Spawn(keeper_.MarkWhenIntact(shard, shard.GetCatchUpVersion()));
+    shard.Spawn(keeper_.MarkWhenIntact(shard));
     const ReplicaId replica_id = shard.GetReplicaId();
     if (!IsRestoringReplica(*topology_->FindShard(shard.GetShardId()), replica_id)) return;
-    if (!keeper_.IsIntact(replica_id)) {
+    if (!keeper_.IsIntactWithin(shard.GetHashRange())) {
       spdlog::error(
           "shard {}: this replica was emptied during a recovery; run `waybill recover --force`",
           shard.GetShardId());
       return;
     }
-    tasks_.Spawn(RestoreShardQuarantine(*context_, shard, [this](std::string rows) {
+    shard.Spawn(RestoreShardQuarantine(*context_, shard, [this](std::string rows) {
       return restore_writer_.WriteRows(std::move(rows));
     }));
   }

@@ -21,7 +21,7 @@ class NodeSurvey {
     const TimePoint start_time = clock_.GetTime();
     while (true) {
       CO_RETURN_IF_ERROR(seed_error_);
-      const Status status = survey_.CheckIntactReplicas(options_.min_replica_count);
+      const Status status = survey_.CheckIntactReplicas(options_.allows_data_loss);
       const Duration limit = status.ok() ? options_.grace_period : options_.timeout;
       if (tasks_.IsEmpty() || HasEveryNodeAnswered() || clock_.GetTime() >= start_time + limit) {
         if (status.ok()) co_return survey_;

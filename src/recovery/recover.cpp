@@ -5,6 +5,9 @@
 #include <set>
 
 #include "coordinator/coordinator_client.h"
+#include "manifest/quorum.h"
+#include "recovery/entry_selector.h"
+#include "recovery/epoch_writer.h"
 #include "recovery/node_survey.h"
 
 namespace waybill {
@@ -146,7 +149,7 @@ class Recovery {
     ReportProgress(should_fence ? "restarting the nodes" : "surveying the nodes");
     auto survey = co_await SurveyNodes(runtime_, rpc_, log.topology(),
                                        {.seed_addresses = options_.seed_addresses,
-                                        .min_replica_count = options_.allows_data_loss ? 1U : 2U,
+                                        .allows_data_loss = options_.allows_data_loss,
                                         .should_fence = should_fence,
                                         .grace_period = options_.grace_period,
                                         .timeout = options_.timeout});
@@ -169,8 +172,13 @@ class Recovery {
     EpochWriter writer(topology.GetMessage(), runtime_.random() | 1, log.header().rpc_address());
     head_ = log.head();
     CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(), writer));
+    EntrySelector selector;
     for (const proto::Shard& shard : topology.GetMessage().shards()) {
-      CO_RETURN_IF_ERROR(co_await WriteShard(topology, shard, writer));
+      CO_ASSIGN_OR_RETURN(const auto replicas, co_await SurveyReplicas(topology, shard));
+      selector.AddShard(FromProto(shard.hash_range()), replicas);
+    }
+    for (const auto& [shard_id, entries] : selector.MakeManifests(topology)) {
+      CO_RETURN_IF_ERROR(co_await WriteEntries(shard_id, entries, writer));
     }
     const Status status = co_await AppendRecord(writer.MakeLastRecord(), writer);
     if (!absl::IsFailedPrecondition(status)) co_return status;
@@ -179,14 +187,14 @@ class Recovery {
     co_return current_log.needs_recovery() ? status : OkStatus();
   }
 
-  Task<Status> WriteShard(const Topology& topology, const proto::Shard& shard,
-                          EpochWriter& writer) {
+  Task<StatusOr<std::vector<proto::SurveyReplicaResponse>>> SurveyReplicas(
+      const Topology& topology, const proto::Shard& shard) {
     std::vector<proto::SurveyReplicaResponse> replicas;
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       if (!IsRestoringReplica(shard, replica.replica_id())) continue;
       const proto::Process& node = *topology.FindProcess(replica.node_id());
       proto::SurveyReplicaRequest request;
-      request.set_replica_id(replica.replica_id());
+      *request.mutable_hash_range() = shard.hash_range();
       auto response = co_await RetryCall([&] {
         return rpc_.Call(kSurveyReplicaMethod, {node.rpc_address(), node.id()}, request,
                          kReplicaSurveyTimeout);
@@ -194,12 +202,16 @@ class Recovery {
       CO_RETURN_IF_ERROR(AddContext(response.status(), "cannot survey node " + node.name()));
       replicas.push_back(*std::move(response));
     }
-    const std::vector<proto::ManifestEntry> entries = SelectRecoveredEntries(replicas);
-    for (std::span remaining(entries); !remaining.empty();) {
-      const size_t count = std::min(remaining.size(), EpochWriter::kMaxEntriesPerRecord);
-      CO_RETURN_IF_ERROR(co_await AppendRecord(
-          writer.MakeEntryRecord(shard.id(), remaining.first(count)), writer));
-      remaining = remaining.subspan(count);
+    co_return replicas;
+  }
+
+  Task<Status> WriteEntries(ShardId shard_id, std::span<const ManifestEntry> entries,
+                            EpochWriter& writer) {
+    while (!entries.empty()) {
+      const size_t count = std::min(entries.size(), EpochWriter::kMaxEntriesPerRecord);
+      CO_RETURN_IF_ERROR(
+          co_await AppendRecord(writer.MakeEntryRecord(shard_id, entries.first(count)), writer));
+      entries = entries.subspan(count);
     }
     co_return OkStatus();
   }
@@ -245,6 +257,11 @@ class Recovery {
     for (const proto::ShardStatus& shard : status.shards()) {
       result.part_count += shard.part_count();
       result.row_count += shard.row_count();
+    }
+    for (const proto::Shard& shard : status.topology().shards()) {
+      if (size_t(shard.replicas_size()) > kReplicasPerShard) {
+        result.overreplicated_shard_ids.push_back(shard.id());
+      }
     }
     return result;
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/ids.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -32,6 +33,8 @@ struct RecoverResult {
   uint64_t row_count = 0;
   // The nodes with replicas that are not running in the new epoch.
   std::vector<std::string> absent_node_names;
+  // The shards that keep an extra replica, because their operation ended with the old epoch.
+  std::vector<ShardId> overreplicated_shard_ids;
 };
 
 // Returns once every shard has all of its acknowledged events again. Destroying the task at any

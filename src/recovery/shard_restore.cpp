@@ -32,14 +32,16 @@ class ShardRestore {
 
  private:
   Task<Status> ListEntries() {
+    if (context_.has_unassigned_parts) {
+      co_return absl::UnavailableError("an unlisted part could not be read yet");
+    }
     if (!co_await context_.store.WaitForQuarantineMoves(context_.GetTime() + kRetryDelay)) {
       co_return absl::UnavailableError("parts are still being moved to the quarantine");
     }
     CO_ASSIGN_OR_RETURN(entries_, co_await context_.store.ListQuarantineEntries());
+    // The shard id in an entry excludes nothing: the part may have been shared with another shard.
     std::erase_if(entries_, [this](const QuarantineEntry& entry) {
-      const QuarantineCause& cause = entry.record.cause;
-      return cause.reason == QuarantineReason::kForeign || restored_ids_.contains(entry.id) ||
-             (cause.shard_id != 0 && cause.shard_id != shard_.GetShardId());
+      return restored_ids_.contains(entry.id);
     });
     shard_.SetUnrestoredEntryCount(entries_.size());
     co_return OkStatus();
@@ -57,10 +59,13 @@ class ShardRestore {
       const QuarantineEntry entry = std::move(entries_.back());
       entries_.pop_back();
       const StatusOr<RestoreCounts> counts = co_await RestoreQuarantineEntry(
-          context_.runtime, entry, {.cluster_id = context_.topology->GetClusterId()},
+          context_.runtime, entry,
+          {.cluster_id = context_.topology->GetClusterId(), .hash_range = shard_.GetHashRange()},
           [this](std::string rows) { return WriteRows(std::move(rows)); });
       // kFailedPrecondition: nothing proves that the rows are this cluster's.
-      if (counts.ok() || absl::IsFailedPrecondition(counts.status())) {
+      if (counts.ok() || absl::IsFailedPrecondition(counts.status()) ||
+          (absl::IsUnimplemented(counts.status()) &&
+           entry.record.cause.reason == QuarantineReason::kForeign)) {
         restored_ids_.insert(entry.id);
         shard_.SetUnrestoredEntryCount(entries_.size());
       } else {

@@ -6,8 +6,8 @@
 
 namespace waybill {
 
-// Inserts the rows of every quarantine entry that may belong to shard, retrying until that
-// succeeds, and then makes shard report it. Every recovered part must have been accounted for.
+// Inserts the rows within the hash range of shard from every quarantine entry, retrying until that
+// succeeds, and then makes shard report it.
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows);
 
 }  // namespace waybill

@@ -77,7 +77,8 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   response.set_node_name(node_name_);
   response.set_rpc_address(rpc_address_);
   *response.mutable_topology() = stored.topology();
-  *response.mutable_intact_replica_ids() = stored.intact_replica_ids();
+  *response.mutable_intact_ranges() = stored.intact_ranges();
+  response.set_has_lost_files(keeper_.HasLostFiles());
   LogIndex highest_index = stored.topology().version();
   if (journals_ != nullptr) {
     for (const RecoveredJournal& journal : *journals_) {
@@ -98,15 +99,21 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
                              return ListPartFiles(file_system, path);
                            }));
   CO_RETURN_IF_ERROR(CheckSurvey(true));
-  for (const RecoveredJournal& journal : *journals_) {
-    if (journal.identity.replica_id == request.replica_id() &&
-        keeper_.IsIntact(request.replica_id())) {
-      *response.mutable_manifest() = journal.manifest.MakeSnapshot();
-      co_return response;
-    }
+  const HashRange range = FromProto(request.hash_range());
+  if (!keeper_.IsIntactWithin(range)) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "node {:?} has no intact replica for hashes [{:#x}, {:#x}]", node_name_,
+                        range.first, range.last);
   }
-  co_return MakeError(StatusCode::kFailedPrecondition, "node {:?} has no intact replica {}",
-                      node_name_, request.replica_id());
+  for (const RecoveredJournal& journal : *journals_) {
+    const JournalIdentity& identity = journal.identity;
+    if (identity.cluster_id != identity_.cluster_id || !identity.hash_range.Overlaps(range))
+      continue;
+    proto::SurveyedJournal& surveyed = *response.add_journals();
+    ToProto(identity.hash_range, surveyed.mutable_hash_range());
+    *surveyed.mutable_manifest() = journal.manifest.MakeSnapshot();
+  }
+  co_return response;
 }
 
 }  // namespace waybill

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/stored_topology.h"
@@ -14,6 +12,14 @@ namespace {
 // While a cluster starts, each registration adds an address.
 constexpr Duration kMinWriteInterval = 200ms;
 
+bool HasBecomeIntact(const ShardState& shard) {
+  // It has never been a holder, so it has lost nothing even if some parts are unavailable.
+  if (shard.IsSeeding()) return shard.IsSeeded();
+  // Being caught up is not enough: it excuses the parts that no reachable replica can supply.
+  return shard.IsCaughtUp() && !shard.IsRestoring() &&
+         shard.HoldsRows({0, shard.GetCatchUpVersion()}, HashRange(), TimeRange());
+}
+
 }  // namespace
 
 TopologyKeeper::TopologyKeeper(Runtime& runtime, std::string data_directory)
@@ -22,17 +28,16 @@ TopologyKeeper::TopologyKeeper(Runtime& runtime, std::string data_directory)
 void TopologyKeeper::AdoptStored(proto::StoredTopology stored, ClusterId cluster_id, NodeId node_id,
                                  const std::vector<RecoveredJournal>& journals) {
   if (stored.topology().cluster_id() != cluster_id || stored.node_id() != node_id) return;
-  stored_ = stored;
-  stored_.clear_intact_replica_ids();
-  for (const ReplicaId id : stored.intact_replica_ids()) {
-    if (std::ranges::any_of(journals, [&](const RecoveredJournal& journal) {
-          return journal.identity.cluster_id == cluster_id && journal.identity.replica_id == id;
-        })) {
-      stored_.add_intact_replica_ids(id);
-    } else {
-      has_lost_intact_replica_ = true;
-    }
+  HashRangeSet journal_ranges;
+  for (const RecoveredJournal& journal : journals) {
+    const JournalIdentity& identity = journal.identity;
+    if (identity.cluster_id == cluster_id) journal_ranges.InsertRange(identity.hash_range);
   }
+  const HashRangeSet stored_ranges(stored.intact_ranges());
+  const HashRangeSet intact_ranges = stored_ranges.Intersect(journal_ranges);
+  has_lost_files_ = intact_ranges != stored_ranges;
+  stored_ = std::move(stored);
+  *stored_.mutable_intact_ranges() = intact_ranges.MakeMessages();
   latest_ = stored_;
 }
 
@@ -41,7 +46,7 @@ Task<Status> TopologyKeeper::Start(NodeId node_id, proto::Topology topology) {
   const bool is_new_epoch = GetEpoch(topology.version()) != GetEpoch(stored_.topology().version());
   latest_.set_node_id(node_id);
   SetTopology(std::move(topology));
-  Status status = is_new_epoch || has_lost_intact_replica_ ? co_await WriteFile() : OkStatus();
+  Status status = is_new_epoch || has_lost_files_ ? co_await WriteFile() : OkStatus();
   if (absl::IsResourceExhausted(status)) spdlog::warn("waiting for space to start: {}", status);
   for (; absl::IsResourceExhausted(status); status = co_await WriteFile()) {
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
@@ -63,38 +68,78 @@ void TopologyKeeper::SetTopology(proto::Topology topology) {
     if (topology.SerializeAsString() == latest_.topology().SerializeAsString()) return;
     topology.set_version(version);
   }
+  *latest_.mutable_intact_ranges() =
+      HashRangeSet(latest_.intact_ranges()).Intersect(ListRetainedRanges(topology)).MakeMessages();
   *latest_.mutable_topology() = std::move(topology);
-  has_changes_ = true;
-  changed_.NotifyAll();
+  RecordChange();
 }
 
-Task<> TopologyKeeper::MarkWhenIntact(ShardState& shard, LogIndex incarnation) {
-  if (IsIntact(shard.GetReplicaId())) co_return;
-  // Being caught up is not enough: it excuses the parts that no reachable replica can supply.
-  while (!shard.IsCaughtUp() || shard.IsRestoring() ||
-         !shard.HoldsRows({0, incarnation}, HashRange(), TimeRange())) {
-    co_await shard.GetChangeSignal().Wait();
+// A node can miss its release and the addition of its next replica, but never that one's seeding.
+HashRangeSet TopologyKeeper::ListRetainedRanges(const proto::Topology& topology) const {
+  const Topology previous(latest_.topology());
+  HashRangeSet ranges;
+  for (const proto::Shard& shard : topology.shards()) {
+    const proto::ReplicaAssignment* replica = FindAssignment(shard, latest_.node_id());
+    if (replica == nullptr) continue;
+    if (replica->state() == proto::REPLICA_STATE_SEEDING) {
+      const proto::Shard* previous_shard = previous.FindShard(shard.id());
+      if (previous_shard == nullptr) continue;
+      const auto* previous_replica = FindAssignment(*previous_shard, latest_.node_id());
+      if (!previous_replica || previous_replica->replica_id() != replica->replica_id()) continue;
+    }
+    ranges.InsertRange(FromProto(shard.hash_range()));
   }
-  latest_.add_intact_replica_ids(shard.GetReplicaId());
-  has_changes_ = true;
+  return ranges;
+}
+
+void TopologyKeeper::RecordChange() {
+  ++latest_revision_;
   changed_.NotifyAll();
 }
 
-bool TopologyKeeper::IsIntact(ReplicaId replica_id) const {
-  return std::ranges::count(stored_.intact_replica_ids(), replica_id) > 0;
+Task<> TopologyKeeper::WaitUntilStored() {
+  const uint64_t revision = awaited_revision_ = latest_revision_;
+  changed_.NotifyAll();
+  while (stored_revision_ < revision) co_await changed_.Wait();
+}
+
+Task<> TopologyKeeper::MarkWhenIntact(ShardState& shard) {
+  shard.SetSeededReportBlocked(true);
+  while (!HashRangeSet(latest_.intact_ranges()).Contains(shard.GetHashRange())) {
+    if (shard.IsRetired()) co_return;
+    if (!HasBecomeIntact(shard)) {
+      co_await shard.GetChangeSignal().Wait();
+      continue;
+    }
+    HashRangeSet ranges(latest_.intact_ranges());
+    ranges.InsertRange(shard.GetHashRange());
+    *latest_.mutable_intact_ranges() = ranges.MakeMessages();
+    RecordChange();
+  }
+  if (!HashRangeSet(stored_.intact_ranges()).Contains(shard.GetHashRange()) || shard.IsSeeding()) {
+    co_await WaitUntilStored();
+  }
+  shard.SetSeededReportBlocked(false);
+}
+
+bool TopologyKeeper::IsIntactWithin(HashRange range) const {
+  return HashRangeSet(stored_.intact_ranges()).Overlaps(range);
 }
 
 Task<Status> TopologyKeeper::WriteFile() {
-  has_changes_ = false;
+  const uint64_t revision = latest_revision_;
   proto::StoredTopology contents = latest_;
   const Status status = co_await RunOnWorker(
       runtime_.workers, Lane::kMetadata,
       [&file_system = runtime_.file_system, directory = data_directory_, contents] {
         return WriteStoredTopology(file_system, directory, contents);
       });
-  if (status.ok()) stored_ = std::move(contents);
-  has_changes_ |= !status.ok();
-  co_return status;
+  CO_RETURN_IF_ERROR(status);
+  stored_ = std::move(contents);
+  stored_revision_ = revision;
+  has_lost_files_ = false;
+  changed_.NotifyAll();
+  co_return OkStatus();
 }
 
 Task<> TopologyKeeper::RunWriteLoop() {
@@ -108,14 +153,13 @@ Task<> TopologyKeeper::RunWriteLoop() {
       });
   if (!removal.ok()) spdlog::warn("a temporary file remains until the next start: {}", removal);
   while (true) {
-    while (!has_changes_) co_await changed_.Wait();
+    while (stored_revision_ == latest_revision_) co_await changed_.Wait();
     if (const Status status = co_await WriteFile(); !status.ok()) {
       spdlog::warn("storing the topology failed and will be retried: {}", status);
       co_await SleepFor(clock, kStorageRetryDelay);
     }
-    co_await changed_.WaitUntil(clock, clock.GetTime() + kMinWriteInterval, [this] {
-      return latest_.intact_replica_ids_size() != stored_.intact_replica_ids_size();
-    });
+    co_await changed_.WaitUntil(clock, clock.GetTime() + kMinWriteInterval,
+                                [this] { return awaited_revision_ > stored_revision_; });
   }
 }
 

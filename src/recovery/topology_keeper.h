@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "proto/storage.pb.h"
+#include "recovery/hash_range_set.h"
 #include "replica/shard_state.h"
 
 namespace waybill {
@@ -13,7 +14,7 @@ class TopologyKeeper {
  public:
   TopologyKeeper(Runtime& runtime, std::string data_directory);
 
-  // Takes over what ReadStoredTopology returned, unless it belongs to another node. A replica
+  // Takes over what ReadStoredTopology returned, unless it belongs to another node. A range
   // without a journal has lost files, so it is no longer intact. Changes no file.
   void AdoptStored(proto::StoredTopology stored, ClusterId cluster_id, NodeId node_id,
                    const std::vector<RecoveredJournal>& journals);
@@ -21,15 +22,24 @@ class TopologyKeeper {
   // Stores what must be durable before the node creates a part or a journal, and then writes each
   // later change in the background.
   Task<Status> Start(NodeId node_id, proto::Topology topology);
+  // The hashes of a released replica stop being intact. Those of a replaced shard do not.
   void SetTopology(proto::Topology topology);
-  // Marks the replica as intact once it holds every event that was acknowledged before incarnation.
-  Task<> MarkWhenIntact(ShardState& shard, LogIndex incarnation);
+  // Returns once the file reflects the earlier calls. A replica's files may be deleted only then.
+  Task<> WaitUntilStored();
+  // Marks the replica's hashes as intact once it holds every event that was acknowledged before its
+  // registration, or once it is seeded. It reports that it is seeded only after that is durable.
+  Task<> MarkWhenIntact(ShardState& shard);
 
   // What the file holds.
   const proto::StoredTopology& GetStored() const { return stored_; }
-  bool IsIntact(ReplicaId replica_id) const;
+  // Whether the node is intact for any hash in range.
+  bool IsIntactWithin(HashRange range) const;
+  // Whether GetStored may lack ranges that the node once stored as intact and has not released.
+  bool HasLostFiles() const { return has_lost_files_; }
 
  private:
+  HashRangeSet ListRetainedRanges(const proto::Topology& topology) const;
+  void RecordChange();
   Task<Status> WriteFile();
   Task<> RunWriteLoop();
 
@@ -37,8 +47,11 @@ class TopologyKeeper {
   const std::string data_directory_;
   proto::StoredTopology stored_;
   proto::StoredTopology latest_;
-  bool has_lost_intact_replica_ = false;
-  bool has_changes_ = false;
+  bool has_lost_files_ = true;
+  // Each counts the changes of latest_.
+  uint64_t latest_revision_ = 0;
+  uint64_t stored_revision_ = 0;
+  uint64_t awaited_revision_ = 0;
   Signal changed_;
   TaskScope tasks_;
 };

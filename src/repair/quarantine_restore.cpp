@@ -25,6 +25,14 @@ Status CheckOrigin(const QuarantineEntry& entry, const std::optional<PartDescrip
                    entry.id);
 }
 
+std::string SelectRows(std::string_view rows, HashRange hash_range) {
+  std::string selected_rows;
+  for (const RowView row : SplitRows(rows)) {
+    if (hash_range.Contains(row.GetHash())) selected_rows += row.GetBytes();
+  }
+  return selected_rows;
+}
+
 Task<Status> WriteBatch(Clock& clock, std::string rows, Duration retry_timeout,
                         const RowWriter& write_rows, RestoreCounts& counts) {
   const TimePoint deadline = clock.GetTime() + retry_timeout;
@@ -52,6 +60,9 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
                                              return PartSalvager::Open(file_system, path);
                                            }));
   RestoreCounts counts{.description = salvager->GetDescription()};
+  if (counts.description && !counts.description->info.hash_range.Overlaps(options.hash_range)) {
+    co_return counts;
+  }
   while (true) {
     CO_ASSIGN_OR_RETURN(std::string rows,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground, [salvager] {
@@ -61,6 +72,8 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
     if (!options.allows_foreign) {
       CO_RETURN_IF_ERROR(CheckOrigin(entry, counts.description, options.cluster_id));
     }
+    rows = SelectRows(rows, options.hash_range);
+    if (rows.empty()) continue;
     CO_RETURN_IF_ERROR(co_await WriteBatch(runtime.clock, std::move(rows), options.retry_timeout,
                                            write_rows, counts));
     if (options.on_progress) options.on_progress(counts);

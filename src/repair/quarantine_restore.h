@@ -23,6 +23,8 @@ struct RestoreCounts {
 
 struct RestoreOptions {
   ClusterId cluster_id = 0;
+  // The other rows are skipped, and not counted.
+  HashRange hash_range;
   // Also restores the rows of another cluster, and those whose cluster cannot be determined.
   bool allows_foreign = false;
   // A batch is retried after a retryable error for this long.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "repair/purge_guard.h"
+
 namespace waybill {
 namespace {
 
@@ -36,8 +38,8 @@ Task<WriteResult> CountRows(std::string rows) {
 
 }  // namespace
 
-RepairService::RepairService(ReplicaSet& replicas, RowWriter write_rows)
-    : replicas_(replicas), write_rows_(std::move(write_rows)) {}
+RepairService::RepairService(ReplicaSet& replicas, Router& router)
+    : replicas_(replicas), router_(router) {}
 
 void RepairService::AddMethods(RpcServer& server) {
   server.AddMethod(kVerifyMethod, std::bind_front(&RepairService::HandleVerify, this));
@@ -75,19 +77,24 @@ Task<StatusOr<proto::ListQuarantineResponse>> RepairService::HandleList() {
 Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
     proto::PurgeQuarantineRequest request) {
   CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries, co_await ListEntries());
-  if (std::ranges::any_of(replicas_.ListStates(), &ShardState::IsRestoring)) {
-    co_return absl::FailedPreconditionError(
-        "a recovery is restoring acknowledged events from this quarantine; purge it after "
-        "`waybill recover` has finished");
-  }
   std::erase_if(entries, [&](const QuarantineEntry& entry) {
     return !request.is_all() && !(request.has_entry_id() && entry.id == request.entry_id());
   });
+  CO_ASSIGN_OR_RETURN(const std::set<PartId> needed_parts,
+                      co_await FindNeededParts(replicas_, router_, entries));
+  const size_t kept_count = std::erase_if(entries, [&](const QuarantineEntry& entry) {
+    return needed_parts.contains(entry.record.part_id);
+  });
   proto::PurgeQuarantineResponse response;
   for (const QuarantineEntry& entry : entries) FillEntry(entry, response.add_entries());
-  if (entries.empty()) co_return response;
-  CO_RETURN_IF_ERROR(co_await context_->store.PurgeQuarantineEntries(std::move(entries)));
-  co_return response;
+  if (!entries.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_->store.PurgeQuarantineEntries(std::move(entries)));
+  }
+  if (kept_count == 0) co_return response;
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "purged {} entries, but kept {} that may be the last copies of live parts, "
+                      "such as {}; purge them once `waybill verify` finds no missing part",
+                      response.entries_size(), kept_count, *needed_parts.begin());
 }
 
 Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(proto::SalvageRequest request) {
@@ -130,10 +137,11 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
       .cluster_id = context_->topology->GetClusterId(),
       .allows_foreign = request.allows_foreign() || !request.should_insert(),
       .on_progress = [&job](const RestoreCounts& counts) { FillProgress(counts, job.progress); }};
+  const RowWriter write_rows = std::bind_front(&Router::WriteRows, &router_);
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(context_->runtime, entry, options,
-                                      request.should_insert() ? write_rows_ : CountRows));
+                                      request.should_insert() ? write_rows : CountRows));
   FillProgress(counts, job.progress);
   if (request.should_insert()) {
     spdlog::info("restored quarantine entry {:?}: {} rows inserted, {} duplicates, {} unreadable",

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "gateway/router.h"
 #include "repair/quarantine_restore.h"
 #include "replica/replica_set.h"
 
@@ -11,7 +12,7 @@ namespace waybill {
 // Serves the operator's requests about one node's parts: verification and the quarantine.
 class RepairService {
  public:
-  RepairService(ReplicaSet& replicas, RowWriter write_rows);
+  RepairService(ReplicaSet& replicas, Router& router);
 
   void AddMethods(RpcServer& server);
   // Until this call, every request gets kUnavailable.
@@ -36,7 +37,7 @@ class RepairService {
   Task<Status> SalvageEntry(SalvageJob& job);
 
   ReplicaSet& replicas_;
-  const RowWriter write_rows_;
+  Router& router_;
   NodeContext* context_ = nullptr;
   std::deque<std::shared_ptr<SalvageJob>> jobs_;  // Oldest first.
   TaskScope tasks_;

@@ -157,7 +157,12 @@ void CoordinatorSession::FillDiskReport(proto::DiskReport* report) const {
   report->set_is_full(disk_space.IsFull());
   report->set_available_byte_count(disk_space.GetAvailableBytes());
   report->set_capacity_byte_count(disk_space.GetCapacityBytes());
-  report->set_unowned_entry_count(context_.store.CountQuarantinedParts(0));
+  report->set_is_full(context_.store.GetDiskSpace().IsFull());
+  uint64_t entry_count = context_.store.CountAllQuarantinedParts();
+  for (const ShardState* shard : ListShards()) {
+    entry_count -= context_.store.CountQuarantinedParts(shard->GetShardId());
+  }
+  report->set_unowned_entry_count(entry_count);
 }
 
 void CoordinatorSession::FillSender(proto::Incarnation* sender) const {

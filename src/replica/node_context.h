@@ -46,6 +46,8 @@ struct NodeContext {
       std::make_shared<NodeTransfers>(runtime, store, topology);
   // Every existing one, retired or not, oldest first. They may share parts.
   std::vector<ShardState*> shard_states;
+  // Whether a part from an earlier run is neither known to a replica nor quarantined yet.
+  bool has_unassigned_parts = false;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
 };

@@ -28,6 +28,7 @@ Task<> RecoveredParts::AssignParts() {
     spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
     if (status.code() != StatusCode::kUnimplemented) unassigned_parts_.push_back(id);
   }
+  context_.has_unassigned_parts = HasUnassignedParts();
 }
 
 Task<Status> RecoveredParts::AssignPart(PartId id) {

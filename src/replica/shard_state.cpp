@@ -430,7 +430,7 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_replica_id(replica_id_);
   report->set_membership_version(membership_version_);
   report->set_is_caught_up(is_caught_up_);
-  report->set_is_seeded(is_seeded_ && IsSeeding());
+  report->set_is_seeded(is_seeded_ && IsSeeding() && !is_seeded_report_blocked_);
   report->set_complete_version(ComputeCompleteVersion());
   report->set_unrestored_entry_count(unrestored_entry_count_);
   report->set_restored_row_count(restored_row_count_);

@@ -131,6 +131,9 @@ class ShardState {
   // To be caught up, or seeded, the replica must hold the manifest as of this version.
   LogIndex GetCatchUpVersion() const;
   void MarkCaughtUp();
+  bool IsSeeded() const { return is_seeded_; }
+  // While blocked, the report does not say that the replica is seeded, so it is not promoted.
+  void SetSeededReportBlocked(bool is_blocked) { is_seeded_report_blocked_ = is_blocked; }
   // The manifest has every edit that was committed before this time.
   TimePoint GetCurrentTime() const { return current_time_; }
   void MarkCurrent(TimePoint time);
@@ -183,6 +186,7 @@ class ShardState {
   uint64_t copied_byte_count_ = 0;
   bool has_found_corruption_ = false;
   bool is_seeded_ = false;
+  bool is_seeded_report_blocked_ = false;
   bool is_caught_up_ = false;
   TimePoint current_time_ = TimePoint::min();
   TimePoint agreement_time_ = TimePoint::min();

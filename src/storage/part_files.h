@@ -59,6 +59,7 @@ class PartFiles {
   // Runs in the background, and retries until it succeeds.
   void ScheduleQuarantine(QuarantineRequest request);
   uint64_t CountQuarantineEntries(ShardId shard_id) const;
+  uint64_t CountAllQuarantineEntries() const { return known_entries_.size(); }
   Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
   Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
   Task<Status> RemoveQuarantineEntries(std::vector<QuarantineEntry> entries);

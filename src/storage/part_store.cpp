@@ -210,6 +210,8 @@ uint64_t PartStore::CountQuarantinedParts(ShardId shard_id) const {
   return files_->CountQuarantineEntries(shard_id);
 }
 
+uint64_t PartStore::CountAllQuarantinedParts() const { return files_->CountAllQuarantineEntries(); }
+
 Task<StatusOr<std::vector<QuarantineEntry>>> PartStore::ListQuarantineEntries() {
   return files_->ListQuarantineEntries();
 }

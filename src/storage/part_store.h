@@ -116,6 +116,7 @@ class PartStore {
   // seconds.
   Task<> ReclaimRecords(std::vector<PartId> ids);
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
+  uint64_t CountAllQuarantinedParts() const;
   // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.
   Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
   // Returns whether every move that was scheduled before the call, including those of the damage

@@ -106,7 +106,7 @@ def test_absent_replicas_return_later(cluster):
         cluster.kill_processes(killed_name, first_replicas[1])
         with cluster.pause_processes(paused_name):
             refusal = cluster.run_command("recover", "--timeout=10", expected_exit_code=1).stderr
-            assert "fewer than 2 intact replicas" in refusal
+            assert "more than one replica that is not intact" in refusal
             assert f"{first_replicas[1]} did not answer" in refusal
 
             cluster.start_processes(first_replicas[1])

@@ -1,0 +1,206 @@
+#include "recovery/cluster_survey.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "manifest/log_record.h"
+#include "recovery/hash_range_set.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kMaxDescribedShardCount = 8;
+// Each epoch gives all replicas ids from a range of its own. A node that is absent, or that
+// followed another branch of a forked log, may have a journal with any id of an earlier epoch.
+constexpr int kReplicaIdEpochShift = 32;
+
+// Each term rises along one history. The version comes last, because a log that has regressed soon
+// passes the versions of the lost changes, with registrations alone.
+auto RankTopology(const proto::Topology& topology) {
+  LogIndex membership_version = 0;
+  for (const proto::Shard& shard : topology.shards()) {
+    membership_version = std::max(membership_version, shard.membership_version());
+  }
+  return std::tuple(GetEpoch(topology.version()), topology.last_replica_id(), membership_version,
+                    topology.version());
+}
+
+// After a fork, the newest topology may lack what the other branch has allocated.
+void AddUnknownIds(const proto::Topology& source, proto::Topology& target) {
+  target.set_last_shard_id(std::max(target.last_shard_id(), source.last_shard_id()));
+  std::set<NodeId> ids;
+  std::set<std::string> names;
+  for (const proto::Process& process : target.processes()) {
+    ids.insert(process.id());
+    names.insert(process.name());
+  }
+  auto& processes = *target.mutable_processes();
+  for (const proto::Process& process : source.processes()) {
+    if (!ids.contains(process.id()) && !names.contains(process.name())) *processes.Add() = process;
+  }
+  std::sort(processes.pointer_begin(), processes.pointer_end(),
+            [](const auto* left, const auto* right) { return left->id() < right->id(); });
+}
+
+Status CheckAssignments(const proto::Topology& topology) {
+  const Topology indexed(topology);
+  for (const proto::Shard& shard : topology.shards()) {
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (indexed.FindProcess(replica.node_id()) != nullptr) continue;
+      return MakeError(StatusCode::kDataLoss,
+                       "the topology assigns shard {} to the unknown node {}", shard.id(),
+                       replica.node_id());
+    }
+  }
+  return OkStatus();
+}
+
+bool IsIntact(const proto::SurveyNodeResponse* node, HashRange range) {
+  return node != nullptr && HashRangeSet(node->intact_ranges()).Overlaps(range);
+}
+
+}  // namespace
+
+Status ClusterSurvey::CheckClusterId(ClusterId cluster_id, std::string_view source) {
+  if (cluster_id_ == 0) cluster_id_ = cluster_id;
+  if (cluster_id == 0 || cluster_id == cluster_id_) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} belongs to cluster {:016x}, not to cluster {:016x}", source, cluster_id,
+                   cluster_id_);
+}
+
+Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
+  if (topology.shards().empty()) return OkStatus();
+  RETURN_IF_ERROR(CheckClusterId(topology.cluster_id(), "the topology"));
+  RETURN_IF_ERROR(CheckClusterVersion(topology));
+  RETURN_IF_ERROR(CheckAssignments(topology));
+  highest_epoch_ = std::max(highest_epoch_, GetEpoch(topology.version()));
+  proto::Topology other = topology;
+  if (RankTopology(other) > RankTopology(topology_)) topology_.Swap(&other);
+  AddUnknownIds(other, topology_);
+  return OkStatus();
+}
+
+Status ClusterSurvey::AddNode(const proto::SurveyNodeResponse& node) {
+  RETURN_IF_ERROR(CheckClusterId(node.cluster_id(), fmt::format("node {:?}", node.node_name())));
+  RETURN_IF_ERROR(AddTopology(node.topology()));
+  highest_epoch_ = std::max(highest_epoch_, GetEpoch(node.highest_index()));
+  (nodes_[node.node_name()] = node).clear_topology();
+  return OkStatus();
+}
+
+const proto::SurveyNodeResponse* ClusterSurvey::FindNode(const proto::Process& process) const {
+  const auto found = nodes_.find(process.name());
+  if (found == nodes_.end()) return nullptr;
+  const NodeId id = found->second.node_id();
+  return id == 0 || id == process.id() ? &found->second : nullptr;
+}
+
+// A seeding replica may have been promoted since the topology was stored, but only after it had
+// stored its range as intact.
+ClusterSurvey::ReplicaCondition ClusterSurvey::GetCondition(const Topology& topology,
+                                                            const proto::ReplicaAssignment& replica,
+                                                            HashRange range) const {
+  const proto::SurveyNodeResponse* node = FindNode(*topology.FindProcess(replica.node_id()));
+  if (node == nullptr) return ReplicaCondition::kAbsent;
+  if (IsIntact(node, range)) return ReplicaCondition::kIntact;
+  return replica.state() == proto::REPLICA_STATE_SEEDING && !node->has_lost_files()
+             ? ReplicaCondition::kUnseeded
+             : ReplicaCondition::kEmptied;
+}
+
+std::string ClusterSurvey::DescribeShortage(const Topology& topology, const proto::Shard& shard,
+                                            bool allows_data_loss) const {
+  // Indexed by ReplicaCondition.
+  constexpr std::array<std::string_view, 4> kDescriptions = {
+      "is intact", "has not finished seeding", "was emptied and has not caught up",
+      "did not answer"};
+  std::vector<HashRange> intact_ranges;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    const proto::SurveyNodeResponse* node = FindNode(*topology.FindProcess(replica.node_id()));
+    if (node == nullptr) continue;
+    for (const auto& range : node->intact_ranges()) intact_ranges.push_back(FromProto(range));
+  }
+  for (const HashRange range : PartitionRange(FromProto(shard.hash_range()), intact_ranges)) {
+    std::vector<std::string> descriptions;
+    size_t intact_count = 0;
+    size_t missing_count = 0;
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      const ReplicaCondition condition = GetCondition(topology, replica, range);
+      if (condition != ReplicaCondition::kUnseeded) {
+        ++(condition == ReplicaCondition::kIntact ? intact_count : missing_count);
+      }
+      descriptions.push_back(fmt::format("{} {}", topology.FindProcess(replica.node_id())->name(),
+                                         kDescriptions.at(size_t(condition))));
+    }
+    if (intact_count == 0 || (missing_count > 1 && !allows_data_loss)) {
+      return fmt::format("; shard {}: {}", shard.id(), fmt::join(descriptions, ", "));
+    }
+  }
+  return "";
+}
+
+Status ClusterSurvey::CheckIntactReplicas(bool allows_data_loss) const {
+  if (topology_.shards().empty()) {
+    return absl::FailedPreconditionError("no node with a stored topology has answered");
+  }
+  const Topology topology(topology_);
+  std::string details;
+  size_t failed_count = 0;
+  for (const proto::Shard& shard : topology_.shards()) {
+    const std::string shortage = DescribeShortage(topology, shard, allows_data_loss);
+    if (!shortage.empty() && ++failed_count <= kMaxDescribedShardCount) details += shortage;
+  }
+  if (failed_count == 0) return OkStatus();
+  return MakeError(
+      StatusCode::kFailedPrecondition, "{} of {} shards have {}{}", failed_count,
+      topology_.shards_size(),
+      allows_data_loss ? "no intact replica" : "more than one replica that is not intact", details);
+}
+
+void ClusterSurvey::RecoverReplicas(const Topology& topology, proto::Shard& shard,
+                                    ReplicaId& last_replica_id) const {
+  const HashRange range = FromProto(shard.hash_range());
+  const auto add_replica = [&](NodeId node_id, bool is_intact) {
+    proto::ReplicaAssignment& replica = *shard.add_replicas();
+    replica.set_replica_id(++last_replica_id);
+    replica.set_node_id(node_id);
+    if (is_intact) shard.add_restoring_replica_ids(replica.replica_id());
+  };
+  for (const proto::ReplicaAssignment& replica : topology.FindShard(shard.id())->replicas()) {
+    const ReplicaCondition condition = GetCondition(topology, replica, range);
+    if (condition == ReplicaCondition::kUnseeded) continue;
+    add_replica(replica.node_id(), condition == ReplicaCondition::kIntact);
+  }
+  // Such a node has missed its release, or is a holder in another branch of a forked log.
+  for (const proto::Process& process : topology_.processes()) {
+    if (process.role() == proto::ROLE_NODE && FindAssignment(shard, process.id()) == nullptr &&
+        IsIntact(FindNode(process), range)) {
+      add_replica(process.id(), true);
+    }
+  }
+}
+
+proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
+  const Topology surveyed(topology_);
+  proto::Topology topology = topology_;
+  topology.set_version(GetFirstIndex(epoch));
+  for (proto::Process& process : *topology.mutable_processes()) {
+    process.clear_incarnation();
+    process.clear_registration_nonce();
+    if (const auto* node = FindNode(process)) process.set_rpc_address(node->rpc_address());
+  }
+  ReplicaId last_replica_id = (epoch - 1) << kReplicaIdEpochShift;
+  topology.clear_shards();
+  for (const proto::Shard& surveyed_shard : topology_.shards()) {
+    proto::Shard& shard = *topology.add_shards();
+    shard.set_id(surveyed_shard.id());
+    *shard.mutable_hash_range() = surveyed_shard.hash_range();
+    RecoverReplicas(surveyed, shard, last_replica_id);
+  }
+  topology.set_last_replica_id(last_replica_id);
+  return topology;
+}
+
+}  // namespace waybill

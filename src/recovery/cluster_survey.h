@@ -1,0 +1,54 @@
+// Decides from the nodes' answers whether a recovery is safe, and with which topology. Performs no
+// I/O. journal/recovery.md has the argument.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "manifest/topology.h"
+#include "proto/recovery.pb.h"
+
+namespace waybill {
+
+// What the nodes of one cluster have answered.
+class ClusterSurvey {
+ public:
+  // Both fail with kFailedPrecondition for another cluster than the earlier calls named.
+  Status AddTopology(const proto::Topology& topology);
+  Status AddNode(const proto::SurveyNodeResponse& node);
+
+  // The newest topology so far, with the processes of all of them; without shards if there is none.
+  const proto::Topology& GetTopology() const { return topology_; }
+  uint64_t GetHighestEpoch() const { return highest_epoch_; }
+  // Null unless a node with the id and the name of process has answered.
+  const proto::SurveyNodeResponse* FindNode(const proto::Process& process) const;
+
+  // Fails with kFailedPrecondition, naming the state of each replica, if both holders of an
+  // acknowledged event may be missing. With allows_data_loss, only if all replicas of a hash are.
+  Status CheckIntactReplicas(bool allows_data_loss) const;
+  // The topology of a new epoch. No process is registered, every replica is active, and every node
+  // that is intact for a hash has a replica of its shard, which has yet to restore its quarantine.
+  proto::Topology MakeRecoveredTopology(uint64_t epoch) const;
+
+ private:
+  enum class ReplicaCondition : uint8_t { kIntact, kUnseeded, kEmptied, kAbsent };
+
+  Status CheckClusterId(ClusterId cluster_id, std::string_view source);
+  // kIntact if the replica is intact for any hash in range.
+  ReplicaCondition GetCondition(const Topology& topology, const proto::ReplicaAssignment& replica,
+                                HashRange range) const;
+  // Empty if shard has enough intact replicas.
+  std::string DescribeShortage(const Topology& topology, const proto::Shard& shard,
+                               bool allows_data_loss) const;
+  void RecoverReplicas(const Topology& topology, proto::Shard& shard,
+                       ReplicaId& last_replica_id) const;
+
+  ClusterId cluster_id_ = 0;
+  uint64_t highest_epoch_ = 0;
+  proto::Topology topology_;
+  std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.
+};
+
+}  // namespace waybill

@@ -1,0 +1,165 @@
+#include "recovery/cluster_survey.h"
+
+#include <gmock/gmock.h>
+
+#include "manifest/log_record.h"
+#include "manifest/placement.h"
+#include "unit/manifest/request_factory.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr HashRange kAllHashes;
+
+// One shard on the nodes 1 to 3, and the spare node 4.
+class ClusterSurveyTest : public testing::Test {
+ protected:
+  ClusterSurveyTest() {
+    topology_.set_version(kFirstLogIndex);
+    proto::Process& spare = *topology_.add_processes();
+    spare.set_id(4);
+    spare.set_name(MakeNodeName(4));
+    spare.set_role(proto::ROLE_NODE);
+  }
+
+  void AddFourthReplica(proto::ReplicaState state) {
+    topology_.set_version(topology_.version() + 1);
+    topology_.set_last_replica_id(4);
+    proto::Shard& shard = *topology_.mutable_shards(0);
+    shard.set_membership_version(topology_.version());
+    proto::ReplicaAssignment& replica = *shard.add_replicas();
+    replica.set_replica_id(4);
+    replica.set_node_id(4);
+    replica.set_state(state);
+    replica.set_state_version(topology_.version());
+  }
+
+  proto::SurveyNodeResponse MakeNode(NodeId id, const std::vector<HashRange>& intact_ranges) const {
+    proto::SurveyNodeResponse node;
+    node.set_cluster_id(topology_.cluster_id());
+    node.set_node_id(id);
+    node.set_node_name(MakeNodeName(id));
+    *node.mutable_topology() = topology_;
+    for (const HashRange range : intact_ranges) ToProto(range, node.add_intact_ranges());
+    return node;
+  }
+
+  void AddNode(NodeId id, const std::vector<HashRange>& intact_ranges = {kAllHashes}) {
+    ASSERT_EQ(survey_.AddNode(MakeNode(id, intact_ranges)), OkStatus());
+  }
+
+  std::string GetRefusal() const {
+    return std::string(GetMessage(survey_.CheckIntactReplicas(false)));
+  }
+
+  std::set<NodeId> ListRecoveredNodes() const {
+    std::set<NodeId> ids;
+    const proto::Topology topology = survey_.MakeRecoveredTopology(2);
+    for (const auto& replica : topology.shards(0).replicas()) ids.insert(replica.node_id());
+    return ids;
+  }
+
+  proto::Topology topology_ = PlanTopology(MakeInitRequest(1, 3)).value();
+  ClusterSurvey survey_;
+};
+
+TEST_F(ClusterSurveyTest, CountsOnlyIntactReplicasOfTheSameCluster) {
+  AddNode(1);
+  AddNode(2, {});
+  proto::SurveyNodeResponse node = MakeNode(3, {kAllHashes});
+  node.set_cluster_id(topology_.cluster_id() + 1);
+  EXPECT_EQ(survey_.AddNode(node).code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-3 did not answer"));
+
+  node.set_cluster_id(topology_.cluster_id());
+  node.set_highest_index(GetFirstIndex(4));
+  ASSERT_EQ(survey_.AddNode(node), OkStatus());
+  EXPECT_EQ(GetRefusal(), "");
+  EXPECT_EQ(survey_.GetHighestEpoch(), 4);
+  EXPECT_EQ(survey_.MakeRecoveredTopology(5).shards(0).restoring_replica_ids_size(), 2);
+}
+
+TEST_F(ClusterSurveyTest, FourReplicasNeedThreeIntactOnes) {
+  AddFourthReplica(proto::REPLICA_STATE_LEAVING);
+  AddNode(1);
+  AddNode(2);
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 did not answer"));
+  EXPECT_EQ(survey_.CheckIntactReplicas(true), OkStatus());
+  AddNode(4);
+  EXPECT_EQ(GetRefusal(), "");
+}
+
+TEST_F(ClusterSurveyTest, SeedingReplicaMayBeAHolderUnlessItDeniesIt) {
+  AddFourthReplica(proto::REPLICA_STATE_SEEDING);
+  AddNode(1);
+  AddNode(2);
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 did not answer"));
+  proto::SurveyNodeResponse node = MakeNode(4, {});
+  node.set_has_lost_files(true);
+  ASSERT_EQ(survey_.AddNode(node), OkStatus());
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 was emptied"));
+  AddNode(4, {});
+  EXPECT_EQ(GetRefusal(), "");
+  EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(ClusterSurveyTest, RecoveredTopologyHasNoStateOfTheOldEpoch) {
+  AddFourthReplica(proto::REPLICA_STATE_SEEDING);
+  topology_.mutable_shards(0)->set_creation_version(kFirstLogIndex);
+  topology_.mutable_shards(0)->add_predecessor_ids(9);
+  topology_.mutable_settings()->set_is_maintenance_mode(true);
+  topology_.add_drained_node_ids(1);
+  for (const NodeId id : {1, 2, 4}) AddNode(id);
+  const proto::Topology recovered = survey_.MakeRecoveredTopology(2);
+  const proto::Shard& shard = recovered.shards(0);
+  ASSERT_EQ(shard.replicas_size(), 4);
+  EXPECT_TRUE(IsActive(shard.replicas(3)));
+  EXPECT_EQ(shard.replicas(3).state_version(), 0);
+  EXPECT_TRUE(IsRestoringReplica(shard, shard.replicas(3).replica_id()));
+  EXPECT_EQ(shard.membership_version(), 0);
+  EXPECT_EQ(shard.creation_version(), 0);
+  EXPECT_TRUE(shard.predecessor_ids().empty());
+  EXPECT_TRUE(recovered.settings().is_maintenance_mode());
+  EXPECT_THAT(recovered.drained_node_ids(), ElementsAre(1));
+  EXPECT_GT(shard.replicas(0).replica_id(), UINT32_MAX);
+  EXPECT_EQ(recovered.last_replica_id(), shard.replicas(3).replica_id());
+}
+
+TEST_F(ClusterSurveyTest, ChecksEachHashOfAMergedShard) {
+  AddNode(1);
+  AddNode(2, {{0, 99}});
+  AddNode(3, {{101, UINT64_MAX}});
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-3 was emptied"));
+  AddNode(3, {{100, UINT64_MAX}});
+  EXPECT_EQ(GetRefusal(), "");
+  EXPECT_EQ(survey_.MakeRecoveredTopology(2).shards(0).restoring_replica_ids_size(), 3);
+}
+
+TEST_F(ClusterSurveyTest, IntactNodeOutsideTheShardRestoresButIsNotCounted) {
+  AddNode(1);
+  AddNode(4);
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-2 did not answer"));
+  AddNode(2);
+  EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3, 4));
+  const proto::Topology recovered = survey_.MakeRecoveredTopology(2);
+  EXPECT_TRUE(IsRestoringReplica(recovered.shards(0), recovered.last_replica_id()));
+}
+
+TEST_F(ClusterSurveyTest, RegistrationsOnARegressedLogDoNotHideALostChange) {
+  proto::Topology regressed = topology_;
+  regressed.set_version(kFirstLogIndex + 100);
+  proto::Process& process = *regressed.add_processes();
+  process.set_id(5);
+  process.set_name(MakeNodeName(5));
+  ASSERT_EQ(survey_.AddTopology(regressed), OkStatus());
+  AddFourthReplica(proto::REPLICA_STATE_ACTIVE);
+  AddNode(1);
+  EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(survey_.GetTopology().processes_size(), 5);
+}
+
+}  // namespace
+}  // namespace waybill
