@@ -108,6 +108,54 @@ TEST_F(HttpServerTest, ClosesAfterTheWholeResponseWhenAsked) {
   }
 }
 
+TEST_F(HttpServerTest, DrainAnswersEveryRequestThatWasSent) {
+  RawHttpClient& pipelining = Connect();
+  RawHttpClient& uploading = Connect();
+  RawHttpClient& idle = Connect();
+  pipelining.SendBytes(FormatGetRequest("/slow") + FormatGetRequest("/a"));
+  world_.RunFor(100s);
+  uploading.SendBytes(FormatPostHeader("/b", 1));
+  idle.SendBytes(FormatGetRequest("/c"));  // It is still on its way when the drain starts.
+  TaskScope drain;
+  drain.Spawn(server_->Drain());
+
+  const auto expect_last_response = [](RawHttpClient& client, std::string_view body) {
+    const ParsedResponse response = client.ReadResponse().value();
+    EXPECT_EQ(response.body(), body);
+    EXPECT_FALSE(response.keep_alive());
+    EXPECT_TRUE(client.WaitForClose(1s));
+  };
+  expect_last_response(idle, "/c");
+  world_.RunFor(10s);
+  uploading.SendBytes("x");
+  expect_last_response(uploading, "/bx");
+  EXPECT_FALSE(drain.IsEmpty());
+  EXPECT_EQ(pipelining.ReadResponse()->body(), "/slow");
+  expect_last_response(pipelining, "/a");
+  EXPECT_TRUE(drain.IsEmpty());
+}
+
+TEST_F(HttpServerTest, DrainClosesIdleConnectionsAndTheListenerAfterTheGracePeriod) {
+  RawHttpClient& idle = Connect();
+  RawHttpClient& streaming = Connect();
+  streaming.SetReadingEnabled(false);
+  streaming.SendBytes(FormatGetRequest("/stream"));
+  world_.RunFor(1s);
+  TaskScope drain;
+  drain.Spawn(server_->Drain());
+  EXPECT_EQ(Connect().SendRequest(FormatGetRequest("/new")).body(), "/new");
+  EXPECT_FALSE(idle.IsClosed());
+  EXPECT_TRUE(idle.WaitForClose(kOptions.drain_grace_period));
+
+  RawHttpClient& late = Connect();
+  late.SendBytes(FormatGetRequest("/late"));
+  EXPECT_FALSE(late.ReadResponse());
+  streaming.SetReadingEnabled(true);
+  EXPECT_EQ(streaming.ReadResponse()->body().size(), kChunkCount * kChunkSize);
+  EXPECT_TRUE(streaming.WaitForClose(2 * kOptions.drain_grace_period));
+  EXPECT_TRUE(drain.IsEmpty());
+}
+
 TEST_F(HttpServerTest, OmitsTheBodyForHead) {
   RawHttpClient& client = Connect();
   client.SendBytes("HEAD /abc HTTP/1.1\r\n\r\nHEAD /stream HTTP/1.1\r\n\r\n");

@@ -1,0 +1,108 @@
+#include "cli/client/export_stream.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "gateway/cursor.h"
+#include "gateway/http_server.h"
+#include "simulation/world/world.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kLineCount = 20;
+
+std::string MakeLine(size_t index) {
+  return fmt::format(
+      R"({{"shipment_id":"s{}","event_time":"2026-01-01T00:00:00Z","status":"in_transit"}})",
+      index);
+}
+
+std::string MakeLines(size_t first_index) {
+  std::string lines;
+  for (size_t index = first_index; index < kLineCount; ++index) lines += MakeLine(index) + '\n';
+  return lines;
+}
+
+// Sends its text a few bytes at a time, and then ends with its status.
+class TextStream final : public BodyStream {
+ public:
+  TextStream(Clock& clock, std::string text, Status end_status)
+      : clock_(clock), text_(std::move(text)), end_status_(std::move(end_status)) {}
+
+  Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    co_await SleepFor(clock_, 50ms);
+    if (offset_ < text_.size()) co_return text_.substr(std::exchange(offset_, offset_ + 37), 37);
+    CO_RETURN_IF_ERROR(end_status_);
+    co_return std::nullopt;
+  }
+
+ private:
+  Clock& clock_;
+  std::string text_;
+  Status end_status_;
+  size_t offset_ = 0;
+};
+
+class ExportStreamTest : public testing::Test {
+ protected:
+  ExportStreamTest() { WAYBILL_CHECK(server_.Listen("node:80").ok()); }
+
+  // Sends the lines after the request's cursor, cut off at max_body_size_.
+  Task<ServerResponse> HandleRequest(ServerRequest& request) {
+    size_t first_index = 0;
+    for (size_t index = 0; index < kLineCount; ++index) {
+      if (request.target.ends_with(*ComputeExportCursor(MakeLine(index)))) first_index = index + 1;
+    }
+    const std::string lines = MakeLines(first_index);
+    co_return ServerResponse{.stream = std::make_unique<TextStream>(
+                                 node_.clock, lines.substr(0, max_body_size_),
+                                 lines.size() > max_body_size_ ? cut_status_ : OkStatus())};
+  }
+
+  Status RunExport() {
+    Runtime& runtime = world_.AddProcess("client").GetRuntime();
+    const auto client = HttpClient::Create(runtime, {.endpoints = {"node:80"}}).value();
+    return world_.RunTask(
+        StreamExport(runtime.clock, *client,
+                     {.progress_timeout = 1s,
+                      .on_lines =
+                          [this](std::string_view lines) {
+                            EXPECT_TRUE(lines.ends_with('\n'));
+                            received_ += lines;
+                            return OkStatus();
+                          },
+                      .on_resume = [this](const std::string&) { ++resume_count_; }}));
+  }
+
+  World world_;
+  Runtime& node_ = world_.AddProcess("node").GetRuntime();
+  HttpServer server_{node_, std::bind_front(&ExportStreamTest::HandleRequest, this)};
+  size_t max_body_size_ = 0;
+  Status cut_status_ = absl::UnavailableError("no quorum");
+  std::string received_;
+  size_t resume_count_ = 0;
+};
+
+TEST_F(ExportStreamTest, ResumesForAsLongAsLinesArrive) {
+  max_body_size_ = MakeLine(0).size() * 3 / 2;
+  EXPECT_EQ(RunExport(), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, kLineCount - 1);
+}
+
+TEST_F(ExportStreamTest, FailsWhenNoLineArrives) {
+  max_body_size_ = 10;
+  EXPECT_TRUE(IsRetryable(RunExport()));
+  EXPECT_EQ(received_, "");
+}
+
+TEST_F(ExportStreamTest, RejectsACompleteResponseThatEndsWithinALine) {
+  max_body_size_ = MakeLine(0).size() * 3 / 2;
+  cut_status_ = OkStatus();
+  EXPECT_THAT(std::string(GetMessage(RunExport())), testing::HasSubstr("last line is incomplete"));
+  EXPECT_EQ(received_, MakeLine(0) + '\n');
+}
+
+}  // namespace
+}  // namespace waybill
