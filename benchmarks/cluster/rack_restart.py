@@ -14,21 +14,13 @@ from pathlib import Path
 from typing import Any
 
 from harness import rack_restart
+from resource_usage import evict_file_pages
 from scenario import Result, Scenario, Step, create_parser, open_scenario, print_progress
 
 CASES = ("steady", "rack", "coordinators", "two-replicas")
 WARM_UP_SECONDS = 10
 KILL_SECONDS = 4
 EVICTION_PROCESS_COUNT = 4
-
-
-def evict_file_pages(directory: Path) -> None:
-    for path in directory.glob("*/*"):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        finally:
-            os.close(descriptor)
 
 
 class RackRestart:

@@ -1,6 +1,7 @@
 """Samples the CPU time and memory of a local cluster's processes from /proc."""
 
 import collections
+import contextlib
 import os
 import re
 import time
@@ -22,6 +23,14 @@ def read_cpu_seconds(pid: int) -> float:
 def read_peak_rss_mib(pid: int) -> float:
     match = PEAK_RSS_PATTERN.search(Path(f"/proc/{pid}/status").read_text())
     return int(match[1]) / 1024 if match else 0  # A zombie has no VmHWM.
+
+
+def evict_file_pages(data_directory: Path) -> None:
+    """Drop the clean pages of a node's files from the page cache."""
+    for path in data_directory.glob("*/*"):
+        # A running node may have removed the file.
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class ResourceSampler:

@@ -6,9 +6,11 @@
 #include <bit>
 #include <map>
 
+#include "cli/bench/event_generator.h"
 #include "cli/system.h"
 #include "event/event_renderer.h"
 #include "part/part.h"
+#include "part/part_builder.h"
 #include "runtime/posix_file_system.h"
 #include "storage/layout.h"
 
@@ -57,11 +59,35 @@ std::string EncodeRows(const std::vector<std::string>& shipment_ids, int64_t day
   return rows;
 }
 
-StatusOr<std::shared_ptr<const Part>> BuildPart(const PartIdentity& identity,
-                                                std::string_view encoded_rows) {
+std::string EncodeBenchRows(const PartIdentity& identity, int64_t day, uint64_t row_count) {
+  const BenchEventGenerator generator(
+      {.seed = identity.id.serial,
+       .live_shipment_count = 1 + row_count / BenchEventGenerator::kEventsPerShipment});
+  std::string rows;
+  GeneratedEvent event;
+  for (uint64_t index = 0, row_index = 0; row_index < row_count; ++index) {
+    generator.GenerateEvent(index, event);
+    if (!identity.hash_range.Contains(HashShipmentId(event.texts.front()))) continue;
+    RowFields fields{.shipment_id = event.texts.front(),
+                     .time_us = day * kMicrosecondsPerDay +
+                                int64_t(row_index++ * (kMicrosecondsPerDay / row_count)),
+                     .presence_mask = kExtraFieldsBit - 1,
+                     .numbers = event.numbers};
+    std::ranges::copy(std::span(event.texts).last(fields.strings.size()), fields.strings.begin());
+    AppendRow(fields, rows);
+  }
+  return rows;
+}
+
+std::vector<RowView> SortRows(std::string_view encoded_rows) {
   std::vector<RowView> rows = SplitRows(encoded_rows);
   std::ranges::sort(rows);
-  return Part::OpenFromMemory(EncodePart(identity, rows));
+  return rows;
+}
+
+StatusOr<std::shared_ptr<const Part>> BuildPart(const PartIdentity& identity,
+                                                std::string_view encoded_rows) {
+  return Part::OpenFromMemory(EncodePart(identity, SortRows(encoded_rows)));
 }
 
 Status WritePartFiles(const Part& part, const std::vector<std::string>& directories) {
@@ -112,6 +138,31 @@ StatusOr<GeneratedDay> GenerateDay(const DayPlan& plan) {
   generated.insert = insert->GetInfo();
   generated.sample_timeline =
       FormatTimeline(first_shipment_ids[uint64_t(plan.day) % first_shipment_ids.size()], plan.day);
+  return generated;
+}
+
+StatusOr<GeneratedDay> GenerateLargeDay(const DayPlan& plan, uint64_t rows_per_part) {
+  GeneratedDay generated;
+  PartIdentity identity = plan.insert_identity;
+  identity.id.serial |= uint64_t(PartOrigin::kMerge);
+  while (generated.parts.size() < plan.max_part_count) {
+    identity.id.serial += 2;  // The next sequence number.
+    const std::string encoded_rows = EncodeBenchRows(identity, plan.day, rows_per_part);
+    PartBuilder builder(identity, {.compression = Compression::kLz4});
+    for (const RowView row : SortRows(encoded_rows)) builder.AddRow(row);
+    builder.FinishPart();
+    ASSIGN_OR_RETURN(const auto part, Part::OpenFromMemory(std::move(builder.GetOutput())));
+    RETURN_IF_ERROR(WritePartFiles(*part, plan.part_directories));
+    generated.parts.push_back(part->GetInfo());
+  }
+  // The coordinator only compares the insert's totals with those of the parts.
+  generated.insert = generated.parts.front();
+  generated.insert.id = plan.insert_identity.id;
+  for (const PartInfo& part : std::span(generated.parts).subspan(1)) {
+    generated.insert.time_range.Include(part.time_range);
+    generated.insert.row_count += part.row_count;
+    generated.insert.row_digest += part.row_digest;
+  }
   return generated;
 }
 

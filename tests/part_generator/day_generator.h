@@ -32,7 +32,10 @@ struct GeneratedDay {
 inline constexpr uint64_t kMinSlicesPerDay = 128;
 inline constexpr uint64_t kMaxPartsPerDay = 2 * kMinSlicesPerDay + 1;
 
-// Writes the day's part files, without syncing them. Blocks.
+// Both write the day's part files, without syncing them, and block.
 StatusOr<GeneratedDay> GenerateDay(const DayPlan& plan);
+// Unlike GenerateDay, it writes plan.max_part_count parts of realistic size, which each span the
+// shard's range with rows_per_part events of `waybill bench`. It has no sample timeline.
+StatusOr<GeneratedDay> GenerateLargeDay(const DayPlan& plan, uint64_t rows_per_part);
 
 }  // namespace waybill

@@ -1,8 +1,10 @@
-// Gives every replica of a local cluster a history of many small parts, far faster than ingest can.
-// The nodes must be stopped and the coordinators running. It registers under the nodes' names,
-// writes part files into their directories, and commits an insert and a merge for each day.
+// Gives every replica of a local cluster a history of many small parts, or of large ones, far
+// faster than ingest can. The nodes must be stopped and the coordinators running. It registers
+// under the nodes' names, writes part files into their directories, and commits an insert and a
+// merge for each day.
 //
-// Prints, for each shard, its part and row counts and the timeline of one shipment of each day.
+// Prints, for each shard, its part and row counts and, for small parts, the timeline of one
+// shipment of each day.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -24,6 +26,17 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRequestTimeout = 60s;
 constexpr size_t kMaxPartCount = 100'000;
 
+// Later days can have the late events of `waybill bench`.
+constexpr int64_t kMinLargeDayAge = 5;
+
+// The number of days, of parts in each, and of rows in each part.
+using LargeDays = std::tuple<uint32_t, uint32_t, uint32_t>;
+
+struct HistoryShape {
+  size_t small_part_count = 0;
+  std::vector<LargeDays> large_days;  // Newest first.
+};
+
 std::vector<std::string> ListCoordinatorAddresses(const LocalCluster& cluster) {
   std::vector<std::string> addresses;
   for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kCoordinator)) {
@@ -38,10 +51,10 @@ void AddEntry(const PartInfo& part, proto::CommitRequest& request) {
 
 class HistoryLoader {
  public:
-  HistoryLoader(Runtime& runtime, const LocalCluster& cluster, size_t part_count)
+  HistoryLoader(Runtime& runtime, const LocalCluster& cluster, HistoryShape shape)
       : runtime_(runtime),
         cluster_(cluster),
-        part_count_(part_count),
+        shape_(std::move(shape)),
         today_(GetDay(runtime.clock.GetWallTimeUs())),
         rpc_(runtime),
         coordinators_(runtime, rpc_, ListCoordinatorAddresses(cluster)) {}
@@ -181,30 +194,53 @@ class HistoryLoader {
                                      .format_version = topology_->GetFormats().part},
                  .day = today_,
                  .part_directories = ListPartDirectories(shard)};
-    uint64_t row_count = 0;
     Json timelines = Json::array();
-    while (manifest.GetEntries().size() < part_count_) {
-      --plan.day;
-      plan.max_part_count = part_count_ - manifest.GetEntries().size();
-      plan.insert_identity.id =
-          PartId::Make(sender.node_id(), sender.incarnation(), next_sequence_, PartOrigin::kInsert);
-      next_sequence_ += kMaxPartsPerDay + 1;
+    while (manifest.GetEntries().size() < shape_.small_part_count) {
+      AdvanceDay(plan, sender, shape_.small_part_count - manifest.GetEntries().size());
       CO_ASSIGN_OR_RETURN(const GeneratedDay day,
                           co_await RunOnWorker(runtime_.workers, Lane::kRead,
                                                [plan] { return GenerateDay(plan); }));
       CO_RETURN_IF_ERROR(co_await CommitDay(shard, day, manifest));
-      row_count += day.insert.row_count;
       timelines.push_back(Json::parse(day.sample_timeline));
     }
+    for (auto& generation : StartLargeDays(plan, sender)) {
+      CO_ASSIGN_OR_RETURN(const GeneratedDay day, co_await generation);
+      CO_RETURN_IF_ERROR(co_await CommitDay(shard, day, manifest));
+    }
+    uint64_t row_count = 0;
+    for (const auto& [id, entry] : manifest.GetEntries()) row_count += entry.part.row_count;
     co_return Json{{"id", shard.id()},
                    {"part_count", manifest.GetEntries().size()},
                    {"row_count", row_count},
                    {"timelines", std::move(timelines)}};
   }
 
+  std::vector<Task<StatusOr<GeneratedDay>>> StartLargeDays(DayPlan plan,
+                                                           const proto::Incarnation& sender) {
+    std::vector<Task<StatusOr<GeneratedDay>>> generations;
+    plan.day = today_ - kMinLargeDayAge + 1;
+    for (const auto& [day_count, part_count, row_count] : shape_.large_days) {
+      for (uint32_t index = 0; index < day_count; ++index) {
+        AdvanceDay(plan, sender, part_count);
+        generations.push_back(RunOnWorker(runtime_.workers, Lane::kRead, [plan, row_count] {
+          return GenerateLargeDay(plan, row_count);
+        }));
+      }
+    }
+    return generations;
+  }
+
+  void AdvanceDay(DayPlan& plan, const proto::Incarnation& sender, size_t max_part_count) {
+    --plan.day;
+    plan.max_part_count = std::min(max_part_count, kMaxPartsPerDay);
+    plan.insert_identity.id =
+        PartId::Make(sender.node_id(), sender.incarnation(), next_sequence_, PartOrigin::kInsert);
+    next_sequence_ += kMaxPartsPerDay + 1;
+  }
+
   Runtime& runtime_;
   const LocalCluster& cluster_;
-  const size_t part_count_;
+  const HistoryShape shape_;
   const int64_t today_;
   RpcClient rpc_;
   CoordinatorClient coordinators_;
@@ -212,11 +248,11 @@ class HistoryLoader {
   uint64_t next_sequence_ = 0;
 };
 
-Status RunGenerator(const std::string& directory, size_t part_count) {
+Status RunGenerator(const std::string& directory, const HistoryShape& shape) {
   ASSIGN_OR_RETURN(const LocalCluster cluster,
                    LocalCluster::Open(directory, LocalCluster::Access::kExclusive));
   EventLoop loop;
-  HistoryLoader loader(loop.GetRuntime(), cluster, part_count);
+  HistoryLoader loader(loop.GetRuntime(), cluster, shape);
   ASSIGN_OR_RETURN(const Json summary, loop.RunTask(loader.LoadHistory()));
   fmt::print("{}\n", summary.dump());
   return OkStatus();
@@ -228,13 +264,18 @@ Status RunGenerator(const std::string& directory, size_t part_count) {
 int main(int argument_count, char** arguments) try {
   CLI::App app("Gives every replica of a local cluster, whose nodes are stopped, many parts");
   std::string directory;
-  size_t part_count = 0;
+  waybill::HistoryShape shape;
   app.add_option("--dir", directory, "Directory of the local cluster")->required();
-  app.add_option("--parts", part_count, "Parts for each replica")
-      ->required()
+  CLI::Option_group& shapes = *app.add_option_group("History");
+  shapes.add_option("--parts", shape.small_part_count, "Small parts for each replica")
       ->check(CLI::Range(size_t{1}, waybill::kMaxPartCount));
+  shapes
+      .add_option("--large-days", shape.large_days,
+                  "DAYS PARTS_PER_DAY ROWS_PER_PART, repeatable, from five days ago backwards")
+      ->check(CLI::PositiveNumber);
+  shapes.require_option(1);
   CLI11_PARSE(app, argument_count, arguments);
-  const waybill::Status status = waybill::RunGenerator(directory, part_count);
+  const waybill::Status status = waybill::RunGenerator(directory, shape);
   if (!status.ok()) fmt::print(stderr, "error: {}\n", status);
   return status.ok() ? 0 : 1;
 } catch (const std::exception& error) {

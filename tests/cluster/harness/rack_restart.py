@@ -39,9 +39,13 @@ class GeneratedData:
 
 def generate_parts(cluster: Cluster, part_count: int) -> GeneratedData:
     """Give each replica of a running, empty cluster part_count parts, and restart the nodes."""
+    return run_generator(cluster, f"--parts={part_count}")
+
+
+def run_generator(cluster: Cluster, *flags: object) -> GeneratedData:
     cluster.run_command("local", "stop", *cluster.list_processes("node"))
     output = subprocess.check_output(
-        [GENERATOR_PATH, f"--dir={cluster.directory}", f"--parts={part_count}"],
+        [GENERATOR_PATH, f"--dir={cluster.directory}", *map(str, flags)],
         timeout=GENERATOR_TIMEOUT_SECONDS,
     )
     cluster.bring_up()
