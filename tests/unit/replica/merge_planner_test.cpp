@@ -5,6 +5,7 @@
 namespace waybill {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -16,6 +17,7 @@ class MergePlannerTest : public testing::Test {
     uint64_t byte_count = 1000;
     int64_t day = 0;
     HashRange hash_range;
+    HashRange shard_range;
   };
 
   std::vector<LivePart*> AddParts(size_t count, PartShape shape) {
@@ -28,7 +30,7 @@ class MergePlannerTest : public testing::Test {
                                          .time_range = {time_us, time_us + 1},
                                          .row_count = shape.row_count,
                                          .byte_count = shape.byte_count},
-                                .visible_range = shape.hash_range,
+                                .visible_range = shape.hash_range.Intersect(shape.shard_range),
                                 .level = shape.level,
                                 .insert_versions = {version_, version_}};
       parts.push_back(&index_.InsertPart(entry, now_));
@@ -115,6 +117,44 @@ TEST_F(MergePlannerTest, CompactsADayThatReceivesNoMoreInserts) {
 TEST_F(MergePlannerTest, LeavesPartsThatSlicingCouldNotDivide) {
   AddParts(policy_.fan_in, {.byte_count = 3 * policy_.target_part_bytes});
   EXPECT_THAT(PlanMerge(MergeClass::kLarge), IsEmpty());
+}
+
+TEST_F(MergePlannerTest, RewritesEachPartlyVisiblePartAtOnce) {
+  const HashRange shard_range{0, 1000};
+  const LivePart* insert_part = AddParts(1, {.level = 0, .shard_range = shard_range}).front();
+  const LivePart* small_part = AddParts(2, {.shard_range = shard_range}).front();
+  const LivePart* oversized_part =
+      AddParts(1, {.byte_count = 3 * policy_.target_part_bytes, .shard_range = shard_range})
+          .front();
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), ElementsAre(insert_part));
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), ElementsAre(small_part));
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), ElementsAre(oversized_part));
+}
+
+TEST_F(MergePlannerTest, MergesTheSmallPartsOfFormerShardsWithNewOnes) {
+  AddParts(policy_.fan_in - 1, {.hash_range = {0, 1000}});
+  AddParts(policy_.fan_in - 1, {.hash_range = {1001, 2000}});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  const LivePart* new_part = AddParts(1, {.hash_range = {0, 2000}}).front();
+  const auto inputs = PlanMerge(MergeClass::kSmall);
+  ASSERT_THAT(inputs, SizeIs(policy_.fan_in));
+  EXPECT_EQ(inputs.front(), new_part);
+}
+
+TEST_F(MergePlannerTest, OrdersPartsByTheirExpectedMergeLatestFirst) {
+  const LivePart* small_due = AddParts(policy_.fan_in, {.byte_count = 2000, .day = 1}).front();
+  const LivePart* large_due = AddParts(policy_.fan_in, {.byte_count = 3000, .day = 2}).front();
+  const LivePart* almost_due = AddParts(policy_.fan_in - 1, {.day = 3}).front();
+  const LivePart* one_of_two = AddParts(2, {.day = 4}).front();
+  const LivePart* small_single = AddParts(1, {.byte_count = 10, .day = 5}).front();
+  const LivePart* large_single = AddParts(1, {.day = 6}).front();
+  const LivePart* oversized = AddParts(2, {.byte_count = 3 * policy_.target_part_bytes}).front();
+  PartIndex::PartList parts = {small_due,    large_due,    almost_due, one_of_two,
+                               small_single, large_single, oversized};
+  SortByStability(parts, index_, policy_, now_);
+  EXPECT_THAT(parts, ElementsAre(oversized, large_single, small_single, one_of_two, almost_due,
+                                 large_due, small_due));
+  EXPECT_EQ(PlanMerge(MergeClass::kSmall).front(), parts.back());
 }
 
 }  // namespace
