@@ -14,6 +14,8 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr size_t kSteadySampleCount = 2048;
 constexpr size_t kSamplesPerSlowSample = 100;
+// The steady p99 until there is a sample.
+constexpr Duration kDefaultSteadyLatency = 4ms;
 
 constexpr Duration kAdjustmentInterval = 250ms;
 constexpr Duration kIdleDelay = 1s;
@@ -22,6 +24,10 @@ constexpr double kInitialRate = 100 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
 constexpr double kRateDecreaseFactor = 0.7;
+constexpr Duration kMinProbeInterval = 30s;
+// The samples of a probe count after the earlier chunks have left the queues.
+constexpr Duration kProbeSettlingDuration = 500ms;
+constexpr Duration kProbeSamplingDuration = 1500ms;
 
 }  // namespace
 
@@ -34,13 +40,13 @@ void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
 }
 
 bool LatencyMonitor::FinishInterval() {
-  // Without steady samples the limit is low, so the rate falls to the floor, which provides them.
-  limit_ = margin_;
+  Duration steady_latency = kDefaultSteadyLatency;
   if (std::vector<Duration> samples = steady_samples_; !samples.empty()) {
     const auto percentile = samples.end() - 1 - int64_t(samples.size() / kSamplesPerSlowSample);
     std::ranges::nth_element(samples, percentile);
-    limit_ += std::chrono::duration_cast<Duration>(*percentile * factor_);
+    steady_latency = *percentile;
   }
+  limit_ = std::chrono::duration_cast<Duration>(steady_latency * factor_) + margin_;
   return std::exchange(slow_sample_count_, 0) * kSamplesPerSlowSample >
          std::exchange(sample_count_, 0);
 }
@@ -74,6 +80,11 @@ Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) 
 
 bool TransferPacer::IsIdle(TimePoint now) const { return update_time_ < now - kIdleDelay; }
 
+bool TransferPacer::IsSteady() const {
+  const TimePoint now = clock_.GetTime();
+  return IsIdle(now) || (now < probe_end_time_ && now + kProbeSamplingDuration >= probe_end_time_);
+}
+
 void TransferPacer::UpdateBalance(TimePoint now) {
   if (rate_ > 0) {
     balance_ = std::min(balance_ + rate_ * Seconds(now - update_time_).count(),
@@ -86,17 +97,25 @@ void TransferPacer::UpdateBalance(TimePoint now) {
 void TransferPacer::AdjustRate(TimePoint now) {
   const Settings settings = FromProto(topology_->GetMessage().settings());
   const auto max_rate = double(settings.max_transfer_bytes_per_second);
-  min_rate_ = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
+  const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
   const bool are_lookups_slow = lookups_.FinishInterval();
   const bool are_syncs_slow = syncs_.FinishInterval();
   if (IsIdle(now)) {
-    rate_ = kInitialRate;
-  } else if (are_lookups_slow || are_syncs_slow) {
-    rate_ *= kRateDecreaseFactor;
-  } else if (has_delayed_chunk_) {
-    rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+    adaptive_rate_ = kInitialRate;
+    probe_end_time_ = now;
+  } else if (adjustment_time_ >= probe_end_time_) {
+    if (are_lookups_slow || are_syncs_slow) {
+      adaptive_rate_ *= kRateDecreaseFactor;
+      // The cause may be the node's own load, which the steady latencies do not reflect yet.
+      if (now - probe_end_time_ >= kMinProbeInterval) {
+        probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
+      }
+    } else if (has_delayed_chunk_) {
+      adaptive_rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+    }
   }
-  rate_ = std::clamp(rate_, min_rate_, max_rate);
+  adaptive_rate_ = std::clamp(adaptive_rate_, min_rate, max_rate);
+  rate_ = now < probe_end_time_ ? min_rate : adaptive_rate_;
   has_delayed_chunk_ = false;
   adjustment_time_ = now;
   spdlog::debug("bulk transfer rate: {:.0f} bytes/s; slow lookups: {}, slow syncs: {}", rate_,

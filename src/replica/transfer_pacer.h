@@ -44,7 +44,7 @@ class TransferPacer {
 
  private:
   bool IsIdle(TimePoint now) const;
-  bool IsSteady() const { return rate_ <= min_rate_ || IsIdle(clock_.GetTime()); }
+  bool IsSteady() const;
   void UpdateBalance(TimePoint now);
   void AdjustRate(TimePoint now);
 
@@ -55,12 +55,14 @@ class TransferPacer {
 
   // In bytes per second.
   double rate_ = 0;
-  double min_rate_ = 0;
+  double adaptive_rate_ = 0;  // Equals rate_ except during a probe.
   // In bytes. A chunk is sent when it is not negative, so a chunk may exceed the burst size.
   double balance_ = 0;
   bool has_delayed_chunk_ = false;  // Since adjustment_time_.
   TimePoint update_time_ = TimePoint::min();
   TimePoint adjustment_time_ = TimePoint::min();
+  // A probe sends at the lowest rate, to measure the steady latencies again during a long transfer.
+  TimePoint probe_end_time_ = TimePoint::min();
   std::list<Signal> waiters_;
 };
 

@@ -86,20 +86,18 @@ TEST_F(TransferPacerTest, FallsToTheFloorWhileLookupsAreSlowAndRecovers) {
 TEST_F(TransferPacerTest, SettlesBelowTheRateThatDelaysLookups) {
   StartSenders(2);
   disk_rate_ = 150 * kMiB;
+  world_.RunFor(100s);  // Probes must not raise the steady latency.
   const double rate = MeasureRate();
   EXPECT_LT(rate, 150);
   EXPECT_GT(rate, 100);
 }
 
-TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilTheyPersistAtTheFloor) {
+TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilAProbeShowsThatItIsNotTheCause) {
   StartSenders(2);
-  world_.RunFor(5s);
   sync_latency_ = 30ms;
-  world_.RunFor(2s);
-  const uint64_t previous_byte_count = sent_byte_count_;
-  world_.RunFor(500ms);
-  EXPECT_LT(sent_byte_count_ - previous_byte_count, 20 * kMiB);
-  EXPECT_NEAR(MeasureRate(), 400, 20);
+  EXPECT_NEAR(MeasureRate(), 16, 1);
+  world_.RunFor(20s);
+  EXPECT_NEAR(MeasureRate(), 400, 4);
 }
 
 TEST_F(TransferPacerTest, FollowsAChangeOfTheSettings) {
