@@ -13,10 +13,13 @@ constexpr size_t kMaxBulkChunksInFlight = 8;
 // A throttled transfer keeps fewer chunks in flight, since a failure discards them.
 constexpr Duration kSlowChunkDelay = 250ms;
 
-using ChunkFuture = Future<StatusOr<std::string>>;
+struct PendingChunk {
+  TimePoint request_time;
+  Future<StatusOr<std::string>> bytes;
+};
 
-Task<> StoreChunk(Task<StatusOr<std::string>> request, ChunkFuture chunk) {
-  chunk.SetValue(co_await request);
+Task<> StoreChunk(Task<StatusOr<std::string>> request, PendingChunk chunk) {
+  chunk.bytes.SetValue(co_await request);
 }
 
 }  // namespace
@@ -172,20 +175,19 @@ Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, const Transfer& tra
   const size_t max_window_size = transfer.is_bulk ? kMaxBulkChunksInFlight : 1;
   size_t window_size = std::min<size_t>(2, max_window_size);
   uint64_t offset = transfer.download->GetReceivedSize();
-  std::deque<ChunkFuture> chunks;
+  std::deque<PendingChunk> chunks;
   TaskScope requests;
   const auto fill_window = [&] {
     for (; offset < part_size && chunks.size() < window_size;
          offset += GetChunkSize(transfer, offset)) {
-      requests.Spawn(StoreChunk(RequestChunk(donor, transfer, offset), chunks.emplace_back()));
+      requests.Spawn(StoreChunk(RequestChunk(donor, transfer, offset), chunks.emplace_back(context_.GetTime())));
     }
   };
   for (fill_window(); !chunks.empty();) {
-    const TimePoint start_time = context_.GetTime();
-    CO_ASSIGN_OR_RETURN(std::string chunk, co_await chunks.front().TakeValue());
+    CO_ASSIGN_OR_RETURN(std::string chunk, co_await chunks.front().bytes.TakeValue());
+    const bool is_slow = context_.GetTime() - chunks.front().request_time > kSlowChunkDelay;
     chunks.pop_front();
-    const bool is_slow = context_.GetTime() - start_time > kSlowChunkDelay;
-    window_size = is_slow ? 1 : std::min(2 * window_size, max_window_size);
+    window_size = is_slow ? 1 : std::min(window_size + 1, max_window_size);
     fill_window();
     CO_RETURN_IF_ERROR(
         co_await RunDownloadJob(transfer, [chunk = std::move(chunk)](StagedDownload& download) {
