@@ -149,7 +149,10 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
     if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);
     const TimePoint retry_time =
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
-    if (shard.has_failed || retry_time - shard.last_progress_time > kRetryWindow) {
+    // Rows that waited long in the queue of a replaced shard still get a round at its successor.
+    const bool has_new_route = IsMisrouted(last_error) && topology_.GetTopology() != topology;
+    const Duration window = has_new_route ? kCallTimeout + kRetryWindow : kRetryWindow;
+    if (shard.has_failed || retry_time - shard.last_progress_time > window) {
       co_return MakeShardError(assignment->id(), last_error);
     }
     co_await topology_.WaitForChange(*topology, retry_time);

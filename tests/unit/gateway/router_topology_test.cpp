@@ -295,6 +295,12 @@ TEST_F(RouterTopologyTest, SplitDuringALargeBatchKeepsItsCountsExact) {
   EXPECT_EQ(topology_->GetMessage().shards_size(), 2);
 }
 
+TEST_F(RouterTopologyTest, WriteThatIsRefusedAfterALongWaitStillReachesTheSuccessors) {
+  nodes_[0].delay = 1500ms;
+  SplitShard();
+  ExpectInserted(MakeRows(100));
+}
+
 TEST_F(RouterTopologyTest, FailedSuccessorReportsOnlyItsOwnRows) {
   SplitShard();
   for (FakeNode& node : nodes_) node.failing_range = kUpperHalf;
