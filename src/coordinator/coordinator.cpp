@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/operations/operation_handler.h"
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
 #include "coordinator/topology_changer.h"
@@ -29,7 +30,11 @@ class Coordinator::Implementation {
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         topology_changer_(follower_.GetState(), appender_, rpc_),
-        handler_(runtime, follower_, dispatcher_),
+        node_tracker_(runtime.clock),
+        operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
+        handler_(runtime, follower_, dispatcher_, node_tracker_, operation_driver_),
+        operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
+                           operation_driver_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 
@@ -49,10 +54,12 @@ class Coordinator::Implementation {
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
     AddMethod(kSyncMethod, &RequestHandler::HandleSync);
     AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
+    operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
     dispatcher_.Start();
+    operation_driver_.Start();
     tasks_.Spawn(RunRegistration(std::move(process)));
     return OkStatus();
   }
@@ -145,7 +152,10 @@ class Coordinator::Implementation {
   Appender appender_;
   Dispatcher dispatcher_;
   TopologyChanger topology_changer_;
+  NodeTracker node_tracker_;
+  OperationDriver operation_driver_;
   RequestHandler handler_;
+  OperationHandler operation_handler_;
   RecoveryHandler recovery_handler_;
   RpcServer server_;
   TaskScope tasks_;

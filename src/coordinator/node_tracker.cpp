@@ -6,6 +6,9 @@ namespace waybill {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = 2s;
+// Every running node reports to a new appender within this time.
+constexpr Duration kHeartbeatGracePeriod = 750ms;
+constexpr Duration kHeartbeatCheckInterval = 20ms;
 
 void FillShardStatus(const proto::Shard& shard, const ShardMetadata& state,
                      proto::ShardStatus* status) {
@@ -50,6 +53,13 @@ bool NodeTracker::AreAllNodesUp(const Topology& topology) const {
     return process.role() != proto::ROLE_NODE || process.incarnation() == 0 ||
            FindRecentHeartbeat(process) != nullptr;
   });
+}
+
+Task<> NodeTracker::WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const {
+  while (clock_.GetTime() < run_start_time + kHeartbeatGracePeriod &&
+         !AreAllNodesUp(*state.GetTopology())) {
+    co_await SleepFor(clock_, kHeartbeatCheckInterval);
+  }
 }
 
 proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {

@@ -5,24 +5,13 @@
 #include <string>
 
 #include "manifest/cluster_state.h"
-#include "runtime/clock.h"
+#include "runtime/signal.h"
 
 namespace waybill {
 
 // Liveness and progress of the storage nodes. It is kept in memory only.
 class NodeTracker {
  public:
-  explicit NodeTracker(const Clock& clock) : clock_(clock) {}
-
-  // process is an element of the topology, which bounds the number of entries.
-  void RecordHeartbeat(const proto::Process& process, const proto::SyncRequest& request);
-  void SetHaltReason(const proto::Process& process, std::string reason);
-
-  // Whether every node that has ever registered is up.
-  bool AreAllNodesUp(const Topology& topology) const;
-  proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
-
- private:
   struct Heartbeat {
     LogIndex incarnation = 0;
     TimePoint time;
@@ -30,15 +19,29 @@ class NodeTracker {
     proto::DiskReport disk;
     uint64_t sent_request_count = 0;
   };
+
+  explicit NodeTracker(Clock& clock) : clock_(clock) {}
+
+  // process is an element of the topology, which bounds the number of entries.
+  void RecordHeartbeat(const proto::Process& process, const proto::SyncRequest& request);
+  void SetHaltReason(const proto::Process& process, std::string reason);
+
+  // Null unless the current incarnation has sent a recent heartbeat.
+  const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
+  // Returns once every running node has reported to the appender that began at run_start_time.
+  Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
+  proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
+
+ private:
   struct HaltReason {
     LogIndex incarnation = 0;  // A later registration makes the reason obsolete.
     std::string text;
   };
 
-  // Null unless the current incarnation has sent a recent heartbeat.
-  const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
+  // Whether every node that has ever registered is up.
+  bool AreAllNodesUp(const Topology& topology) const;
 
-  const Clock& clock_;
+  Clock& clock_;
   absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;
   absl::flat_hash_map<NodeId, HaltReason> halt_reasons_;
 };

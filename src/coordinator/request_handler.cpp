@@ -9,20 +9,18 @@
 namespace waybill {
 namespace {
 
-// Every running node reports to a new appender within this time.
-constexpr Duration kHeartbeatGracePeriod = 750ms;
-constexpr Duration kHeartbeatCheckInterval = 20ms;
 // Once a response has this many edits and snapshot entries, the other shards wait for the next.
 constexpr size_t kMaxSyncUpdateSize = 16384;
 
 }  // namespace
 
-RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher)
-    : runtime_(runtime),
-      follower_(follower),
+RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
+                               NodeTracker& node_tracker, const OperationDriver& operation_driver)
+    : follower_(follower),
       state_(follower.GetState()),
       dispatcher_(dispatcher),
-      node_tracker_(runtime.clock),
+      node_tracker_(node_tracker),
+      operation_driver_(operation_driver),
       update_pacer_(runtime.clock) {}
 
 Task<StatusOr<proto::InitResponse>> RequestHandler::HandleInit(proto::InitRequest request) {
@@ -154,12 +152,9 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
   if (!status.ok() && !is_frozen && status.code() != StatusCode::kDeadlineExceeded)
     co_return status;
 
-  Clock& clock = runtime_.clock;
-  const TimePoint grace_end = follower_.GetRunStartTime() + kHeartbeatGracePeriod;
-  while (clock.GetTime() < grace_end && !node_tracker_.AreAllNodesUp(*state_.GetTopology())) {
-    co_await SleepFor(clock, kHeartbeatCheckInterval);
-  }
+  co_await operation_driver_.WaitForHeartbeats();
   proto::ClusterStatusResponse response = node_tracker_.MakeStatus(state_);
+  operation_driver_.FillClusterStatus(response);
   FillHeader(response.mutable_header());
   (is_frozen ? response.mutable_freeze_reason() : response.mutable_coordinator_error())
       ->assign(GetMessage(status));

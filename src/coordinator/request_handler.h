@@ -2,6 +2,7 @@
 
 #include "coordinator/dispatcher.h"
 #include "coordinator/node_tracker.h"
+#include "coordinator/operations/operation_driver.h"
 #include "coordinator/update_pacer.h"
 
 namespace waybill {
@@ -9,7 +10,8 @@ namespace waybill {
 // Turns each request into a command, and the state after its record into the response.
 class RequestHandler {
  public:
-  RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher);
+  RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
+                 NodeTracker& node_tracker, const OperationDriver& operation_driver);
 
   Task<StatusOr<proto::InitResponse>> HandleInit(proto::InitRequest request);
   Task<StatusOr<proto::RegisterResponse>> HandleRegister(proto::RegisterRequest request);
@@ -20,10 +22,12 @@ class RequestHandler {
   Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(
       proto::ClusterStatusRequest request);
 
- private:
-  Status CheckLoaded() const;
   // Requests never wait for this: the server checks their cluster id only from then on.
   Status CheckInitialized() const;
+  void FillHeader(proto::CoordinatorResponseHeader* header) const;
+
+ private:
+  Status CheckLoaded() const;
   // Null unless sender is a current incarnation.
   const proto::Process* FindSender(const proto::Incarnation& sender) const;
   Status CheckSyncRequest(const proto::SyncRequest& request) const;
@@ -32,13 +36,12 @@ class RequestHandler {
                                                        bool is_current);
   Task<Status> AdmitUpdate(const proto::Incarnation& sender, size_t update_size);
   Status CheckCanUpdate(const proto::Incarnation& sender) const;
-  void FillHeader(proto::CoordinatorResponseHeader* header) const;
 
-  Runtime& runtime_;
   LogFollower& follower_;
   const ClusterState& state_;
   Dispatcher& dispatcher_;
-  NodeTracker node_tracker_;
+  NodeTracker& node_tracker_;
+  const OperationDriver& operation_driver_;
   UpdatePacer update_pacer_;
 };
 

@@ -4,16 +4,11 @@
 
 #include <algorithm>
 
-#include "common/bytes.h"
+#include "common/disk_reserve.h"
 
 namespace waybill {
 namespace {
 
-// Holds an insert merge.
-constexpr uint64_t kMinReserveBytes = 16 * kMiB;
-// Holds the largest merge, of eight parts of twice the target size, and the smaller ones beside it.
-constexpr uint64_t kMaxReserveBytes = 4096 * kMiB;
-constexpr uint64_t kStoredBytesPerReserveByte = 4;
 // This fraction of the reserve is left to journals, segments and the quarantine. It is also the
 // hysteresis.
 constexpr uint64_t kMarginDivisor = 8;
@@ -21,17 +16,13 @@ constexpr uint64_t kMarginDivisor = 8;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLowSpacePollInterval = 100ms;
 // More than all nodes of a machine write in kPollInterval.
-constexpr uint64_t kLowSpaceBytes = kMaxReserveBytes + 4096 * kMiB;
+constexpr uint64_t kLowSpaceBytes = ComputeReserveBytes(UINT64_MAX) + 4096 * kMiB;
 
 }  // namespace
 
 DiskSpaceMonitor::DiskSpaceMonitor(Runtime& runtime, std::string directory,
                                    const uint64_t& stored_bytes)
     : runtime_(runtime), directory_(std::move(directory)), stored_bytes_(stored_bytes) {}
-
-uint64_t DiskSpaceMonitor::ComputeReserveBytes(uint64_t stored_bytes) {
-  return std::clamp(stored_bytes / kStoredBytesPerReserveByte, kMinReserveBytes, kMaxReserveBytes);
-}
 
 void DiskSpaceMonitor::StartPolling() { tasks_.Spawn(RunPolling()); }
 

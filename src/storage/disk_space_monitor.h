@@ -20,9 +20,6 @@ class DiskSpaceMonitor {
   // stored_bytes is the total size of the node's part files, and must outlive the monitor.
   DiskSpaceMonitor(Runtime& runtime, std::string directory, const uint64_t& stored_bytes);
 
-  // Follows the node's data, because so does the size of its merges.
-  static uint64_t ComputeReserveBytes(uint64_t stored_bytes);
-
   void StartPolling();
 
   // Both are 0 until they are measured.

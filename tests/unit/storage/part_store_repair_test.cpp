@@ -1,3 +1,4 @@
+#include "common/disk_reserve.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "unit/storage/store_fixture.h"
@@ -234,9 +235,9 @@ TEST_F(PartStoreRepairTest, DiskIsFullBelowTheReserveAndRecoversAboveIt) {
 }
 
 TEST(DiskSpaceMonitorTest, ReserveFollowsTheStoredBytes) {
-  EXPECT_EQ(DiskSpaceMonitor::ComputeReserveBytes(0), 16 * kMiB);
-  EXPECT_EQ(DiskSpaceMonitor::ComputeReserveBytes(1024 * kMiB), 256 * kMiB);
-  EXPECT_EQ(DiskSpaceMonitor::ComputeReserveBytes(2'500'000 * kMiB), 4096 * kMiB);
+  EXPECT_EQ(ComputeReserveBytes(0), 16 * kMiB);
+  EXPECT_EQ(ComputeReserveBytes(1024 * kMiB), 256 * kMiB);
+  EXPECT_EQ(ComputeReserveBytes(2'500'000 * kMiB), 4096 * kMiB);
 }
 
 }  // namespace

@@ -1,0 +1,164 @@
+#include "coordinator/operations/move_step.h"
+
+#include "manifest/quorum.h"
+
+namespace waybill {
+namespace {
+
+NodeSet ListStayingNodes(const ShardView& shard) {
+  return shard.ListNodes(std::not_fn(&ReplicaView::IsLeaving));
+}
+
+proto::ShardChange MakeChangeWithEvidence(const ClusterView& view, proto::ShardChangeKind kind,
+                                          const ShardView& shard, const ReplicaView& subject) {
+  proto::ShardChange change = MakeShardChange(kind, shard, subject.GetNodeId());
+  for (const ReplicaView& replica : shard.replicas) {
+    if (replica.report == nullptr) continue;
+    proto::ReplicaEvidence& evidence = *change.add_evidence();
+    evidence.set_replica_id(replica.assignment->replica_id());
+    evidence.set_incarnation(view.nodes[replica.GetNodeId()].process->incarnation());
+    evidence.set_membership_version(replica.report->membership_version());
+    evidence.set_complete_version(replica.report->complete_version());
+    evidence.set_is_seeded(replica.report->is_seeded());
+  }
+  return change;
+}
+
+StepDecision MakeWaitForReplica(const ClusterView& view, const ShardView& shard, NodeId node_id) {
+  return {.activity = fmt::format("waiting for the replica of shard {} on {}, which is {}",
+                                  shard.GetId(), view.nodes.GetName(node_id),
+                                  view.nodes[node_id].is_up ? "catching up" : "down")};
+}
+
+StepDecision MakeUnmarking(const ClusterView& view, const ShardView& shard,
+                           const ReplicaView& replica) {
+  return {.change =
+              MakeShardChange(proto::SHARD_CHANGE_KIND_UNMARK_LEAVING, shard, replica.GetNodeId()),
+          .activity = fmt::format("reactivating the replica of shard {} on {}", shard.GetId(),
+                                  view.nodes.GetName(replica.GetNodeId()))};
+}
+
+StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
+                             const ReplicaView& seed, StepOutcome outcome) {
+  if (!view.nodes[seed.GetNodeId()].is_up) return MakeWaitForReplica(view, shard, seed.GetNodeId());
+  StepDecision decision{.activity = fmt::format("copying shard {} to {}", shard.GetId(),
+                                                view.nodes.GetName(seed.GetNodeId()))};
+  const bool has_witness = std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
+    return !replica.IsSeeding() && replica.report != nullptr &&
+           replica.report->membership_version() >= seed.assignment->state_version();
+  });
+  if (has_witness && seed.report != nullptr && seed.report->is_seeded()) {
+    decision.change = MakeChangeWithEvidence(view, proto::SHARD_CHANGE_KIND_PROMOTE, shard, seed);
+    decision.outcome = outcome;
+  }
+  return decision;
+}
+
+// Marks and then releases subject, whose place the replica on successor_id, if any, takes.
+StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
+                              const ReplicaView& subject, NodeId successor_id,
+                              StepOutcome outcome) {
+  const NodeId node_id = subject.GetNodeId();
+  const NodeSet ready_nodes = ReplaceNode(shard.ListNodes(&ReplicaView::IsReady), node_id, 0);
+  const bool has_full_redundancy = ready_nodes.size() >= kReplicasPerShard;
+  // At the first failure, because detecting the one that costs the quorum would stall the writes.
+  if (subject.IsLeaving() && !has_full_redundancy && view.nodes[node_id].is_up) {
+    return MakeUnmarking(view, shard, subject);
+  }
+  for (const ReplicaView& replica : shard.replicas) {
+    if (&replica == &subject || !replica.IsActive()) continue;
+    const bool is_behind =
+        subject.IsLeaving() ? replica.report == nullptr || replica.report->complete_version() <
+                                                               subject.assignment->state_version()
+                            : !has_full_redundancy && !replica.IsReady();
+    if (is_behind) return MakeWaitForReplica(view, shard, replica.GetNodeId());
+  }
+  const NodeSet active_nodes = shard.ListNodes(&ReplicaView::IsActive);
+  if (!has_full_redundancy || !view.nodes.KeepsRackSpread(active_nodes, node_id, successor_id)) {
+    return {.activity = fmt::format("waiting for another replica of shard {}", shard.GetId())};
+  }
+  std::string activity = fmt::format("removing the replica of shard {} from {}", shard.GetId(),
+                                     view.nodes.GetName(node_id));
+  if (subject.IsActive()) {
+    return {MakeShardChange(proto::SHARD_CHANGE_KIND_MARK_LEAVING, shard, node_id),
+            StepOutcome::kUnchanged, std::move(activity)};
+  }
+  return {MakeChangeWithEvidence(view, proto::SHARD_CHANGE_KIND_RELEASE, shard, subject), outcome,
+          std::move(activity)};
+}
+
+// Whether a rollback would leave the shard worse off than completing the move.
+bool IsTargetBetter(const ClusterView& view, const ShardView& shard, const ReplicaView& source,
+                    const ReplicaView& target) {
+  const NodeSet nodes = ListStayingNodes(shard);
+  return target.IsCaughtUp() &&
+         view.nodes.KeepsRackSpread(nodes, source.GetNodeId(), target.GetNodeId()) &&
+         (!source.IsCaughtUp() ||
+          !view.nodes.KeepsRackSpread(nodes, target.GetNodeId(), source.GetNodeId()));
+}
+
+}  // namespace
+
+proto::ShardChange MakeShardChange(proto::ShardChangeKind kind, const ShardView& shard,
+                                   NodeId node_id) {
+  proto::ShardChange change;
+  change.set_kind(kind);
+  change.set_shard_id(shard.GetId());
+  change.set_node_id(node_id);
+  return change;
+}
+
+bool IsMoveFeasible(const ClusterView& view, const proto::OperationStep& step) {
+  const ShardView& shard = view.GetShardOfHash(step.hash());
+  const NodeId source_id = step.source_node_id();
+  const NodeId target_id = step.target_node_id();
+  if (source_id != 0 && shard.FindReplica(source_id) == nullptr) return false;
+  if (target_id != 0) {
+    const NodeView& node = view.nodes[target_id];
+    const ReplicaView* target = shard.FindReplica(target_id);
+    if ((target != nullptr) != step.is_started() || node.is_lost) return false;
+    if (target == nullptr && !node.HasSpaceFor(shard.totals.byte_count)) return false;
+    if ((target == nullptr || target->IsSeeding()) &&
+        (!node.AcceptsReplicas() || node.is_disk_full)) {
+      return false;
+    }
+  }
+  const NodeSet nodes = ListStayingNodes(shard);
+  return ReplaceNode(nodes, source_id, target_id).size() >= kReplicasPerShard &&
+         view.nodes.KeepsRackSpread(nodes, source_id, target_id);
+}
+
+StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& step,
+                        bool should_roll_back) {
+  const ShardView& shard = view.GetShardOfHash(step.hash());
+  const ReplicaView* source = shard.FindReplica(step.source_node_id());
+  const ReplicaView* target = shard.FindReplica(step.target_node_id());
+  if (target != nullptr && target->IsSeeding()) {
+    if (should_roll_back) {
+      return {MakeShardChange(proto::SHARD_CHANGE_KIND_RELEASE, shard, target->GetNodeId()),
+              StepOutcome::kRolledBack, "removing an incomplete replica"};
+    }
+    return DecidePromotion(view, shard, *target,
+                           source == nullptr ? StepOutcome::kDone : StepOutcome::kUnchanged);
+  }
+
+  const bool is_forward = !should_roll_back || (source != nullptr && target != nullptr &&
+                                                IsTargetBetter(view, shard, *source, *target));
+  const ReplicaView* kept = is_forward ? target : source;
+  const ReplicaView* removed = is_forward ? source : target;
+  if (kept != nullptr && kept->IsLeaving()) return MakeUnmarking(view, shard, *kept);
+  if (removed == nullptr) {
+    return {.outcome = is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack};
+  }
+  const NodeId kept_id = kept == nullptr ? 0 : kept->GetNodeId();
+  // Neither replica can go. A rebuild removes a lost one once the shard has three others.
+  if (ReplaceNode(ListStayingNodes(shard), removed->GetNodeId(), 0).size() < kReplicasPerShard ||
+      (!is_forward && view.nodes[kept_id].is_lost)) {
+    if (removed->IsLeaving()) return MakeUnmarking(view, shard, *removed);
+    return {.outcome = StepOutcome::kRolledBack};
+  }
+  return DecideRetirement(view, shard, *removed, kept_id,
+                          is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack);
+}
+
+}  // namespace waybill

@@ -1,0 +1,249 @@
+#include "coordinator/operations/operation_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/hash.h"
+#include "coordinator/operations/admission.h"
+#include "coordinator/operations/operation_queries.h"
+#include "coordinator/operations/scheduler.h"
+#include "coordinator/operations/step_planner.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kObservationInterval = 500ms;
+// A quarter of the interval at which nodes report.
+constexpr Duration kPollInterval = 50ms;
+// Each command sends a topology to every node, so commands do not follow each other at once.
+constexpr Duration kCommandInterval = 20ms;
+constexpr Duration kReplanInterval = 1s;
+
+}  // namespace
+
+void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
+  const proto::ShardChange& change = command.shard_change();
+  if (command.has_shard_change()) {
+    spdlog::info("operation {}: {} for shard {}, node {}", operation_id,
+                 proto::ShardChangeKind_Name(change.kind()), change.shard_id(), change.node_id());
+  } else {
+    const proto::Operation& operation = command.operation();
+    spdlog::info("operation {}: {} is in {} with {} steps and error {:?}", operation_id,
+                 proto::OperationKind_Name(operation.spec().kind()),
+                 proto::OperationState_Name(operation.state()), operation.steps_size(),
+                 operation.error());
+  }
+}
+
+OperationDriver::OperationDriver(Runtime& runtime, const LogFollower& follower,
+                                 const Appender& appender, const NodeTracker& node_tracker,
+                                 TopologyChanger& topology_changer)
+    : runtime_(runtime),
+      follower_(follower),
+      state_(follower.GetState()),
+      appender_(appender),
+      node_tracker_(node_tracker),
+      topology_changer_(topology_changer) {}
+
+bool OperationDriver::IsAppender() const {
+  return state_.IsInitialized() && appender_.IsActive() && follower_.GetStopStatus().ok();
+}
+
+bool OperationDriver::HasUnfinishedOperations() const {
+  return std::ranges::any_of(state_.GetOperations(),
+                             [](const auto& entry) { return !HasFinished(entry.second); });
+}
+
+Task<> OperationDriver::WaitForHeartbeats() const {
+  return node_tracker_.WaitForHeartbeats(state_, follower_.GetRunStartTime());
+}
+
+ClusterView OperationDriver::MakeView() const {
+  ClusterView view(state_.GetTopology(), state_.GetOperations());
+  for (size_t index = 0; index < view.shards.size(); ++index) {
+    view.SetShardTotals(index, state_.FindShard(view.shards[index].GetId())->GetTotals());
+  }
+  if (run_.history_id == state_.GetHistoryId()) {
+    for (const NodeId id : run_.outage_monitor.GetLostNodeIds()) view.nodes[id].is_lost = true;
+    view.rebuild_suspension_reason = run_.outage_monitor.GetSuspensionReason();
+  }
+  for (const NodeId id : view.nodes.GetIds()) {
+    if (const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process)) {
+      view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
+    }
+  }
+  return view;
+}
+
+Task<> OperationDriver::RunLoop() {
+  Clock& clock = runtime_.clock;
+  while (true) {
+    if (IsAppender()) co_await WaitForHeartbeats();
+    if (!IsAppender()) {
+      run_ = {};
+      co_await wake_up_.WaitUntil(clock, clock.GetTime() + kObservationInterval);
+      continue;
+    }
+    if (run_.history_id != state_.GetHistoryId()) run_ = {.history_id = state_.GetHistoryId()};
+    if (clock.GetTime() >= run_.next_observation_time) {
+      run_.next_observation_time = clock.GetTime() + kObservationInterval;
+      run_.outage_monitor.ObserveNodes(
+          *state_.GetTopology(), clock.GetTime(),
+          [&](const proto::Process& node) { return node_tracker_.FindRecentHeartbeat(node); });
+      co_await StartRebuilds();
+    } else if (HasUnfinishedOperations() ||
+               run_.settled_topology_version != state_.GetTopology()->GetVersion()) {
+      const bool has_appended = co_await AdvanceOperations();
+      co_await SleepFor(clock, has_appended ? kCommandInterval : kPollInterval);
+    } else {
+      co_await wake_up_.WaitUntil(clock, run_.next_observation_time);
+    }
+  }
+}
+
+std::vector<NodeId> OperationDriver::ListNodesToRebuild() {
+  const Topology& topology = *state_.GetTopology();
+  std::vector<NodeId> ids = run_.outage_monitor.GetLostNodeIds();
+  if (ids.empty()) return ids;
+  for (const auto& [id, operation] : state_.GetOperations()) {
+    if (HasFinished(operation) || !EvacuatesNode(operation.spec())) continue;
+    std::erase(ids, topology.FindProcessByName(operation.spec().node_name())->id());
+  }
+  std::erase_if(ids, [&](NodeId id) {
+    return std::ranges::none_of(topology.GetMessage().shards(), [&](const proto::Shard& shard) {
+      const proto::ReplicaAssignment* replica = FindAssignment(shard, id);
+      return replica != nullptr && IsActive(*replica);
+    });
+  });
+  return ids;
+}
+
+Task<> OperationDriver::StartRebuilds() {
+  std::string refusal;
+  for (const NodeId id : ListNodesToRebuild()) {
+    proto::OperationSpec spec;
+    spec.set_kind(proto::OPERATION_KIND_REBUILD_NODE);
+    spec.set_node_name(state_.GetTopology()->FindProcess(id)->name());
+    const OperationMap& operations = state_.GetOperations();
+    // Equal in a retry, so that an append with an unknown outcome cannot start two rebuilds.
+    const std::array<uint64_t, 2> key{id, operations.empty() ? 0 : operations.rbegin()->first};
+    StatusOr<proto::TopologyCommand> command = co_await PlanOperation(spec);
+    if (!IsAppender()) break;
+    if (!command.ok()) {
+      refusal = fmt::format("cannot rebuild node {:?}: {}", spec.node_name(), command.status());
+    } else if (!command->operation().steps().empty()) {
+      command->mutable_operation()->set_request_id(ComputeChecksum(GetValueBytes(key)));
+      co_await SubmitCommand(*std::move(command));
+      break;
+    }
+  }
+  run_.rebuild_refusal = std::move(refusal);
+}
+
+Task<bool> OperationDriver::AdvanceOperations() {
+  Schedule schedule;
+  {
+    const ClusterView view = MakeView();
+    run_.progress_tracker.SampleProgress(view, runtime_.clock.GetTime());
+    schedule = ScheduleOperations(view, runtime_.clock.GetWallTimeUs());
+    if (schedule.commands.empty()) run_.settled_topology_version = view.GetTopology().GetVersion();
+  }
+  for (proto::TopologyCommand& command : schedule.commands) {
+    // A cancelled or failed evacuation of a lost node must not be followed by a rebuild at once.
+    if (const proto::Operation& operation = command.operation();
+        HasFinished(operation) && EvacuatesNode(operation.spec())) {
+      run_.outage_monitor.RestartDelay(
+          state_.GetTopology()->FindProcessByName(operation.spec().node_name())->id());
+    }
+    if (co_await SubmitCommand(std::move(command))) co_return true;
+    if (!IsAppender()) co_return false;
+  }
+  if (runtime_.clock.GetTime() < run_.next_replan_time) co_return false;
+  for (const uint64_t id : schedule.outdated_operation_ids) {
+    if (co_await ReplanOperation(id)) co_return true;
+    run_.next_replan_time = runtime_.clock.GetTime() + kReplanInterval;
+  }
+  co_return false;
+}
+
+Task<bool> OperationDriver::ReplanOperation(uint64_t operation_id) {
+  const auto found = state_.GetOperations().find(operation_id);
+  if (!IsAppender() || found == state_.GetOperations().end() ||
+      found->second.state() != proto::OPERATION_STATE_RUNNING) {
+    co_return false;
+  }
+  const proto::Operation operation = found->second;
+  const SharedTopology topology = state_.GetTopology();
+  const StatusOr<StepList> plan = co_await RunPlanner(MakeView(), operation.spec(), operation_id);
+  std::optional<proto::TopologyCommand> command = MakeReplanCommand(*topology, operation, plan);
+  if (!command) co_return false;
+  co_return co_await SubmitCommand(*std::move(command));
+}
+
+Task<bool> OperationDriver::SubmitCommand(proto::TopologyCommand command) {
+  const StatusOr<uint64_t> operation_id = co_await topology_changer_.SubmitCommand(command);
+  if (operation_id.ok()) {
+    LogCommand(command, *operation_id);
+    co_return true;
+  }
+  const Status& error = operation_id.status();
+  if (IsRetryable(error) || absl::IsFailedPrecondition(error)) co_return false;
+  // The command breaks a rule or a limit, so repeating it cannot help.
+  spdlog::warn("a command of operation {} was refused: {}", command.operation().id(), error);
+  const auto found = state_.GetOperations().find(command.operation().id());
+  if (found == state_.GetOperations().end() ||
+      found->second.state() != proto::OPERATION_STATE_RUNNING) {
+    co_await SleepFor(runtime_.clock, kObservationInterval);
+    co_return false;
+  }
+  command = MakeCommand(*state_.GetTopology(), found->second);
+  FailOperation(*command.mutable_operation(), GetMessage(error));
+  co_return (co_await topology_changer_.SubmitCommand(std::move(command))).ok();
+}
+
+// On a worker, because the event loop is on the path of every commit.
+Task<StatusOr<StepList>> OperationDriver::RunPlanner(const ClusterView& view,
+                                                     const proto::OperationSpec& spec,
+                                                     uint64_t operation_id) {
+  return RunOnWorker(runtime_.workers, Lane::kCompute,
+                     [spec, layout = ProjectLayout(view, spec, operation_id)]() mutable {
+                       return PlanSteps(spec, std::move(layout));
+                     });
+}
+
+Task<StatusOr<proto::TopologyCommand>> OperationDriver::PlanOperation(proto::OperationSpec spec) {
+  const ClusterView view = MakeView();
+  CO_ASSIGN_OR_RETURN(proto::TopologyCommand command,
+                      AdmitOperation(view, spec, runtime_.clock.GetWallTimeUs()));
+  if (HasFinished(command.operation())) co_return command;
+  const bool has_replicas_to_evacuate = HasReplicasToEvacuate(view, spec);
+  CO_ASSIGN_OR_RETURN(const StepList steps, co_await RunPlanner(view, spec, 0));
+  AddPlan(steps, has_replicas_to_evacuate, *command.mutable_operation());
+  co_return command;
+}
+
+proto::OperationStatus OperationDriver::MakeStatus(const proto::Operation& operation) const {
+  const ClusterView view = MakeView();
+  proto::OperationStatus status = run_.progress_tracker.MakeStatus(view, operation);
+  status.set_activity(ScheduleOperations(view, 0).activities[operation.id()]);
+  return status;
+}
+
+void OperationDriver::FillClusterStatus(proto::ClusterStatusResponse& response) const {
+  const ClusterView view = MakeView();
+  const Layout layout(view);
+  const double mean_load = layout.ComputeMeanLoad();
+  for (proto::NodeStatus& node : *response.mutable_nodes()) {
+    node.set_load(layout.GetLoad(node.node_id()) / mean_load);
+  }
+  Schedule schedule = ScheduleOperations(view, 0);
+  for (const auto& [id, operation] : view.operations) {
+    proto::OperationStatus& status = *response.add_operations();
+    status = run_.progress_tracker.MakeStatus(view, operation);
+    status.set_activity(std::move(schedule.activities[id]));
+  }
+  response.set_rebuild_suspension_reason(view.rebuild_suspension_reason.empty()
+                                             ? run_.rebuild_refusal
+                                             : view.rebuild_suspension_reason);
+}
+
+}  // namespace waybill

@@ -1,0 +1,150 @@
+#include "coordinator/operations/operation_handler.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/operations/admission.h"
+#include "coordinator/operations/operation_queries.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kMaxAttemptCount = 8;
+constexpr Duration kSubmissionQueueTimeout = 500ms;
+
+}  // namespace
+
+OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
+                                   Dispatcher& dispatcher, const RequestHandler& request_handler,
+                                   TopologyChanger& topology_changer, OperationDriver& driver)
+    : runtime_(runtime),
+      state_(state),
+      dispatcher_(dispatcher),
+      request_handler_(request_handler),
+      topology_changer_(topology_changer),
+      driver_(driver) {}
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Response> method,
+                                                         ServeFunction<Request, Response> serve,
+                                                         Request request) {
+  CO_RETURN_IF_ERROR(request_handler_.CheckInitialized());
+  // The write proves that the state is current, and settles the commands that have timed out.
+  const auto command = [](RecordBuilder&) { return true; };
+  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                          method, request, Urgency::kImmediate, command));
+  if (forwarded) co_return *std::move(forwarded);
+  co_await driver_.WaitForHeartbeats();
+
+  for (int attempt = 1;; ++attempt) {
+    StatusOr<Response> response = co_await (this->*serve)(request);
+    if (response.ok()) request_handler_.FillHeader(response->mutable_header());
+    if (!absl::IsFailedPrecondition(response.status())) co_return response;
+    if (attempt == kMaxAttemptCount) {
+      co_return MakeError(StatusCode::kUnavailable, "the cluster changed during {} attempts: {}",
+                          attempt, response.status());
+    }
+  }
+}
+
+void OperationHandler::AddMethods(RpcServer& server) {
+  const auto add_method = [&]<typename Request, typename Response>(
+                              Method<Request, Response> method,
+                              ServeFunction<Request, Response> serve) {
+    server.AddMethod(method, [this, method, serve](Request request) {
+      return HandleRequest(method, serve, std::move(request));
+    });
+  };
+  add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
+  add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
+  add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
+  server.AddMethod(kSubmitOperationMethod, [this](proto::SubmitOperationRequest request) {
+    return HandleSubmission(std::move(request));
+  });
+}
+
+Task<StatusOr<proto::OperationResponse>> OperationHandler::HandleSubmission(
+    proto::SubmitOperationRequest request) {
+  CO_RETURN_IF_ERROR(CheckSpecFields(request.spec()));
+  const TimePoint deadline = runtime_.clock.GetTime() + kSubmissionQueueTimeout;
+  if (!co_await submission_ended_.WaitUntil(runtime_.clock, deadline,
+                                            [this] { return !is_submitting_; })) {
+    co_return absl::ResourceExhaustedError("the coordinator is planning another operation");
+  }
+  is_submitting_ = true;
+  const absl::Cleanup end_submission = [this] {
+    is_submitting_ = false;
+    submission_ended_.NotifyAll();
+  };
+  co_return co_await HandleRequest(kSubmitOperationMethod, &OperationHandler::SubmitOperation,
+                                   std::move(request));
+}
+
+Task<StatusOr<proto::OperationResponse>> OperationHandler::SubmitOperation(
+    const proto::SubmitOperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(
+      const proto::Operation* repeated_operation,
+      FindRepeatedOperation(state_.GetOperations(), request.request_id(), request.spec()));
+  if (repeated_operation != nullptr) co_return MakeResponse(*repeated_operation);
+  CO_ASSIGN_OR_RETURN(proto::TopologyCommand command,
+                      co_await driver_.PlanOperation(request.spec()));
+  if (request.is_dry_run()) co_return MakeResponse(command.operation());
+  command.mutable_operation()->set_request_id(request.request_id() != 0 ? request.request_id()
+                                                                        : runtime_.random() | 1);
+  co_return co_await AppendOperation(std::move(command));
+}
+
+Task<StatusOr<proto::OperationResponse>> OperationHandler::CancelOperation(
+    const proto::CancelOperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const proto::Operation* operation, FindOperation(request.operation_id()));
+  if (operation->state() != proto::OPERATION_STATE_RUNNING) co_return MakeResponse(*operation);
+  proto::TopologyCommand command = MakeCommand(*state_.GetTopology(), *operation);
+  command.mutable_operation()->set_state(proto::OPERATION_STATE_CANCELLING);
+  co_return co_await AppendOperation(std::move(command));
+}
+
+Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
+    const proto::UpdateSettingsRequest& request) {
+  CO_RETURN_IF_ERROR(CheckSettings(request.changes()));
+  if (request.changes().ByteSizeLong() > 0) {
+    proto::TopologyCommand command;
+    *command.mutable_settings() = request.changes();
+    CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
+    spdlog::info("changed the settings: {}", request.changes().ShortDebugString());
+  }
+  proto::UpdateSettingsResponse response;
+  ToProto(FromProto(state_.GetTopology()->GetMessage().settings()), response.mutable_settings());
+  co_return response;
+}
+
+Task<StatusOr<proto::CheckSafeToStopResponse>> OperationHandler::CheckSafeToStop(
+    const proto::CheckSafeToStopRequest& request) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
+                      ListStopObstacles(driver_.MakeView(), request.node_name()));
+  proto::CheckSafeToStopResponse response;
+  response.mutable_reasons()->Add(reasons.begin(), reasons.end());
+  co_return response;
+}
+
+StatusOr<const proto::Operation*> OperationHandler::FindOperation(uint64_t id) const {
+  const auto found = state_.GetOperations().find(id);
+  if (found != state_.GetOperations().end()) return &found->second;
+  return MakeError(StatusCode::kNotFound, "there is no operation {}, or it finished long ago", id);
+}
+
+proto::OperationResponse OperationHandler::MakeResponse(const proto::Operation& operation) const {
+  proto::OperationResponse response;
+  *response.mutable_status() = driver_.MakeStatus(operation);
+  return response;
+}
+
+Task<StatusOr<proto::OperationResponse>> OperationHandler::AppendOperation(
+    proto::TopologyCommand command) {
+  CO_ASSIGN_OR_RETURN(const uint64_t id, co_await topology_changer_.SubmitCommand(command));
+  LogCommand(command, id);
+  driver_.WakeUp();
+  CO_ASSIGN_OR_RETURN(const proto::Operation* operation, FindOperation(id));
+  co_return MakeResponse(*operation);
+}
+
+}  // namespace waybill

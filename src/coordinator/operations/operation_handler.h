@@ -1,0 +1,54 @@
+#pragma once
+
+#include "coordinator/dispatcher.h"
+#include "coordinator/operations/operation_driver.h"
+#include "coordinator/request_handler.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+
+// Serves an operator's requests about operations, settings and stopping a node.
+class OperationHandler {
+ public:
+  OperationHandler(Runtime& runtime, const ClusterState& state, Dispatcher& dispatcher,
+                   const RequestHandler& request_handler, TopologyChanger& topology_changer,
+                   OperationDriver& driver);
+
+  void AddMethods(RpcServer& server);
+
+ private:
+  // serve runs on the appender, with a current state. It fails with kFailedPrecondition if the
+  // state has changed under it, and then runs again.
+  template <typename Request, typename Response>
+  using ServeFunction = Task<StatusOr<Response>> (OperationHandler::*)(const Request&);
+
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> HandleRequest(Method<Request, Response> method,
+                                         ServeFunction<Request, Response> serve, Request request);
+  Task<StatusOr<proto::OperationResponse>> HandleSubmission(proto::SubmitOperationRequest request);
+
+  Task<StatusOr<proto::OperationResponse>> SubmitOperation(
+      const proto::SubmitOperationRequest& request);
+  Task<StatusOr<proto::OperationResponse>> CancelOperation(
+      const proto::CancelOperationRequest& request);
+  Task<StatusOr<proto::UpdateSettingsResponse>> UpdateSettings(
+      const proto::UpdateSettingsRequest& request);
+  Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
+      const proto::CheckSafeToStopRequest& request);
+
+  StatusOr<const proto::Operation*> FindOperation(uint64_t id) const;
+  proto::OperationResponse MakeResponse(const proto::Operation& operation) const;
+  Task<StatusOr<proto::OperationResponse>> AppendOperation(proto::TopologyCommand command);
+
+  Runtime& runtime_;
+  const ClusterState& state_;
+  Dispatcher& dispatcher_;
+  const RequestHandler& request_handler_;
+  TopologyChanger& topology_changer_;
+  OperationDriver& driver_;
+  // Submissions take turns, so that each is checked against all earlier ones.
+  bool is_submitting_ = false;
+  Signal submission_ended_;
+};
+
+}  // namespace waybill
