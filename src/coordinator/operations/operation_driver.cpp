@@ -140,7 +140,7 @@ Task<> OperationDriver::StartRebuilds() {
 }
 
 Task<bool> OperationDriver::AdvanceOperations() {
-  Schedule schedule;
+  OperationSchedule schedule;
   {
     const ClusterView view = MakeView();
     run_.progress_tracker.SampleProgress(view, runtime_.clock.GetTime());
@@ -235,7 +235,7 @@ void OperationDriver::FillClusterStatus(proto::ClusterStatusResponse& response) 
   for (proto::NodeStatus& node : *response.mutable_nodes()) {
     node.set_load(layout.GetLoad(node.node_id()) / mean_load);
   }
-  Schedule schedule = ScheduleOperations(view, 0);
+  OperationSchedule schedule = ScheduleOperations(view, 0);
   for (const auto& [id, operation] : view.operations) {
     proto::OperationStatus& status = *response.add_operations();
     status = run_.progress_tracker.MakeStatus(view, operation);

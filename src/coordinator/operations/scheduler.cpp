@@ -30,7 +30,7 @@ class Scheduler {
         wall_time_us_(wall_time_us),
         shard_usages_(view.shards.size()) {}
 
-  Schedule MakeSchedule() && {
+  OperationSchedule MakeSchedule() && {
     std::vector<const proto::Operation*> operations;
     for (const auto& [id, operation] : view_.operations) {
       if (!HasFinished(operation)) operations.push_back(&operation);
@@ -317,7 +317,7 @@ class Scheduler {
   // The targets of the seeds that can make progress, and of those that a down node stalls.
   absl::flat_hash_set<NodeId> seeding_node_ids_;
   absl::flat_hash_set<NodeId> stalled_node_ids_;
-  Schedule schedule_;
+  OperationSchedule schedule_;
 };
 
 auto GetStepKey(const proto::OperationStep& step) {
@@ -326,7 +326,7 @@ auto GetStepKey(const proto::OperationStep& step) {
 
 }  // namespace
 
-Schedule ScheduleOperations(const ClusterView& view, int64_t wall_time_us) {
+OperationSchedule ScheduleOperations(const ClusterView& view, int64_t wall_time_us) {
   return Scheduler(view, wall_time_us).MakeSchedule();
 }
 

@@ -9,7 +9,7 @@
 
 namespace waybill {
 
-struct Schedule {
+struct OperationSchedule {
   // Alternatives, the most urgent first. Once one has taken effect, the others are outdated.
   std::vector<proto::TopologyCommand> commands;
   // The operations whose pending steps no longer lead to their goal.
@@ -20,7 +20,7 @@ struct Schedule {
 
 // Derives what to do next from view alone. Operations take turns on a shard in the order of their
 // ids, except that urgent ones do not wait.
-Schedule ScheduleOperations(const ClusterView& view, int64_t wall_time_us);
+OperationSchedule ScheduleOperations(const ClusterView& view, int64_t wall_time_us);
 
 // The operation rolls back its moves in progress, and then ends as failed.
 void FailOperation(proto::Operation& operation, std::string_view error);
