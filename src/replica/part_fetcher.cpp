@@ -44,6 +44,7 @@ Task<Status> PartFetcher::FetchPart(ManifestEntry entry, TransferClass transfer_
 
 Task<> PartFetcher::RunTransfer(std::shared_ptr<Transfer> transfer) {
   const PartInfo& info = transfer->entry.part;
+  const ShardState::WorkGuard guard = state_.BeginWork();
   const OperationSequencer::Ticket ticket(context_.transfers->GetSequencer(), {info.id});
   co_await ticket.WaitForPredecessors();
   Status status;
@@ -180,7 +181,8 @@ Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, const Transfer& tra
   const auto fill_window = [&] {
     for (; offset < part_size && chunks.size() < window_size;
          offset += GetChunkSize(transfer, offset)) {
-      requests.Spawn(StoreChunk(RequestChunk(donor, transfer, offset), chunks.emplace_back(context_.GetTime())));
+      requests.Spawn(StoreChunk(RequestChunk(donor, transfer, offset),
+                                chunks.emplace_back(context_.GetTime())));
     }
   };
   for (fill_window(); !chunks.empty();) {
@@ -255,6 +257,7 @@ Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfe
 }
 
 Status PartFetcher::CheckStillNeeded(PartId id) const {
+  if (state_.IsRetired()) return MakeError(StatusCode::kUnavailable, "the replica is retired");
   if (state_.IsKnownPart(id)) return OkStatus();
   return MakeError(StatusCode::kUnavailable, "part {} was retired during its transfer", id);
 }

@@ -26,12 +26,6 @@ constexpr uint64_t kMaxTotalBulkWeight = 8 * kMiB;
 constexpr Duration kMinBulkPlanDuration = 20ms;
 constexpr Duration kBulkPlanDurationPerPart = 40us;
 
-bool IsSeeding(const ShardState& state, const NodeContext& context) {
-  const proto::Shard* shard = context.topology->FindShard(state.GetShardId());
-  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, context.node_id);
-  return assignment != nullptr && assignment->state() == proto::REPLICA_STATE_SEEDING;
-}
-
 }  // namespace
 
 Reconciler::Reconciler(NodeContext& context, ShardState& state, PeerGroup& peers,
@@ -48,7 +42,7 @@ void Reconciler::Start() {
 }
 
 Task<> Reconciler::RunReconciliation() {
-  while (true) {
+  while (!state_.IsRetired()) {
     FetchPlan plan = Reconcile();
     if (!plan.bulk_parts.empty()) {
       co_await FollowBulkPlan(std::move(plan));
@@ -61,7 +55,7 @@ Task<> Reconciler::RunReconciliation() {
 
 FetchPlan Reconciler::Reconcile() {
   const ReconciliationPlan plan =
-      PlanReconciliation(state_, *context_.topology, context_.incarnation);
+      PlanReconciliation(state_, *context_.topology, state_.GetCatchUpVersion());
   for (const PartId id : plan.parts_to_delete) state_.DeleteUnlistedPart(id);
   for (const auto& [id, reason] : plan.parts_to_quarantine) {
     state_.QuarantinePart(id, reason,
@@ -74,14 +68,14 @@ FetchPlan Reconciler::Reconcile() {
       })) {
     peers_.MarkDegraded("the fetch of a live part is overdue");
   }
-  return PlanFetches(plan.parts_to_fetch, state_, context_, IsSeeding(state_, context_));
+  return PlanFetches(plan.parts_to_fetch, state_, context_, state_.IsSeeding());
 }
 
 Task<> Reconciler::FollowBulkPlan(FetchPlan plan) {
   const PartIndex& index = state_.GetIndex();
   const TimePoint end_time = context_.GetTime() + kMinBulkPlanDuration +
                              kBulkPlanDurationPerPart * std::ssize(index.GetParts());
-  for (auto next = plan.bulk_parts.begin(); context_.GetTime() < end_time;) {
+  for (auto next = plan.bulk_parts.begin(); context_.GetTime() < end_time && !state_.IsRetired();) {
     for (const PartId id : plan.live_parts) StartLiveFetch(id);
     for (const auto& [version, part] : index.GetInsertParts()) {
       if (!part->stored) StartLiveFetch(part->entry.part.id);
