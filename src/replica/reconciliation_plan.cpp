@@ -27,8 +27,7 @@ ReconciliationPlan PlanReconciliation(const ShardState& state, const Topology& t
                                       LogIndex incarnation) {
   ReconciliationPlan plan;
   plan.is_caught_up = state.GetKnownIndex() >= incarnation;
-  for (const PartId id : state.GetIncompleteParts()) {
-    const LivePart* part = state.GetIndex().FindPart(id);
+  for (const auto& [key, part] : state.GetIncompletePartsByVersion()) {
     if (!part->stored) plan.parts_to_fetch.push_back(part);
     if (!part->is_unavailable && part->entry.insert_versions.first <= incarnation) {
       plan.is_caught_up = false;

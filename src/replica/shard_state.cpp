@@ -183,8 +183,19 @@ void ShardState::ListPart(const ManifestEntry& entry) {
 void ShardState::RetirePart(PartId id) {
   entry_digest_ -= HashPartId(id);
   if (context_.store.HasPart(id)) unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry};
-  incomplete_parts_.erase(id);
+  SetIncomplete(*index_.FindPart(id), false);
   index_.ErasePart(id);
+}
+
+void ShardState::SetIncomplete(const LivePart& part, bool is_incomplete) {
+  const PartId id = part.entry.part.id;
+  const std::pair key(part.entry.insert_versions.last, id);
+  if (is_incomplete) {
+    incomplete_parts_.insert(id);
+    incomplete_parts_by_version_.emplace(key, &part);
+  } else if (incomplete_parts_.erase(id) > 0) {
+    incomplete_parts_by_version_.erase(key);
+  }
 }
 
 void ShardState::AttachStoredPart(LivePart& part) {
@@ -197,12 +208,8 @@ void ShardState::AttachStoredPart(LivePart& part) {
   } else if (stored.status().code() == StatusCode::kDataLoss) {
     QuarantinePart(id, QuarantineReason::kCorrupt, std::string(GetMessage(stored.status())));
   }
-  if (part.stored && part.stored->is_durable) {
-    incomplete_parts_.erase(id);
-    return;
-  }
-  incomplete_parts_.insert(id);
-  if (part.stored) tasks_.Spawn(WaitForSync(id, part.stored));
+  SetIncomplete(part, !part.stored || !part.stored->is_durable);
+  if (part.stored && !part.stored->is_durable) tasks_.Spawn(WaitForSync(id, part.stored));
 }
 
 Task<> ShardState::WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored) {
@@ -210,7 +217,7 @@ Task<> ShardState::WaitForSync(PartId id, std::shared_ptr<const StoredPart> stor
   LivePart* part = index_.FindPart(id);
   if (part == nullptr || part->stored != stored) co_return;
   if (status.ok()) {
-    incomplete_parts_.erase(id);
+    SetIncomplete(*part, false);
   } else {
     part->stored = nullptr;
   }
@@ -235,8 +242,10 @@ std::shared_ptr<const StoredPart> ShardState::FindStoredPart(PartId id) const {
 
 bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
                            TimeRange time_range) const {
-  return std::ranges::none_of(incomplete_parts_, [&](PartId id) {
-    const ManifestEntry& entry = index_.FindPart(id)->entry;
+  // This skips the whole backlog of a seeding replica for each new part that it retires.
+  const auto first = incomplete_parts_by_version_.lower_bound({insert_versions.first, PartId()});
+  return std::none_of(first, incomplete_parts_by_version_.end(), [&](const auto& element) {
+    const ManifestEntry& entry = element.second->entry;
     return entry.insert_versions.Overlaps(insert_versions) &&
            entry.visible_range.Overlaps(hash_range) && entry.part.time_range.Overlaps(time_range);
   });
@@ -374,7 +383,7 @@ void ShardState::DetachPart(PartId id) {
   unlisted_parts_.erase(id);
   if (LivePart* part = index_.FindPart(id)) {
     part->stored = nullptr;
-    incomplete_parts_.insert(id);
+    SetIncomplete(*part, true);
     changed_.NotifyAll();
   }
 }
@@ -418,8 +427,8 @@ void ShardState::MarkAgreed(TimePoint time) {
 
 LogIndex ShardState::ComputeCompleteVersion() const {
   LogIndex version = GetKnownIndex();
-  for (const PartId id : incomplete_parts_) {
-    const LogIndex first_version = index_.FindPart(id)->entry.insert_versions.first;
+  for (const auto& [key, part] : incomplete_parts_by_version_) {
+    const LogIndex first_version = part->entry.insert_versions.first;
     version = std::min(version, std::max<LogIndex>(first_version, 1) - 1);
   }
   return version;
@@ -439,19 +448,19 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
   uint64_t missing_part_count = 0;
   uint64_t missing_byte_count = 0;
-  for (const PartId id : incomplete_parts_) {
-    const LivePart& part = *index_.FindPart(id);
+  for (const auto& element : incomplete_parts_by_version_) {
+    const LivePart& part = *element.second;
     if (!is_caught_up_ || part.is_unavailable || part.listed_time < cutoff) {
       ++missing_part_count;
       missing_byte_count += part.entry.part.byte_count;
     }
     if (part.is_unavailable && report->unavailable_parts_size() < kMaxReportedUnavailableParts) {
-      ToProto(id, report->add_unavailable_parts());
+      ToProto(part.entry.part.id, report->add_unavailable_parts());
     }
   }
   for (const auto& [id, received_size] : context_.transfers->GetPartialFiles()) {
-    if (incomplete_parts_.contains(id))
-      missing_byte_count -= std::min(missing_byte_count, received_size);
+    if (!incomplete_parts_.contains(id)) continue;
+    missing_byte_count -= std::min(missing_byte_count, received_size);
   }
   report->set_missing_part_count(missing_part_count);
   report->set_missing_byte_count(missing_byte_count);

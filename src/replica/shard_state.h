@@ -91,6 +91,9 @@ class ShardState {
   const PartIndex& GetIndex() const { return index_; }
   // The live parts that are missing or not yet synced.
   const std::set<PartId>& GetIncompleteParts() const { return incomplete_parts_; }
+  // The same parts, by their last insert version.
+  using PartsByVersion = absl::btree_map<std::pair<LogIndex, PartId>, const LivePart*>;
+  const PartsByVersion& GetIncompletePartsByVersion() const { return incomplete_parts_by_version_; }
   const std::map<PartId, UnlistedPart>& GetUnlistedParts() const { return unlisted_parts_; }
   bool IsKnownPart(PartId id) const;
   // Returns the local copy of a live or unlisted part, or null.
@@ -155,6 +158,7 @@ class ShardState {
   void KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const;
   void ListPart(const ManifestEntry& entry);
   void RetirePart(PartId id);
+  void SetIncomplete(const LivePart& part, bool is_incomplete);
   void AttachStoredPart(LivePart& part);
   Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
   ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
@@ -180,6 +184,7 @@ class ShardState {
 
   PartIndex index_;
   std::set<PartId> incomplete_parts_;
+  PartsByVersion incomplete_parts_by_version_;
   std::map<PartId, UnlistedPart> unlisted_parts_;
 
   LogIndex start_version_ = 0;
