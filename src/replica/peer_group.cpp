@@ -12,6 +12,8 @@ namespace {
 // With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kMinHeartbeatInterval = 2ms;
+// A replica that no coordinator has confirmed for this long starts to rely on agreements.
+constexpr Duration kMaxConfirmationAge = 400ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 // Covers RpcClient's longest delay between probes of an unreachable address.
 constexpr Duration kReturnTimeout = 300ms;
@@ -207,6 +209,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     }
     RequestAgreement();
   }
+  peer->message_time = context_.GetTime();
   if (state.incarnation() > peer->incarnation || state.sequence() > peer->sequence) {
     peer->incarnation = state.incarnation();
     peer->version = state.update().version();
@@ -271,23 +274,43 @@ Task<> PeerGroup::RunHeartbeats() {
   while (!state_.IsRetired()) {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
-    is_agreement_requested_ = false;
-    const bool is_agreed = co_await RunHeartbeatRound() && was_caught_up;
+    const bool needs_agreement = std::exchange(is_agreement_requested_, false) ||
+                                 state_.GetCurrentTime() < start_time - kMaxConfirmationAge;
+    const bool is_agreed =
+        co_await RunHeartbeatRound(needs_agreement ? GetPeers() : ListSilentPeers()) &&
+        was_caught_up;
     if (is_agreed) state_.MarkAgreed(start_time);
     // Two replicas that keep failing each other's heartbeats must not trigger each other at once.
-    co_await SleepUntil(clock, start_time + (is_agreed ? 1 : 10) * kMinHeartbeatInterval);
-    co_await heartbeat_changed_.WaitUntil(clock, start_time + kHeartbeatInterval,
+    if (needs_agreement) {
+      co_await SleepUntil(clock, start_time + (is_agreed ? 1 : 10) * kMinHeartbeatInterval);
+    }
+    TimePoint next_time = start_time + kHeartbeatInterval;
+    for (const Peer* peer : peers_) {
+      const TimePoint silence_time = peer->message_time + kHeartbeatInterval;
+      if (silence_time > start_time) next_time = std::min(next_time, silence_time);
+    }
+    co_await heartbeat_changed_.WaitUntil(clock, next_time,
                                           [this] { return is_agreement_requested_; });
   }
 }
 
-Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(); }
+PeerList PeerGroup::ListSilentPeers() const {
+  PeerList peers;
+  for (Peer* peer : peers_) {
+    if (peer->message_time + kHeartbeatInterval <= context_.GetTime() || !IsReachable(*peer)) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
 
-Task<bool> PeerGroup::RunHeartbeatRound() {
+Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(GetPeers()); }
+
+Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
   const LogIndex membership_version = state_.GetMembershipVersion();
   size_t agreeing_count = 0;
   TaskScope calls;
-  for (Peer* peer : GetPeers()) calls.Spawn(SendHeartbeat(*peer, agreeing_count));
+  for (Peer* peer : recipients) calls.Spawn(SendHeartbeat(*peer, agreeing_count));
   while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
   co_return agreeing_count == peers_.size() && state_.GetMembershipVersion() == membership_version;
 }

@@ -23,6 +23,7 @@ struct Peer {
   bool is_taking_over = false;
   uint64_t sequence = 0;
   proto::Health health = proto::HEALTH_NORMAL;
+  TimePoint message_time = TimePoint::min();  // When its last message arrived.
   // When its first message arrived while it counted as unreachable.
   std::optional<TimePoint> return_time;
 };
@@ -120,8 +121,10 @@ class PeerGroup {
   LogIndex GetHighestIncarnation(const Peer& peer) const;
   void UpdateLeaving();
   Task<> RunHeartbeats();
+  // The peers that have sent nothing for a heartbeat interval, or count as unreachable.
+  PeerList ListSilentPeers() const;
   // Returns whether every peer agreed with this replica on the membership and the version.
-  Task<bool> RunHeartbeatRound();
+  Task<bool> RunHeartbeatRound(PeerList recipients);
   Task<> SendHeartbeat(Peer& peer, size_t& agreeing_count);
 
   NodeContext& context_;
