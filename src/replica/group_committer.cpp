@@ -17,14 +17,20 @@ constexpr Duration kSyncTimeout = 1s;
 
 GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
                                PeerGroup& peers, DuplicateChecker& checker)
-    : context_(context), state_(state), session_(session), peers_(peers), checker_(checker) {}
+    : context_(context),
+      state_(state),
+      session_(session),
+      peers_(peers),
+      checker_(checker),
+      slow_commits_(state.GetShardId(), context.options.write.slow_commit_threshold) {}
 
 void GroupCommitter::Start() { tasks_.Spawn(RunCommitChain()); }
 
 Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
                                                      LogIndex& checked_version,
-                                                     TimePoint deadline) {
-  const auto submission = std::make_shared<Submission>(std::move(batch), checked_version);
+                                                     TimePoint arrival_time, TimePoint deadline) {
+  const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
+                                                       arrival_time, context_.GetTime());
   queue_.push_back(submission);
   submitted_.NotifyAll();
   if (!co_await submission->result.WaitUntil(context_.runtime.clock, deadline)) {
@@ -132,6 +138,10 @@ Task<> GroupCommitter::CommitGroup() {
     batches.push_back(submission->batch);
     row_count += submission->batch->GetRows().size();
   }
+  trace_ = {.arrival_time = group_.front()->arrival_time,
+            .submission_time = group_.front()->submission_time,
+            .start_time = context_.GetTime(),
+            .row_count = row_count};
   auto build = [identity, batches = std::move(batches)] {
     return BuildGroupPart(identity, batches);
   };
@@ -140,8 +150,10 @@ Task<> GroupCommitter::CommitGroup() {
           ? build()
           : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(build));
   WAYBILL_CHECK(built.ok());
+  trace_.encoding_end_time = trace_.quorum_time = context_.GetTime();
 
   if (co_await CommitPart(built->part, head, head_version)) {
+    slow_commits_.RecordCommit(trace_, context_.GetTime());
     for (size_t index = 0; index < group_.size(); ++index) {
       group_[index]->result.SetValue(built->inserted_counts[index]);
     }
@@ -169,6 +181,7 @@ Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId e
 
 Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
                                        LogIndex expected_head_version) {
+  ++trace_.attempt_count;
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(part, expected_head_version)));
   for (Peer* peer : peers_.GetPeers()) {
@@ -183,6 +196,7 @@ Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId 
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
   }
 
+  trace_.quorum_time = context_.GetTime();
   proto::CommitRequest request;
   const PartInfo& info = part->GetInfo();
   ToProto(MakeEntry(info), request.add_added());

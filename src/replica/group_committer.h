@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "replica/commit_trace.h"
 #include "replica/duplicate_checker.h"
 
 namespace waybill {
@@ -20,7 +21,7 @@ class GroupCommitter {
   // Resolves to the number of rows that the batch inserted. IsWouldBlock means that the batch needs
   // another DuplicateChecker::CheckBatch. After any other error its rows may still commit.
   Task<StatusOr<uint64_t>> CommitBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
-                                       TimePoint deadline);
+                                       TimePoint arrival_time, TimePoint deadline);
 
   // Starts no part before end_time, unless the replica is retired meanwhile.
   void PauseCommits(TimePoint end_time) { pause_end_ = end_time; }
@@ -31,6 +32,8 @@ class GroupCommitter {
   struct Submission {
     std::shared_ptr<RowBatch> batch;
     LogIndex checked_version = 0;
+    TimePoint arrival_time;
+    TimePoint submission_time;
     Future<StatusOr<uint64_t>> result;
   };
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;
@@ -56,6 +59,8 @@ class GroupCommitter {
 
   SubmissionQueue queue_;
   SubmissionQueue group_;
+  CommitTrace trace_;  // Of group_.
+  SlowCommitLog slow_commits_;
   TimePoint pause_end_ = TimePoint::min();
   Signal submitted_;
   Signal commit_ended_;

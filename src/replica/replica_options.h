@@ -10,6 +10,8 @@ namespace waybill {
 struct WriteOptions {
   // The least time between the starts of two group commits of one shard. It caps the sync rate.
   Duration group_interval = 8ms;
+  // A commit is logged, with its stages, if its oldest request took this long.
+  Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.
   size_t max_group_bytes = 4 * kMiB;
   // Requests beyond this many waiting bytes are refused.

@@ -66,6 +66,7 @@ Status Writer::CheckCapacity(size_t byte_count) const {
 }
 
 Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
+  const TimePoint arrival_time = context_.GetTime();
   const bool is_small = rows.size() <= kMaxInlineBytes;
   auto parse = [rows = std::move(rows), hash_range = state_.GetHashRange()]() mutable {
     return RowBatch::Parse(std::move(rows), hash_range);
@@ -82,9 +83,10 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
     CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version));
     // Counted from here, so that a long first check is not wasted.
     if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
-    inserted_count = batch->GetRows().empty()
-                         ? 0
-                         : co_await committer_.CommitBatch(batch, checked_version, *deadline);
+    inserted_count =
+        batch->GetRows().empty()
+            ? 0
+            : co_await committer_.CommitBatch(batch, checked_version, arrival_time, *deadline);
   }
   CO_RETURN_IF_ERROR(inserted_count.status());
   if (!batch->GetStoredHashRange().IsEmpty()) {
