@@ -39,3 +39,5 @@ waybill_add_mutation(no_quarantine replica shard_state.cpp
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
   "if (entries_.empty()) co_return OkStatus();" "co_return OkStatus();")
+waybill_add_mutation(early_release manifest topology_rules.cpp
+  "GetEvidence(other).complete_version() >= mark_version" "true")

@@ -82,7 +82,7 @@ void DamageInjector::DamageJournals(Server& node) {
   DamageSomeFiles(node, kManifestsDirectoryName, "damage.journal");
 }
 
-void DamageInjector::AddStrayFile(Server& node) {
+void DamageInjector::AddStrayFile(Server& node, bool has_operations) {
   SimulatedDisk& disk = node.process.GetDisk();
   if (manifest_checker_.GetShards().empty() ||
       !disk.ListDirectory(GetDataPath(kSegmentsDirectoryName)).ok())
@@ -92,7 +92,7 @@ void DamageInjector::AddStrayFile(Server& node) {
   const std::string name = fmt::format("{}{}", kStrayFilePrefix, stray_file_count_);
   std::string path = GetPartFilePath(id);
   std::string bytes = "the contents of " + name;
-  std::optional<QuarantineReason> reason = QuarantineReason::kUnknown;
+  std::set<QuarantineReason> reasons = {QuarantineReason::kUnknown};
   // A running node examines only its parts directory, and only if it has a replica.
   bool needs_restart = !manifest_checker_.HasReplicaOn(node) || random_.DrawBool(0.3);
   switch (random_.DrawIndex(5)) {
@@ -104,25 +104,30 @@ void DamageInjector::AddStrayFile(Server& node) {
       needs_restart = true;
       break;
     case 2:  // Text under a part's name is both unknown and corrupt.
-      reason.reset();
+      reasons.insert(QuarantineReason::kCorrupt);
       break;
     case 3: {  // Its row is not in the model, so inserting it is a violation.
       std::string row;
       AppendRow({.shipment_id = name}, row);
       bytes = MakePart(~cluster_.GetClusterId(), id, {}, RowView(row.data()));
-      reason = QuarantineReason::kForeign;
+      reasons = {QuarantineReason::kForeign};
       break;
     }
     default:
       bytes = MakePart(cluster_.GetClusterId(), id, shard.hash_range,
                        generator_.CreateEventInRange(shard.hash_range).GetRow());
-      if (!shard.HasReplicaOn(node)) reason = QuarantineReason::kForeign;
+      // An operation may change the node's hash ranges before it examines the part.
+      if (has_operations) {
+        reasons.insert(QuarantineReason::kForeign);
+      } else if (!shard.HasReplicaOn(node)) {
+        reasons = {QuarantineReason::kForeign};
+      }
   }
   if (needs_restart) node.process.Crash();
   spdlog::info("writing the stray file {}", path);
   world_.IncrementCounter("damage.stray_file");
   disk.OverwriteFile(path, bytes);
-  quarantine_checker_.RecordStrayFile(node, std::move(path), std::move(bytes), reason);
+  quarantine_checker_.RecordStrayFile(node, std::move(path), std::move(bytes), std::move(reasons));
 }
 
 std::vector<std::string> DamageInjector::ListFiles(const Server& node,
@@ -171,7 +176,7 @@ void DamageInjector::DamageFile(Server& node, const std::string& path, std::stri
     if (damage != Damage::kInversion || IsSegmentPath(path))
       replica_checker_.RecordLostCopy(node, id);
   }
-  if (const auto id = ParsePartFilePath(path); id && manifest_checker_.IsLivePart(*id)) {
+  if (const auto id = ParsePartFilePath(path); id && manifest_checker_.IsLivePartOn(node, *id)) {
     quarantine_checker_.RecordDamagedLivePart(node, *id);
   }
   // Most of a segment is padding, so the offset is moved to a byte that is in use.

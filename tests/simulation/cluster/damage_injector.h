@@ -19,7 +19,7 @@ class DamageInjector {
   // These may leave the node running.
   void DamageOnePart(Server& node);
   void DamageAllParts(Server& node);
-  void AddStrayFile(Server& node);
+  void AddStrayFile(Server& node, bool has_operations);
   // These crash the node first.
   void RemoveAllParts(Server& node);
   void RemovePart(Server& node, PartId id);

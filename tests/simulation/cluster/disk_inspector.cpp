@@ -1,5 +1,7 @@
 #include "simulation/cluster/disk_inspector.h"
 
+#include <absl/strings/numbers.h>
+
 #include "manifest/manifest.h"
 #include "part/part_merger.h"
 #include "storage/layout.h"
@@ -23,6 +25,12 @@ struct SplitPath {
   std::optional<uint64_t> ParseSegmentGeneration() const {
     return directory_name == kSegmentsDirectoryName ? ParseSegmentFileName(file_name)
                                                     : std::nullopt;
+  }
+  std::optional<ReplicaId> ParseJournalReplicaId() const {
+    ReplicaId id = 0;
+    const bool is_journal =
+        directory_name == kManifestsDirectoryName && absl::SimpleAtoi(std::string(file_name), &id);
+    return is_journal ? std::optional(id) : std::nullopt;
   }
 
   std::string_view directory_name;
@@ -162,10 +170,10 @@ StoredFiles ListStoredFiles(const SimulatedDisk& disk) {
       ++files.segment_count;
     } else if (split_path.directory_name == kQuarantineDirectoryName) {
       ++files.quarantined_count;
-    } else if (path.ends_with(kTemporarySuffix) ||
-               (split_path.directory_name != kManifestsDirectoryName &&
-                split_path.file_name != kIdentityFileName &&
-                split_path.file_name != kTopologyFileName)) {
+    } else if (const auto replica_id = split_path.ParseJournalReplicaId()) {
+      files.journal_replica_ids.insert(*replica_id);
+    } else if (split_path.file_name != kIdentityFileName &&
+               split_path.file_name != kTopologyFileName) {
       files.temporary_paths.push_back(path);
     }
   }

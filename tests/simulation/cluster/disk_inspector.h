@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <ranges>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -25,6 +27,11 @@ std::optional<std::string> DecodePartRows(std::string_view bytes);
 // The encoded copies of each part. The views are valid until the disk's next mutation.
 using DurableParts = std::multimap<PartId, std::string_view>;
 
+inline auto GetCopies(const DurableParts& parts, PartId id) {
+  const auto [begin, end] = parts.equal_range(id);
+  return std::ranges::subrange(begin, end);
+}
+
 // The part files and intact segment records that would survive a power loss now.
 DurableParts FindDurableParts(const SimulatedDisk& disk);
 // The durable quarantine files whose name starts with a part id.
@@ -46,6 +53,7 @@ std::multimap<PartId, PartCopy> FindReadableCopies(const SimulatedDisk& disk);
 
 struct StoredFiles {
   std::vector<PartId> part_ids;
+  std::set<ReplicaId> journal_replica_ids;
   size_t segment_count = 0;
   size_t quarantined_count = 0;
   std::vector<std::string> temporary_paths;  // Staged, or with a name that nothing explains.

@@ -92,6 +92,7 @@ void DuplicateProcess::StopDuplicate() {
 
 void DuplicateProcess::StartProcess(const Server& original) {
   spdlog::info("starting a second process named {}", original.GetName());
+  original_ = &original;
   NodeOptions options = cluster_.MakeNodeOptions(original);
   options.rpc_listen_address = options.rpc_advertised_address = "duplicate:7000";
   node_ = std::make_unique<Node>(process_.GetRuntime(), std::move(options),
@@ -104,8 +105,9 @@ void DuplicateProcess::HandleFatalError(const Status& error) {
   const auto is_named = [&](const std::string& word) {
     return GetMessage(error).find(word) != std::string_view::npos;
   };
-  if (expected_disk_ ? !std::ranges::all_of(expected_words_, is_named)
-                     : !IsSupersededError(error)) {
+  const bool is_expected =
+      expected_disk_ ? std::ranges::all_of(expected_words_, is_named) : IsSupersededError(error);
+  if (!is_expected && !(original_->is_forgotten && absl::IsFailedPrecondition(error))) {
     verdict_.ReportLivenessViolation("fatal error", "the second process: {}", error);
   }
   world_.IncrementCounter(expected_disk_ ? counter_name_ : "recovery.superseded_exit");

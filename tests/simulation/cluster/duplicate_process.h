@@ -33,6 +33,7 @@ class DuplicateProcess {
   Verdict& verdict_;
   SimulatedProcess& process_;
   std::unique_ptr<Node> node_;
+  const Server* original_ = nullptr;  // The node with the same name.
   Server* duplicated_node_ = nullptr;
   // Only for a process that must halt.
   std::optional<DiskSnapshot> expected_disk_;

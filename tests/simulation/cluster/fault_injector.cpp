@@ -14,22 +14,27 @@ FaultInjector::FaultInjector(World& world, const Scenario& scenario, SimulatedCl
       duplicate_(duplicate) {}
 
 void FaultInjector::StartFaults() {
-  if (is_active_ || !scenario_.HasFaults()) return;
-  is_active_ = true;
+  if (!scenario_.HasFaults()) return;
+  StartAimedFaults();
   world_.GetNetworkOptions() = scenario_.faults.network;
   cluster_.GetLogStore().GetOptions() = scenario_.faults.log;
   for (Server& server : cluster_.GetServers()) {
     server.process.GetWorkerOptions() = scenario_.faults.workers;
   }
+  has_random_faults_ = !scenario_.faults.kinds.empty();
+  ScheduleNextFault();
+}
+
+void FaultInjector::StartAimedFaults() {
+  is_active_ = true;
   cluster_.SetCrashObserver([this](Server& server) {
     ScheduleFaultEnd([this, &server] { cluster_.StartServer(server); });
   });
-  ScheduleNextFault();
 }
 
 void FaultInjector::StopFaults() {
   spdlog::info("ending all faults");
-  is_active_ = false;
+  is_active_ = has_random_faults_ = false;
   cluster_.SetCrashObserver(nullptr);
   duplicate_.StopDuplicate();
   world_.HealAllLinks();
@@ -59,9 +64,23 @@ void FaultInjector::DisableCoordinators() {
   for (Server* server : cluster_.GetCoordinators()) InjectServerFault(kind, *server);
 }
 
+bool FaultInjector::MayLoseData(const Server& node) const {
+  const FaultOptions& faults = scenario_.faults;
+  if (!has_random_faults_) return true;
+  if (faults.damaged_node_index) return &node == cluster_.GetNodes()[*faults.damaged_node_index];
+  return std::ranges::count(faults.kinds, FaultKind::kCorruption) == 0;
+}
+
+void FaultInjector::CutOffServer(Server& server) {
+  const size_t choice = random_.DrawIndex(server.IsNode() ? 3 : 4);
+  if (choice == 3) return InjectServerFault(FaultKind::kLogDisconnection, server);
+  if (choice != 0) CutLinks(server, cluster_.GetNodes());
+  if (choice != 1) CutLinks(server, cluster_.GetCoordinators());
+}
+
 void FaultInjector::ScheduleNextFault() {
   world_.ScheduleAfter(random_.DrawDuration({1us, 2 * scenario_.faults.mean_interval}), [this] {
-    if (!is_active_) return;
+    if (!has_random_faults_) return;
     InjectFault(random_.DrawElement(scenario_.faults.kinds));
     ScheduleNextFault();
   });
@@ -173,7 +192,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd(
           [&options] { options.capacity_bytes = DiskOptions().capacity_bytes; });
     case FaultKind::kStrayFile:
-      return damage_.AddStrayFile(node);
+      return damage_.AddStrayFile(node, scenario_.HasOperations());
     case FaultKind::kWrongDirectory:
       return duplicate_.StartOnWrongDirectory(node);
     default:
@@ -188,7 +207,7 @@ void FaultInjector::InjectDataLoss(FaultKind kind, Server& node) {
       return;
     case FaultKind::kDiskRollback:
       return ScheduleFaultEnd([this, &node, snapshot = node.process.GetDisk().TakeSnapshot()] {
-        ReplaceDisk(node, snapshot);
+        if (has_random_faults_) ReplaceDisk(node, snapshot);
       });
     case FaultKind::kCorruption:
       return damage_.CorruptReplicatedPart(node);

@@ -12,8 +12,11 @@ class FaultInjector {
                 ManifestChecker& manifest_checker, DamageInjector& damage,
                 DuplicateProcess& duplicate);
 
-  // Has no effect if it has been called before, or if the scenario has no faults.
+  // Has no effect if the scenario has no faults.
   void StartFaults();
+  // Lets a StepFaultInjector strike, without any random fault.
+  void StartAimedFaults();
+  bool IsActive() const { return is_active_; }
   // Injects no more faults, and ends those in progress.
   void StopFaults();
   // Makes node unavailable in a random way, until StopFaults.
@@ -23,11 +26,15 @@ class FaultInjector {
   // Powers node off and replaces its disk's contents. Returns false, and does nothing, if the other
   // replicas could not restore everything.
   bool ReplaceDisk(Server& node, const DiskSnapshot& contents);
+  // Whether a loss of node's disk would be the only kind of data loss, or the only node with any.
+  bool MayLoseData(const Server& node) const;
+  void InjectServerFault(FaultKind kind, Server& server);
+  // From its peers, from the other role's processes, or from both; a coordinator also from the log.
+  void CutOffServer(Server& server);
 
  private:
   void ScheduleNextFault();
   void InjectFault(FaultKind kind);
-  void InjectServerFault(FaultKind kind, Server& server);
   void PartitionServers();
   void InjectDiskFault(FaultKind kind, Server& node);
   void InjectDataLoss(FaultKind kind, Server& node);
@@ -44,6 +51,7 @@ class FaultInjector {
   DamageInjector& damage_;
   DuplicateProcess& duplicate_;
   bool is_active_ = false;
+  bool has_random_faults_ = false;
 };
 
 }  // namespace waybill

@@ -78,6 +78,7 @@ void LoseLog(SimulationRun& run) {
   Server& lagging_node = *run.random.DrawElement(run.cluster.GetNodes());
   if (run.random.DrawBool(0.5)) lagging_node.process.Crash();
   run.RunFor(run.random.DrawDuration(kLostDuration));
+  run.operation_client.CancelActions();
   if (run.random.DrawBool(0.4)) return EraseLog(run);
   if (run.random.DrawBool(0.5)) {
     ForkLog(run, std::move(old_contents));
@@ -154,6 +155,9 @@ void InterruptRecovery(SimulationRun& run) {
 
 void CheckLogLoss(SimulationRun& run) {
   run.workload.StartClients();
+  std::vector<Action> actions = run.scenario.operations.actions;
+  std::erase_if(actions, [](Action action) { return action > Action::kRebalance; });
+  run.operation_client.StartRandomActions(actions);
   LoseLog(run);
   const bool loses_node = run.random.DrawBool(0.5);
   const Server* const absent_node = loses_node ? LoseNode(run) : nullptr;
@@ -175,6 +179,7 @@ void CheckLogLoss(SimulationRun& run) {
   run.fault_injector.StopFaults();
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.StopClients();
+  FinishOperations(run);
 }
 
 }  // namespace waybill

@@ -1,4 +1,5 @@
 // Runs each seed in a child process, so that an abort or an endless loop is attributed to its seed.
+#include <absl/strings/str_split.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -66,9 +67,10 @@ class SeedRunner {
       if (children_.size() == arguments_.job_count) WaitForChild();
     }
     while (!children_.empty()) WaitForChild();
-    for (const auto& [name, count] : counters_) fmt::print("{:>14}  {}\n", count, name);
+    PrintCounters();
     std::vector<std::string> unreached_counters;
-    if (arguments_.requires_counters) unreached_counters = ListUnreachedCounters(counters_);
+    if (arguments_.requires_counters)
+      unreached_counters = ListUnreachedCounters(counters_, arguments_.seed_count);
     for (const std::string& name : unreached_counters) fmt::print("no seed reached {}\n", name);
     fmt::print("{} of {} seeds failed; trace hash {:016x}\n", failed_count_, finished_count_,
                trace_hash_sum_);
@@ -76,6 +78,16 @@ class SeedRunner {
   }
 
  private:
+  // The aimed faults have hundreds of counters, so it prints their total for each step.
+  void PrintCounters() const {
+    CounterMap totals;
+    for (const auto& [name, count] : counters_) {
+      const std::vector<std::string> words = absl::StrSplit(name, '.');
+      totals[words[0] == "aimed" ? fmt::format("aimed.{}.{}", words[1], words[2]) : name] += count;
+    }
+    for (const auto& [name, count] : totals) fmt::print("{:>14}  {}\n", count, name);
+  }
+
   void StartChild(uint64_t seed) {
     const Child child{seed, std::tmpfile()};
     WAYBILL_CHECK(child.result_file != nullptr);

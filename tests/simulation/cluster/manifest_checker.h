@@ -4,47 +4,46 @@
 #include <map>
 #include <set>
 
-#include "manifest/manifest.h"
+#include "proto/log.pb.h"
 #include "simulation/cluster/disk_inspector.h"
-#include "simulation/cluster/event_model.h"
-#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/shard_model.h"
+#include "simulation/cluster/step.h"
 
 namespace waybill {
 
-// Follows the log with manifests of its own, and compares them with the disks and the model.
+// Follows the log with a topology and manifests of its own, and compares them with the disks and
+// the model. manifest_checker_topology.cpp applies the changes of shards and replicas, and
+// manifest_checker_disks.cpp reads the disks.
 class ManifestChecker {
  public:
-  struct CommittedPart {
-    ManifestEntry entry;
-    LogIndex version = 0;
-    std::string bytes;
-    EventList visible_events;
-    // A recovery has listed it again, perhaps when only one replica had not merged it away.
-    // Cleared once two replicas hold it after the recovery.
-    bool is_relisted = false;
+  struct Observers {
+    // Called before a record changes a shard's replicas.
+    std::function<void()> on_membership_change;
+    // Called after each record of a log that has not regressed.
+    std::function<void(const proto::LogRecord&, const std::vector<Step>&)> on_record;
   };
 
-  struct ShardState {
-    bool HasReplicaOn(const Server& server) const;
+  ManifestChecker(World& world, const Scenario& scenario, SimulatedCluster& cluster,
+                  EventModel& model, Verdict& verdict);
 
-    ShardId id = 0;
-    HashRange hash_range;
-    LogIndex version = 0;
-    NodeId writer_id = 0;
-    std::vector<Server*> replicas;
-    std::map<PartId, const CommittedPart*> live_parts;
-  };
+  void SetObservers(Observers observers) { observers_ = std::move(observers); }
 
-  ManifestChecker(World& world, SimulatedCluster& cluster, EventModel& model, Verdict& verdict);
-
-  // Empty before Init.
-  const std::map<ShardId, ShardState>& GetShards() const { return shards_; }
-  const ShardState& GetShardForHash(uint64_t hash) const;
+  // Empty before Init. A split, a merge or a recovery invalidates references to the shards.
+  const ShardModelMap& GetShards() const { return shards_; }
+  const ShardModel& GetShardForHash(uint64_t hash) const;
+  // Null unless id is that of a node.
+  Server* FindNode(NodeId id) const;
   // Null unless the part is or was in a manifest.
   const CommittedPart* FindCommittedPart(PartId id) const;
   bool IsLivePart(PartId id) const;
+  // Whether a shard that lists the part has an active or a leaving replica on node.
+  bool IsLivePartOn(const Server& node, PartId id) const;
   bool HasReplicaOn(const Server& node) const;
   LogIndex GetLogIndex() const { return log_index_; }
+  // The index of the last record that changed any shard's replicas or hash range.
+  LogIndex GetMembershipVersion() const { return membership_version_; }
+  // The coordinator that appended the last record, or null.
+  Server* FindAppender() const;
 
   // From now until a recovery starts an epoch, no commit may succeed.
   void RecordLogLoss() { is_log_lost_ = true; }
@@ -56,7 +55,7 @@ class ManifestChecker {
   // Checks that two replicas durably hold each of events, which a write that began at start_time
   // has just acknowledged. It can differ from the check above only after a wipe or damage.
   void CheckEventsAreDurable(const EventList& events, Duration start_time);
-  // The replicas of the shard of event that have no durable copy of it.
+  // The replicas of the shard of event, in any state, that have no durable copy of it.
   std::vector<Server*> ListReplicasWithout(const ModelEvent& event) const;
 
   // Whether each shard on node would still be complete, and have at most one emptied replica.
@@ -67,7 +66,8 @@ class ManifestChecker {
   // again, node counts as its holder.
   void RecordDamage(const Server& node, const std::vector<PartId>& ids);
   // The subset of ids of which node has a healthy copy: an intact, readable and durable one outside
-  // the quarantine. For a retired part, healthy copies of its merge outputs suffice.
+  // the quarantine. For an event whose shard has retired the part, a healthy copy of a merge output
+  // suffices, and an event of a shard without a replica on node needs none.
   std::set<PartId> FilterHealthyParts(const Server& node, std::set<PartId> ids) const;
   // Names the one part that may have no copy, because the simulator has removed them all.
   void SetWithheldPart(PartId id) { withheld_part_ = id; }
@@ -76,7 +76,7 @@ class ManifestChecker {
   bool WasDamaged(const Server& node, PartId id) const {
     return damaged_copies_.contains({node.GetName(), id});
   }
-  // The live parts of node's shards of which every replica has an intact, durable copy.
+  // The live parts of node's shards of which every promoted replica has an intact, durable copy.
   std::vector<PartId> ListFullyReplicatedParts(const Server& node) const;
 
   // Each describes one such case on node, or returns nothing.
@@ -97,29 +97,51 @@ class ManifestChecker {
     std::set<std::string> stale_segment_paths;
     bool is_healed = false;
   };
-  using DurablePartsByReplica = std::vector<std::pair<const Server*, DurableParts>>;
+  struct ReplicaDisk {
+    const ReplicaModel& replica;
+    DurableParts parts;
+  };
+  using ReplicaDisks = std::vector<ReplicaDisk>;
 
   void ApplyRecord(const LogAppend& append);
   void StartEpoch();
-  void RelistParts(ShardState& shard, const proto::ShardEdit& edit);
+  void RelistParts(ShardModel& shard, const proto::ShardEdit& edit);
   void FinishRestore(ReplicaId replica_id);
-  void ApplyShard(const proto::Shard& shard);
-  void ApplyProcess(const proto::Process& process, LogIndex index);
-  void ApplyEdit(ShardState& shard, const proto::ShardEdit& edit);
-  const CommittedPart* LoadPart(const ShardState& shard, const ManifestEntry& entry,
-                                LogIndex version, const DurablePartsByReplica& disks);
-  void CheckPartIsDurable(const CommittedPart& part, const DurablePartsByReplica& disks);
+  void ApplyProcess(const proto::Process& process);
+  void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
+  const CommittedPart* LoadPart(const ShardModel& shard, const ManifestEntry& entry,
+                                const ReplicaDisks& disks);
+
+  void ApplyInitialTopology(const proto::Topology& topology);
+  std::vector<Step> ApplyShardChanges(const proto::LogRecord& record);
+  ShardModel MakeShard(const proto::Shard& message);
+  void ChangeReplicas(const ShardModel& previous, ShardModel& shard, std::vector<Step>& steps);
+  void InheritParts(ShardModel& successor);
+  void CheckPlacement();
+
+  // Those of the active and the leaving replicas.
+  static ReplicaDisks ReadDisks(const ShardModel& shard);
+  static bool HasCopy(const DurableParts& parts, const CommittedPart& part);
+  bool HasEvent(const DurableParts& parts, const ModelEvent& event) const;
+  void CheckPartIsDurable(const CommittedPart& part, const ReplicaDisks& disks);
+  // Checks that the replica holds the live parts and the events of shard up to version.
+  void CheckReplicaIsComplete(std::string_view check, const ShardModel& shard,
+                              const ReplicaDisk& disk, LogIndex version);
   void MarkHealedCopies();
   bool HasUnhealedDamage(const Server& node, PartId id) const;
-  bool HasEvent(const DurableParts& parts, const ModelEvent& event) const;
-  static DurablePartsByReplica ReadDisks(const ShardState& shard);
+  bool HasUnhealedDamage(const Server& node, const ModelEvent& event) const;
+  // Whether the log of version could not know that the replica had lost its disk.
+  bool IsLossUnregistered(const ReplicaModel& replica, LogIndex version) const;
 
   World& world_;
+  const Scenario& scenario_;
   SimulatedCluster& cluster_;
   EventModel& model_;
   Verdict& verdict_;
-  std::map<NodeId, std::string> node_names_;
-  std::map<ShardId, ShardState> shards_;
+  Observers observers_;
+  std::map<NodeId, Server*> nodes_;
+  ShardModelMap shards_;
+  std::set<ReplicaId> used_replica_ids_;        // In this epoch.
   std::map<PartId, CommittedPart> parts_;       // Live or not.
   std::map<std::string, DiskWipe> last_wipes_;  // By node name.
   std::map<std::pair<std::string, PartId>, DamagedCopy> damaged_copies_;
@@ -127,6 +149,7 @@ class ManifestChecker {
   bool is_log_lost_ = false;
   std::set<ReplicaId> restoring_replica_ids_;
   LogIndex log_index_ = 0;
+  LogIndex membership_version_ = 0;
   std::string appender_address_;
 };
 

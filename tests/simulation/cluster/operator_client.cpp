@@ -79,7 +79,7 @@ Task<> OperatorClient::RunRandomRequests() {
     co_await SleepFor(cluster_.GetClientClock(), random_.DrawDuration(kRequestInterval));
     if (manifest_checker_.GetShards().empty()) continue;
     const auto& shard = random_.DrawElement(manifest_checker_.GetShards()).second;
-    Server& node = *random_.DrawElement(shard.replicas);
+    Server& node = *random_.DrawElement(shard.replicas).node;
     quarantine_checker_.CheckEntries();
     const QuarantineChecker::EntryMap& entries = quarantine_checker_.GetEntries(node);
     Status status;

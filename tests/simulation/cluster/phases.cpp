@@ -11,8 +11,8 @@ constexpr DurationRange kLoadDuration = {50ms, 600ms};
 constexpr int kMaxFullDiskWriteCount = 600;
 constexpr size_t kMaxRestoredEntryCount = 3;
 
-Task<> CheckShardAvailability(SimulationRun& run, Server& gateway,
-                              const ManifestChecker::ShardState& shard, bool has_quorum) {
+Task<> CheckShardAvailability(SimulationRun& run, Server& gateway, const ShardModel& shard,
+                              bool has_quorum) {
   const EventList batch{&run.workload.GetGenerator().CreateEventInRange(shard.hash_range)};
   const Duration retry_window = has_quorum ? kQuorumLossTimeout / 3 : 0s;
   const bool is_saved =
@@ -57,8 +57,8 @@ Task<Status> FindPartInStatus(SimulationRun& run, PartId id) {
 }
 
 // A write that needs the unavailable part is refused, and one just after its time range succeeds.
-Task<Status> WriteAroundPart(SimulationRun& run, const ManifestChecker::CommittedPart& part) {
-  const EventList resent_batch{run.random.DrawElement(part.visible_events)};
+Task<Status> WriteAroundPart(SimulationRun& run, const CommittedPart& part) {
+  const EventList resent_batch{run.random.DrawElement(part.events)};
   if ((co_await run.workload.WriteWithRetries(nullptr, resent_batch, 0s)).empty()) {
     run.verdict.ReportSafetyViolation("durability", "{} was acknowledged without any copy",
                                       resent_batch.front()->Describe());
@@ -71,15 +71,16 @@ Task<Status> WriteAroundPart(SimulationRun& run, const ManifestChecker::Committe
 }
 
 // A part that exists only as a file on each replica. The replicas must be down.
-const ManifestChecker::CommittedPart* DrawFilePart(SimulationRun& run,
-                                                   const ManifestChecker::ShardState& shard) {
-  std::vector<PartId> ids = run.manifest_checker.ListFullyReplicatedParts(*shard.replicas.front());
+const CommittedPart* DrawFilePart(SimulationRun& run, const ShardModel& shard) {
+  std::vector<PartId> ids =
+      run.manifest_checker.ListFullyReplicatedParts(*shard.replicas.front().node);
   std::erase_if(ids, [&](PartId id) {
     const auto has_quarantined_copy = [id](const Server* node) {
       return FindQuarantinedParts(node->process.GetDisk()).contains(id);
     };
     return id.GetOrigin() != PartOrigin::kMerge || !shard.live_parts.contains(id) ||
-           std::ranges::any_of(shard.replicas, has_quarantined_copy);
+           !shard.hash_range.Contains(shard.live_parts.at(id)->entry.part.hash_range) ||
+           std::ranges::any_of(shard.ListNodes(), has_quarantined_copy);
   });
   return ids.empty() ? nullptr : shard.live_parts.at(run.random.DrawElement(ids));
 }
@@ -89,7 +90,7 @@ const ManifestChecker::CommittedPart* DrawFilePart(SimulationRun& run,
 void CheckQuorumLoss(SimulationRun& run) {
   Random& random = run.random;
   std::vector<Server*> disabled_nodes =
-      random.DrawElement(run.manifest_checker.GetShards()).second.replicas;
+      random.DrawElement(run.manifest_checker.GetShards()).second.ListNodes();
   disabled_nodes.erase(disabled_nodes.begin() + int64_t(random.DrawIndex(disabled_nodes.size())));
   for (Server* node : disabled_nodes) run.fault_injector.DisableNode(*node);
   const auto is_disabled = [&](const Server* node) {
@@ -100,7 +101,8 @@ void CheckQuorumLoss(SimulationRun& run) {
 
   TaskScope writes;
   for (const auto& [shard_id, shard] : run.manifest_checker.GetShards()) {
-    const bool has_quorum = std::ranges::count_if(shard.replicas, is_disabled) < 2;
+    const bool has_quorum =
+        shard.replicas.size() - std::ranges::count_if(shard.ListNodes(), is_disabled) >= 2;
     writes.Spawn(CheckShardAvailability(run, *random.DrawElement(gateways), shard, has_quorum));
   }
   run.Require(
@@ -165,13 +167,13 @@ void CheckReplicaLoss(SimulationRun& run) {
 
 void CheckUnavailablePart(SimulationRun& run) {
   const auto& shard = run.random.DrawElement(run.manifest_checker.GetShards()).second;
-  for (Server* node : shard.replicas) node->process.Crash();
+  for (Server* node : shard.ListNodes()) node->process.Crash();
   run.RunFor(1s);  // A merge whose commit is on its way may still replace any part.
-  const ManifestChecker::CommittedPart* const part = DrawFilePart(run, shard);
+  const CommittedPart* const part = DrawFilePart(run, shard);
   if (part == nullptr) return run.StopClients();
   const PartId id = part->entry.part.id;
   run.manifest_checker.SetWithheldPart(id);
-  for (Server* node : shard.replicas) run.damage_injector.RemovePart(*node, id);
+  for (Server* node : shard.ListNodes()) run.damage_injector.RemovePart(*node, id);
   run.fault_injector.StopFaults();
   run.WaitUntilReady();
   run.workload.StartClients();
@@ -180,7 +182,7 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
   run.RunFor(run.random.DrawDuration(kLoadDuration));
 
-  Server& node = *run.random.DrawElement(shard.replicas);
+  Server& node = *run.random.DrawElement(shard.replicas).node;
   node.process.Crash();
   node.process.GetDisk().OverwriteFile(GetPartFilePath(id), part->bytes);
   run.manifest_checker.SetWithheldPart({});

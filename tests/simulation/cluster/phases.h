@@ -5,7 +5,10 @@
 
 namespace waybill {
 
-// With two replicas of one shard down, its writes are refused and the other shards' succeed.
+// Every operation finishes and leaves only active replicas, and every forgotten
+// node exits. The clients and the faults must have stopped.
+void FinishOperations(SimulationRun& run);
+// With all but one replica of a shard down, its writes are refused and the other shards' succeed.
 void CheckQuorumLoss(SimulationRun& run);
 
 // The following need converged replicas.
@@ -25,6 +28,8 @@ void CheckDuplicateProcess(SimulationRun& run);
 // The log is erased, rolled back or forked. Nothing is deleted, and a recovery, which crashes
 // interrupt, brings back each acknowledged event once.
 void CheckLogLoss(SimulationRun& run);
+// A node is lost for good. A rebuild or a replacement finishes without it, under aimed faults.
+void CheckNodeLoss(SimulationRun& run);
 // Each sampled entry can be restored, twice, and a purge removes every entry of its node.
 void CheckQuarantineCommands(SimulationRun& run);
 

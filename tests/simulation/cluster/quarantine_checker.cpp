@@ -34,7 +34,7 @@ QuarantineChecker::QuarantineChecker(World& world, const Scenario& scenario,
 }
 
 QuarantineChecker::~QuarantineChecker() {
-  for (Server* node : cluster_.GetNodes()) node->process.GetDisk().SetMoveObserver(nullptr);
+  for (Server& server : cluster_.GetServers()) server.process.GetDisk().SetMoveObserver(nullptr);
 }
 
 void QuarantineChecker::CheckEntries() {
@@ -47,8 +47,8 @@ void QuarantineChecker::CheckEntries() {
 }
 
 void QuarantineChecker::RecordStrayFile(const Server& node, std::string path, std::string bytes,
-                                        std::optional<QuarantineReason> reason) {
-  GetState(node).stray_files.push_back({std::move(path), std::move(bytes), reason});
+                                        std::set<QuarantineReason> reasons) {
+  GetState(node).stray_files.push_back({std::move(path), std::move(bytes), std::move(reasons)});
 }
 
 void QuarantineChecker::RecordDamagedLivePart(const Server& node, PartId id) {
@@ -127,7 +127,7 @@ void QuarantineChecker::CheckStrayFiles(const Server& node, const FileMap& files
         FindQuarantineRecord(files, *id).value_or(proto::QuarantineRecord());
     const auto reason = QuarantineReason(record.reason());
     // A node cannot classify a file that it cannot read, and the entry must then say so.
-    if (stray.reason.value_or(reason) != reason && !NamesIoError(record)) {
+    if (!stray.reasons.contains(reason) && !NamesIoError(record)) {
       verdict_.ReportSafetyViolation("quarantine", "{} quarantined {} as {}", node.GetName(),
                                      stray.path, GetQuarantineReasonName(reason));
     }
@@ -148,7 +148,7 @@ void QuarantineChecker::HandleMove(const Server& node, const std::string& source
   }
   const auto id = ParsePartFilePath(source_path);
   if (id && target_path.empty() && GetState(node).damaged_parts.contains(*id) &&
-      manifest_checker_.IsLivePart(*id) &&
+      manifest_checker_.IsLivePartOn(node, *id) &&
       bytes != manifest_checker_.FindCommittedPart(*id)->bytes) {
     verdict_.ReportSafetyViolation("quarantine", "{} deleted its damaged copy of the live part {}",
                                    node.GetName(), *id);

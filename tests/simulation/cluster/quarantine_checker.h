@@ -26,9 +26,11 @@ class QuarantineChecker {
   // As of the last CheckEntries. The caller may set may_be_purged.
   EntryMap& GetEntries(const Server& node) { return nodes_[node.GetName()].entries; }
 
-  // The file must stay at path until it is in the quarantine, with reason if that is set.
+  // The file must stay at path until it is in the quarantine, with one of reasons.
   void RecordStrayFile(const Server& node, std::string path, std::string bytes,
-                       std::optional<QuarantineReason> reason);
+                       std::set<QuarantineReason> reasons);
+  // As of the last CheckEntries.
+  bool HasStrayFile(const Server& node) { return !GetState(node).stray_files.empty(); }
   // The damaged file must not be removed or replaced while its part is live.
   void RecordDamagedLivePart(const Server& node, PartId id);
 
@@ -36,7 +38,7 @@ class QuarantineChecker {
   struct StrayFile {
     std::string path;
     std::string bytes;
-    std::optional<QuarantineReason> reason;
+    std::set<QuarantineReason> reasons;
   };
   struct NodeState {
     uint64_t restore_count = 0;

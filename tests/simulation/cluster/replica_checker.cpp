@@ -7,13 +7,19 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
     const SimulatedDisk& disk = node->process.GetDisk();
     DurableParts parts = FindDurableParts(disk);
     parts.merge(FindQuarantinedParts(disk));
-    Observation current{disk.GetRestoreCount(), FindHeldEvents(parts)};
+    Observation current{disk.GetRestoreCount(), manifest_checker_.GetLogIndex(),
+                        FindHeldEvents(parts)};
     Observation& previous = previous_observations_[node->GetName()];
     if (previous.restore_count != current.restore_count) previous.is_held.clear();
     std::set<PartId>& lost_parts = lost_parts_[node->GetName()];
     for (size_t index = 0; index < previous.is_held.size(); ++index) {
       if (!previous.is_held[index] || current.is_held[index]) continue;
       const ModelEvent& event = model_.GetEvents()[index];
+      const ReplicaModel* const replica =
+          manifest_checker_.GetShardForHash(event.GetRow().GetHash()).FindReplica(*node);
+      if (replica == nullptr || replica->IsSeeding() ||
+          replica->promotion_version > previous.log_index)
+        continue;
       if (std::ranges::any_of(event.part_ids, [&](PartId id) { return lost_parts.contains(id); }))
         continue;
       verdict_.ReportSafetyViolation("deletion", "{} deleted its last copy of {}, in parts [{}]",
@@ -45,10 +51,10 @@ void ReplicaChecker::CheckNodeIsComplete(const Server& node) {
 std::vector<bool> ReplicaChecker::FindHeldEvents(const DurableParts& parts) {
   std::vector<bool> is_held(model_.GetEvents().size());
   for (const auto& [id, bytes] : parts) {
-    const ManifestChecker::CommittedPart* const part = manifest_checker_.FindCommittedPart(id);
+    const CommittedPart* const part = manifest_checker_.FindCommittedPart(id);
     // A corrupt copy counts, because it must be quarantined and not deleted.
     if (part == nullptr || part->bytes.size() != bytes.size()) continue;
-    for (const ModelEvent* event : part->visible_events) is_held[event->index] = true;
+    for (const ModelEvent* event : part->events) is_held[event->index] = true;
   }
   return is_held;
 }

@@ -12,7 +12,8 @@ class ReplicaChecker {
       : cluster_(cluster), manifest_checker_(manifest_checker), model_(model), verdict_(verdict) {}
 
   // Reconciliation destroys no data: each event that a disk held at the previous call is still on
-  // it, perhaps in another part or in quarantine, unless that disk was replaced meanwhile.
+  // it, perhaps in another part or in quarantine, unless that disk was replaced meanwhile or the
+  // node has not had a promoted replica of the event's shard throughout.
   void CheckNoEventIsDeleted();
   // A fault destroys node's copy of the part, so node may lack its events until it has a healthy
   // copy again.
@@ -25,6 +26,7 @@ class ReplicaChecker {
  private:
   struct Observation {
     uint64_t restore_count = 0;
+    LogIndex log_index = 0;
     std::vector<bool> is_held;  // By ModelEvent::index.
   };
 

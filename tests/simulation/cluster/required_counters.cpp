@@ -1,10 +1,69 @@
 #include "simulation/cluster/required_counters.h"
 
-#include "simulation/cluster/scenario.h"
+#include <fnmatch.h>
+
+#include "simulation/cluster/step_fault_injector.h"
 
 namespace waybill {
+namespace {
 
-std::vector<std::string> ListUnreachedCounters(const CounterMap& counters) {
+// So many seeds must hit each step of each operation with each fault at each role.
+constexpr uint64_t kLongRunSeedCount = 20'000;
+
+// The steps that each kind of operation takes unless it is cancelled.
+std::map<proto::OperationKind, std::vector<StepKind>> ListStepsByOperation() {
+  using enum StepKind;
+  const std::vector<StepKind> move_steps = {kStart, kAdd, kPromote, kMarkLeaving, kRelease};
+  std::map<proto::OperationKind, std::vector<StepKind>> steps = {
+      {proto::OPERATION_KIND_ADD_REPLICA, {kStart, kAdd, kPromote}},
+      {proto::OPERATION_KIND_REMOVE_REPLICA, {kStart, kMarkLeaving, kRelease}},
+      {proto::OPERATION_KIND_REPLACE_NODE, move_steps},
+      {proto::OPERATION_KIND_DRAIN_NODE, move_steps},
+      {proto::OPERATION_KIND_UNDRAIN_NODE, {kStart}},
+      {proto::OPERATION_KIND_FORGET_NODE, {kStart}},
+      {proto::OPERATION_KIND_SPLIT_SHARD, {kStart, kSplit}},
+      {proto::OPERATION_KIND_MERGE_SHARDS, move_steps},
+      {proto::OPERATION_KIND_REBALANCE, move_steps},
+      {proto::OPERATION_KIND_REBUILD_NODE, move_steps}};
+  steps.at(proto::OPERATION_KIND_MERGE_SHARDS).push_back(kMerge);
+  steps.at(proto::OPERATION_KIND_REBALANCE).push_back(kSplit);
+  return steps;
+}
+
+void AddAimedFaultPatterns(std::string_view operation, std::string_view step, std::string_view role,
+                           std::vector<std::string>& patterns) {
+  for (const std::string_view fault : kAimedFaultNames) {
+    if (role == "coordinator" && fault == "destroy") continue;
+    patterns.push_back(fmt::format("aimed.{}.{}.{}.{}", operation, step, role, fault));
+  }
+}
+
+void AddOperationPatterns(bool is_long_run, std::vector<std::string>& patterns) {
+  for (const auto& [kind, steps] : ListStepsByOperation()) {
+    const std::string operation = GetOperationName(kind);
+    patterns.push_back(fmt::format("operation.{}.done", operation));
+    if (steps.size() > 1) patterns.push_back(fmt::format("operation.{}.cancelled", operation));
+    for (const StepKind step : steps) {
+      patterns.push_back(fmt::format("step.{}.{}", operation, GetStepName(step)));
+      if (!is_long_run) continue;
+      for (const std::string_view role : kRoleNames) {
+        AddAimedFaultPatterns(operation, GetStepName(step), role, patterns);
+      }
+    }
+    AddAimedFaultPatterns(operation, "*", "*", patterns);
+  }
+  for (size_t index = 0; index < kStepKindCount; ++index) {
+    const std::string_view step = GetStepName(StepKind(index));
+    AddAimedFaultPatterns("*", step, "*", patterns);
+    if (!is_long_run) continue;
+    for (const std::string_view role : kRoleNames) AddAimedFaultPatterns("*", step, role, patterns);
+  }
+  for (const std::string_view role : kRoleNames) AddAimedFaultPatterns("*", "*", role, patterns);
+}
+
+}  // namespace
+
+std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint64_t seed_count) {
   std::vector<std::string> names = {"damage.all_parts_damaged",
                                     "damage.all_parts_missing",
                                     "damage.emptying",
@@ -28,7 +87,14 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters) {
                                     "log.rolled_back",
                                     "log.stale_read",
                                     "log.trim",
+                                    "merge.shared_input",
                                     "network.reset",
+                                    "operator.dry_run",
+                                    "operator.graceful_stop",
+                                    "operator.refusal",
+                                    "operator.repeated_request",
+                                    "operator.settings",
+                                    "operator.unsafe_to_stop",
                                     "operator.restore_refused",
                                     "operator.restored_new_row",
                                     "operator.salvaged_row",
@@ -48,6 +114,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters) {
                                     "recovery.checkpoint_restore",
                                     "recovery.coordinator_takeover",
                                     "recovery.delta_catch_up",
+                                    "recovery.forgotten_exit",
                                     "recovery.forwarded_commit",
                                     "recovery.full_disk_refusal",
                                     "recovery.full_disk_resumption",
@@ -59,6 +126,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters) {
                                     "recovery.log_rebuild",
                                     "recovery.log_rebuild_with_two_replicas",
                                     "recovery.log_rebuild_interrupted",
+                                    "recovery.lost_node_replaced",
                                     "recovery.merge_conflict",
                                     "recovery.part_found_again",
                                     "recovery.part_unavailable",
@@ -69,16 +137,21 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters) {
                                     "recovery.spill",
                                     "recovery.stale_holder_refusal",
                                     "recovery.superseded_exit",
+                                    "recovery.unassigned_commit",
                                     "recovery.writer_takeover",
                                     "run.with_clock_drift",
                                     "run.with_clock_steps",
+                                    "run.with_operations_and_faults",
+                                    "run.with_operations_without_faults",
                                     "run.without_faults"};
   for (size_t index = 0; index < kFaultKindCount; ++index) {
     names.push_back(fmt::format("fault.{}", GetFaultName(FaultKind(index))));
   }
-  std::erase_if(names, [&](const std::string& name) {
-    const auto counter = counters.find(name);
-    return counter != counters.end() && counter->second > 0;
+  AddOperationPatterns(seed_count >= kLongRunSeedCount, names);
+  std::erase_if(names, [&](const std::string& pattern) {
+    return std::ranges::any_of(counters, [&](const auto& counter) {
+      return counter.second > 0 && fnmatch(pattern.c_str(), counter.first.c_str(), 0) == 0;
+    });
   });
   return names;
 }

@@ -8,6 +8,6 @@
 namespace waybill {
 
 // The faults and recovery paths that a set of seeds must reach, and that counters lacks.
-std::vector<std::string> ListUnreachedCounters(const CounterMap& counters);
+std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint64_t seed_count);
 
 }  // namespace waybill

@@ -46,12 +46,20 @@ class ConnectionObserver {
       if (request.cursors().empty()) return;
       std::map<ShardId, LogIndex> versions;
       for (const auto& [id, shard] : manifest_checker_.GetShards()) versions[id] = shard.version;
-      calls_[header.call_id] = [this, request = std::move(request),
-                                versions](std::string_view bytes) {
-        const auto response = Parse<proto::SyncResponse>(bytes);
-        CountCatchUp(request, response);
-        if (response.is_current()) CheckCurrency(versions, response);
-      };
+      calls_[header.call_id] =
+          [this, request = std::move(request), versions,
+           membership_version = manifest_checker_.GetMembershipVersion()](std::string_view bytes) {
+            const auto response = Parse<proto::SyncResponse>(bytes);
+            CountCatchUp(request, response);
+            if (!response.is_current()) return;
+            CheckCurrency(versions, response);
+            if (std::max(request.topology_version(), response.topology().version()) <
+                membership_version) {
+              verdict_.ReportSafetyViolation(
+                  "currency", "a reply has is_current and omits the topology of version {:#x}",
+                  membership_version);
+            }
+          };
     }
   }
 
@@ -60,6 +68,8 @@ class ConnectionObserver {
       world_.IncrementCounter(is_insert ? "recovery.head_conflict" : "recovery.merge_conflict");
     } else if (outcome == proto::COMMIT_OUTCOME_NO_QUORUM) {
       world_.IncrementCounter("recovery.stale_holder_refusal");
+    } else if (outcome == proto::COMMIT_OUTCOME_UNASSIGNED) {
+      world_.IncrementCounter("recovery.unassigned_commit");
     }
   }
 

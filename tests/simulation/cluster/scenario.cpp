@@ -8,6 +8,7 @@ namespace {
 constexpr double kFaultFreeProbability = 0.08;
 
 constexpr double kPhaseProbability = 0.15;
+constexpr double kOperationProbability = 0.65;
 // A bounded read leaves 1% of its second for clocks that run at different rates.
 constexpr int64_t kMaxClockDriftPpm = 9000;
 
@@ -65,6 +66,7 @@ NodeOptions DrawNodeOptions(Random& random) {
   merge.min_day_row_count = random.DrawChoice<uint64_t>({8, 64, 4096});
   options.replica.fetch_chunk_bytes = random.DrawChoice({1 * kKiB, 8 * kKiB, 1 * kMiB});
   options.replica.scrub.min_pass_duration = random.DrawChoice<Duration>({2s, 10s, 1h});
+  options.replica.max_live_backlog_bytes = random.DrawChoice({0 * kKiB, 16 * kKiB, 64 * kMiB});
   return options;
 }
 
@@ -107,7 +109,7 @@ FaultOptions DrawFaultOptions(Random& random, const Scenario& scenario) {
   options.starts_before_init = random.DrawBool(0.2);
   options.has_quorum_loss_phase = random.DrawBool(0.25);
   options.has_operator = random.DrawBool(0.3);
-  for (size_t index = 0; index < kPhaseCount; ++index) {
+  for (size_t index = 0; index <= size_t(Phase::kLogLoss); ++index) {
     if (random.DrawBool(kPhaseProbability)) options.phases.push_back(Phase(index));
   }
   options.network.long_latency_probability = random.DrawChoice({0.0, 0.0, 0.001, 0.01});
@@ -116,6 +118,38 @@ FaultOptions DrawFaultOptions(Random& random, const Scenario& scenario) {
   options.log.stale_read_probability = random.DrawChoice({0.0, 0.1, 0.7});
   options.log.append_timeout_probability = random.DrawChoice({0.0, 0.0, 0.003, 0.02});
   return options;
+}
+
+OperationOptions DrawOperationOptions(Random& random, bool has_faults) {
+  OperationOptions options{.mean_interval = random.DrawChoice<Duration>({100ms, 250ms, 600ms}),
+                           .cancel_probability = random.DrawChoice({0.0, 0.2, 0.6})};
+  const double action_probability = random.DrawChoice({0.25, 0.5, 0.9});
+  while (options.actions.empty()) {
+    for (size_t index = 0; index < kActionCount; ++index) {
+      const auto action = Action(index);
+      // These take a node away from all other actions.
+      const bool is_rare = action == Action::kLongOutage || action == Action::kForgetNode;
+      if ((has_faults || action != Action::kLongOutage) &&
+          random.DrawBool(is_rare ? action_probability / 3 : action_probability)) {
+        options.actions.push_back(action);
+      }
+    }
+  }
+  return options;
+}
+
+void AddStepFaults(Random& random, FaultOptions& faults) {
+  faults.step_fault_probability = random.DrawChoice({0.1, 0.4, 0.9});
+  // Under frequent random faults, few operations reach their later steps in time.
+  if (random.DrawBool(0.4)) {
+    faults.kinds.clear();
+    faults.damaged_node_index.reset();
+  }
+  // The other phases do not depend on operations, and the seeds without operations run them all.
+  std::erase_if(faults.phases,
+                [&](Phase phase) { return phase != Phase::kLogLoss && random.DrawBool(0.6); });
+  faults.has_quorum_loss_phase &= random.DrawBool(0.4);
+  if (random.DrawBool(0.25)) faults.phases.push_back(Phase::kNodeLoss);
 }
 
 }  // namespace
@@ -143,6 +177,20 @@ Scenario DrawScenario(Random& random) {
   return scenario;
 }
 
+Scenario AddOperations(Random& random, Scenario scenario) {
+  if (!random.DrawBool(kOperationProbability)) return scenario;
+  scenario.node_count = std::min<size_t>(scenario.node_count, random.DrawInteger(3, 7));
+  scenario.spare_node_count = random.DrawInteger(1, 3);
+  scenario.rack_count = random.DrawInteger(3, 5);
+  scenario.operations = DrawOperationOptions(random, scenario.HasFaults());
+  FaultOptions& faults = scenario.faults;
+  if (faults.damaged_node_index) {
+    faults.damaged_node_index = random.DrawIndex(scenario.node_count + scenario.spare_node_count);
+  }
+  if (scenario.HasFaults()) AddStepFaults(random, faults);
+  return scenario;
+}
+
 std::string DescribeScenario(const Scenario& scenario) {
   std::vector<std::string_view> fault_names;
   fault_names.reserve(scenario.faults.kinds.size());
@@ -150,13 +198,15 @@ std::string DescribeScenario(const Scenario& scenario) {
   const PartStoreOptions& store = scenario.node.store;
   const MergePolicy& merge = scenario.node.replica.merge;
   return fmt::format(
-      "shard_count={} node_count={} segment_bytes={} max_segment_part_bytes={} spill_delay_ms={} "
+      "shard_count={} node_count={} spare_node_count={} rack_count={} action_count={} "
+      "step_fault_probability={} segment_bytes={} max_segment_part_bytes={} spill_delay_ms={} "
       "insert_merge_delay_ms={} fan_in={} target_part_bytes={} min_day_row_count={} "
       "checkpoint_interval_records={} retained_edits_per_shard={} faults=[{}]",
-      scenario.shard_count, scenario.node_count, store.segment_bytes, store.max_segment_part_bytes,
-      store.spill_delay / 1ms, merge.insert_merge_delay / 1ms, merge.fan_in,
-      merge.target_part_bytes, merge.min_day_row_count,
-      scenario.coordinator.checkpoint_interval_records,
+      scenario.shard_count, scenario.node_count, scenario.spare_node_count, scenario.rack_count,
+      scenario.operations.actions.size(), scenario.faults.step_fault_probability,
+      store.segment_bytes, store.max_segment_part_bytes, store.spill_delay / 1ms,
+      merge.insert_merge_delay / 1ms, merge.fan_in, merge.target_part_bytes,
+      merge.min_day_row_count, scenario.coordinator.checkpoint_interval_records,
       scenario.coordinator.retained_edits_per_shard, fmt::join(fault_names, " "));
 }
 

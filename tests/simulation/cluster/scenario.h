@@ -52,15 +52,38 @@ enum class Phase : uint8_t {
   kReplicaLoss,
   kUnavailablePart,
   kDuplicateProcess,
-  kLogLoss
+  kLogLoss,
+  kNodeLoss,  // Only with operations.
 };
-inline constexpr size_t kPhaseCount = size_t(Phase::kLogLoss) + 1;
+inline constexpr size_t kPhaseCount = size_t(Phase::kNodeLoss) + 1;
+
+// What the operator does while the clients run.
+enum class Action : uint8_t {
+  kAddReplica,
+  kRemoveReplica,
+  kReplaceNode,
+  kDrainNode,
+  kUndrainNode,
+  kSplitShard,
+  kMergeShards,
+  kRebalance,
+  kForgetNode,
+  kChangeSettings,
+  kGracefulStop,
+  kLongOutage,  // Only with faults. It outlasts kShortRebuildDelay in the longer runs.
+};
+inline constexpr size_t kActionCount = size_t(Action::kLongOutage) + 1;
+
+// The lowest one that the product accepts.
+inline constexpr std::chrono::milliseconds kShortRebuildDelay = 3s;
 
 std::string_view GetFaultName(FaultKind kind);
 
 struct FaultOptions {
-  // A random subset, so that no kind always masks another. Empty in a run without faults.
+  // A random subset, so that no kind always masks another.
   std::vector<FaultKind> kinds;
+  // For each step of an operation: a fault is aimed at one of its processes.
+  double step_fault_probability = 0;
   Duration mean_interval{};
   Duration max_duration{};
   bool starts_before_init = false;
@@ -87,11 +110,22 @@ struct WorkloadOptions {
   double concurrent_retry_probability = 0;
 };
 
+struct OperationOptions {
+  // A random subset. Empty in a run without operations.
+  std::vector<Action> actions;
+  Duration mean_interval{};
+  double cancel_probability = 0;  // For each operation.
+};
+
 struct Scenario {
-  bool HasFaults() const { return !faults.kinds.empty(); }
+  bool HasFaults() const { return !faults.kinds.empty() || faults.step_fault_probability > 0; }
+  bool HasOperations() const { return !operations.actions.empty(); }
 
   size_t shard_count = 0;
   size_t node_count = 0;
+  // These nodes register after Init, and get replicas only from operations.
+  size_t spare_node_count = 0;
+  size_t rack_count = 3;
   int64_t max_clock_drift_ppm = 0;
   Duration min_clock_step{};
   // Without names and addresses.
@@ -102,9 +136,13 @@ struct Scenario {
   DiskOptions disk;
   WorkloadOptions workload;
   FaultOptions faults;
+  OperationOptions operations;
 };
 
+// The result has no operations.
 Scenario DrawScenario(Random& random);
+// Gives most scenarios spare nodes, further racks, operations and faults that are aimed at them.
+Scenario AddOperations(Random& random, Scenario scenario);
 std::string DescribeScenario(const Scenario& scenario);
 
 }  // namespace waybill

@@ -7,11 +7,15 @@ namespace waybill {
 namespace {
 
 constexpr size_t kCoordinatorCount = 3;
-constexpr size_t kRackCount = 3;
 
 bool IsInjectedDiskError(const Status& error) {
   return GetMessage(error).find(SimulatedDisk::kIoErrorMessage) != std::string_view::npos ||
          GetMessage(error).find(SimulatedDisk::kFullMessage) != std::string_view::npos;
+}
+
+Task<bool> StopNode(Node& node) {
+  co_await node.Stop();
+  co_return true;
 }
 
 }  // namespace
@@ -35,7 +39,7 @@ SimulatedCluster::SimulatedCluster(World& world, const Scenario& scenario, Verdi
     server.log = std::make_unique<SimulatedLog>(log_store_, server.process);
     coordinators_.push_back(&server);
   }
-  for (size_t index = 0; index < scenario.node_count; ++index) {
+  for (size_t index = 0; index < scenario.node_count + scenario.spare_node_count; ++index) {
     nodes_.push_back(&AddServer("node", index));
   }
 }
@@ -45,14 +49,14 @@ SimulatedCluster::~SimulatedCluster() {
   for (Server& server : servers_) server.process.Crash();
 }
 
-Server& SimulatedCluster::GetNode(std::string_view name) const {
-  const auto node = std::ranges::find(nodes_, name, &Server::GetName);
-  WAYBILL_CHECK(node != nodes_.end());
-  return **node;
+Server& SimulatedCluster::GetNode(std::string_view name) {
+  const auto node = std::ranges::find(servers_, name, &Server::GetName);
+  WAYBILL_CHECK(node != servers_.end());
+  return *node;
 }
 
 void SimulatedCluster::StartServer(Server& server) {
-  if (server.IsRunning()) return;
+  if (server.IsRunning() || server.is_held_down) return;
   spdlog::info("starting {}", server.GetName());
   Runtime& runtime = server.process.GetRuntime();
   const auto on_fatal_error = [this, &server](const Status& error) {
@@ -88,7 +92,7 @@ Task<> SimulatedCluster::InitializeCluster() {
   proto::InitRequest request;
   request.set_cluster_id(cluster_id_);
   request.set_shard_count(scenario_.shard_count);
-  for (const Server* node : nodes_) {
+  for (const Server* node : std::span(nodes_).first(scenario_.node_count)) {
     proto::Process& process = *request.add_nodes();
     process.set_name(node->GetName());
     process.set_rack(node->rack);
@@ -107,14 +111,27 @@ Task<> SimulatedCluster::InitializeCluster() {
 std::vector<std::string> SimulatedCluster::ListUnreadyNodes() const {
   std::vector<std::string> names;
   for (const Server* server : nodes_) {
+    if (server->is_forgotten || server->is_held_down) continue;
     if (!server->IsRunning() || !server->node->IsReady()) names.push_back(server->GetName());
   }
   return names;
 }
 
+void SimulatedCluster::RemoveForgottenNodes() {
+  std::erase_if(nodes_, [](Server* node) {
+    node->is_held_down |= node->is_forgotten;
+    node->is_out_of_service = false;
+    return node->is_forgotten;
+  });
+}
+
+Task<bool> SimulatedCluster::StopGracefully(Server& node) {
+  co_return (co_await CallNode<bool>(node, StopNode)).has_value();
+}
+
 Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
   servers_.push_back({.process = world_.AddProcess(fmt::format("{}{}", role, index)),
-                      .rack = fmt::format("rack{}", index % kRackCount)});
+                      .rack = fmt::format("rack{}", index % scenario_.rack_count)});
   Server& server = servers_.back();
   server.process.GetDisk().GetOptions() = scenario_.disk;
   const int64_t max_drift_ppm = scenario_.max_clock_drift_ppm;
@@ -150,6 +167,13 @@ void SimulatedCluster::HandleFatalError(Server& server, const Status& error) {
       server.process.Crash();
       StartServer(server);
     });
+    return;
+  }
+  if (server.is_forgotten && absl::IsFailedPrecondition(error)) {
+    spdlog::info("{} exits: {}", server.GetName(), error);
+    world_.IncrementCounter("recovery.forgotten_exit");
+    world_.ScheduleAfter(world_.GetRandom().DrawDuration({0ms, 2ms}),
+                         [&server] { server.process.Crash(); });
     return;
   }
   const bool is_superseded = server.has_duplicate && IsSupersededError(error);

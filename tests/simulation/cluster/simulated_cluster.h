@@ -24,7 +24,10 @@ struct Server {
   std::unique_ptr<Coordinator> coordinator;
   std::unique_ptr<Node> node;
   std::unique_ptr<TaskScope> client_requests = std::make_unique<TaskScope>();
-  bool has_duplicate = false;  // Another process may register with its name.
+  bool has_duplicate = false;      // Another process may register with its name.
+  bool is_held_down = false;       // StartServer has no effect.
+  bool is_forgotten = false;       // The log has its tombstone.
+  bool is_out_of_service = false;  // The operator is about to stop or forget it.
 };
 
 class SimulatedCluster {
@@ -33,9 +36,10 @@ class SimulatedCluster {
   ~SimulatedCluster();
 
   std::deque<Server>& GetServers() { return servers_; }
+  // Includes the spare nodes, and the forgotten ones until RemoveForgottenNodes.
   const std::vector<Server*>& GetNodes() const { return nodes_; }
   const std::vector<Server*>& GetCoordinators() const { return coordinators_; }
-  Server& GetNode(std::string_view name) const;
+  Server& GetNode(std::string_view name);
   SimulatedLogStore& GetLogStore() { return log_store_; }
   // The clock of the clients and the operator, which no fault affects.
   Clock& GetClientClock() { return client_process_.GetRuntime().clock; }
@@ -52,20 +56,31 @@ class SimulatedCluster {
   }
   // Repeats the Init request until it succeeds.
   Task<> InitializeCluster();
+  // Omits the nodes that are forgotten or held down.
   std::vector<std::string> ListUnreadyNodes() const;
+  // Also holds them down.
+  void RemoveForgottenNodes();
+  // Returns whether node has finished its graceful stop, after which the caller must crash it.
+  static Task<bool> StopGracefully(Server& node);
 
-  // Runs request(router) in the process of server. The result is empty if the server is down or
-  // crashes first.
   template <typename Result>
   static Task<std::optional<Result>> CallRouter(Server& server,
                                                 std::function<Task<Result>(Router&)> request) {
+    return CallNode<Result>(
+        server, [request = std::move(request)](Node& node) { return request(node.GetRouter()); });
+  }
+
+  // Runs request(node) in the process of server. The result is empty if the server is down or
+  // crashes first.
+  template <typename Result>
+  static Task<std::optional<Result>> CallNode(Server& server,
+                                              std::function<Task<Result>(Node&)> request) {
     const Future<std::optional<Result>> result;
     auto reply = std::make_unique<PendingReply<Result>>(result);
     if (server.IsRunning()) {
       server.process.PostEvent(
           [&server, request = std::move(request), reply = std::move(reply)]() mutable {
-            server.client_requests->Spawn(
-                SendReply(request(server.node->GetRouter()), std::move(reply)));
+            server.client_requests->Spawn(SendReply(request(*server.node), std::move(reply)));
           });
     }
     return result.TakeValue();

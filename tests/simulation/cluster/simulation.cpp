@@ -10,8 +10,8 @@ namespace {
 
 // Indexed by Phase.
 constexpr std::array<void (*)(SimulationRun&), kPhaseCount> kPhaseFunctions = {
-    CheckCoordinatorOutage, CheckFullDisks,        CheckReplicaLoss,
-    CheckUnavailablePart,   CheckDuplicateProcess, CheckLogLoss};
+    CheckCoordinatorOutage, CheckFullDisks, CheckReplicaLoss, CheckUnavailablePart,
+    CheckDuplicateProcess,  CheckLogLoss,   CheckNodeLoss};
 
 void StartCluster(SimulationRun& run) {
   for (Server& server : run.cluster.GetServers()) {
@@ -26,6 +26,7 @@ void RunWorkload(SimulationRun& run) {
   run.fault_injector.StartFaults();
   run.workload.StartClients();
   if (run.scenario.faults.has_operator) run.operator_client.StartRandomRequests();
+  run.operation_client.StartRandomActions(run.scenario.operations.actions);
   run.RunFor(run.scenario.workload.duration);
   run.StopClients();
   run.Require(
@@ -63,7 +64,7 @@ void CheckFinalContents(SimulationRun& run) {
 }
 
 std::vector<void (*)(SimulationRun&)> ListSteps(const FaultOptions& faults) {
-  std::vector<void (*)(SimulationRun&)> steps = {StartCluster, RunWorkload};
+  std::vector<void (*)(SimulationRun&)> steps = {StartCluster, RunWorkload, FinishOperations};
   if (faults.has_quorum_loss_phase) steps.push_back(CheckQuorumLoss);
   steps.push_back(ConvergeReplicas);
   for (const Phase phase : faults.phases) {
@@ -83,6 +84,10 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
   const Scenario& scenario = run.scenario;
   spdlog::info("{}", DescribeScenario(scenario));
   world.IncrementCounter(scenario.HasFaults() ? "run.with_faults" : "run.without_faults");
+  if (scenario.HasOperations()) {
+    world.IncrementCounter(scenario.HasFaults() ? "run.with_operations_and_faults"
+                                                : "run.with_operations_without_faults");
+  }
   if (scenario.max_clock_drift_ppm != 0) world.IncrementCounter("run.with_clock_drift");
   if (scenario.min_clock_step != 0ns) world.IncrementCounter("run.with_clock_steps");
   for (const auto run_step : ListSteps(scenario.faults)) {

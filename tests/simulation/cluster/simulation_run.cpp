@@ -61,19 +61,27 @@ void VerifyNode(SimulationRun& run, Server& node) {
 SimulationRun::SimulationRun(World& world)
     : world(world),
       random(world.GetRandom()),
-      scenario(DrawScenario(random)),
+      scenario(AddOperations(random, DrawScenario(random))),
       cluster(world, scenario, verdict),
-      manifest_checker(world, cluster, model, verdict),
+      manifest_checker(world, scenario, cluster, model, verdict),
       replica_checker(cluster, manifest_checker, model, verdict),
       quarantine_checker(world, scenario, cluster, manifest_checker, verdict),
+      operation_checker(world, scenario, cluster, manifest_checker, verdict),
       workload(world, scenario, cluster, model, manifest_checker, verdict),
+      operation_client(world, scenario, cluster, manifest_checker, operation_checker, verdict),
       operator_client(world, cluster, model, manifest_checker, replica_checker, quarantine_checker,
                       verdict),
       damage_injector(world, cluster, workload.GetGenerator(), manifest_checker, replica_checker,
                       quarantine_checker),
       duplicate_process(world, cluster, manifest_checker, verdict),
       fault_injector(world, scenario, cluster, manifest_checker, damage_injector,
-                     duplicate_process) {
+                     duplicate_process),
+      step_fault_injector(world, scenario, manifest_checker, fault_injector) {
+  manifest_checker.SetObservers(
+      {.on_membership_change = [this] { replica_checker.CheckNoEventIsDeleted(); },
+       .on_record = std::bind_front(&OperationChecker::ApplyRecord, &operation_checker)});
+  operation_checker.SetStepObserver(
+      std::bind_front(&StepFaultInjector::HandleStep, &step_fault_injector));
   ObserveRpcs(world, manifest_checker, verdict);
 }
 
@@ -138,7 +146,15 @@ void SimulationRun::WaitUntilReady() {
 void SimulationRun::StopClients() {
   workload.StopClients();
   operator_client.StopRandomRequests();
+  operation_client.StopRandomActions();
   fault_injector.StopFaults();
+  // The default settings end a throttled copy, and start no rebuild during a later phase.
+  if (scenario.HasOperations()) {
+    Require(
+        "request duration", [&] { return operation_client.IsIdle(); }, kRecoveryTimeout,
+        "an operator's request has not finished");
+    RequireSuccess("operation", [&] { return operation_client.UpdateSettings({}); });
+  }
   WaitUntilReady();
   Require(
       "request duration", [&] { return workload.IsIdle(); }, kRecoveryTimeout,
@@ -177,11 +193,14 @@ void SimulationRun::CheckConvergence() {
   }
   WaitUntilNoNodeHas(*this,
                      [this](const Server& node) { return manifest_checker.FindMissingPart(node); });
-  // A file that could not be read or removed is left for the next start.
+  // A file that could not be read or removed is left for the next start. So is a stray file on a
+  // node whose last replica was released before it examined its parts.
   bool has_restarted_node = false;
   for (Server* node : cluster.GetNodes()) {
-    if (node->process.GetDisk().GetIoErrorCount() == 0 || !manifest_checker.FindGarbage(*node))
-      continue;
+    const bool may_need_restart =
+        node->process.GetDisk().GetIoErrorCount() > 0 ||
+        (quarantine_checker.HasStrayFile(*node) && !manifest_checker.HasReplicaOn(*node));
+    if (!may_need_restart || !manifest_checker.FindGarbage(*node)) continue;
     node->process.Crash();
     cluster.StartServer(*node);
     has_restarted_node = true;

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/operation_client.h"
 #include "simulation/cluster/operator_client.h"
+#include "simulation/cluster/step_fault_injector.h"
 #include "simulation/cluster/workload.h"
 
 namespace waybill {
@@ -43,11 +44,14 @@ struct SimulationRun {
   ManifestChecker manifest_checker;
   ReplicaChecker replica_checker;
   QuarantineChecker quarantine_checker;
+  OperationChecker operation_checker;
   Workload workload;
+  OperationClient operation_client;
   OperatorClient operator_client;
   DamageInjector damage_injector;
   DuplicateProcess duplicate_process;
   FaultInjector fault_injector;
+  StepFaultInjector step_fault_injector;
   TaskScope init_request;
 };
 

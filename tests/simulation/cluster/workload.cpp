@@ -251,9 +251,14 @@ void Workload::CheckOutcome(std::string_view name, const Server& node, const Sta
 }
 
 Server& Workload::SelectNode(Server* node) {
-  if (node != nullptr) return *node;
+  // With faults, the clients also use a node that is about to stop or has been forgotten.
+  const auto is_avoided = [this](const Server* server) {
+    return server->is_out_of_service && !scenario_.HasFaults();
+  };
+  if (node != nullptr && !is_avoided(node)) return *node;
   std::vector<Server*> running_nodes = cluster_.GetNodes();
-  std::erase_if(running_nodes, [](const Server* server) { return !server->IsRunning(); });
+  std::erase_if(running_nodes,
+                [&](const Server* server) { return !server->IsRunning() || is_avoided(server); });
   return *random_.DrawElement(running_nodes.empty() ? cluster_.GetNodes() : running_nodes);
 }
 
