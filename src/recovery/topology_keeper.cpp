@@ -11,6 +11,7 @@ namespace {
 
 // While a cluster starts, each registration adds an address.
 constexpr Duration kMinWriteInterval = 200ms;
+constexpr Duration kJournalPollInterval = 20ms;
 
 bool HasBecomeIntact(const ShardState& shard) {
   // It has never been a holder, so it has lost nothing even if some parts are unavailable.
@@ -109,6 +110,11 @@ Task<> TopologyKeeper::MarkWhenIntact(ShardState& shard) {
     if (shard.IsRetired()) co_return;
     if (!HasBecomeIntact(shard)) {
       co_await shard.GetChangeSignal().Wait();
+      continue;
+    }
+    // A start-up that found the range without a journal would conclude that files were lost.
+    if (!shard.GetJournal()->HasSnapshot()) {
+      co_await SleepFor(runtime_.clock, kJournalPollInterval);
       continue;
     }
     HashRangeSet ranges(latest_.intact_ranges());

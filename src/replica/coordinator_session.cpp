@@ -157,7 +157,6 @@ void CoordinatorSession::FillDiskReport(proto::DiskReport* report) const {
   report->set_is_full(disk_space.IsFull());
   report->set_available_byte_count(disk_space.GetAvailableBytes());
   report->set_capacity_byte_count(disk_space.GetCapacityBytes());
-  report->set_is_full(context_.store.GetDiskSpace().IsFull());
   uint64_t entry_count = context_.store.CountAllQuarantinedParts();
   for (const ShardState* shard : ListShards()) {
     entry_count -= context_.store.CountQuarantinedParts(shard->GetShardId());

@@ -5,7 +5,7 @@ import signal
 from harness import disk_faults, rack_restart
 from harness.api import build_timeline_path
 from harness.commands import run_waybill_json, start_waybill
-from harness.events import make_batch
+from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
 
@@ -114,6 +114,42 @@ def test_absent_replicas_return_later(cluster):
             assert sorted(result["absent_nodes"]) == sorted([killed_name, paused_name])
             load.wait_for_service()
         cluster.start_processes(killed_name)
+
+
+def test_erased_etcd_after_a_split_and_during_a_replacement(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    rack = cluster.list_processes("node")["node-1"]["rack"]
+    spare_name = cluster.run_json_command("local", "add-node", "--rack", rack)["name"]
+    cluster.run_command("settings", "set", "max_concurrent_seeds", 1)
+    events = make_batch(6000)
+    cluster.get_api().save_events(events[:2000])
+    # This node keeps the topology and the journal from before the split.
+    cluster.kill_processes("node-2")
+    old_directory = cluster.directory.parent / "node-2-copy"
+    disk_faults.copy_directory(cluster.get_data_directory("node-2"), old_directory)
+    cluster.start_processes("node-2")
+    cluster.wait_until_healthy()
+    cluster.run_command("shard", "split", cluster.get_status()["shards"][0]["id"], "--wait")
+    cluster.get_api().save_events(events[2000:4000])
+    cluster.run_command("node", "replace", "node-1", spare_name)
+    cluster.get_api().save_events(events[4000:])
+    erase_etcd(cluster)
+    cluster.kill_processes("node-2")
+    disk_faults.copy_directory(old_directory, cluster.get_data_directory("node-2"))
+    cluster.start_processes("node-2")
+
+    assert cluster.run_json_command("recover")["absent_nodes"] == []
+    assert_stored_once(cluster.get_api().export_events(), events)
+    assert cluster.run_json_command("operations", "list")["operations"] == []
+    assert cluster.run_json_command("settings", "get")["max_concurrent_seeds"] == 1
+
+    cluster.wait_until_healthy()
+    cluster.run_command("node", "replace", "node-1", spare_name, "--wait")
+    expected_nodes = sorted(["node-0", "node-2", spare_name])
+    assert [sorted(cluster.list_replica_nodes(index)) for index in (0, 1)] == [expected_nodes] * 2
+    cluster.run_command("verify")
+    assert_stored_once(cluster.get_api().export_events(), events)
 
 
 def test_interrupted_recovery_of_many_parts(cluster, tmp_path):

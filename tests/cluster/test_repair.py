@@ -144,12 +144,37 @@ def test_verify_fails_without_an_intact_copy_until_one_is_supplied(cluster):
         assert (replica["state"], replica["missing_parts"]) == ("failed", [part_id])
         assert not any(part["healed"] for part in replica["damaged_parts"])
     wait_until(lambda: part_id in cluster.run_command("status").stdout, "the part in the status")
+    refusal = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1).stderr
+    assert "the last copies" in refusal and part_id in refusal
+    assert [entry["part"] for entry in list_entries(cluster)].count(part_id) == len(NODE_NAMES)
 
     # The stray file is quarantined, and every replica finds it there.
     replace_part_file(paths[0], intact_bytes)
     wait_until(lambda: all(path.exists() for path in paths), "a new copy on each replica")
     run_verify(cluster)
     assert all(path.read_bytes() == intact_bytes for path in paths)
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_verify_and_the_quarantine_follow_a_split_and_a_replacement(cluster):
+    events, part_id, paths = save_part(cluster)
+    flip_bit(paths[0], 100)
+    run_verify(cluster)
+    [entry] = [entry for entry in list_entries(cluster) if entry["part"] == part_id]
+    shard_id = entry["shard"]
+    rack = cluster.list_processes("node")["node-0"]["rack"]
+    spare_name = cluster.run_json_command("local", "add-node", "--rack", rack)["name"]
+    successor_ids = cluster.run_json_command("shard", "split", shard_id, "--wait")["created_shards"]
+    report = cluster.run_json_command("verify", "--shard", shard_id)
+    assert {replica["shard"] for replica in report["replicas"]} == set(successor_ids)
+
+    cluster.run_command("node", "replace", "node-0", spare_name, "--wait")
+    assert sorted(run_verify(cluster)) == sorted(["node-1", "node-2", spare_name])
+    [node] = [node for node in cluster.get_status()["nodes"] if node["name"] == "node-0"]
+    assert node["quarantined_parts"] == len(list_entries(cluster, "--node", "node-0")) > 0
+    result = cluster.run_json_command("quarantine", "restore", entry["id"])
+    assert (result["inserted"], result["duplicates"] + result["unreadable"]) == (0, EVENT_COUNT)
+    assert cluster.run_json_command("quarantine", "purge", entry["id"])["entries"] == [entry]
     assert_stored_once(cluster.get_api().export_events(), events)
 
 

@@ -10,12 +10,18 @@ StatusOr<Value> UnwrapReply(std::optional<StatusOr<Value>> reply) {
   return reply ? *std::move(reply) : absl::UnavailableError("the gateway is down");
 }
 
+Scenario DrawAdjustedScenario(Random& random, const std::function<void(Scenario&)>& adjust) {
+  Scenario scenario = DrawScenario(random);
+  if (adjust) adjust(scenario);
+  return scenario;
+}
+
 }  // namespace
 
-RecoveryFixture::RecoveryFixture()
+RecoveryFixture::RecoveryFixture(const std::function<void(Scenario&)>& adjust_scenario)
     : world_(GetParam()),
       logger_(world_, std::getenv("WAYBILL_TEST_VERBOSE") != nullptr),
-      scenario_(DrawScenario(world_.GetRandom())),
+      scenario_(DrawAdjustedScenario(world_.GetRandom(), adjust_scenario)),
       cluster_(world_, scenario_, verdict_),
       log_store_(cluster_.GetLogStore()),
       operator_process_(world_.AddProcess("operator")) {

@@ -14,7 +14,8 @@ namespace waybill {
 // and checks each read. A crashed server restarts unless it was stopped.
 class RecoveryFixture : public testing::TestWithParam<uint64_t> {
  protected:
-  RecoveryFixture();
+  // adjust_scenario, if set, changes what the seed has drawn.
+  explicit RecoveryFixture(const std::function<void(Scenario&)>& adjust_scenario = nullptr);
   ~RecoveryFixture() override;
 
   void RunFor(Duration duration) { world_.RunFor(duration); }

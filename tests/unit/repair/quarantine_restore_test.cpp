@@ -61,6 +61,20 @@ class QuarantineRestoreTest : public testing::Test {
   size_t max_batch_bytes_ = 0;
 };
 
+TEST_F(QuarantineRestoreTest, InsertsOnlyTheRowsWithinTheHashRange) {
+  const std::string bytes = EncodeTestPart(kClusterId);
+  options_.hash_range = {0, UINT64_MAX / 3};
+  const uint64_t lower_count = RestoreBytes(bytes).value().inserted_count;
+  EXPECT_GT(lower_count, 0);
+  for (const std::string& row : stored_rows_) {
+    ASSERT_TRUE(options_.hash_range.Contains(RowView(row.data()).GetHash()));
+  }
+  options_.hash_range = {UINT64_MAX / 3 + 1, UINT64_MAX};
+  const RestoreCounts upper = RestoreBytes(bytes).value();
+  EXPECT_EQ(upper.inserted_count, kRowCount - lower_count);
+  EXPECT_EQ(upper.duplicate_count, 0);
+}
+
 TEST_F(QuarantineRestoreTest, InsertsInBoundedBatchesAndIsRepeatable) {
   const std::string bytes = EncodeTestPart(kClusterId);
   std::string damaged_bytes = bytes;
