@@ -45,6 +45,47 @@ whole manifest as of its registration, with no exception for unavailable parts, 
 restore. A replica that has lost its journal clears the flag. A directory from a backup keeps it,
 which no local evidence can reveal; `recover` therefore uses all three replicas when it can.
 
+## A topology that changes
+
+With splits, merges and moves, the nodes' stored topologies differ, a journal may belong to a
+predecessor or a successor, and a shard may have four replicas. This section is reasoning unless it
+gives a count.
+
+**Hash ranges, not replica ids.** A split gives every replica a new id, so a flag for each id would
+be absent on all three nodes until their next file write, and a log loss in that window would look
+like three emptied disks. A range needs no write at a split.
+
+**At most one missing, not at least two intact.** Any two active replicas can hold a write, so four
+replicas need three answers. The newest stored topology can be older than the truth, and two orderings
+make that harmless:
+
+- A seeding replica reports that it is seeded only after it has stored its range. So a seeding
+  replica that answers without the range has never been a holder, and is dropped. One that has the
+  range, or does not answer, counts as a possible holder.
+- A released replica deletes parts only after it has stored the release. So a node that claims a range
+  has the data. The cost: a node with no free byte at all cannot free a released replica's space.
+
+One case stays undetectable: both holders are absent, one is new, and no answering node stored its
+addition. Requiring two old replicas to store an addition before the promotion would close it, but
+would forbid rebuilding a shard from its one surviving replica. Nothing is deleted in that case.
+
+**Which topology is newest.** Not the one with the highest version: on a regressed log, the
+registrations of restarted processes soon pass the version of a lost split. The order is epoch, last
+replica id, last membership change, version. Two branches can still both have progressed, so every
+node that claims a range becomes a replica of its shard, whether or not the chosen topology lists it.
+All replicas get new ids, from a range for each epoch, because two branches can give one id to two
+nodes, and registration would refuse one of them.
+
+**Shared parts.** The first plan was to choose a journal for each shard alone, and narrow its entries.
+That loses events. If the lower successor's journal lists a straddling part and the upper one's
+predates it, the part is live on the node, is never quarantined, and its upper rows are never inserted
+again. So a part is kept only if it was chosen for all of its hashes. A part that one successor has
+already rewritten is therefore inserted again, which costs time. Comparing versions would avoid that,
+but versions of two branches do not compare.
+
+**Extra replicas stay.** Dropping a leaving replica at once would skip the evidence that a release
+needs, and its quarantine may hold an only copy. Repeating the operation removes it.
+
 ## Holes that were not about `recover`
 
 - **Merge outputs at start-up.** An output that no manifest listed was deleted as a failed merge. On

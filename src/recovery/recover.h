@@ -17,7 +17,7 @@ struct RecoverOptions {
   // Also replaces a log that nothing contradicts: an old copy that no node can tell from the latest
   // one, or that of an earlier recovery which waits for a lost replica.
   bool should_force = false;
-  // Accepts a shard with one intact replica, which may lack acknowledged events.
+  // Accepts a shard that lacks more than one replica, and so may lack acknowledged events.
   bool allows_data_loss = false;
   // How long to wait for the other nodes once every shard has enough intact replicas.
   Duration grace_period = 5s;

@@ -38,11 +38,17 @@ class LogLossDuringOperationsTest : public OperationFixture {
     const int64_t last_count = random.DrawInteger(1, kShardChangeCount);
     run_until_change(random.DrawInteger(0, last_count - 1));
     LogContents old_copy = log_store_.GetContents();
-    run_until_change(last_count);
-    // These keep an outdated topology, or only the journals of replaced shards.
-    for (Server* node : cluster_.GetNodes()) {
-      if (random.DrawBool(0.15)) world_.IsolateProcess(node->process);
-    }
+    run_until_change(last_count - 1);
+    // Such a node keeps an outdated topology, or only the journals of replaced shards. It may also
+    // prevent the last change.
+    const auto isolate_nodes = [&] {
+      for (Server* node : cluster_.GetNodes()) {
+        if (random.DrawBool(0.1)) world_.IsolateProcess(node->process);
+      }
+    };
+    isolate_nodes();
+    std::ignore = world_.RunUntil([&] { return change_count >= last_count; }, 5s);
+    isolate_nodes();
     RunFor(random.DrawDuration({0ms, random.DrawChoice<Duration>({5ms, 100ms, 2s})}));
     log_store_.SetObserver(nullptr);
     return old_copy;
