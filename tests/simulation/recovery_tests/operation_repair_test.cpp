@@ -13,7 +13,10 @@ class OperationRepairTest : public OperationFixture {
     RunFor(30s);
     proto::ListPartsRequest request;
     request.set_shard_id(topology_.shards(0).id());
-    return FromProto(CallNode(kListPartsMethod, node_, request).value().parts(0).entry().id());
+    // An insert part may still be in a segment.
+    const proto::ListPartsResponse list = CallNode(kListPartsMethod, node_, request).value();
+    const auto get_level = [](const proto::ListedPart& part) { return part.entry().level(); };
+    return FromProto(std::ranges::max_element(list.parts(), {}, get_level)->entry().id());
   }
 
   void DamageAndVerify(Server& node, PartId id) {
