@@ -76,6 +76,7 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
     for (const proto::ShardCursor& cursor : request.cursors()) {
       RETURN_IF_ERROR(CheckCursor(cursor, process.id()));
     }
+    RETURN_IF_ERROR(CheckShardChange(request.last_shard_change(), process.id()));
   }
   if (registered_names_.contains(process.name()) || record_.has_topology()) return std::nullopt;
   // After the cursors: a replica that the log does not know may be due to a regression.
@@ -246,6 +247,16 @@ Status RecordBuilder::CheckCursor(const proto::ShardCursor& cursor, NodeId sende
   if (GetEpoch(cursor.position().index()) < GetEpoch(index_)) return OkStatus();
   const Status status = state_.CheckCursor(cursor);
   if (!status.ok()) AddHistoryMismatch(status, sender_id);
+  return status;
+}
+
+Status RecordBuilder::CheckShardChange(LogIndex seen_index, NodeId sender_id) {
+  const LogIndex last_index = FindLastShardChange(state_.GetTopology()->GetMessage());
+  if (seen_index <= last_index) return OkStatus();
+  Status status = MakeError(StatusCode::kFailedPrecondition,
+                            "record {} changed a shard, but the log's last such record is {}",
+                            seen_index, last_index);
+  AddHistoryMismatch(status, sender_id);
   return status;
 }
 

@@ -51,6 +51,14 @@ const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId
   return assignment == shard.replicas().end() ? nullptr : &*assignment;
 }
 
+LogIndex FindLastShardChange(const proto::Topology& topology) {
+  LogIndex index = GetFirstIndex(GetEpoch(topology.version()));
+  for (const proto::Shard& shard : topology.shards()) {
+    index = std::max(index, shard.membership_version());
+  }
+  return index;
+}
+
 bool IsRestoringReplica(const proto::Shard& shard, ReplicaId replica_id) {
   return std::ranges::count(shard.restoring_replica_ids(), replica_id) > 0;
 }

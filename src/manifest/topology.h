@@ -44,6 +44,9 @@ inline bool IsActive(const proto::ReplicaAssignment& replica) {
   return replica.state() == proto::REPLICA_STATE_ACTIVE;
 }
 
+// The index of the last record that changed a shard's replicas or started the epoch.
+LogIndex FindLastShardChange(const proto::Topology& topology);
+
 bool IsRestoringReplica(const proto::Shard& shard, ReplicaId replica_id);
 // Whether a recovery is waiting for a replica of any shard.
 bool HasRestoringReplicas(const proto::Topology& topology);

@@ -38,7 +38,8 @@ StatusOr<RecoveredDirectory> ReadDirectory(FileSystem& file_system, const std::s
 }
 
 proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
-                                           const RecoveredDirectory& recovered, uint64_t nonce) {
+                                           const RecoveredDirectory& recovered,
+                                           const proto::Topology& stored_topology, uint64_t nonce) {
   proto::RegisterRequest request;
   proto::Process& process = *request.mutable_process();
   process.set_name(options.name);
@@ -54,6 +55,7 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
   if (!identity) return request;
   process.set_id(identity->node_id);
   request.set_cluster_id(identity->cluster_id);
+  request.set_last_shard_change(FindLastShardChange(stored_topology));
   for (const RecoveredJournal& journal : recovered.journals) {
     proto::ReplicaIdentity& replica = *request.add_replicas();
     replica.set_cluster_id(journal.identity.cluster_id);
@@ -147,8 +149,8 @@ class Node::Implementation {
       coordinators_.AddFallbackAddresses(keeper_.GetStored().topology());
     }
     survey_.SetDirectory(*directory_, recovered.journals);
-    StatusOr<proto::Topology> registered =
-        co_await RegisterProcess(MakeRegisterRequest(options_, recovered, runtime_.random() | 1));
+    StatusOr<proto::Topology> registered = co_await RegisterProcess(MakeRegisterRequest(
+        options_, recovered, keeper_.GetStored().topology(), runtime_.random() | 1));
     survey_.MarkRegistered();
     CO_ASSIGN_OR_RETURN(proto::Topology message, std::move(registered));
     const Topology topology(message);

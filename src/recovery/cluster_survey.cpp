@@ -18,12 +18,8 @@ constexpr int kReplicaIdEpochShift = 32;
 // Each term rises along one history. The version comes last, because a log that has regressed soon
 // passes the versions of the lost changes, with registrations alone.
 auto RankTopology(const proto::Topology& topology) {
-  LogIndex membership_version = 0;
-  for (const proto::Shard& shard : topology.shards()) {
-    membership_version = std::max(membership_version, shard.membership_version());
-  }
-  return std::tuple(GetEpoch(topology.version()), topology.last_replica_id(), membership_version,
-                    topology.version());
+  return std::tuple(GetEpoch(topology.version()), topology.last_replica_id(),
+                    FindLastShardChange(topology), topology.version());
 }
 
 // After a fork, the newest topology may lack what the other branch has allocated.

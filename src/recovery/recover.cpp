@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReplicaSurveyTimeout = 30s;
+constexpr int kMaxAttempts = 3;
 constexpr size_t kMaxDescribedReplicaCount = 6;
 constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
 
@@ -78,12 +79,18 @@ class Recovery {
         coordinators_(runtime, rpc_, options_.coordinator_addresses) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
-    CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
-    if (log.needs_recovery()) {
+    for (int attempt = 1;; ++attempt) {
+      CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
+      if (!log.needs_recovery()) break;
       // The first survey leaves the nodes serving reads, in case it ends in a refusal.
       CO_RETURN_IF_ERROR((co_await Survey(log, false)).status());
       CO_ASSIGN_OR_RETURN(const ClusterSurvey survey, co_await Survey(log, true));
-      CO_RETURN_IF_ERROR(co_await WriteEpoch(log, survey));
+      const Status status = co_await WriteEpoch(log, survey);
+      if (status.ok()) break;
+      // The last request of an interrupted run may have moved the head after the inspection.
+      if (!absl::IsFailedPrecondition(status) || has_started_epoch_ || attempt == kMaxAttempts) {
+        co_return status;
+      }
     }
     co_return co_await WaitForRestores();
   }
@@ -172,6 +179,7 @@ class Recovery {
     EpochWriter writer(topology.GetMessage(), runtime_.random() | 1, log.header().rpc_address());
     head_ = log.head();
     CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(), writer));
+    has_started_epoch_ = true;
     EntrySelector selector;
     for (const proto::Shard& shard : topology.GetMessage().shards()) {
       CO_ASSIGN_OR_RETURN(const auto replicas, co_await SurveyReplicas(topology, shard));
@@ -272,6 +280,7 @@ class Recovery {
   RpcClient rpc_;
   CoordinatorClient coordinators_;
   proto::LogHead head_;
+  bool has_started_epoch_ = false;
 };
 
 }  // namespace

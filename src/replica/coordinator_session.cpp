@@ -91,7 +91,8 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   if (mode == proto::SYNC_MODE_PERIODIC) FillDiskReport(request.mutable_disk());
   const TimePoint send_time = context_.GetTime();
   auto response = co_await client_.Call(kSyncMethod, std::move(request));
-  RecordResult(response.status());
+  // A coordinator can answer from its state even while its log is frozen or unreachable.
+  if (!response.ok() || response->is_current()) RecordResult(response.status());
   if (!response.ok()) {
     const Duration jitter(context_.runtime.random() % (2 * kMinRetryDelay.count()));
     // A node that waits for its turn to get a snapshot asks no more often than it sends heartbeats.

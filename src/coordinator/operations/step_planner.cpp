@@ -94,8 +94,11 @@ std::vector<const LayoutShard*> ListShardsByWeight(const Layout& layout, NodeId 
 StatusOr<StepList> PlanReplacement(Layout& layout, NodeId source, NodeId target) {
   StepList steps;
   for (const LayoutShard* shard : ListShardsByWeight(layout, source)) {
-    RETURN_IF_ERROR(CheckMove(layout, *shard, source, target));
-    layout.ApplyStep(steps.emplace_back(MakeMoveStep(*shard, source, target)));
+    // A recovery leaves both replicas if it interrupts a replacement.
+    const bool is_copied = ContainsNode(shard->nodes, target) &&
+                           CheckRemoval(layout.GetNodes(), *shard, shard->nodes, source).ok();
+    if (!is_copied) RETURN_IF_ERROR(CheckMove(layout, *shard, source, target));
+    layout.ApplyStep(steps.emplace_back(MakeMoveStep(*shard, source, is_copied ? 0 : target)));
   }
   return steps;
 }

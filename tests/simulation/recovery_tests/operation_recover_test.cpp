@@ -106,6 +106,10 @@ TEST_P(LogLossDuringOperationsTest, KeepsEachEventOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogLossDuringOperationsTest, testing::Range<uint64_t>(1, 201));
+// In the first three, a released node registered on a log from before its release. In the others, a
+// sync that needed no write hid the freeze from a node, which then refused the survey.
+INSTANTIATE_TEST_SUITE_P(Regressions, LogLossDuringOperationsTest,
+                         testing::Values(323, 1700, 3812, 2514, 3373));
 
 class StoredTopologyTest : public OperationFixture {
  protected:
@@ -176,6 +180,29 @@ TEST_P(StoredTopologyTest, TwoOfFourReplicasAreTooFew) {
   const StatusOr<RecoverResult> result = world_.RunTask(StartRecovery(options));
   ASSERT_EQ(result.status(), OkStatus());
   EXPECT_THAT(result->overreplicated_shard_ids, testing::ElementsAre(topology_.shards(0).id()));
+  StartServer(source_);
+  WaitUntilReady();
+  ASSERT_EQ(world_.RunTask(ReplaceNode(source_)), OkStatus());
+  RefreshTopology();
+  EXPECT_EQ(topology_.shards(0).replicas_size(), 3);
+  ExpectAllEvents();
+}
+
+TEST_P(StoredTopologyTest, NodeWithoutJournalsWitnessesALostRelease) {
+  const RecoverOptions options = MakeRecoverOptions();
+  LogContents old_copy = log_store_.GetContents();
+  ASSERT_EQ(world_.RunTask(ReplaceNode(source_)), OkStatus());
+  RunFor(30s);
+  for (Server* node : cluster_.GetNodes()) StopServer(*node);
+  RestartOnLog(std::move(old_copy));
+  StartServer(source_);
+  RunFor(3s);
+  EXPECT_THAT(world_.RunTask(FetchStatus()).freeze_reason(), HasSubstr("changed a shard"));
+
+  for (Server* node : cluster_.GetNodes()) StartServer(*node);
+  ASSERT_EQ(world_.RunTask(StartRecovery(options)).status(), OkStatus());
+  RefreshTopology();
+  EXPECT_THAT(ListReplicas(0), testing::Not(testing::Contains(&source_)));
   ExpectAllEvents();
 }
 
