@@ -58,6 +58,31 @@ void BenchmarkSnapshot(benchmark::State& state) {
 }
 BENCHMARK(BenchmarkSnapshot)->Arg(20'000)->Unit(benchmark::kMillisecond);
 
+// Validates and applies the split of a shard, all of whose parts straddle the cut, or the merge of
+// two shards. Arguments: the ShardChangeKind, and the parts in each shard.
+void BenchmarkCutover(benchmark::State& state) {
+  TestCluster cluster(2, 3, kRetainedEditCount);
+  for (const ShardId id : {1, 2}) AddParts(cluster, id, state.range(1));
+  const proto::TopologyCommand command =
+      MakeShardCommand(cluster.GetTopology(), proto::ShardChangeKind(state.range(0)), 1);
+  std::optional<ClusterState> copy;
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    copy.emplace(cluster.GetState());
+    state.ResumeTiming();
+    RecordBuilder builder(*copy);
+    WAYBILL_CHECK(builder.AddTopologyCommand(command).value().ok());
+    const std::string record = builder.FinishRecord(1, 1, "appender:1").SerializeAsString();
+    WAYBILL_CHECK(copy->ApplyRecord(record).ok());
+    state.counters["record_bytes"] = double(record.size());
+  }
+}
+BENCHMARK(BenchmarkCutover)
+    ->Args({proto::SHARD_CHANGE_KIND_SPLIT, 20'000})
+    ->Args({proto::SHARD_CHANGE_KIND_MERGE, 10'000})
+    ->Iterations(50)
+    ->Unit(benchmark::kMillisecond);
+
 }  // namespace
 }  // namespace waybill
 

@@ -86,6 +86,11 @@ Status ClusterState::SetTopology(proto::Topology message) {
     shards_.try_emplace(shard.id(), retained_edits_per_shard_);
   }
   topology_ = std::make_shared<Topology>(std::move(message));
+  for (const proto::Shard& shard : topology_->GetMessage().shards()) {
+    if (topology_->FindShard(shard.id()) != &shard) {
+      return MakeError(StatusCode::kDataLoss, "the topology has shard id {} twice", shard.id());
+    }
+  }
   return OkStatus();
 }
 

@@ -22,7 +22,7 @@ Status SetShards(const proto::TopologyEffect& effect, LogIndex record_index,
   const std::vector<ShardId> outdated_ids = ListOutdatedShards(effect, record_index);
   auto& shards = *topology.mutable_shards();
   const auto outdated = std::ranges::search(shards, outdated_ids, {}, &proto::Shard::id);
-  if (outdated.empty()) {
+  if (outdated.empty() || (!IsCutover(effect, record_index) && effect.shards_size() > 1)) {
     return MakeError(StatusCode::kDataLoss,
                      "log record {} sets shard {} in place of unknown shards", record_index,
                      effect.shards(0).id());
@@ -30,6 +30,10 @@ Status SetShards(const proto::TopologyEffect& effect, LogIndex record_index,
   auto index = int(outdated.begin() - shards.begin());
   shards.DeleteSubrange(index, int(outdated_ids.size()));
   for (const proto::Shard& shard : effect.shards()) {
+    if (std::ranges::find(shards, shard.id(), &proto::Shard::id) != shards.end()) {
+      return MakeError(StatusCode::kDataLoss, "log record {} reuses shard id {}", record_index,
+                       shard.id());
+    }
     InsertMessage(shards, index++, shard);
     topology.set_last_shard_id(std::max(topology.last_shard_id(), shard.id()));
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {

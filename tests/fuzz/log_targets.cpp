@@ -70,7 +70,15 @@ SampleLog MakeSampleLog() {
 
 std::vector<std::string> MakeLogRecordSeeds() {
   const SampleLog log = MakeSampleLog();
-  return {log.records.front(), JoinChunks(log.records)};
+  TestCluster cluster(2, 3);
+  WAYBILL_CHECK(cluster.SubmitTopologyCommand(MakeOperationCommand(1)).ok());
+  cluster.InsertPart();
+  for (const auto& [kind, shard_id] :
+       {std::pair(proto::SHARD_CHANGE_KIND_MERGE, 1), {proto::SHARD_CHANGE_KIND_SPLIT, 3}}) {
+    const auto command = MakeShardCommand(cluster.GetTopology(), kind, shard_id);
+    WAYBILL_CHECK(cluster.SubmitTopologyCommand(command).ok());
+  }
+  return {log.records.front(), JoinChunks(log.records), JoinChunks(cluster.GetRecords())};
 }
 
 // A chunk "KEY=VALUE" is a page without its checksum. The last chunk is the record that follows.

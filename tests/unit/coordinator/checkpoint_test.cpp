@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "unit/manifest/test_cluster.h"
 
@@ -26,7 +27,7 @@ std::string DescribeState(const ClusterState& state) {
     text += metadata.MakePage(ShardMetadata::kHeaderPageNumber).SerializeAsString();
     text += fmt::format("{} {}", metadata.GetTotals().row_count, metadata.GetTotals().byte_count);
   }
-  return text;
+  return text + state.MakePage({proto::PAGE_KIND_OPERATIONS}).SerializeAsString();
 }
 
 // A cluster whose appends go through a CheckpointWriter into an in-memory store.
@@ -96,6 +97,18 @@ class CheckpointedCluster : public TestCluster {
   }
 
   std::map<std::string, std::string>& GetPages() { return pages_; }
+  std::set<ShardId> ListStoredShardIds() const {
+    std::set<ShardId> ids;
+    for (const auto& [key, value] : pages_) {
+      if (key.starts_with("shard/")) ids.insert(std::stoul(key.substr(key.find('/') + 1)));
+    }
+    return ids;
+  }
+  std::set<ShardId> ListLiveShardIds() const {
+    std::set<ShardId> ids;
+    for (const proto::Shard& shard : GetTopology().GetMessage().shards()) ids.insert(shard.id());
+    return ids;
+  }
   size_t GetStoredRecordCount() const { return records_.size(); }
 
  private:
@@ -124,39 +137,137 @@ void AddRandomCommands(TestCluster& cluster, std::mt19937_64& random) {
   }
 }
 
-class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {};
+// Most of these commands are refused.
+proto::TopologyCommand MakeRandomCommand(const ClusterState& state, std::mt19937_64& random) {
+  const Topology& topology = *state.GetTopology();
+  const auto& shards = topology.GetMessage().shards();
+  const auto choose_node_id = [&] { return NodeId(1 + random() % 6); };
+  auto kind = proto::ShardChangeKind(1 + random() % proto::ShardChangeKind_MAX);
+  // Additions are rare, because they prevent cutovers.
+  if (kind == proto::SHARD_CHANGE_KIND_ADD && random() % 4 != 0)
+    kind = proto::SHARD_CHANGE_KIND_MERGE;
+  if (kind == proto::SHARD_CHANGE_KIND_SPLIT && shards.size() > 10) return {};
+  const ShardId shard_id = shards[int(random() % shards.size())].id();
+  proto::TopologyCommand command = MakeShardCommand(topology, kind, shard_id, choose_node_id());
+  if (random() % 8 == 0) command.clear_shard_change();
+  if (random() % 8 == 0) command.mutable_settings()->set_max_concurrent_seeds(1 + random() % 9);
+  if (random() % 16 == 0) command.set_drained_node_id(choose_node_id());
+  if (random() % 4 == 0) command.set_undrained_node_id(choose_node_id());
+  if (random() % 64 == 0) command.set_forgotten_node_id(6);
+  if (random() % 2 == 0) return command;
+  const auto operation = state.GetOperations().lower_bound(random() % 64);
+  if (operation == state.GetOperations().end() || HasFinished(operation->second)) {
+    command.MergeFrom(MakeOperationCommand(random()));
+    // Large operations are evicted within a run of the test.
+    command.mutable_operation()->mutable_error()->resize(random() % (16 * kKiB), 'e');
+  } else {
+    command.MergeFrom(
+        MakeStateChangeCommand(operation->second, proto::OperationState(random() % 5)));
+  }
+  return command;
+}
 
-// Two appenders take turns, lose replies and appends, and restart from the checkpoint.
-TEST_P(CheckpointRestoreTest, RestoresTheExactStateAfterEveryAppend) {
-  std::mt19937_64 random(GetParam());
-  const uint64_t interval_records = 1 + random() % 20;
-  CheckpointedCluster cluster(6, interval_records);
-  std::vector<CheckpointWriter> writers(2, CheckpointWriter(interval_records));
-  std::vector<ClusterState> states(2, cluster.GetState());
-  size_t active = 0;
-  for (int step = 0; step < 250; ++step) {
-    if (random() % 8 == 0) {
-      active = 1 - active;
-      cluster.StartNewRun();
-    }
-    if (random() % 8 == 0) {
-      proto::LogRecord lost_record = cluster.FinishRecord();
-      writers[active].MakeAppend(states[active], lost_record);
-    }
-    AddRandomCommands(cluster, random);
-    const LogAppend append = cluster.Append(writers[active], &states[active]);
-    if (random() % 8 != 0) writers[active].ConfirmAppend();
-    ASSERT_TRUE(states[1 - active].ApplyRecord(append.record).ok());
-
-    StatusOr<ClusterState> restored = cluster.RestoreState();
-    ASSERT_TRUE(restored.ok()) << restored.status();
-    ASSERT_TRUE(DescribeState(*restored) == DescribeState(cluster.GetState())) << "step " << step;
-    if (random() % 16 == 0) {
-      states[active] = *std::move(restored);
-      writers[active] = CheckpointWriter(interval_records);
+// Keeps the manifest small. Otherwise cutovers would add pages faster than rounds write them.
+void AddRandomCommits(TestCluster& cluster, const proto::Shard& shard, std::mt19937_64& random) {
+  std::vector<proto::CommitRequest> requests;
+  if (random() % 2 == 0) {
+    proto::HashRange& range = *requests.emplace_back(cluster.MakeInsert(shard.id()))
+                                   .mutable_added(0)
+                                   ->mutable_hash_range();
+    if (random() % 2 == 0) range.set_last(range.first());
+  }
+  const bool rewrites_shared_parts = random() % 3 == 0;
+  std::vector<PartId> inputs;
+  for (const auto& [id, entry] : cluster.GetManifest(shard.id()).GetEntries()) {
+    if (random() % 2 == 0 || (rewrites_shared_parts && !entry.IsWhollyVisible())) {
+      inputs.push_back(id);
     }
   }
-  EXPECT_LT(cluster.GetStoredRecordCount(), 200);
+  if (!inputs.empty()) requests.push_back(cluster.MakeMerge(inputs, shard.id(), 1));
+  if (inputs.size() > 1) requests.back() = cluster.MakeMerge(inputs, shard.id(), 1 + random() % 2);
+  for (const proto::CommitRequest& request : requests) {
+    const Decision<proto::CommitOutcome> decision = cluster.GetBuilder().AddCommit(request);
+    if (decision) ASSERT_EQ(decision->status(), OkStatus());
+  }
+}
+
+void AddRandomTopologyChanges(TestCluster& cluster, std::mt19937_64& random) {
+  if (random() % 10 == 0) {
+    const NodeId node_id = 1 + random() % 6;
+    const proto::Process* process = cluster.GetTopology().FindProcessByName(MakeNodeName(node_id));
+    if (process != nullptr && process->role() == proto::ROLE_REMOVED) return;
+    ASSERT_TRUE(
+        **cluster.GetBuilder().AddRegistration(cluster.MakeRegistration(MakeNodeName(node_id))));
+    return;
+  }
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    cluster.GetBuilder().AddTopologyCommand(MakeRandomCommand(cluster.GetState(), random));
+  }
+  for (const proto::Shard& shard : cluster.GetTopology().GetMessage().shards()) {
+    if (random() % 2 == 0) AddRandomCommits(cluster, shard, random);
+  }
+}
+
+// Two appenders take turns, lose replies and appends, and restart from the checkpoint.
+class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void RunAppends(int count, void (*add_commands)(TestCluster&, std::mt19937_64&)) {
+    for (int step = 0; step < count; ++step) {
+      if (random_() % 8 == 0) {
+        active_ = 1 - active_;
+        cluster_.StartNewRun();
+      }
+      if (random_() % 8 == 0) {
+        proto::LogRecord lost_record = cluster_.FinishRecord();
+        writers_[active_].MakeAppend(states_[active_], lost_record);
+      }
+      add_commands(cluster_, random_);
+      const LogAppend append = cluster_.Append(writers_[active_], &states_[active_]);
+      if (random_() % 8 != 0) writers_[active_].ConfirmAppend();
+      ASSERT_TRUE(states_[1 - active_].ApplyRecord(append.record).ok());
+
+      StatusOr<ClusterState> restored = cluster_.RestoreState();
+      ASSERT_TRUE(restored.ok()) << restored.status();
+      ASSERT_TRUE(DescribeState(*restored) == DescribeState(cluster_.GetState()))
+          << "step " << step;
+      if (random_() % 16 == 0) {
+        states_[active_] = *std::move(restored);
+        writers_[active_] = CheckpointWriter(interval_records_);
+      }
+    }
+  }
+
+  // Appends empty records until a round that starts after this call completes.
+  void CompleteRound() {
+    const ClusterState& state = cluster_.GetState();
+    for (const LogIndex index = state.GetIndex(); state.GetCheckpoint().index() < index;) {
+      ASSERT_NO_FATAL_FAILURE(RunAppends(1, [](TestCluster&, std::mt19937_64&) {}));
+    }
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  const uint64_t interval_records_ = 1 + random_() % 20;
+  CheckpointedCluster cluster_{6, interval_records_};
+  std::vector<CheckpointWriter> writers_{2, CheckpointWriter(interval_records_)};
+  std::vector<ClusterState> states_{2, cluster_.GetState()};
+  size_t active_ = 0;
+};
+
+TEST_P(CheckpointRestoreTest, RestoresTheExactStateAfterEveryAppend) {
+  RunAppends(250, AddRandomCommands);
+  EXPECT_LT(cluster_.GetStoredRecordCount(), 200);
+}
+
+TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossTopologyChanges) {
+  ASSERT_NO_FATAL_FAILURE(RunAppends(400, AddRandomTopologyChanges));
+  EXPECT_LT(cluster_.GetStoredRecordCount(), 200);
+  EXPECT_GT(cluster_.GetTopology().GetMessage().last_shard_id(), 16);
+
+  // One round ends the need for the pages of replaced shards, and the next one deletes them.
+  CompleteRound();
+  CompleteRound();
+  EXPECT_EQ(cluster_.ListStoredShardIds(), cluster_.ListLiveShardIds());
+  for (const ClusterState& state : states_) EXPECT_EQ(state.CountReplacedEntries(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CheckpointRestoreTest, testing::Range<uint64_t>(1, 21));
@@ -213,6 +324,29 @@ TEST(CheckpointTest, ReplayRefillsTheRecentEdits) {
   proto::ManifestUpdate update;
   ASSERT_TRUE(cluster.RestoreState()->FillUpdate(cursor, &update).ok());
   EXPECT_EQ(update.edits_size(), 3);
+}
+
+TEST(CheckpointTest, EditsOfOnlyTheLastReplacedShardsOutliveTheirPages) {
+  CheckpointedCluster cluster(100, 10);
+  const auto get_final_version = [&](ShardId shard_id) {
+    proto::ShardCursor cursor;
+    cursor.set_shard_id(shard_id);
+    cursor.set_version(kFirstLogIndex);
+    proto::ManifestUpdate update;
+    EXPECT_EQ(cluster.GetState().FillUpdate(cursor, &update), OkStatus());
+    return update.version();
+  };
+  for (ShardId id = 1; id <= 100; ++id) {
+    const auto split = MakeShardCommand(cluster.GetTopology(), proto::SHARD_CHANGE_KIND_SPLIT, id);
+    ASSERT_TRUE(cluster.GetBuilder().AddTopologyCommand(split).value().ok());
+    cluster.Append();
+  }
+  const LogIndex last_cutover_index = cluster.GetState().GetIndex();
+  cluster.CompleteRound();
+  cluster.CompleteRound();
+  EXPECT_EQ(cluster.ListStoredShardIds(), cluster.ListLiveShardIds());
+  EXPECT_EQ(get_final_version(1), 0);
+  EXPECT_EQ(get_final_version(100), last_cutover_index);
 }
 
 TEST(CheckpointTest, AnyMissingCorruptOrMisplacedPageIsDataLoss) {

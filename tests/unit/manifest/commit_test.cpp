@@ -162,12 +162,16 @@ TEST_F(CommitTest, RecordSizeIsBounded) {
   EXPECT_LE(AppendRecord().ByteSizeLong(), RecordBuilder::kMaxEffectsSize);
 }
 
+TEST_F(CommitTest, CommitToAnotherNodesShardIsUnassigned) {
+  proto::CommitRequest request = MakeInsert();
+  request.mutable_cursor()->set_shard_id(2);
+  ExpectNoEffect(request, proto::COMMIT_OUTCOME_UNASSIGNED);
+}
+
 TEST_F(CommitTest, MalformedInsertIsAnError) {
   const PartId live_id = InsertPart();
   const proto::CommitRequest valid = MakeInsert();
   ExpectError(valid, "shard 0 does not exist", [](auto& request) { request.Clear(); });
-  ExpectError(valid, "not a replica of shard 2",
-              [](auto& request) { request.mutable_cursor()->set_shard_id(2); });
   ExpectError(valid, "either expected_head or inputs",
               [](auto& request) { request.clear_expected_head(); });
   ExpectError(valid, "0 added entries", [](auto& request) { request.clear_added(); });
@@ -192,7 +196,9 @@ TEST_F(CommitTest, MalformedInsertIsAnError) {
 TEST_F(CommitTest, MergeThatChangesTheRowsIsAnError) {
   proto::CommitRequest narrow_insert = MakeInsert();
   narrow_insert.mutable_added(0)->mutable_hash_range()->set_last(1000);
-  ExpectError(MakeMerge({CommitPart(narrow_insert)}), "exceeds the ranges", [](auto&) {});
+  ExpectError(MakeMerge({CommitPart(narrow_insert)}), "exceeds the ranges", [](auto& request) {
+    request.mutable_added(0)->mutable_hash_range()->set_last(1001);
+  });
 
   const PartId id = InsertPart();
   const proto::CommitRequest valid = MakeMerge({id});

@@ -19,6 +19,24 @@ class RegistrationTest : public testing::Test, public TestCluster {
     EXPECT_TRUE(AppendRecord().processes().empty());
     return std::string(GetMessage(status));
   }
+
+  // The next run of the first replica of shard 1, with a journal that has reached the log's head.
+  proto::RegisterRequest MakeRestartWithJournal() const {
+    const proto::ReplicaAssignment& replica = GetTopology().FindShard(1)->replicas(0);
+    proto::RegisterRequest request = MakeRegistration(MakeNodeName(replica.node_id()));
+    request.set_cluster_id(kTestClusterId);
+    request.mutable_process()->set_id(replica.node_id());
+    proto::ReplicaIdentity& journal = *request.add_replicas();
+    journal.set_cluster_id(kTestClusterId);
+    journal.set_shard_id(1);
+    journal.set_replica_id(replica.replica_id());
+    journal.set_node_id(replica.node_id());
+    proto::ShardCursor& cursor = *request.add_cursors();
+    cursor.set_shard_id(1);
+    cursor.set_version(GetManifest().GetVersion());
+    *cursor.mutable_position() = GetState().GetPosition();
+    return request;
+  }
 };
 
 TEST_F(RegistrationTest, IsACompareAndSwapOnTheIncarnation) {
@@ -56,6 +74,44 @@ TEST_F(RegistrationTest, AnotherNodesDirectoryIsRefused) {
   EXPECT_THAT(GetRefusal(request), AllOf(HasSubstr("node-1"), HasSubstr("node-2")));
   request.mutable_process()->set_name("spare");
   EXPECT_THAT(GetRefusal(request), AllOf(HasSubstr("spare"), HasSubstr("node-2")));
+}
+
+TEST_F(RegistrationTest, JournalOfAnotherOwnerIsRefused) {
+  std::vector<proto::RegisterRequest> requests(5, MakeRestartWithJournal());
+  const proto::ReplicaAssignment& peer = GetTopology().FindShard(1)->replicas(1);
+  requests[0].mutable_replicas(0)->set_cluster_id(0xf0);
+  requests[1].mutable_replicas(0)->set_node_id(peer.node_id());
+  requests[2].mutable_replicas(0)->set_replica_id(peer.replica_id());
+  requests[3].mutable_replicas(0)->set_shard_id(2);
+  requests[4].mutable_replicas(0)->set_replica_id(7);
+  for (const auto& request : requests) {
+    EXPECT_THAT(GetRefusal(request), HasSubstr("holds the journal of replica"));
+  }
+  EXPECT_TRUE(*SubmitRegistration(MakeRestartWithJournal()));
+}
+
+TEST_F(RegistrationTest, JournalOfAReplacedShardIsAccepted) {
+  InsertPart();
+  const proto::RegisterRequest request = MakeRestartWithJournal();
+  ASSERT_TRUE(
+      SubmitTopologyCommand(MakeShardCommand(GetTopology(), proto::SHARD_CHANGE_KIND_SPLIT, 1))
+          .ok());
+  EXPECT_TRUE(*SubmitRegistration(request));
+}
+
+TEST_F(RegistrationTest, UnknownReplicaOfAnEarlierEpochIsAccepted) {
+  proto::RegisterRequest request = MakeRestartWithJournal();
+  request.mutable_replicas(0)->set_replica_id(7);
+  request.mutable_cursors(0)->mutable_position()->set_index(kFirstLogIndex - 2);
+  EXPECT_TRUE(*SubmitRegistration(request));
+}
+
+TEST_F(RegistrationTest, UnknownReplicaBeyondTheHeadFreezesTheLog) {
+  proto::RegisterRequest request = MakeRestartWithJournal();
+  request.mutable_replicas(0)->set_replica_id(7);
+  request.mutable_cursors(0)->mutable_position()->set_index(GetState().GetIndex() + 1);
+  EXPECT_FALSE(SubmitRegistration(request).ok());
+  EXPECT_THAT(GetState().GetFreezeReason(), HasSubstr("beyond the log's head"));
 }
 
 TEST_F(RegistrationTest, RoleChangeAndUnsupportedVersionAreRefused) {

@@ -94,12 +94,13 @@ inline proto::CommitRequest MakeMergeRequest(const Topology& topology, ShardId s
                                              uint64_t first_sequence, size_t output_count = 1) {
   proto::CommitRequest request = MakeCommitRequest(topology, shard_id, manifest);
   RowSummary rows;
+  HashRange hash_range = HashRange::MakeEmpty();
   for (const PartId id : input_ids) {
     const ManifestEntry& input = *manifest.FindEntry(id);
     ToProto(input, request.add_inputs());
     rows += {input.part.row_count, input.part.row_digest};
+    hash_range.Include(input.visible_range);
   }
-  const HashRange hash_range = FromProto(topology.FindShard(shard_id)->hash_range());
   for (size_t index = 1; index < output_count; ++index) {
     AddPart(request, hash_range, first_sequence++, {1, 0});
     --rows.row_count;

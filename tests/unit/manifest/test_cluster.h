@@ -4,6 +4,7 @@
 
 #include "manifest/placement.h"
 #include "manifest/record_builder.h"
+#include "unit/manifest/command_factory.h"
 #include "unit/manifest/request_factory.h"
 
 namespace waybill {
@@ -68,6 +69,11 @@ class TestCluster {
   }
   StatusOr<bool> SubmitRegistration(const proto::RegisterRequest& request) {
     const Decision<bool> decision = builder_->AddRegistration(request);
+    AppendRecord();
+    return decision.value();
+  }
+  StatusOr<uint64_t> SubmitTopologyCommand(const proto::TopologyCommand& command) {
+    const Decision<uint64_t> decision = builder_->AddTopologyCommand(command);
     AppendRecord();
     return decision.value();
   }

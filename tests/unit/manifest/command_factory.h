@@ -1,0 +1,49 @@
+// Builds topology commands for the present version of a topology.
+#pragma once
+
+#include "manifest/topology.h"
+#include "proto/operations.pb.h"
+
+namespace waybill {
+
+// With the evidence that every replica is seeded, complete and under the present membership.
+inline proto::TopologyCommand MakeShardCommand(const Topology& topology,
+                                               proto::ShardChangeKind kind, ShardId shard_id,
+                                               NodeId node_id = 0) {
+  proto::TopologyCommand command;
+  command.set_expected_topology_version(topology.GetVersion());
+  proto::ShardChange& change = *command.mutable_shard_change();
+  change.set_kind(kind);
+  change.set_shard_id(shard_id);
+  change.set_node_id(node_id);
+  const proto::Shard* shard = topology.FindShard(shard_id);
+  if (shard == nullptr) return command;
+  const HashRange range = FromProto(shard->hash_range());
+  change.set_hash(range.first + (range.last - range.first) / 2 + 1);
+  for (const proto::ReplicaAssignment& replica : shard->replicas()) {
+    proto::ReplicaEvidence& evidence = *change.add_evidence();
+    evidence.set_replica_id(replica.replica_id());
+    evidence.set_incarnation(topology.FindProcess(replica.node_id())->incarnation());
+    evidence.set_membership_version(shard->membership_version());
+    evidence.set_complete_version(shard->membership_version());
+    evidence.set_is_seeded(replica.state() == proto::REPLICA_STATE_SEEDING);
+  }
+  return command;
+}
+
+inline proto::TopologyCommand MakeOperationCommand(uint64_t request_id) {
+  proto::TopologyCommand command;
+  command.mutable_operation()->set_request_id(request_id);
+  command.mutable_operation()->mutable_spec()->set_kind(proto::OPERATION_KIND_REBALANCE);
+  return command;
+}
+
+inline proto::TopologyCommand MakeStateChangeCommand(const proto::Operation& operation,
+                                                     proto::OperationState state) {
+  proto::TopologyCommand command;
+  *command.mutable_operation() = operation;
+  command.mutable_operation()->set_state(state);
+  return command;
+}
+
+}  // namespace waybill
