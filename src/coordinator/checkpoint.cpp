@@ -26,6 +26,7 @@ std::string MakePageKey(PageId id) {
     case proto::PAGE_KIND_HISTORY:
       return fmt::format("history/{}", id.number);
     default:
+      if (id.number == ClusterState::kAllPagesNumber) return fmt::format("shard/{}/", id.shard_id);
       return fmt::format("shard/{}/{}", id.shard_id, id.number);
   }
 }
@@ -110,6 +111,8 @@ void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& rec
         EncodePage(state.MakePage(round_pages_[written_page_count_ + unconfirmed_page_count_]));
     byte_count += page.key.size() + page.value.size();
     if (byte_count > byte_limit) return;
+    // It may delete hundreds of pages.
+    if (page.IsPrefixDeletion()) byte_count += kTargetPageBytesPerAppend / 2;
     append.pages.push_back(std::move(page));
     ++unconfirmed_page_count_;
   }

@@ -21,6 +21,9 @@ struct LogHead {
 struct CheckpointPage {
   std::string key;
   std::string value;  // Empty: the page is deleted.
+
+  // A key that ends in a slash has no value, and deletes every page whose key starts with it.
+  bool IsPrefixDeletion() const { return key.ends_with('/'); }
 };
 
 // Applied atomically, and only if the log's head equals expected_head. At most kMaxPageCount pages

@@ -88,8 +88,13 @@ etcd::TxnRequest BuildTransaction(LogAppend append, LogHead new_head,
   AddPut(request, MakeRecordKey(append.index), append_id + append.record);
   for (CheckpointPage& page : append.pages) {
     std::string key = std::string(kPagePrefix) + page.key;
-    page.value.empty() ? AddDelete(request, std::move(key))
-                       : AddPut(request, std::move(key), std::move(page.value));
+    if (page.IsPrefixDeletion()) {
+      AddDelete(request, key, MakePrefixEnd(key));
+    } else if (page.value.empty()) {
+      AddDelete(request, std::move(key));
+    } else {
+      AddPut(request, std::move(key), std::move(page.value));
+    }
   }
   if (append.should_delete_all_pages) {
     AddDelete(request, std::string(kPagePrefix), MakePrefixEnd(kPagePrefix));

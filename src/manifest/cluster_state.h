@@ -20,6 +20,8 @@ class ClusterState {
  public:
   static constexpr uint32_t kProcessesPerPage = 128;
   static constexpr uint32_t kHistoryRunsPerPage = 1024;
+  // The PageId::number that deletes all pages of a replaced shard.
+  static constexpr uint32_t kAllPagesNumber = ShardMetadata::kHashedPageCount + 1;
 
   // The state of an empty log, whose first record will have first_index.
   explicit ClusterState(size_t retained_edits_per_shard = 0, LogIndex first_index = kFirstLogIndex)
@@ -90,8 +92,8 @@ class ClusterState {
     uint64_t history_id;
   };
 
-  // A replay from an index before its cutover needs its pages, so they are written like any others
-  // until a round that began at or after the cutover has completed.
+  // A round that began before the cutover still writes its pages, since a replay from that round
+  // needs them. They are deleted once a later round has completed.
   struct ReplacedShard {
     ShardId id;
     ShardMetadata metadata;
@@ -110,7 +112,7 @@ class ClusterState {
   // Null if no update can be made for cursor.
   const ShardMetadata* FindUpdateSource(const proto::ShardCursor& cursor) const;
   proto::ManifestSnapshot MakeShardPage(PageId id) const;
-  void MarkShardPages(ShardId id, const ShardMetadata& shard);
+  void MarkShardForDeletion(ShardId id) { MarkPage({proto::PAGE_KIND_SHARD, id, kAllPagesNumber}); }
   void MarkPage(PageId id) { page_change_indexes_[id] = index_; }
 
   size_t retained_edits_per_shard_;

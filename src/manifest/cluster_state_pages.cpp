@@ -83,7 +83,7 @@ Status ClusterState::FinishRestore() {
   // The others were replaced before the checkpoint, and their pages have yet to be deleted.
   std::erase_if(shards_, [&](const auto& shard) {
     if (topology_->FindShard(shard.first) != nullptr) return false;
-    MarkShardPages(shard.first, shard.second);
+    MarkShardForDeletion(shard.first);
     return true;
   });
   return OkStatus();
@@ -109,6 +109,11 @@ Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
   for (const proto::Process& process : page.processes()) processes_[process.id()] = process;
   for (const proto::LogPosition& run : page.history()) history_ids_[run.index()] = run.history_id();
   if (page.has_manifest()) {
+    if (page.number() > ShardMetadata::kHashedPageCount) {
+      return MakeError(StatusCode::kDataLoss,
+                       "the checkpoint has page {} of shard {}, above the last page {}",
+                       page.number(), page.shard_id(), ShardMetadata::kHashedPageCount);
+    }
     state_.shards_.try_emplace(page.shard_id(), state_.retained_edits_per_shard_)
         .first->second.LoadPage(page.number(), page.manifest());
   }

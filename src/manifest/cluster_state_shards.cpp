@@ -62,6 +62,10 @@ Status ClusterState::ApplyCutover(const proto::TopologyEffect& effect) {
                        "log record {} replaces shard {}, but lacks its final edit", index_, id);
     }
     entry_digest_ -= node.mapped().GetTotals().entry_digest;
+    // No round that starts from now on needs these pages.
+    page_change_indexes_.erase(
+        page_change_indexes_.lower_bound({proto::PAGE_KIND_SHARD, id, 0}),
+        page_change_indexes_.lower_bound({proto::PAGE_KIND_SHARD, id, kAllPagesNumber}));
     replaced_shards_.push_back({id, std::move(node.mapped())});
     predecessors.push_back(&replaced_shards_.back().metadata.GetManifest());
   }
@@ -69,7 +73,9 @@ Status ClusterState::ApplyCutover(const proto::TopologyEffect& effect) {
     ShardMetadata successor(retained_edits_per_shard_,
                             Manifest::MakeSuccessor(predecessors, shard));
     entry_digest_ += successor.GetTotals().entry_digest;
-    MarkShardPages(shard.id(), successor);
+    for (const uint32_t number : successor.ListPageNumbers()) {
+      MarkPage({proto::PAGE_KIND_SHARD, shard.id(), number});
+    }
     shards_.insert_or_assign(shard.id(), std::move(successor));
   }
   return OkStatus();
@@ -81,18 +87,11 @@ void ClusterState::ReleaseReplacedShards() {
     if (shard.metadata.GetManifest().GetVersion() > checkpoint_.index()) break;
     ++released_count;
     if (!std::exchange(shard.has_pages, false)) continue;
-    // The completed round has stored exactly these pages. The next one deletes them.
-    MarkShardPages(shard.id, shard.metadata);
+    MarkShardForDeletion(shard.id);
     shard.metadata.ReleaseEntries(kRetainedReplacedEditCount);
   }
   for (; released_count > kRetainedReplacedShardCount; --released_count) {
     replaced_shards_.pop_front();
-  }
-}
-
-void ClusterState::MarkShardPages(ShardId id, const ShardMetadata& shard) {
-  for (const uint32_t number : shard.ListPageNumbers()) {
-    MarkPage({proto::PAGE_KIND_SHARD, id, number});
   }
 }
 

@@ -10,12 +10,10 @@
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
 #include "manifest/registration.h"
+#include "manifest/topology_rules.h"
 
 namespace waybill {
 namespace {
-
-// With the edits that create the shards, the first record must fit into one append.
-constexpr size_t kMaxInitialTopologySize = 640 * kKiB;
 
 struct RackLoad {
   size_t replica_count = 0;
@@ -146,11 +144,11 @@ StatusOr<proto::Topology> PlanTopology(const proto::InitRequest& request) {
   topology.set_last_shard_id(topology.shards_size());
   topology.set_last_replica_id(last_replica_id);
 
-  if (topology.ByteSizeLong() > kMaxInitialTopologySize) {
+  if (topology.ByteSizeLong() > kMaxTopologySize) {
     return MakeError(StatusCode::kOutOfRange,
                      "the topology takes {} bytes, above the limit of {}: use fewer nodes or "
                      "shorter names",
-                     topology.ByteSizeLong(), kMaxInitialTopologySize);
+                     topology.ByteSizeLong(), kMaxTopologySize);
   }
   return topology;
 }

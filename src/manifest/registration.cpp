@@ -31,18 +31,6 @@ Status MakeJournalError(const Topology& topology, const proto::Process& process,
       process.name());
 }
 
-// Whether the journals of the shard prove that their replica ids belong to the current epoch.
-bool HasOnlyCurrentEpoch(const Topology& topology, const proto::RegisterRequest& request,
-                         ShardId shard_id) {
-  bool has_cursor = false;
-  for (const proto::ShardCursor& cursor : request.cursors()) {
-    if (cursor.shard_id() != shard_id || cursor.position().index() == 0) continue;
-    if (GetEpoch(cursor.position().index()) != GetEpoch(topology.GetVersion())) return false;
-    has_cursor = true;
-  }
-  return has_cursor;
-}
-
 // Replicas are placed by rack, so another rack could put two of one shard in a failure domain.
 Status CheckRack(const Topology& topology, const proto::Process& logged, const std::string& rack) {
   const auto has_replica = [&](const proto::Shard& shard) {
@@ -114,8 +102,8 @@ Status CheckReplicaAssignments(const Topology& topology, const proto::RegisterRe
     const auto owner = owners.find(replica.replica_id());
     const bool has_other_owner =
         owner != owners.end() && owner->second != std::pair(replica.shard_id(), replica.node_id());
-    if (has_other_owner || (replica.replica_id() > topology.GetMessage().last_replica_id() &&
-                            HasOnlyCurrentEpoch(topology, request, replica.shard_id()))) {
+    // The ids of an epoch are above those of all earlier epochs.
+    if (has_other_owner || replica.replica_id() > topology.GetMessage().last_replica_id()) {
       return MakeJournalError(topology, request.process(), replica);
     }
   }

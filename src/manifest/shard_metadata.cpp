@@ -65,15 +65,16 @@ void ShardMetadata::ReleaseEntries(size_t edit_count) {
   header.set_version(manifest_.GetVersion());
   manifest_ = Manifest(header);
   totals_ = {};
-  entries_by_page_.clear();
-  header_entry_count_ = 0;
+  ids_by_page_ = decltype(ids_by_page_)(1);
   while (recent_edits_.size() > edit_count) recent_edits_.pop_front();
 }
 
 void ShardMetadata::TrackEntry(const ManifestEntry& entry, uint32_t page_number) {
   const PartId id = entry.part.id;
-  entries_by_page_.emplace(page_number, id);
-  if (page_number == kHeaderPageNumber) ++header_entry_count_;
+  if (page_number >= ids_by_page_.size()) ids_by_page_.resize(page_number + 1);
+  std::vector<PartId>& ids = ids_by_page_[page_number];
+  // A successor and a loaded page add their entries in ascending order.
+  ids.insert(ids.empty() || ids.back() < id ? ids.end() : std::ranges::lower_bound(ids, id), id);
   totals_.row_count += GetVisibleShare(entry, entry.part.row_count);
   totals_.byte_count += GetVisibleShare(entry, entry.part.byte_count);
   if (!entry.IsWhollyVisible()) ++totals_.partly_visible_count;
@@ -84,8 +85,11 @@ std::optional<uint32_t> ShardMetadata::UntrackEntry(PartId id) {
   const ManifestEntry* entry = manifest_.FindEntry(id);
   if (entry == nullptr) return std::nullopt;
   for (const uint32_t number : {kHeaderPageNumber, GetHashedPageNumber(id)}) {
-    if (entries_by_page_.erase({number, id}) == 0) continue;
-    if (number == kHeaderPageNumber) --header_entry_count_;
+    if (number >= ids_by_page_.size()) continue;
+    std::vector<PartId>& ids = ids_by_page_[number];
+    const auto found = std::ranges::equal_range(ids, id);
+    if (found.empty()) continue;
+    ids.erase(found.begin(), found.end());
     totals_.row_count -= GetVisibleShare(*entry, entry->part.row_count);
     totals_.byte_count -= GetVisibleShare(*entry, entry->part.byte_count);
     if (!entry->IsWhollyVisible()) --totals_.partly_visible_count;
@@ -124,18 +128,17 @@ void ShardMetadata::FillUpdate(LogIndex version, proto::ManifestUpdate* update) 
 }
 
 uint32_t ShardMetadata::ChooseHeaderLevelLimit(size_t added_count) const {
-  const size_t entry_count = header_entry_count_ + added_count;
+  const size_t entry_count = ids_by_page_[kHeaderPageNumber].size() + added_count;
   if (entry_count <= kMaxHeaderEntryCountForMerges) return kYoungLevelLimit;
   return entry_count <= kMaxHeaderEntryCount ? 1 : 0;
 }
 
 std::vector<uint32_t> ShardMetadata::ListPageNumbers() const {
   std::vector<uint32_t> numbers = {kHeaderPageNumber};
-  while (true) {
-    const auto next = entries_by_page_.lower_bound({numbers.back() + 1, PartId{}});
-    if (next == entries_by_page_.end()) return numbers;
-    numbers.push_back(next->first);
+  for (uint32_t number = 1; number < ids_by_page_.size(); ++number) {
+    if (!ids_by_page_[number].empty()) numbers.push_back(number);
   }
+  return numbers;
 }
 
 proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
@@ -145,10 +148,9 @@ proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
     ToProto(manifest_.GetHead(), page.mutable_head());
     page.set_head_version(manifest_.GetHeadVersion());
   }
-  for (auto member = entries_by_page_.lower_bound({number, PartId{}});
-       member != entries_by_page_.end() && member->first == number; ++member) {
-    ToProto(*manifest_.FindEntry(member->second), page.add_entries());
-  }
+  if (number >= ids_by_page_.size()) return page;
+  for (const PartId id : ids_by_page_[number])
+    ToProto(*manifest_.FindEntry(id), page.add_entries());
   return page;
 }
 

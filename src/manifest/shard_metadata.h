@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -53,6 +52,7 @@ class ShardMetadata {
   // The header page and the hashed pages that have entries.
   std::vector<uint32_t> ListPageNumbers() const;
   proto::ManifestSnapshot MakePage(uint32_t number) const;
+  // number is at most kHashedPageCount.
   void LoadPage(uint32_t number, const proto::ManifestSnapshot& page);
 
  private:
@@ -74,8 +74,8 @@ class ShardMetadata {
   ShardTotals totals_;
   std::deque<RecentEdit> recent_edits_;
   uint64_t total_edit_size_ = 0;  // The entries of all applied edits, at least one for each.
-  absl::btree_set<std::pair<uint32_t, PartId>> entries_by_page_;
-  size_t header_entry_count_ = 0;
+  // Indexed by page number, up to the highest that has had an entry. Each is in ascending order.
+  std::vector<std::vector<PartId>> ids_by_page_{1};
 };
 
 }  // namespace waybill

@@ -5,7 +5,7 @@
 
 namespace waybill {
 
-// A recovery writes the topology and an edit for each shard into one record.
+// The first record of an epoch has the topology and an edit for each shard.
 inline constexpr size_t kMaxTopologySize = 640 * kKiB;
 inline constexpr int kMaxReplicasPerShard = 8;
 // Bounds the memory of the replaced shards that are kept until the next checkpoint round ends.

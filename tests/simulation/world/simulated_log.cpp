@@ -31,7 +31,10 @@ void ApplyToContents(const LogAppend& append, LogContents& contents) {
                          contents.records.lower_bound(append.trim_before));
   if (append.should_delete_all_pages) contents.pages.clear();
   for (const CheckpointPage& page : append.pages) {
-    if (page.value.empty()) {
+    if (page.IsPrefixDeletion()) {
+      std::erase_if(contents.pages,
+                    [&](const auto& stored) { return stored.first.starts_with(page.key); });
+    } else if (page.value.empty()) {
       contents.pages.erase(page.key);
     } else {
       contents.pages[page.key] = page.value;

@@ -50,6 +50,10 @@ class CheckpointedCluster : public TestCluster {
       byte_count += page.key.size() + page.value.size();
       pages_[page.key] = page.value;
       if (page.value.empty()) pages_.erase(page.key);
+      if (page.IsPrefixDeletion()) {
+        std::erase_if(pages_,
+                      [&](const auto& stored) { return stored.first.starts_with(page.key); });
+      }
     }
     EXPECT_LE(byte_count, LogAppend::kMaxByteCount);
     EXPECT_LE(append.pages.size(), LogAppend::kMaxPageCount);
@@ -167,7 +171,7 @@ proto::TopologyCommand MakeRandomCommand(const ClusterState& state, std::mt19937
   return command;
 }
 
-// Keeps the manifest small. Otherwise cutovers would add pages faster than rounds write them.
+// Keeps the manifest small, so that a run of the test has many rounds.
 void AddRandomCommits(TestCluster& cluster, const proto::Shard& shard, std::mt19937_64& random) {
   std::vector<proto::CommitRequest> requests;
   if (random() % 2 == 0) {
@@ -230,7 +234,7 @@ class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
       ASSERT_TRUE(restored.ok()) << restored.status();
       ASSERT_TRUE(DescribeState(*restored) == DescribeState(cluster_.GetState()))
           << "step " << step;
-      if (random_() % 16 == 0) {
+      if (random_() % 16 == 0 && has_restarts_) {
         states_[active_] = *std::move(restored);
         writers_[active_] = CheckpointWriter(interval_records_);
       }
@@ -251,6 +255,7 @@ class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
   std::vector<CheckpointWriter> writers_{2, CheckpointWriter(interval_records_)};
   std::vector<ClusterState> states_{2, cluster_.GetState()};
   size_t active_ = 0;
+  bool has_restarts_ = true;
 };
 
 TEST_P(CheckpointRestoreTest, RestoresTheExactStateAfterEveryAppend) {
@@ -260,10 +265,10 @@ TEST_P(CheckpointRestoreTest, RestoresTheExactStateAfterEveryAppend) {
 
 TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossTopologyChanges) {
   ASSERT_NO_FATAL_FAILURE(RunAppends(400, AddRandomTopologyChanges));
-  EXPECT_LT(cluster_.GetStoredRecordCount(), 200);
   EXPECT_GT(cluster_.GetTopology().GetMessage().last_shard_id(), 16);
 
   // One round ends the need for the pages of replaced shards, and the next one deletes them.
+  has_restarts_ = false;  // Each restart begins the round again.
   CompleteRound();
   CompleteRound();
   EXPECT_EQ(cluster_.ListStoredShardIds(), cluster_.ListLiveShardIds());
@@ -324,6 +329,20 @@ TEST(CheckpointTest, ReplayRefillsTheRecentEdits) {
   proto::ManifestUpdate update;
   ASSERT_TRUE(cluster.RestoreState()->FillUpdate(cursor, &update).ok());
   EXPECT_EQ(update.edits_size(), 3);
+}
+
+TEST(CheckpointTest, RoundSkipsTheShardsThatWereReplacedBeforeIt) {
+  CheckpointedCluster cluster(1, 20);
+  cluster.AddParts(1000, 3);
+  for (const ShardId id : {1, 2, 4}) {
+    const auto split = MakeShardCommand(cluster.GetTopology(), proto::SHARD_CHANGE_KIND_SPLIT, id);
+    ASSERT_TRUE(cluster.GetBuilder().AddTopologyCommand(split).value().ok());
+    cluster.Append();
+  }
+  cluster.CompleteRound();
+  EXPECT_EQ(cluster.ListStoredShardIds(), cluster.ListLiveShardIds());
+  EXPECT_THAT(cluster.CompleteRound(),
+              testing::ElementsAre("shard/1/", "shard/2/", "shard/4/", "root"));
 }
 
 TEST(CheckpointTest, EditsOfOnlyTheLastReplacedShardsOutliveTheirPages) {

@@ -139,6 +139,15 @@ TEST_F(EtcdLogTest, StoresAndDeletesBinaryPagesUpToTheAppendLimits) {
   for (const auto& [key, value] : checkpoint.pages) ASSERT_TRUE(expected_pages.at(key) == value);
 }
 
+TEST_F(EtcdLogTest, DeletesThePagesWithAPrefix) {
+  loop_.RunTask(AppendRecord(MakeAppend({{"s/1/0", "a"}, {"s/1/99", "b"}, {"s/10/0", "c"}})));
+  loop_.RunTask(AppendRecord(MakeAppend({{"s/1/", ""}, {"s/11/0", "d"}})));
+  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  ASSERT_EQ(checkpoint.pages.size(), 2);
+  EXPECT_EQ(checkpoint.pages[0].key, "s/10/0");
+  EXPECT_EQ(checkpoint.pages[1].key, "s/11/0");
+}
+
 TEST_F(EtcdLogTest, ReadsACheckpointAtOneRevisionDuringAppends) {
   constexpr int kPageCount = 200;
   for (int index = 0; index < kPageCount; ++index) {

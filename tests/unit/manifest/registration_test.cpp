@@ -99,13 +99,6 @@ TEST_F(RegistrationTest, JournalOfAReplacedShardIsAccepted) {
   EXPECT_TRUE(*SubmitRegistration(request));
 }
 
-TEST_F(RegistrationTest, UnknownReplicaOfAnEarlierEpochIsAccepted) {
-  proto::RegisterRequest request = MakeRestartWithJournal();
-  request.mutable_replicas(0)->set_replica_id(7);
-  request.mutable_cursors(0)->mutable_position()->set_index(kFirstLogIndex - 2);
-  EXPECT_TRUE(*SubmitRegistration(request));
-}
-
 TEST_F(RegistrationTest, UnknownReplicaBeyondTheHeadFreezesTheLog) {
   proto::RegisterRequest request = MakeRestartWithJournal();
   request.mutable_replicas(0)->set_replica_id(7);
