@@ -60,12 +60,26 @@ Task<> ReplicaLifecycle::RunStartUp(std::vector<RecoveredJournal> journals) {
                                             context_.GetTime() + kAssignmentRetryDelay)) {
     spdlog::info("waiting for the unlisted parts to reach the quarantine");
   }
+  co_await RemoveUnreadJournals();
   is_serving_ = true;
   for (const auto& replica : assigned_) tasks_.Spawn(StartWhenCurrent(replica));
   while (recovered_parts.HasUnassignedParts()) {
     co_await SleepFor(context_.runtime.clock, kAssignmentRetryDelay);
     co_await recovered_parts.AssignParts();
   }
+}
+
+// A replica overwrites its damaged or half-written journal, unless it was released meanwhile.
+Task<> ReplicaLifecycle::RemoveUnreadJournals() {
+  std::set<ReplicaId> kept_ids;
+  for (const ShardState* state : context_.shard_states) kept_ids.insert(state->GetReplicaId());
+  const Status status =
+      co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
+                           [&file_system = context_.runtime.file_system,
+                            directory = context_.data_directory, kept_ids = std::move(kept_ids)] {
+                             return RemoveOtherManifestJournals(file_system, directory, kept_ids);
+                           });
+  if (!status.ok()) spdlog::warn("cannot remove the journals of released replicas: {}", status);
 }
 
 // The replica of a journal that is not assigned any more is retired from the start, so that a
@@ -185,7 +199,9 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
 // crash.
 bool ReplicaLifecycle::CanDisposeOfReplica(const std::shared_ptr<Replica>& replica,
                                            TimePoint retirement_time) const {
-  const ShardState& retired = replica->GetState();
+  ShardState& retired = replica->GetState();
+  // A write that outlived the replica could bring its journal back.
+  if (retired.GetJournal() != nullptr && retired.GetJournal()->IsWriting()) return false;
   return replica.use_count() == 1 && !retired.HasWork() &&
          std::ranges::all_of(assigned_, [&](const auto& other) {
            ShardState& state = other->GetState();
@@ -199,6 +215,7 @@ std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica) {
   const ShardState& retired = replica->GetState();
   const ShardId shard_id = retired.GetShardId();
   const HashRange hash_range = retired.GetHashRange();
+  const bool has_final_edit = retired.HasFinalEdit();
   std::vector<UnlistedPart> parts;
   for (const auto& [id, part] : retired.GetIndex().GetParts())
     parts.push_back({.entry = part.entry});
@@ -219,10 +236,10 @@ std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica) {
         !IsKnownPart(context_, id)) {
       spdlog::warn("shard {}: quarantining part {}: the shard was replaced", shard_id, id);
       context_.store.QuarantinePart(
-          id,
-          {successors.back()->GetShardId(),
-           part.has_seen_all_edits ? QuarantineReason::kUncommitted : QuarantineReason::kUnknown,
-           fmt::format("not in the last known manifest of the replaced shard {}", shard_id)});
+          id, {successors.back()->GetShardId(),
+               part.has_seen_all_edits && has_final_edit ? QuarantineReason::kUncommitted
+                                                         : QuarantineReason::kUnknown,
+               fmt::format("not in the last known manifest of the replaced shard {}", shard_id)});
       continue;
     }
     for (ShardState* successor : successors) successor->AddRetiredPart(part.entry);

@@ -35,6 +35,7 @@ class ReplicaLifecycle {
 
  private:
   Task<> RunStartUp(std::vector<RecoveredJournal> journals);
+  Task<> RemoveUnreadJournals();
   void AddJournalReplica(const JournalIdentity& identity, std::optional<RecoveredJournal> journal);
   void AddReplica(const proto::Shard& shard, ReplicaId replica_id);
   // Empty unless all of them are on this node and have applied their final edit.

@@ -98,9 +98,14 @@ Task<> ReplicaSet::StopReplicas() {
     session_->RequestCurrentTime(clock.GetTime());
     co_await SleepFor(clock, kStopPollInterval);
   }
-  const ReplicaLifecycle::ReplicaList replicas = lifecycle_->GetAssignedReplicas();
+  ReplicaLifecycle::ReplicaList replicas = lifecycle_->GetAssignedReplicas();
+  std::ranges::copy(lifecycle_->GetUnassignedReplicas(), std::back_inserter(replicas));
   session_->Stop();
-  for (const auto& replica : replicas) replica->GetState().Retire();
+  for (const auto& replica : replicas) {
+    replica->GetState().Retire();
+    // The edits do not explain a merge output that was abandoned, or is still undecided.
+    if (replica->IsStarted()) replica->GetState().RewriteJournal();
+  }
   const TimePoint deadline = clock.GetTime() + kStopTimeout;
   for (const auto& replica : replicas) {
     if (replica->IsStarted()) co_await replica->GetState().GetJournal()->Flush(deadline);

@@ -118,7 +118,8 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
     if (entry.level == 1) last_merger_ = entry.part.id.GetCreator();
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
-  is_retired_ |= edit.is_final();
+  has_final_edit_ = edit.is_final();
+  is_retired_ |= has_final_edit_;
   recent_edits_.push_back(edit);
   if (recent_edits_.size() > kRecentEditCount) recent_edits_.pop_front();
   return true;
@@ -169,7 +170,8 @@ void ShardState::StartJournal() {
 void ShardState::RewriteJournal() {
   std::vector<PartId> retired_parts = context_.store.ListResidualParts();
   for (const auto& [id, part] : unlisted_parts_) {
-    if (part.state == UnlistedPart::State::kRetired) retired_parts.push_back(id);
+    // A restart ends this copy's vote for a pending merge, whose inputs the manifest still lists.
+    if (part.state != UnlistedPart::State::kPendingInsert) retired_parts.push_back(id);
   }
   journal_->Rewrite(manifest_, position_, retired_parts);
 }
@@ -253,7 +255,8 @@ bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
 
 ManifestEntry ShardState::MakeUnlistedEntry(const PartInfo& info) const {
   ManifestEntry entry = MakeEntry(info);
-  entry.insert_versions = {0, GetVersion()};
+  // A new replica may get a recovered part before its first manifest.
+  entry.insert_versions = {0, std::max(GetVersion(), context_.incarnation)};
   return entry;
 }
 

@@ -61,6 +61,7 @@ class ShardState {
   // then starts no work and deletes nothing, but keeps its parts until it is destroyed.
   bool IsRetired() const { return is_retired_; }
   void Retire();
+  bool HasFinalEdit() const { return has_final_edit_; }
   // Work that may add a part to the store holds a guard, which delays the replica's destruction.
   using WorkGuard = std::shared_ptr<const void>;
   WorkGuard BeginWork() const { return work_guard_; }
@@ -83,6 +84,8 @@ class ShardState {
   void FillUpdate(LogIndex known_version, proto::ManifestUpdate* update) const;
   // Starts to keep the journal. Call it once every recovered part has been accounted for.
   void StartJournal();
+  // Also records which of the unlisted parts a restart may delete.
+  void RewriteJournal();
   // Null before StartJournal.
   ManifestJournal* GetJournal() { return journal_ ? &*journal_ : nullptr; }
 
@@ -162,7 +165,6 @@ class ShardState {
   void AttachStoredPart(LivePart& part);
   Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
   ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
-  void RewriteJournal();
   bool IsSharedPart(PartId id) const;
   void DetachPart(PartId id);
   LogIndex ComputeCompleteVersion() const;
@@ -174,6 +176,7 @@ class ShardState {
   proto::ReplicaAssignment assignment_;
   LogIndex membership_version_ = 0;
   bool is_retired_ = false;
+  bool has_final_edit_ = false;
   const WorkGuard work_guard_ = std::make_shared<char>();
 
   Manifest manifest_;

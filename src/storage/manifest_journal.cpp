@@ -1,5 +1,6 @@
 #include "storage/manifest_journal.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -54,6 +55,20 @@ Status RemoveManifestJournal(FileSystem& file_system, const std::string& data_di
   RETURN_IF_ERROR(RemoveFileIfPresent(file_system, std::string(path).append(kTemporarySuffix)));
   RETURN_IF_ERROR(RemoveFileIfPresent(file_system, path));
   return file_system.SyncDirectory(directory);
+}
+
+Status RemoveOtherManifestJournals(FileSystem& file_system, const std::string& data_directory,
+                                   const std::set<ReplicaId>& kept_ids) {
+  const auto entries = file_system.ListDirectory(JoinPath(data_directory, kManifestsDirectoryName));
+  if (absl::IsNotFound(entries.status())) return OkStatus();
+  RETURN_IF_ERROR(entries.status());
+  for (const DirectoryEntry& entry : *entries) {
+    const std::string name(RemoveSuffix(entry.name, kTemporarySuffix).value_or(entry.name));
+    ReplicaId id = 0;
+    if (entry.is_directory || !absl::SimpleAtoi(name, &id) || kept_ids.contains(id)) continue;
+    RETURN_IF_ERROR(RemoveManifestJournal(file_system, data_directory, id));
+  }
+  return OkStatus();
 }
 
 // All methods block.

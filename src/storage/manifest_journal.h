@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_sy
 // Durably removes the journal of a replica, if there is one. Blocks.
 Status RemoveManifestJournal(FileSystem& file_system, const std::string& data_directory,
                              ReplicaId replica_id);
+// The same for every journal, also a damaged or half-written one, that is not among kept_ids.
+Status RemoveOtherManifestJournals(FileSystem& file_system, const std::string& data_directory,
+                                   const std::set<ReplicaId>& kept_ids);
 
 // A replica's local copy of its manifest: a snapshot followed by edits, written in the background.
 // A crash loses a suffix. After a write error it stops appending and asks for a rewrite.
@@ -55,6 +59,7 @@ class ManifestJournal {
   void AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position);
   // Whether a snapshot from this object is durable.
   bool HasSnapshot() const { return snapshot_bytes_ > 0; }
+  bool IsWriting() const { return is_writing_; }
   // Returns when everything so far has been written, or at deadline.
   Task<> Flush(TimePoint deadline);
 
