@@ -118,7 +118,10 @@ void OperationChecker::StartOperation(const proto::Operation& operation) {
                                    spec.node_name());
   }
   may_have_extra_replicas_ |= spec.kind() == proto::OPERATION_KIND_ADD_REPLICA;
-  OperationModel& model = operations_[operation.id()] = {operation, HashRange::MakeEmpty()};
+  const std::vector<uint64_t> other_ids = ListUnfinishedIds();
+  for (const uint64_t id : other_ids) operations_.at(id).has_overlapped = true;
+  OperationModel& model =
+      operations_[operation.id()] = {operation, HashRange::MakeEmpty(), !other_ids.empty()};
   model.message.set_state(proto::OPERATION_STATE_RUNNING);
   for (const ShardId id : spec.shard_ids()) model.hash_range.Include(hash_ranges_.at(id));
   if (model.hash_range.IsEmpty()) model.hash_range = {};
@@ -139,9 +142,11 @@ void OperationChecker::ChangeState(OperationModel& model, proto::OperationState 
   } else if (state == proto::OPERATION_STATE_DONE && !HasRequestedResult(model)) {
     verdict_.ReportSafetyViolation("operation", "operation {{{}}} is done without its result",
                                    operation.ShortDebugString());
-  } else if (state == proto::OPERATION_STATE_FAILED && !scenario_.HasFaults()) {
-    verdict_.ReportLivenessViolation("operation", "operation {{{}}} has failed without any fault",
-                                     operation.ShortDebugString());
+  } else if (state == proto::OPERATION_STATE_FAILED && !scenario_.HasFaults() &&
+             !model.has_overlapped) {
+    verdict_.ReportLivenessViolation(
+        "operation", "operation {{{}}} has failed without any fault or other operation",
+        operation.ShortDebugString());
   }
   if (state == proto::OPERATION_STATE_CANCELLING) {
     return RecordStep(kind, {StepKind::kCancel, model.hash_range});

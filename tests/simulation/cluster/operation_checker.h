@@ -36,6 +36,8 @@ class OperationChecker {
     proto::Operation message;
     // Of the shards that it names, or every hash.
     HashRange hash_range;
+    // Another operation, which may have made it infeasible, ran at the same time.
+    bool has_overlapped = false;
   };
 
   void StartEpoch(const proto::Topology& topology);

@@ -6,6 +6,8 @@ namespace {
 constexpr int kMaxAttemptCount = 3;
 constexpr DurationRange kRetryDelay = {1ms, 300ms};
 constexpr Duration kPollInterval = 10ms;
+// By then a promoted replica has reported that it is caught up.
+constexpr Duration kReportDelay = 250ms;
 constexpr size_t kMaxShardCount = 6;
 constexpr double kUnsuitableChoiceProbability = 0.1;
 
@@ -189,8 +191,15 @@ Server& OperationClient::DrawNode(const std::function<bool(const Server&)>& is_p
 
 Task<> OperationClient::SubmitAndCancel(proto::OperationKind kind) {
   const StatusOr<uint64_t> id = co_await SubmitOperation(DrawSpec(kind));
-  if (!id.ok() || !random_.DrawBool(scenario_.operations.cancel_probability)) co_return;
-  co_await CancelOperation(*id);
+  if (!id.ok()) co_return;
+  if (random_.DrawBool(scenario_.operations.cancel_probability)) co_await CancelOperation(*id);
+  // Only a shard with a fourth replica accepts a removal, so few random ones are accepted.
+  if (kind != proto::OPERATION_KIND_ADD_REPLICA || random_.DrawBool(0.4)) co_return;
+  while (!loop_.IsEmpty() && std::ranges::count(checker_.ListUnfinishedIds(), *id) != 0) {
+    co_await SleepFor(clock_, kPollInterval);
+  }
+  co_await SleepFor(clock_, kReportDelay);
+  if (!loop_.IsEmpty()) co_await SubmitAndCancel(proto::OPERATION_KIND_REMOVE_REPLICA);
 }
 
 Task<> OperationClient::CancelOperation(uint64_t id) {

@@ -42,6 +42,16 @@ void StartReplacement(SimulationRun& run, const Server& node) {
   run.RequireSuccess("operation", [&] { return SubmitOperation(run, spec); });
 }
 
+// A rebuild is then cancelled, unless it finishes first.
+void ReturnNodeEarly(SimulationRun& run, Server& node) {
+  run.RunFor(run.random.DrawDuration({0ms, 500ms}));
+  node.is_held_down = false;
+  run.cluster.StartServer(node);
+  run.RunFor(run.random.DrawDuration(kAimedFaultDuration));
+  run.StopClients();
+  FinishOperations(run);
+}
+
 }  // namespace
 
 void FinishOperations(SimulationRun& run) {
@@ -73,6 +83,7 @@ void CheckNodeLoss(SimulationRun& run) {
   run.fault_injector.StartAimedFaults();
   StartReplacement(run, node);
   run.workload.StartClients();
+  if (run.random.DrawBool(0.2)) return ReturnNodeEarly(run, node);
   run.RunFor(run.random.DrawDuration(kAimedFaultDuration));
   run.StopClients();
   WaitUntilDone(run, [&] {

@@ -62,9 +62,9 @@ Task<Status> OperatorClient::RestoreEntry(Server& node, std::string entry_id) {
 }
 
 Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id) {
-  for (auto& [id, entry] : quarantine_checker_.GetEntries(node)) {
+  for (const auto& [id, entry] : quarantine_checker_.GetEntries(node)) {
     if (!entry_id.empty() && id != entry_id) continue;
-    entry.may_be_purged = true;
+    quarantine_checker_.RecordPurgeRequest(node, id);
     replica_checker_.RecordPurge(node, entry.part_id);
   }
   proto::PurgeQuarantineRequest request;

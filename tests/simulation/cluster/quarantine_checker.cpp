@@ -66,12 +66,14 @@ void QuarantineChecker::CheckKnownEntries(const Server& node, const FileMap& fil
   std::erase_if(GetState(node).entries, [&](const auto& item) {
     const auto& [id, entry] = item;
     const auto file = files.find(GetEntryPath(id, kDataSuffix));
-    if (file == files.end() && entry.may_be_purged) {
+    const bool may_be_purged = purge_requests_.contains({node.GetName(), id});
+    if (file == files.end() && may_be_purged) {
+      purge_requests_.erase({node.GetName(), id});
       world_.IncrementCounter("quarantine.purged");
     } else if (file == files.end() || file->second != entry.bytes) {
       verdict_.ReportSafetyViolation("quarantine", "{} {} entry {}", node.GetName(),
                                      file == files.end() ? "lost" : "changed", id);
-    } else if (!entry.may_be_purged && !FindQuarantineRecord(files, id)) {
+    } else if (!may_be_purged && !FindQuarantineRecord(files, id)) {
       verdict_.ReportSafetyViolation("quarantine", "{} lost the reason of entry {}", node.GetName(),
                                      id);
     }

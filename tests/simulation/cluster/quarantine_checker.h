@@ -12,7 +12,6 @@ class QuarantineChecker {
   struct Entry {
     std::string bytes;
     PartId part_id;
-    bool may_be_purged = false;
     bool awaits_refetch = false;
   };
   using EntryMap = std::map<std::string, Entry>;  // By entry id.
@@ -23,8 +22,12 @@ class QuarantineChecker {
 
   // Compares each quarantine with the previous call's, unless that disk was replaced meanwhile.
   void CheckEntries();
-  // As of the last CheckEntries. The caller may set may_be_purged.
-  EntryMap& GetEntries(const Server& node) { return nodes_[node.GetName()].entries; }
+  // As of the last CheckEntries.
+  const EntryMap& GetEntries(const Server& node) { return nodes_[node.GetName()].entries; }
+  // The entry may disappear once. The request may arrive after a rollback of the disk.
+  void RecordPurgeRequest(const Server& node, const std::string& entry_id) {
+    purge_requests_.emplace(node.GetName(), entry_id);
+  }
 
   // The file must stay at path until it is in the quarantine, with one of reasons.
   void RecordStrayFile(const Server& node, std::string path, std::string bytes,
@@ -60,7 +63,8 @@ class QuarantineChecker {
   SimulatedCluster& cluster_;
   const ManifestChecker& manifest_checker_;
   Verdict& verdict_;
-  std::map<std::string, NodeState> nodes_;  // By node name.
+  std::map<std::string, NodeState> nodes_;                        // By node name.
+  std::set<std::pair<std::string, std::string>> purge_requests_;  // Node names and entry ids.
 };
 
 }  // namespace waybill

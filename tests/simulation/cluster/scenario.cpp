@@ -149,7 +149,7 @@ void AddStepFaults(Random& random, FaultOptions& faults) {
   std::erase_if(faults.phases,
                 [&](Phase phase) { return phase != Phase::kLogLoss && random.DrawBool(0.6); });
   faults.has_quorum_loss_phase &= random.DrawBool(0.4);
-  if (random.DrawBool(0.25)) faults.phases.push_back(Phase::kNodeLoss);
+  if (random.DrawBool(0.3)) faults.phases.push_back(Phase::kNodeLoss);
 }
 
 }  // namespace
@@ -187,7 +187,12 @@ Scenario AddOperations(Random& random, Scenario scenario) {
   if (faults.damaged_node_index) {
     faults.damaged_node_index = random.DrawIndex(scenario.node_count + scenario.spare_node_count);
   }
-  if (scenario.HasFaults()) AddStepFaults(random, faults);
+  if (scenario.HasFaults()) {
+    AddStepFaults(random, faults);
+  } else {
+    // A replica that has to skip edits cannot explain its newest parts, and quarantines them.
+    scenario.coordinator.retained_edits_per_shard = CoordinatorOptions().retained_edits_per_shard;
+  }
   return scenario;
 }
 
