@@ -365,6 +365,7 @@ bool ShardState::IsSharedPart(PartId id) const {
 }
 
 void ShardState::DeleteUnlistedPart(PartId id) {
+  spdlog::debug("shard {}: dropping the unlisted part {}", shard_id_, id);
   unlisted_parts_.erase(id);
   if (context_.store.HasPart(id) && !IsSharedPart(id)) context_.store.DeletePart(id);
 }

@@ -11,6 +11,8 @@ class QuarantineChecker {
  public:
   struct Entry {
     std::string bytes;
+    // What the node saw, which differs from the durable bytes after a failed or missing sync.
+    std::string cached_bytes;
     PartId part_id;
     bool awaits_refetch = false;
   };

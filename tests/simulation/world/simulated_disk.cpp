@@ -312,6 +312,11 @@ DiskSnapshot SimulatedDisk::TakeSnapshot() const {
   return snapshot;
 }
 
+std::string_view SimulatedDisk::GetCachedContents(const std::string& path) const {
+  const auto file = files_.find(path);
+  return file == files_.end() ? std::string_view() : file->second->cached;
+}
+
 void SimulatedDisk::RestoreSnapshot(const DiskSnapshot& snapshot) {
   ++restore_count_;
   directories_ = snapshot.directories;

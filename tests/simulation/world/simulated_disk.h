@@ -86,6 +86,8 @@ class SimulatedDisk final : public FileSystem {
 
   // The contents that a running process sees.
   DiskSnapshot TakeSnapshot() const;
+  // The same for one file, or nothing if it does not exist. Valid until the next mutation.
+  std::string_view GetCachedContents(const std::string& path) const;
   // Replaces all contents, durably.
   void RestoreSnapshot(const DiskSnapshot& snapshot);
   void Wipe() { RestoreSnapshot({}); }
