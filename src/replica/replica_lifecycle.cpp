@@ -243,7 +243,7 @@ std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica) {
       continue;
     }
     for (ShardState* successor : successors) successor->AddRetiredPart(part.entry);
-    if (!IsKnownPart(context_, id)) context_.store.DeletePart(id);
+    DisposeOfPart(context_, part.entry);
     released_parts.push_back(id);
   }
   return released_parts;

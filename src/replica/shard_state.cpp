@@ -365,9 +365,22 @@ bool ShardState::IsSharedPart(PartId id) const {
 }
 
 void ShardState::DeleteUnlistedPart(PartId id) {
-  spdlog::debug("shard {}: dropping the unlisted part {}", shard_id_, id);
-  unlisted_parts_.erase(id);
-  if (context_.store.HasPart(id) && !IsSharedPart(id)) context_.store.DeletePart(id);
+  if (const auto part = unlisted_parts_.extract(id)) DisposeOfPart(context_, part.mapped().entry);
+}
+
+// A replica does not know a part that left its manifest while the node was down, or that another
+// replica fetched.
+void DisposeOfPart(NodeContext& context, const ManifestEntry& entry) {
+  const PartInfo& info = entry.part;
+  if (!context.store.HasPart(info.id)) return;
+  for (ShardState* state : context.shard_states) {
+    if (state->GetHashRange().Overlaps(info.hash_range) &&
+        (state->GetVersion() == 0 ||
+         !state->HoldsRows(entry.insert_versions, info.hash_range, info.time_range))) {
+      state->AddRetiredPart(entry);
+    }
+  }
+  if (!IsKnownPart(context, info.id)) context.store.DeletePart(info.id);
 }
 
 void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string detail) {

@@ -210,5 +210,7 @@ class ShardState {
 
 // Whether any replica on the node knows the part.
 bool IsKnownPart(const NodeContext& context, PartId id);
+// Deletes a part that one replica is done with, unless another one knows it or may lack its rows.
+void DisposeOfPart(NodeContext& context, const ManifestEntry& entry);
 
 }  // namespace waybill
