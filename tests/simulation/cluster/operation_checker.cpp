@@ -39,12 +39,14 @@ void OperationChecker::ApplyRecord(const proto::LogRecord& record, const std::ve
     if (!operations_.contains(operation.id())) StartOperation(operation);
   }
   for (const Step& step : steps) {
-    if (step.kind == StepKind::kAdd) CheckAddition(step);
-    RecordStep(FindOwnerKind(step), step);
+    const proto::OperationKind kind = FindOwnerKind(step);
+    if (step.kind == StepKind::kAdd) CheckAddition(kind, step);
+    RecordStep(kind, step);
   }
   ApplyEffect(record.topology());
   if (record.has_operation()) {
     OperationModel& model = operations_.at(operation.id());
+    RecordRollbacks(model.message, operation);
     const proto::OperationState previous_state = std::exchange(model.message, operation).state();
     if (operation.state() != previous_state) ChangeState(model, previous_state);
   }
@@ -131,6 +133,20 @@ void OperationChecker::StartOperation(const proto::Operation& operation) {
                            name.empty() ? nullptr : &cluster_.GetNode(name)});
 }
 
+// A move can be neither finished nor undone while its source is down and its target is not ready.
+void OperationChecker::RecordRollbacks(const proto::Operation& previous,
+                                       const proto::Operation& current) {
+  if (!scenario_.HasFaults() || current.retry_count() == previous.retry_count()) return;
+  for (const proto::OperationStep& step : previous.steps()) {
+    const Server* const source = manifest_checker_.FindNode(step.source_node_id());
+    const Server* const target = manifest_checker_.FindNode(step.target_node_id());
+    if (!step.is_started() || step.is_done() || source == nullptr || target == nullptr) continue;
+    const ShardModel& shard = manifest_checker_.GetShardForHash(step.hash());
+    may_have_extra_replicas_ |=
+        shard.HasPromotedReplicaOn(*source) && shard.HasPromotedReplicaOn(*target);
+  }
+}
+
 void OperationChecker::ChangeState(OperationModel& model, proto::OperationState previous_state) {
   const proto::Operation& operation = model.message;
   const proto::OperationKind kind = operation.spec().kind();
@@ -188,12 +204,16 @@ bool OperationChecker::HasRequestedResult(const OperationModel& model) const {
   }
 }
 
-void OperationChecker::CheckAddition(const Step& step) {
+void OperationChecker::CheckAddition(proto::OperationKind kind, const Step& step) {
   size_t seed_count = 0;
   for (const auto& [id, shard] : manifest_checker_.GetShards()) {
     seed_count += std::ranges::count_if(shard.replicas, &ReplicaModel::IsSeeding);
   }
-  if (seed_count > settings_.max_concurrent_seeds) {
+  // The evacuation of a node that is down does not wait for the seeds that a fault has stalled.
+  const bool may_be_urgent = scenario_.HasFaults() && (kind == proto::OPERATION_KIND_REPLACE_NODE ||
+                                                       kind == proto::OPERATION_KIND_DRAIN_NODE ||
+                                                       kind == proto::OPERATION_KIND_REBUILD_NODE);
+  if (seed_count > settings_.max_concurrent_seeds && !may_be_urgent) {
     verdict_.ReportSafetyViolation("operation", "{} replicas seed; max_concurrent_seeds is {}",
                                    seed_count, settings_.max_concurrent_seeds);
   }

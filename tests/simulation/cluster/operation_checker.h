@@ -43,9 +43,10 @@ class OperationChecker {
   void StartEpoch(const proto::Topology& topology);
   void ApplyEffect(const proto::TopologyEffect& effect);
   void StartOperation(const proto::Operation& operation);
+  void RecordRollbacks(const proto::Operation& previous, const proto::Operation& current);
   void ChangeState(OperationModel& model, proto::OperationState previous_state);
   bool HasRequestedResult(const OperationModel& model) const;
-  void CheckAddition(const Step& step);
+  void CheckAddition(proto::OperationKind kind, const Step& step);
   // The kind of the unfinished operation that step belongs to, or unspecified.
   proto::OperationKind FindOwnerKind(const Step& step) const;
   void RecordStep(proto::OperationKind kind, const Step& step);
@@ -57,7 +58,7 @@ class OperationChecker {
   Verdict& verdict_;
   StepObserver step_observer_;
   Settings settings_;
-  // The operator has asked for one, or a recovery has kept both replicas of a move.
+  // The operator has asked for one, or a recovery or a rollback has kept both replicas of a move.
   bool may_have_extra_replicas_ = false;
   std::set<const Server*> drained_nodes_;
   // Includes the replaced shards, which a repeated split or merge may name.

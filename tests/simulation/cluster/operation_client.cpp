@@ -247,7 +247,9 @@ Task<> OperationClient::StopNodeGracefully() {
     node.process.Crash();
     co_await SleepFor(clock_, random_.DrawDuration({1ms, 600ms}));
     cluster_.StartServer(node);
-    while (!loop_.IsEmpty() && !(node.IsRunning() && node.node->IsReady())) {
+    // With faults, it may be forgotten or held down meanwhile.
+    while (!(node.IsRunning() && node.node->IsReady()) &&
+           !(scenario_.HasFaults() && loop_.IsEmpty())) {
       co_await SleepFor(clock_, kPollInterval);
     }
   }

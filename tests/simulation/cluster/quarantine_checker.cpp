@@ -70,7 +70,8 @@ void QuarantineChecker::CheckKnownEntries(const Server& node, const FileMap& fil
     if (file == files.end() && may_be_purged) {
       purge_requests_.erase({node.GetName(), id});
       world_.IncrementCounter("quarantine.purged");
-    } else if (file == files.end() || (file->second != entry.bytes && file->second != entry.cached_bytes)) {
+    } else if (file == files.end() ||
+               (file->second != entry.bytes && file->second != entry.cached_bytes)) {
       verdict_.ReportSafetyViolation("quarantine", "{} {} entry {}", node.GetName(),
                                      file == files.end() ? "lost" : "changed", id);
     } else if (!may_be_purged && !FindQuarantineRecord(files, id)) {
@@ -96,11 +97,12 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
     const auto reason = QuarantineReason(record->reason());
     world_.IncrementCounter(fmt::format("quarantine.{}", GetQuarantineReasonName(reason)));
     const PartId part_id = FromProto(record->part_id());
-    entries[std::string(*id)] = {.bytes = std::string(bytes),
-.cached_bytes = std::string(node.process.GetDisk().GetCachedContents(path)),
-                                 .part_id = part_id,
-                                 .awaits_refetch = reason == QuarantineReason::kCorrupt &&
-                                                   manifest_checker_.WasDamaged(node, part_id)};
+    entries[std::string(*id)] = {
+        .bytes = std::string(bytes),
+        .cached_bytes = std::string(node.process.GetDisk().GetCachedContents(path)),
+        .part_id = part_id,
+        .awaits_refetch =
+            reason == QuarantineReason::kCorrupt && manifest_checker_.WasDamaged(node, part_id)};
   }
   for (auto& [id, entry] : entries) {
     if (!entry.awaits_refetch) continue;
