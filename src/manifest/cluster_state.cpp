@@ -45,8 +45,9 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
     checkpoint_ = record.completed_checkpoint();
     absl::erase_if(page_change_indexes_,
                    [&](const auto& change) { return change.second <= checkpoint_.index(); });
-    ReleaseReplacedShards();
+    MarkObsoleteShards();
   }
+  ReleaseObsoleteShard();
   if (is_replay && !IsRestoring()) RETURN_IF_ERROR(FinishRestore());
 
   // Replicas delete the parts that leave a manifest, so a lost page must never go unnoticed.

@@ -57,7 +57,7 @@ class ClusterState {
   const ShardMetadata* FindShard(ShardId id) const;
   // Whether a split or a shard merge has removed the shard.
   bool IsReplaced(ShardId id) const;
-  // The entries of replaced shards that the checkpoint still needs.
+  // The entries of replaced shards that are still in memory for the checkpoint.
   size_t CountReplacedEntries() const;
 
   // The unfinished operations and the most recently finished ones, by id.
@@ -105,7 +105,8 @@ class ClusterState {
   Status ApplyTopologyEffects(const proto::LogRecord& record);
   Status ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay);
   Status ApplyCutover(const proto::TopologyEffect& effect);
-  void ReleaseReplacedShards();
+  void MarkObsoleteShards();
+  void ReleaseObsoleteShard();
   Status FinishRestore();
   proto::LogPosition GetPositionAt(LogIndex index) const;
   const ReplacedShard* FindReplacedShard(ShardId id) const;
@@ -130,6 +131,7 @@ class ClusterState {
   SharedTopology topology_;  // Its processes are in ascending order of id.
   std::map<ShardId, ShardMetadata> shards_;
   std::deque<ReplacedShard> replaced_shards_;  // In the order of their cutovers.
+  size_t released_shard_count_ = 0;            // The first ones, which keep only their last edits.
   OperationTable operations_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;

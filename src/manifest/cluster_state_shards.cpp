@@ -81,16 +81,22 @@ Status ClusterState::ApplyCutover(const proto::TopologyEffect& effect) {
   return OkStatus();
 }
 
-void ClusterState::ReleaseReplacedShards() {
-  size_t released_count = 0;
+void ClusterState::MarkObsoleteShards() {
   for (ReplacedShard& shard : replaced_shards_) {
     if (shard.metadata.GetManifest().GetVersion() > checkpoint_.index()) break;
-    ++released_count;
-    if (!std::exchange(shard.has_pages, false)) continue;
-    MarkShardForDeletion(shard.id);
-    shard.metadata.ReleaseEntries(kRetainedReplacedEditCount);
+    if (std::exchange(shard.has_pages, false)) MarkShardForDeletion(shard.id);
   }
-  for (; released_count > kRetainedReplacedShardCount; --released_count) {
+}
+
+// One for each record, because a round may make many large manifests obsolete at once.
+void ClusterState::ReleaseObsoleteShard() {
+  if (released_shard_count_ == replaced_shards_.size()) return;
+  ReplacedShard& shard = replaced_shards_[released_shard_count_];
+  if (shard.has_pages) return;
+  shard.metadata.ReleaseEntries(kRetainedReplacedEditCount);
+  if (released_shard_count_ < kRetainedReplacedShardCount) {
+    ++released_shard_count_;
+  } else {
     replaced_shards_.pop_front();
   }
 }
