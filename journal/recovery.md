@@ -86,6 +86,26 @@ but versions of two branches do not compare.
 **Extra replicas stay.** Dropping a leaving replica at once would skip the evidence that a release
 needs, and its quarantine may hold an only copy. Repeating the operation removes it.
 
+**What the simulation found.** The test loses or regresses the log shortly after a random step of
+replace, split, replace and merge, with at most one node absent or emptied. Its first 4,000 seeds lost
+and doubled nothing, but 5 ended in a needless refusal:
+
+- In 3, a released node registered on a log from before its release, overwrote its stored topology,
+  and then counted as emptied. I had assumed that journals are the only witnesses of a regression, but
+  this node has none left. A registration now also presents the last stored shard change.
+- In 2, a node refused the survey because a coordinator "answered" it: a sync that needs no write
+  succeeds on a frozen log. Only a current answer counts now.
+
+After both fixes, 6,000 seeds passed. An older test also showed that the last request of an
+interrupted run can land after the next run has inspected the log; that run now starts over.
+
+| removed safeguard | failing cases |
+|---|---|
+| The promotion waits for the stored range | 6 of 6 in its own test |
+| The deletion waits for the stored release | 6 of 6 in its own test |
+| Both, and the restore ignores an entry's shard id | 4 of 200 in the random test |
+| A part is kept only for all of its hashes | 0 of 1,200 in the random test; only a unit test covers it |
+
 ## Holes that were not about `recover`
 
 - **Merge outputs at start-up.** An output that no manifest listed was deleted as a failed merge. On
