@@ -28,10 +28,7 @@ NodeTable::NodeTable(SharedTopology topology) : topology_(std::move(topology)) {
     node.rack_index = rack_indexes.try_emplace(process.rack(), rack_indexes.size()).first->second;
   }
   rack_count_ = rack_indexes.size();
-  for (const NodeId id : message.drained_node_ids()) {
-    nodes_[id].is_drained = true;
-    nodes_[id].is_lost = true;
-  }
+  for (const NodeId id : message.drained_node_ids()) nodes_[id].is_drained = true;
 }
 
 NodeId NodeTable::FindId(std::string_view name) const {
@@ -50,8 +47,8 @@ size_t NodeTable::GetRackSpread(const NodeSet& nodes) const {
 }
 
 bool NodeTable::KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target) const {
-  const NodeSet before = ReplaceNode(nodes, target, source);
-  return GetRackSpread(ReplaceNode(nodes, source, target)) >= GetRackSpread(before);
+  const NodeSet during = ReplaceNode(ReplaceNode(nodes, 0, source), 0, target);
+  return GetRackSpread(ReplaceNode(during, source, 0)) == GetRackSpread(during);
 }
 
 const ReplicaView* ShardView::FindReplica(NodeId node_id) const {

@@ -31,7 +31,7 @@ struct NodeView {
   const proto::Process* process = nullptr;  // Null unless the id belongs to a storage node.
   size_t rack_index = 0;
   bool is_up = false;
-  // Down and not expected back: it is drained, or the rebuild delay has passed.
+  // Down and not expected back, according to the OutageMonitor.
   bool is_lost = false;
   bool is_drained = false;
   bool is_disk_full = false;
@@ -58,8 +58,8 @@ class NodeTable {
 
   // The number of racks that nodes span, up to kReplicasPerShard.
   size_t GetRackSpread(const NodeSet& nodes) const;
-  // The rack rule: a shard's spread never falls when target takes the place of source. So a fourth
-  // replica may share a rack, and a move may stay within one.
+  // The rack rule: a replica may be added in any rack, but the removal of source must not lower the
+  // spread that nodes have together with source and target.
   bool KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target) const;
 
  private:

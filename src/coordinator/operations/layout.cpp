@@ -3,6 +3,8 @@
 #include <bit>
 #include <cmath>
 
+#include "common/hash.h"
+
 namespace waybill {
 namespace {
 
@@ -160,15 +162,17 @@ StepList Layout::PlanMovesToNodes(const LayoutShard& shard, const NodeSet& nodes
     if (targets.empty()) return steps;
     NodeSet sources = SubtractNodes(current_nodes, nodes);
     if (sources.size() < targets.size()) sources = {0};
-    std::tuple<size_t, bool, NodeId, NodeId> best_move;
+    std::tuple<size_t, bool, uint64_t, NodeId, NodeId> best_move;
     for (const NodeId source : sources) {
       for (const NodeId target : targets) {
         const size_t spread = nodes_.GetRackSpread(ReplaceNode(current_nodes, source, target));
         const bool is_within_rack = nodes_[source].rack_index == nodes_[target].rack_index;
-        best_move = std::max(best_move, {spread, is_within_rack, source, target});
+        // Shards begin in different racks, so that their copies can run at the same time.
+        const uint64_t order = ComputeChecksum(GetValueBytes(shard.range.first), source);
+        best_move = std::max(best_move, {spread, is_within_rack, order, source, target});
       }
     }
-    const auto [spread, is_within_rack, source, target] = best_move;
+    const auto [spread, is_within_rack, order, source, target] = best_move;
     steps.push_back(MakeMoveStep(shard, source, target));
     current_nodes = ReplaceNode(std::move(current_nodes), source, target);
   }

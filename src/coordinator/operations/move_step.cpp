@@ -54,10 +54,9 @@ StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
   return decision;
 }
 
-// Marks and then releases subject, whose place the replica on successor_id, if any, takes.
+// Marks and then releases subject.
 StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
-                              const ReplicaView& subject, NodeId successor_id,
-                              StepOutcome outcome) {
+                              const ReplicaView& subject, StepOutcome outcome) {
   const NodeId node_id = subject.GetNodeId();
   const NodeSet ready_nodes = ReplaceNode(shard.ListNodes(&ReplicaView::IsReady), node_id, 0);
   const bool has_full_redundancy = ready_nodes.size() >= kReplicasPerShard;
@@ -74,7 +73,7 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
     if (is_behind) return MakeWaitForReplica(view, shard, replica.GetNodeId());
   }
   const NodeSet active_nodes = shard.ListNodes(&ReplicaView::IsActive);
-  if (!has_full_redundancy || !view.nodes.KeepsRackSpread(active_nodes, node_id, successor_id)) {
+  if (!has_full_redundancy || !view.nodes.KeepsRackSpread(active_nodes, node_id, 0)) {
     return {.activity = fmt::format("waiting for another replica of shard {}", shard.GetId())};
   }
   std::string activity = fmt::format("removing the replica of shard {} from {}", shard.GetId(),
@@ -87,14 +86,32 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
           std::move(activity)};
 }
 
+bool IsRemovable(const ClusterView& view, const NodeSet& nodes, NodeId node_id) {
+  return ReplaceNode(nodes, node_id, 0).size() >= kReplicasPerShard &&
+         view.nodes.KeepsRackSpread(nodes, node_id, 0);
+}
+
 // Whether a rollback would leave the shard worse off than completing the move.
 bool IsTargetBetter(const ClusterView& view, const ShardView& shard, const ReplicaView& source,
                     const ReplicaView& target) {
-  const NodeSet nodes = ListStayingNodes(shard);
-  return target.IsCaughtUp() &&
-         view.nodes.KeepsRackSpread(nodes, source.GetNodeId(), target.GetNodeId()) &&
-         (!source.IsCaughtUp() ||
-          !view.nodes.KeepsRackSpread(nodes, target.GetNodeId(), source.GetNodeId()));
+  const NodeSet nodes = ReplaceNode(ReplaceNode(ListStayingNodes(shard), 0, source.GetNodeId()), 0,
+                                    target.GetNodeId());
+  return target.IsCaughtUp() && IsRemovable(view, nodes, source.GetNodeId()) &&
+         (!source.IsCaughtUp() || !IsRemovable(view, nodes, target.GetNodeId()));
+}
+
+// Whether the rollback of a move from a lost node would wait for that node, or for another lost
+// one, whose rebuild may in turn wait for this operation to end.
+bool IsRollbackBlocked(const ClusterView& view, const ShardView& shard,
+                       const proto::OperationStep& step, const ReplicaView& removed) {
+  const NodeId source_id = step.source_node_id();
+  if (!view.nodes[source_id].is_lost) return false;
+  return (removed.GetNodeId() != source_id && removed.IsCaughtUp()) ||
+         std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
+           const NodeId id = replica.GetNodeId();
+           return id != source_id && view.nodes[id].is_lost &&
+                  (replica.IsActive() || &replica == &removed);
+         });
 }
 
 }  // namespace
@@ -123,9 +140,7 @@ bool IsMoveFeasible(const ClusterView& view, const proto::OperationStep& step) {
       return false;
     }
   }
-  const NodeSet nodes = ListStayingNodes(shard);
-  return ReplaceNode(nodes, source_id, target_id).size() >= kReplicasPerShard &&
-         view.nodes.KeepsRackSpread(nodes, source_id, target_id);
+  return IsRemovable(view, ReplaceNode(ListStayingNodes(shard), 0, target_id), source_id);
 }
 
 StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& step,
@@ -150,14 +165,13 @@ StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& ste
   if (removed == nullptr) {
     return {.outcome = is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack};
   }
-  const NodeId kept_id = kept == nullptr ? 0 : kept->GetNodeId();
-  // Neither replica can go. A rebuild removes a lost one once the shard has three others.
-  if (ReplaceNode(ListStayingNodes(shard), removed->GetNodeId(), 0).size() < kReplicasPerShard ||
-      (!is_forward && view.nodes[kept_id].is_lost)) {
+  // Both replicas stay. A rebuild removes a lost one once the shard can do without it.
+  if (!IsRemovable(view, ListStayingNodes(shard), removed->GetNodeId()) ||
+      (should_roll_back && IsRollbackBlocked(view, shard, step, *removed))) {
     if (removed->IsLeaving()) return MakeUnmarking(view, shard, *removed);
     return {.outcome = StepOutcome::kRolledBack};
   }
-  return DecideRetirement(view, shard, *removed, kept_id,
+  return DecideRetirement(view, shard, *removed,
                           is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack);
 }
 

@@ -90,8 +90,7 @@ Task<> OperationDriver::RunLoop() {
           *state_.GetTopology(), clock.GetTime(),
           [&](const proto::Process& node) { return node_tracker_.FindRecentHeartbeat(node); });
       co_await StartRebuilds();
-    } else if (HasUnfinishedOperations() ||
-               run_.settled_topology_version != state_.GetTopology()->GetVersion()) {
+    } else if (HasUnfinishedOperations()) {
       const bool has_appended = co_await AdvanceOperations();
       co_await SleepFor(clock, has_appended ? kCommandInterval : kPollInterval);
     } else {
@@ -103,7 +102,9 @@ Task<> OperationDriver::RunLoop() {
 std::vector<NodeId> OperationDriver::ListNodesToRebuild() {
   const Topology& topology = *state_.GetTopology();
   std::vector<NodeId> ids = run_.outage_monitor.GetLostNodeIds();
-  if (ids.empty()) return ids;
+  if (ids.empty() || !run_.outage_monitor.GetSuspensionReason().empty() ||
+      FromProto(topology.GetMessage().settings()).is_maintenance_mode)
+    return {};
   for (const auto& [id, operation] : state_.GetOperations()) {
     if (HasFinished(operation) || !EvacuatesNode(operation.spec())) continue;
     std::erase(ids, topology.FindProcessByName(operation.spec().node_name())->id());
@@ -140,13 +141,9 @@ Task<> OperationDriver::StartRebuilds() {
 }
 
 Task<bool> OperationDriver::AdvanceOperations() {
-  OperationSchedule schedule;
-  {
-    const ClusterView view = MakeView();
-    run_.progress_tracker.SampleProgress(view, runtime_.clock.GetTime());
-    schedule = ScheduleOperations(view, runtime_.clock.GetWallTimeUs());
-    if (schedule.commands.empty()) run_.settled_topology_version = view.GetTopology().GetVersion();
-  }
+  const ClusterView view = MakeView();
+  run_.progress_tracker.SampleProgress(view, runtime_.clock.GetTime());
+  OperationSchedule schedule = ScheduleOperations(view, runtime_.clock.GetWallTimeUs());
   for (proto::TopologyCommand& command : schedule.commands) {
     // A cancelled or failed evacuation of a lost node must not be followed by a rebuild at once.
     if (const proto::Operation& operation = command.operation();

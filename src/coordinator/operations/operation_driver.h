@@ -43,8 +43,6 @@ class OperationDriver {
     ProgressTracker progress_tracker;
     TimePoint next_observation_time = TimePoint::min();
     TimePoint next_replan_time = TimePoint::min();
-    // A topology that needed no command, and needs none while no operation is unfinished.
-    LogIndex settled_topology_version = 0;
     // Why a lost node's replicas cannot be rebuilt.
     std::string rebuild_refusal;
   };

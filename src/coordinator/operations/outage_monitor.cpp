@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kNodesPerOutageNode = 10;
 constexpr size_t kMinOutageNodeCount = 3;
 constexpr size_t kMaxOutageNodeCount = 10;
+// Longer than a restart. Draining a dead node thus unblocks operations, also in maintenance mode.
+constexpr Duration kMaxDrainedNodeDelay = 1min;
 
 struct HostCounts {
   size_t total_count = 0;
@@ -75,9 +77,18 @@ void OutageMonitor::ObserveNodes(const Topology& topology, TimePoint now,
 
   const Settings settings = FromProto(topology.GetMessage().settings());
   suspension_reason_ = FindSuspensionReason(CountHosts(topology, delay_start_times_), settings);
-  if (!suspension_reason_.empty() || settings.is_maintenance_mode) delay_start_times_.clear();
-  for (const auto& [id, start_time] : delay_start_times_) {
-    if (now >= start_time + settings.rebuild_delay) lost_node_ids_.push_back(id);
+  const bool is_suspended = !suspension_reason_.empty() || settings.is_maintenance_mode;
+  for (auto entry = delay_start_times_.begin(); entry != delay_start_times_.end();) {
+    const auto [id, start_time] = *entry;
+    const bool is_drained = std::ranges::count(topology.GetMessage().drained_node_ids(), id) > 0;
+    if (is_suspended && !is_drained) {
+      entry = delay_start_times_.erase(entry);
+      continue;
+    }
+    const Duration delay = std::min<Duration>(settings.rebuild_delay,
+                                              is_drained ? kMaxDrainedNodeDelay : Duration::max());
+    if (now >= start_time + delay) lost_node_ids_.push_back(id);
+    ++entry;
   }
 }
 

@@ -12,7 +12,8 @@
 namespace waybill {
 
 // Decides which nodes have been down for the rebuild delay. The delay counts only the time in
-// which this monitor has seen the node down and rebuilds were not suspended.
+// which this monitor has seen the node down and rebuilds were not suspended. A drained node has a
+// short delay, which nothing suspends.
 class OutageMonitor {
  public:
   // While all nodes are up, this costs one call of is_up for each.

@@ -31,7 +31,7 @@ ByteCounts CountBytes(const ClusterView& view, const proto::Operation& operation
   return counts;
 }
 
-// A shard has no id before its split, and a later split may reuse its first hash.
+// Gives the hash if the shard has yet to be created, or has been replaced since.
 std::string DescribeShard(const ClusterView& view, const proto::Operation& operation,
                           const proto::OperationStep& step) {
   const proto::OperationSpec& spec = operation.spec();

@@ -13,11 +13,9 @@ namespace {
 // Below kEvenLoadTolerance, so that a small drift after a rebalance does not call for another.
 constexpr double kPlanTolerance = 0.07;
 // The part of the tolerance that may be spent on rounding one cut.
-constexpr double kRoundingTolerance = kPlanTolerance / 3;
+constexpr double kRoundingFraction = 1.0 / 3;
 // An exchange of two replicas may copy this many times the load that it transfers.
 constexpr double kMaxExchangeCopyFactor = 4;
-// Keeps the operation within OperationTable::kMaxOperationSize.
-constexpr size_t kMaxStepCount = 3500;
 constexpr int kBisectionCount = 60;
 
 struct RackLimits {
@@ -78,7 +76,10 @@ class Rebalancer {
   StepList PlanSteps() {
     SpreadShardsOverRacks();
     const auto is_even = [&](NodeId id) { return GetDeviation(id) <= kEvenLoadTolerance; };
-    if (!std::ranges::all_of(node_ids_, is_even)) {
+    // Load that must pass through other nodes stops at those just within the tolerance.
+    for (const double tolerance : {kPlanTolerance, kPlanTolerance / 2}) {
+      if (std::ranges::all_of(node_ids_, is_even)) break;
+      tolerance_ = tolerance;
       while (ImproveNodes([&](NodeId id) { return TryMove(id, Mode::kDirect); }) ||
              ImproveNodes([&](NodeId id) { return TryAnyStep(id, Mode::kDirect); }) ||
              ImproveNodes([&](NodeId id) { return TryAnyStep(id, Mode::kIndirect); })) {
@@ -133,8 +134,8 @@ class Rebalancer {
     std::ranges::stable_sort(ids, std::greater(), [&](NodeId id) { return GetDeviation(id); });
     bool has_improved = false;
     for (const NodeId id : ids) {
-      if (step_count_ + 2 > kMaxStepCount) return false;
-      if (GetDeviation(id) > kPlanTolerance) has_improved |= try_step(id);
+      if (step_count_ + 2 > kMaxRebalanceStepCount) return false;
+      if (GetDeviation(id) > tolerance_) has_improved |= try_step(id);
     }
     return has_improved;
   }
@@ -157,7 +158,7 @@ class Rebalancer {
   Transfer MakeTransfer(NodeId source, NodeId target, Mode mode) const {
     const double smaller_load = std::min(target_loads_[source], target_loads_[target]);
     Transfer transfer{source, target, GetExcess(source) - GetExcess(target)};
-    transfer.rounding_weight = kRoundingTolerance * smaller_load;
+    transfer.rounding_weight = kRoundingFraction * tolerance_ * smaller_load;
     if (mode == Mode::kIndirect) {
       transfer.ideal_weight = transfer.gap / 2;
       transfer.max_weight = transfer.ideal_weight + transfer.rounding_weight;
@@ -166,7 +167,7 @@ class Rebalancer {
     transfer.ideal_weight = transfer.max_weight = transfer.gap;
     for (const auto& [id, need] :
          {std::pair(source, GetExcess(source)), std::pair(target, -GetExcess(target))}) {
-      const double slack = kPlanTolerance * target_loads_[id];
+      const double slack = tolerance_ * target_loads_[id];
       // A node that is within the tolerance offers all of its slack, which saves splits.
       const double ideal_weight = need > slack ? need : need + slack - transfer.rounding_weight;
       transfer.ideal_weight = std::min(transfer.ideal_weight, ideal_weight);
@@ -195,7 +196,7 @@ class Rebalancer {
 
   // Exchanges a large replica for a small one, if that brings the node within the tolerance.
   bool TryExchange(NodeId id) {
-    const double min_weight = std::abs(GetExcess(id)) - kPlanTolerance * target_loads_[id];
+    const double min_weight = std::abs(GetExcess(id)) - tolerance_ * target_loads_[id];
     Transfer best_transfer;
     const LayoutShard* best_large = nullptr;
     const LayoutShard* best_small = nullptr;
@@ -301,6 +302,7 @@ class Rebalancer {
   std::vector<NodeId> node_ids_;  // Those that accept replicas.
   std::vector<std::vector<const LayoutShard*>> shards_by_node_;
   std::vector<double> target_loads_;
+  double tolerance_ = kPlanTolerance;
   size_t step_count_ = 0;
 };
 

@@ -38,7 +38,6 @@ class Scheduler {
     std::ranges::stable_partition(
         operations, [&](const proto::Operation* entry) { return IsUrgent(view_, entry->spec()); });
     for (const proto::Operation* operation : operations) AdvanceStartedSteps(*operation);
-    RevertUnownedReplicas();
     for (const proto::Operation* operation : operations) {
       if (!ConcludeOperation(*operation)) StartPendingSteps(*operation);
     }
@@ -49,6 +48,7 @@ class Scheduler {
   struct ShardUsage {
     uint64_t operation_id = 0;  // The first operation with an unfinished step on the shard.
     NodeSet busy_nodes;         // The sources and targets of the moves in progress.
+    NodeSet departing_nodes;    // Those among them that will lose their replicas.
   };
 
   // Null if there are enough commands.
@@ -94,8 +94,9 @@ class Scheduler {
         if (id != 0) usage.busy_nodes.push_back(id);
       }
       CountSeed(step);
-      const bool should_roll_back =
-          IsStepRevoked(view_, operation, step, successor) || !IsMoveFeasible(view_, step);
+      const bool is_revoked = IsStepRevoked(view_, operation, step, successor);
+      usage.departing_nodes.push_back(is_revoked ? step.target_node_id() : step.source_node_id());
+      const bool should_roll_back = is_revoked || !IsMoveFeasible(view_, step);
       ApplyDecision(operation, index, DecideMove(view_, step, should_roll_back));
     }
   }
@@ -110,26 +111,6 @@ class Scheduler {
       seeding_node_ids_.insert(seed->GetNodeId());
     } else {
       stalled_node_ids_.insert(seed->GetNodeId());
-    }
-  }
-
-  // A recovery keeps no operations, so it may leave a move without an owner.
-  void RevertUnownedReplicas() {
-    for (size_t index = 0; index < view_.shards.size(); ++index) {
-      const ShardView& shard = view_.shards[index];
-      if (!shard.message->restoring_replica_ids().empty()) continue;
-      for (const ReplicaView& replica : shard.replicas) {
-        if (replica.IsActive() || schedule_.commands.size() >= kMaxCommandCount ||
-            ContainsNode(shard_usages_[index].busy_nodes, replica.GetNodeId())) {
-          continue;
-        }
-        proto::TopologyCommand& command = schedule_.commands.emplace_back();
-        command.set_expected_topology_version(topology_.GetVersion());
-        *command.mutable_shard_change() =
-            MakeShardChange(replica.IsSeeding() ? proto::SHARD_CHANGE_KIND_RELEASE
-                                                : proto::SHARD_CHANGE_KIND_UNMARK_LEAVING,
-                            shard, replica.GetNodeId());
-      }
     }
   }
 
@@ -200,7 +181,12 @@ class Scheduler {
     bool is_outdated = false;
     for (int index = 0; index < operation.steps_size(); ++index) {
       const proto::OperationStep& step = operation.steps(index);
-      if (!IsPending(step) || !ClaimShards(operation, step, is_urgent)) continue;
+      if (!IsPending(step)) continue;
+      if (!ClaimShards(operation, step, is_urgent)) {
+        // The move that involves its target may be waiting for this step.
+        is_outdated |= is_urgent && !IsMoveFeasible(view_, step);
+        continue;
+      }
       std::optional<StepDecision> decision = step.kind() == proto::STEP_KIND_MOVE
                                                  ? DecideMoveStart(operation, step, is_urgent)
                                                  : DecideCutover(operation, step);
@@ -251,6 +237,12 @@ class Scheduler {
     }
     const NodeId target_id = step.target_node_id();
     if (target_id == 0) return StepDecision{.outcome = StepOutcome::kStarted};
+    const NodeSet future_nodes = shard.ListNodes([&](const ReplicaView& replica) {
+      return !ContainsNode(shard_usages_[&shard - view_.shards.data()].departing_nodes,
+                           replica.GetNodeId());
+    });
+    if (!view_.nodes.KeepsRackSpread(future_nodes, step.source_node_id(), target_id))
+      return std::nullopt;
     const std::string& name = view_.nodes.GetName(target_id);
     if (!view_.nodes[target_id].is_up) {
       return MakeWait(operation, "waiting for {}, which is down", name);

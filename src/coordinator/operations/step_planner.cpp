@@ -40,8 +40,8 @@ Status CheckMove(const Layout& layout, const LayoutShard& shard, NodeId source, 
     return MakeRefusal("node {:?} already has a replica of {}", name, DescribeShard(shard));
   }
   if (!nodes.KeepsRackSpread(shard.nodes, source, target)) {
-    return MakeRefusal("node {:?} is in rack {:?}, which has another replica of {}", name,
-                       node.process->rack(), DescribeShard(shard));
+    return MakeRefusal("{} would have two replicas in one rack: node {:?} is in rack {:?}",
+                       DescribeShard(shard), name, node.process->rack());
   }
   if (node.is_disk_full) return MakeRefusal("the disk of node {:?} is full", name);
   return MakeRefusal(
@@ -139,14 +139,11 @@ NodeId ChooseTarget(const Layout& layout, const LayoutShard& shard, NodeId sourc
 StatusOr<proto::OperationStep> PlanEvacuationStep(const Layout& layout, const LayoutShard& shard,
                                                   NodeId source) {
   const NodeTable& nodes = layout.GetNodes();
-  const auto is_dispensable = [&](const NodeSet& replica_nodes) {
-    return !nodes[source].is_up && CheckRemoval(nodes, shard, replica_nodes, source).ok();
-  };
-  if (is_dispensable(shard.nodes)) return MakeMoveStep(shard, source, 0);
+  if (CheckRemoval(nodes, shard, shard.nodes, source).ok()) return MakeMoveStep(shard, source, 0);
   const NodeId target = ChooseTarget(layout, shard, source);
   // Without a target, a move that source blocks can still supply the third replica.
-  if (target != 0 || is_dispensable(shard.assigned_nodes) ||
-      CheckRemoval(nodes, shard, shard.nodes, source).ok()) {
+  if (target != 0 ||
+      (!nodes[source].is_up && CheckRemoval(nodes, shard, shard.assigned_nodes, source).ok())) {
     return MakeMoveStep(shard, source, target);
   }
   return MakeRefusal(
@@ -189,9 +186,7 @@ std::optional<double> ComputeColocationCost(const Layout& layout,
                                             const NodeSet& candidates, const NodeSet& chosen_nodes,
                                             const std::vector<double>& target_loads) {
   const NodeTable& nodes = layout.GetNodes();
-  for (const LayoutShard* shard : shards) {
-    if (nodes.GetRackSpread(chosen_nodes) < nodes.GetRackSpread(shard->nodes)) return std::nullopt;
-  }
+  if (nodes.GetRackSpread(chosen_nodes) < nodes.GetRackSpread(candidates)) return std::nullopt;
   const double mean_load = layout.ComputeMeanLoad();
   double cost = 0;
   for (const NodeId id : candidates) {
