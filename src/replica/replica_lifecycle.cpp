@@ -185,6 +185,8 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
   Clock& clock = context_.runtime.clock;
   const TimePoint retirement_time = clock.GetTime();
   const JournalIdentity identity = replica->GetState().GetIdentity();
+  // Decided now, because the shard of a released replica may be replaced before the disposal.
+  const bool is_replaced = context_.topology->FindShard(identity.shard_id) == nullptr;
   co_await SleepFor(clock, kMinRetirementDuration);
   while (!is_serving_) co_await SleepFor(clock, kDisposalPollInterval);
   co_await hooks_.before_disposal(identity);
@@ -192,7 +194,7 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
       *std::ranges::find(unassigned_, replica, &std::shared_ptr<Replica>::get), retirement_time)) {
     co_await SleepFor(clock, kDisposalPollInterval);
   }
-  co_await RemoveJournal(identity.replica_id, ReleaseParts(replica));
+  co_await RemoveJournal(identity.replica_id, ReleaseParts(replica, is_replaced));
 }
 
 // The replicas that take over its hashes must know which of its parts they need, also after a
@@ -211,7 +213,7 @@ bool ReplicaLifecycle::CanDisposeOfReplica(const std::shared_ptr<Replica>& repli
          });
 }
 
-std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica) {
+std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica, bool is_replaced) {
   const ShardState& retired = replica->GetState();
   const ShardId shard_id = retired.GetShardId();
   const HashRange hash_range = retired.GetHashRange();
@@ -223,7 +225,6 @@ std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica) {
   std::erase_if(unassigned_, [&](const auto& other) { return other.get() == replica; });
 
   std::vector<PartId> released_parts;
-  const bool is_replaced = context_.topology->FindShard(shard_id) == nullptr;
   for (const UnlistedPart& part : parts) {
     const PartId id = part.entry.part.id;
     if (!context_.store.HasPart(id)) continue;

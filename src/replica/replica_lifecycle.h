@@ -50,7 +50,7 @@ class ReplicaLifecycle {
   bool CanDisposeOfReplica(const std::shared_ptr<Replica>& replica,
                            TimePoint retirement_time) const;
   // Destroys replica, and returns the parts that were only its own.
-  std::vector<PartId> ReleaseParts(Replica* replica);
+  std::vector<PartId> ReleaseParts(Replica* replica, bool is_replaced);
   Task<> RemoveJournal(ReplicaId replica_id, std::vector<PartId> released_parts);
 
   NodeContext& context_;

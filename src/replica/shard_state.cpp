@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kRecentEditCount = 64;
 // Under load a replica always lacks the newest part for a moment, which is not worth reporting.
 constexpr Duration kMissingReportDelay = 2s;
+// A replica that has missed the last merge of an idle shard disagrees with the others about the
+// merger, and each may leave the role to another. They agree again when they have forgotten it.
+constexpr Duration kLastMergerLifetime = 10s;
 constexpr int kMaxReportedUnavailableParts = 16;
 
 }  // namespace
@@ -115,7 +118,9 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
     const ManifestEntry entry = FromProto(added);
     ListPart(entry);
     KeepMergeInputs(*index_.FindPart(entry.part.id), edit);
-    if (entry.level == 1) last_merger_ = entry.part.id.GetCreator();
+    if (entry.level != 1) continue;
+    last_merger_ = entry.part.id.GetCreator();
+    last_merge_time_ = context_.GetTime();
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
   has_final_edit_ = edit.is_final();
@@ -374,7 +379,7 @@ void DisposeOfPart(NodeContext& context, const ManifestEntry& entry) {
   const PartInfo& info = entry.part;
   if (!context.store.HasPart(info.id)) return;
   for (ShardState* state : context.shard_states) {
-    if (state->GetHashRange().Overlaps(info.hash_range) &&
+    if (!state->IsRetired() && state->GetHashRange().Overlaps(info.hash_range) &&
         (state->GetVersion() == 0 ||
          !state->HoldsRows(entry.insert_versions, info.hash_range, info.time_range))) {
       state->AddRetiredPart(entry);
@@ -440,6 +445,10 @@ void ShardState::MarkAgreed(TimePoint time) {
   if (is_retired_) return;
   agreement_time_ = std::max(agreement_time_, time);
   changed_.NotifyAll();
+}
+
+NodeId ShardState::GetLastMerger() const {
+  return context_.GetTime() < last_merge_time_ + kLastMergerLifetime ? last_merger_ : 0;
 }
 
 LogIndex ShardState::ComputeCompleteVersion() const {

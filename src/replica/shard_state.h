@@ -151,8 +151,8 @@ class ShardState {
   void SetUnrestoredEntryCount(uint64_t count) { unrestored_entry_count_ = count; }
   void AddRestoredRows(uint64_t count) { restored_row_count_ += count; }
   void MarkQuarantineRestored() { has_restored_quarantine_ = true; }
-  // The node that last merged insert parts, or 0 if this process has not seen such a merge.
-  NodeId GetLastMerger() const { return last_merger_; }
+  // The node that last merged insert parts, or 0 if this process has seen no recent one.
+  NodeId GetLastMerger() const;
   void FillReport(proto::ReplicaReport* report) const;
 
  private:
@@ -199,6 +199,7 @@ class ShardState {
   TimePoint current_time_ = TimePoint::min();
   TimePoint agreement_time_ = TimePoint::min();
   NodeId last_merger_ = 0;
+  TimePoint last_merge_time_ = TimePoint::min();
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;
