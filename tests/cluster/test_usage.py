@@ -14,6 +14,8 @@ def test_version():
 def test_help_describes_the_selected_command():
     assert "ingest" in run_waybill("--help").stdout
     assert "--spare-nodes" in run_waybill("local", "up", "--help").stdout
+    assert "--data-dir" in run_waybill("node", "--help").stdout
+    assert "--data-dir" not in run_waybill("node", "drain", "--help").stdout
 
 
 @pytest.mark.parametrize(
@@ -29,6 +31,22 @@ def test_help_describes_the_selected_command():
         (["init", "--shards=4097"], "4096"),
         (["bench", "--duration=nan"], "--duration"),
         (["status", "--dir=a", "--endpoint=b"], "excludes"),
+        (["shard"], "a command is required"),
+        (["shard", "merge", "1"], "second"),
+        (["shard", "split", "first"], "first"),
+        (["shard", "split", "1.5"], "1.5"),
+        (["replica", "add", "--node=n"], "--shard"),
+        (["replica", "add", "--node=n", "--shard=-1"], "--shard"),
+        (["replica", "add", "--node=n", "--shard=4294967296"], "--shard"),
+        (["node", "replace", "old"], "new"),
+        (["node", "drain", "a", "b"], "not expected: b"),
+        (["node", "darin", "a"], "darin"),
+        (["rebalance", "--dry-run", "--wait"], "excludes"),
+        (["operations", "cancel"], "id"),
+        (["operations", "wait", "0"], "from 1"),
+        (["settings", "get", "rate"], "max_transfer_rate"),
+        (["settings", "set", "rebuild_delay"], "value"),
+        (["local", "add-node"], "--dir"),
     ],
 )
 def test_usage_error(arguments, expected_text):

@@ -20,6 +20,7 @@ class Cluster:
     def __init__(self, directory: Path, base_port: int) -> None:
         self.directory = directory
         self.base_port = base_port
+        self.forgotten_node_names: set[str] = set()
 
     def run_command(self, *arguments: object, **options: Any) -> Any:
         return run_waybill(*arguments, "--dir", self.directory, **options)
@@ -96,7 +97,8 @@ class Cluster:
     def wait_until_healthy(self) -> None:
         # Readiness comes first, because the status may still describe a node's previous run.
         for name, node in self.list_processes("node").items():
-            wait_until(Api(node["http_url"]).is_ready, f"the readiness of {name}")
+            if name not in self.forgotten_node_names:
+                wait_until(Api(node["http_url"]).is_ready, f"the readiness of {name}")
         wait_until(lambda: self.get_status()["healthy"], "a healthy cluster")
 
     def print_log_tails(self) -> None:

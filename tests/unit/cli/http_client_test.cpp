@@ -58,8 +58,10 @@ class HttpClientTest : public testing::Test {
  protected:
   HttpClientTest() { world_.GetNetworkOptions().fragmentation_probability = 0.8; }
 
-  void CreateClient(std::vector<std::string> endpoints) {
+  void CreateClient(std::vector<std::string> endpoints,
+                    EndpointSelection selection = EndpointSelection::kRoundRobin) {
     client_ = HttpClient::Create(runtime_, {.endpoints = std::move(endpoints),
+                                            .selection = selection,
                                             .attempt_timeout = 200ms,
                                             .total_timeout = 2s,
                                             .on_retry = [this](const Status&) { ++retry_count_; }})
@@ -84,6 +86,17 @@ class HttpClientTest : public testing::Test {
   int retry_count_ = 0;
   std::string streamed_;
 };
+
+TEST_F(HttpClientTest, KeepsAnEndpointUntilItFails) {
+  CreateClient({"first:80"}, EndpointSelection::kUntilFailure);
+  ASSERT_TRUE(client_->AddEndpoint("http://second:80").ok());
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(FetchBody().ok());
+  EXPECT_EQ(second_.requests.size(), 0);
+  first_.response = FormatResponse(503, "");
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(FetchBody().ok());
+  EXPECT_EQ(first_.requests.size(), 4);
+  EXPECT_EQ(second_.requests.size(), 3);
+}
 
 constexpr std::string_view kChunkedPrefix =
     "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n6\r\n world\r\n";

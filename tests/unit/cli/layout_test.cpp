@@ -34,6 +34,16 @@ TEST(LayoutTest, SpareNodesReceiveNoReplica) {
               testing::ElementsAre("node-0:rack-0", "node-1:rack-1", "node-2:rack-2"));
 }
 
+TEST(LayoutTest, AddedNodeHasTheNextNameAndPorts) {
+  ClusterLayout layout = PlanLayout({.shard_count = 1, .spare_node_count = 1}, 1).value();
+  const LocalProcess node = PlanNode(layout, "annex").value();
+  EXPECT_EQ(node.name, "node-4");
+  EXPECT_EQ(node.http_port, layout.processes.back().rpc_port + 1);
+  EXPECT_EQ(SelectEmptiestRack(layout, std::span(layout.processes).first(4)), "rack-1");
+  layout = PlanLayout({.shard_count = 664, .spare_node_count = 2}, 1).value();
+  EXPECT_EQ(PlanNode(layout, "annex").status().code(), StatusCode::kOutOfRange);
+}
+
 TEST(LayoutTest, EncodingRoundTrips) {
   const auto layout = PlanLayout({.shard_count = 2, .rack_count = 5}, UINT64_MAX);
   ASSERT_TRUE(layout.ok());

@@ -79,6 +79,39 @@ TEST_F(ClusterJsonTest, NamesUnavailableParts) {
   EXPECT_EQ(GetValue("/shards/0/replicas/2/unavailable_parts/0"), FormatPartId({1, 2}));
 }
 
+TEST_F(ClusterJsonTest, CountsOnlyActiveReplicasAsWritable) {
+  proto::Shard& shard = *status_.mutable_topology()->mutable_shards(0);
+  shard.mutable_replicas(0)->set_state(proto::REPLICA_STATE_LEAVING);
+  EXPECT_EQ(GetValue("/shards/0/replicas/0/state"), "leaving");
+  EXPECT_EQ(GetValue("/healthy"), false);
+  EXPECT_EQ(GetValue("/shards/0/writable"), true);
+  shard.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SEEDING);
+  EXPECT_EQ(GetValue("/shards/0/replicas/1/state"), "seeding");
+  EXPECT_EQ(GetValue("/shards/0/writable"), false);
+  status_.mutable_nodes(1)->set_is_up(false);
+  EXPECT_EQ(GetValue("/shards/0/replicas/1/state"), "down");
+  EXPECT_EQ(GetValue("/shards/0/replicas/1/membership"), "seeding");
+}
+
+TEST_F(ClusterJsonTest, DescribesANewShardByThePredecessorsReports) {
+  proto::Shard& shard = *status_.mutable_topology()->mutable_shards(0);
+  shard.set_id(8);
+  EXPECT_EQ(GetValue("/shards/0/writable"), false);
+  shard.add_predecessor_ids(7);
+  EXPECT_EQ(GetValue("/healthy"), true);
+  status_.mutable_nodes(0)->add_reports()->set_shard_id(8);
+  EXPECT_EQ(GetValue("/shards/0/replicas/0/state"), "catching_up");
+}
+
+TEST_F(ClusterJsonTest, OmitsForgottenNodesAndFinishedOperations) {
+  status_.mutable_topology()->add_processes()->set_role(proto::ROLE_REMOVED);
+  status_.add_operations()->mutable_operation()->set_state(proto::OPERATION_STATE_DONE);
+  status_.add_operations()->mutable_operation()->set_id(2);
+  EXPECT_EQ(GetValue("/nodes").size(), 3);
+  EXPECT_EQ(GetValue("/operations").size(), 1);
+  EXPECT_EQ(GetValue("/operations/0/state"), "running");
+}
+
 TEST_F(ClusterJsonTest, ReportsAFreeze) {
   status_.set_freeze_reason("the log has forked");
   EXPECT_EQ(GetValue("/healthy"), false);
