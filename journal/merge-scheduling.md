@@ -38,11 +38,26 @@ tier merge waits for a count of insert merges.
 Not adopted:
 
 - **mimalloc.** `malloc` and `free` were about 4% of the profile, so I expected a gain. None showed.
-- **One session.** `local up` gives each process a session of its own. With the kernel's automatic
-  scheduling groups, a merge thread's low priority then counts only against its own process, not
-  against the event loops of the other 143. One session lowered the median in all three rounds, but
-  the servers would stay attached to the user's terminal session. A launcher that detaches once and
-  then starts all of them would get both.
+
+## One session
+
+`local up` gave each process a session of its own. With the kernel's automatic scheduling groups, a
+merge thread's low priority then counts only against its own process, not against the event loops of
+the other 143. One session lowered the median in all three rounds above, but that variant left the
+servers in the user's terminal session, so it was not adopted at first.
+
+A process can only inherit a session, so some ancestor of all the servers has to call `setsid`. Two
+designs were considered, and neither was timed again:
+
+- **A launcher process that forks the servers.** `local up` starts its processes in two batches, so
+  the launcher would need a request protocol. `demo` would also need it to stay alive, because its
+  servers die with their parent.
+- **The whole command continues in a child that leads a new session.** The original process only
+  forwards signals and repeats the exit status. This is `ContinueInNewSession`, and it is in.
+
+The servers also stay in one process group. With a group each, the command's exit would orphan those
+groups, and the kernel would send SIGHUP to a server that happened to be paused. A process that a
+later command starts, such as a restarted node, is in that command's session.
 
 ## Open
 

@@ -13,13 +13,14 @@
 #include "cli/init.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
+#include "node/node.h"
 
 namespace waybill {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kServerGracePeriod = 10s;
+constexpr Duration kServerGracePeriod = Node::kMaxStopDuration + 2s;
 // An etcd leader without a reachable follower would wait 5 s for its leadership transfer.
 constexpr Duration kEtcdGracePeriod = 500ms;
 constexpr Duration kExitTimeout = 30s;
