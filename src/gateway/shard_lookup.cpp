@@ -25,9 +25,10 @@ Task<Status> CheckShardExists(Router& router, ShardId shard_id) {
                         successor_ids.size() == 1 ? "replaced by shard" : "split into shards",
                         fmt::join(successor_ids, " and "));
   }
-  co_return MakeError(
-      StatusCode::kNotFound, "shard {} {}; `waybill status` lists the shards", shard_id,
-      shard_id < topology.last_shard_id() ? "was replaced by a split or merge" : "does not exist");
+  const bool was_replaced = shard_id != 0 && shard_id <= topology.last_shard_id();
+  co_return MakeError(StatusCode::kNotFound, "shard {} {}; `waybill status` lists the shards",
+                      shard_id,
+                      was_replaced ? "was replaced by a split or merge" : "does not exist");
 }
 
 }  // namespace waybill

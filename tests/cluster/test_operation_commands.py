@@ -54,15 +54,15 @@ def assert_events_kept(cluster, events):
 def test_add_and_remove_a_replica(cluster, events):
     old_node = cluster.list_replica_nodes(0)[0]
     new_node = add_node(cluster, "annex")
-    operation = run_operation(cluster, "replica", "add", "--shard=0", "--node", new_node)
-    assert (operation["kind"], operation["shards"]) == ("add_replica", [0])
+    operation = run_operation(cluster, "replica", "add", "--shard=1", "--node", new_node)
+    assert (operation["kind"], operation["shards"]) == ("add_replica", [1])
     assert operation["start_time"] <= operation["finish_time"]
     assert all(step["done"] and new_node in step["description"] for step in operation["steps"])
-    wait_for_replica_state(cluster, 0, new_node, "ready")
+    wait_for_replica_state(cluster, 1, new_node, "ready")
     assert len(cluster.list_replica_nodes(0)) == 4
 
-    result = cluster.run_command("replica", "remove", "--shard=0", "--node", old_node, "--wait")
-    assert f"(remove_replica 0 {old_node}) is done" in result.stdout
+    result = cluster.run_command("replica", "remove", "--shard=1", "--node", old_node, "--wait")
+    assert f"(remove_replica 1 {old_node}) is done" in result.stdout
     assert count_replicas(cluster)[old_node] == 0
     assert_events_kept(cluster, events)
 
@@ -77,7 +77,7 @@ def test_wait_survives_the_loss_of_the_replaced_node(cluster, events, tmp_path):
             command = stack.enter_context(
                 start_waybill(tmp_path / "replace", *arguments, "--endpoint", endpoint)
             )
-            wait_for_replica_state(cluster, 0, new_node, "seeding")
+            wait_for_replica_state(cluster, 1, new_node, "seeding")
             cluster.kill_processes(old_node)
         command.wait_for_exit()
     assert json.loads(command.read_stdout())["state"] == "done"
@@ -94,7 +94,7 @@ def test_seeding_shows_in_the_status_and_can_be_cancelled(cluster, events, tmp_p
         limit_transfers(cluster),
         start_waiting_command(cluster, tmp_path / "replace", *arguments) as command,
     ):
-        wait_for_replica_state(cluster, 0, new_node, "seeding")
+        wait_for_replica_state(cluster, 1, new_node, "seeding")
         status = cluster.get_status()
         [operation] = status["operations"]
         assert (operation["state"], operation["target_node"]) == ("running", new_node)
@@ -109,7 +109,7 @@ def test_seeding_shows_in_the_status_and_can_be_cancelled(cluster, events, tmp_p
         cluster.run_command("verify")
         cluster.run_command("local", "stop", new_node)
         cluster.bring_up()
-        assert get_replica_states(cluster, 0)[new_node] == "seeding"
+        assert get_replica_states(cluster, 1)[new_node] == "seeding"
 
         assert cancel_operation(cluster, operation["id"])["state"] == "cancelled"
         command.wait_for_exit(1)
@@ -127,7 +127,7 @@ def test_drain_undrain_and_forget(cluster, events):
     node = get_nodes(cluster)["node-0"]
     assert (node["drained"], node["load"]) == (True, 0)
     assert "drained" in cluster.run_command("status").stdout
-    assert "drained" in get_refusal(cluster, "replica", "add", "--shard=0", "--node=node-0")
+    assert "drained" in get_refusal(cluster, "replica", "add", "--shard=1", "--node=node-0")
     run_operation(cluster, "node", "undrain", "node-0")
     assert not get_nodes(cluster)["node-0"]["drained"]
 
@@ -143,18 +143,18 @@ def test_drain_undrain_and_forget(cluster, events):
 
 
 def test_split_and_merge(cluster, events):
-    left_id, right_id = sorted(run_operation(cluster, "shard", "split", 0)["created_shards"])
-    assert list_shard_ids(cluster) == [left_id, right_id, 1]
+    left_id, right_id = sorted(run_operation(cluster, "shard", "split", 1)["created_shards"])
+    assert list_shard_ids(cluster) == [left_id, right_id, 2]
     assert cluster.run_json_command("parts", "--shard", left_id)["parts"]
     for command in ("parts", "verify"):
-        error = get_refusal(cluster, command, "--shard=0")
-        assert f"shard 0 was split into shards {left_id} and {right_id}" in error
-    assert "adjacent" in get_refusal(cluster, "shard", "merge", left_id, 1)
+        error = get_refusal(cluster, command, "--shard=1")
+        assert f"shard 1 was split into shards {left_id} and {right_id}" in error
+    assert "adjacent" in get_refusal(cluster, "shard", "merge", left_id, 2)
     assert_events_kept(cluster, events)
 
-    [merged_id] = run_operation(cluster, "shard", "merge", right_id, 1)["created_shards"]
+    [merged_id] = run_operation(cluster, "shard", "merge", right_id, 2)["created_shards"]
     assert list_shard_ids(cluster) == [left_id, merged_id]
-    assert f"replaced by shard {merged_id}" in get_refusal(cluster, "parts", "--shard=1")
+    assert f"replaced by shard {merged_id}" in get_refusal(cluster, "parts", "--shard=2")
     assert_events_kept(cluster, events)
 
 
@@ -173,12 +173,12 @@ def test_rebalance_follows_its_dry_run(cluster, events):
 
 
 def test_repeated_request_id_returns_the_first_operation(cluster):
-    arguments = ("shard", "split", 0, "--request-id=ticket 7")
+    arguments = ("shard", "split", 1, "--request-id=ticket 7")
     operation_id = submit_operation(cluster, *arguments)
     wait_for_operation(cluster, operation_id)
     assert run_operation(cluster, *arguments)["id"] == operation_id
     assert len(list_operations(cluster)) == 1
-    assert "request_id" in get_refusal(cluster, "shard", "split", 1, "--request-id=ticket 7")
+    assert "request_id" in get_refusal(cluster, "shard", "split", 2, "--request-id=ticket 7")
     cluster.run_command("operations", "cancel", operation_id, expected_exit_code=1)
     assert get_operation(cluster, operation_id)["state"] == "done"
 
@@ -187,11 +187,11 @@ def test_safe_to_stop(cluster):
     stopped_node, peer, _ = cluster.list_replica_nodes(0)
     assert "is safe" in cluster.run_command("node", "safe-to-stop", stopped_node).stdout
     cluster.run_command("local", "stop", stopped_node)
-    wait_for_replica_state(cluster, 0, stopped_node, "down")
+    wait_for_replica_state(cluster, 1, stopped_node, "down")
     result = cluster.run_command("node", "safe-to-stop", peer, "--json", expected_exit_code=1)
     answer = json.loads(result.stdout)
     assert not answer["safe"]
-    assert "shard 0" in answer["reasons"][0] and answer["reasons"][0] in result.stderr
+    assert "shard 1" in answer["reasons"][0] and answer["reasons"][0] in result.stderr
     cluster.run_command("node", "safe-to-stop", cluster.list_replica_nodes(1)[0])
 
     cluster.run_command("local", "stop", *cluster.list_processes("coordinator"))
@@ -222,17 +222,19 @@ def test_settings_have_units_and_survive_a_restart(cluster):
     ("arguments", "expected_text"),
     [
         (["replica", "add", "--shard=9", "--node=node-0"], "shard 9"),
-        (["replica", "add", "--shard=0", "--node=node-9"], "node-9"),
-        (["replica", "add", "--shard=0", "--node=node-0"], "already"),
-        (["replica", "add", "--shard=0", "--node=coordinator-0"], "coordinator-0"),
-        (["replica", "remove", "--shard=0", "--node=node-0"], "fewer than"),
-        (["node", "replace", "node-0", "node-0"], "node-0"),
+        (["replica", "add", "--shard=1", "--node=node-9"], "node-9"),
+        (["node", "replace", "node-0", "node-4"], "rack"),
+        (["node", "replace", "node-0", "node-1"], "already has a replica"),
+        (["parts", "--shard=0"], "shard 0 does not exist"),
+        (["replica", "add", "--shard=1", "--node=coordinator-0"], "coordinator-0"),
+        (["replica", "remove", "--shard=1", "--node=node-0"], "fewer than"),
+        (["node", "replace", "node-0", "node-0"], "itself"),
         (["node", "replace", "node-0", "node-9"], "node-9"),
         (["node", "forget", "node-0"], "replica"),
         (["node", "drain", "\x1b[2J"], "[2J"),
         (["node", "safe-to-stop", "a/b?c"], "a/b?c"),
         (["shard", "split", 9], "shard 9"),
-        (["shard", "merge", 0, 0], "shard"),
+        (["shard", "merge", 1, 1], "not adjacent"),
         (["operations", "cancel", 99], "operation 99"),
         (["operations", "wait", 99], "operation 99"),
         (["settings", "set", "max_transfer_rate", "100Mb/s"], "expected a rate"),

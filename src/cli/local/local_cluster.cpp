@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kServerGracePeriod = Node::kMaxStopDuration + 2s;
+constexpr Duration kServerGracePeriod = Node::kMaxStopDuration + 1s;
 // An etcd leader without a reachable follower would wait 5 s for its leadership transfer.
 constexpr Duration kEtcdGracePeriod = 500ms;
 constexpr Duration kExitTimeout = 30s;

@@ -17,7 +17,7 @@ MAX_HASH = 2**64 - 1
 
 
 def submit_operation(cluster: Cluster, *arguments: object) -> int:
-    """Run a command such as ("shard", "split", 0) without --wait, and return the operation's id."""
+    """Run a command such as ("shard", "split", 1) without --wait, and return the operation's id."""
     return int(cluster.run_json_command(*arguments)["id"])
 
 
