@@ -8,6 +8,7 @@
 #include "gateway/read_request.h"
 #include "gateway/repair_json.h"
 #include "gateway/shard_lookup.h"
+#include "manifest/lookup_errors.h"
 
 namespace waybill {
 namespace {
@@ -34,7 +35,7 @@ StatusOr<uint64_t> GetJobId(const EndpointCall& call) {
 StatusOr<const proto::Process*> FindNode(const Topology& topology, const std::string& name) {
   const proto::Process* const node = topology.FindProcessByName(name);
   if (node != nullptr && node->role() == proto::ROLE_NODE) return node;
-  return MakeError(StatusCode::kNotFound, "no storage node is named {}", QuoteText(name));
+  return MakeMissingNodeError(topology, name);
 }
 
 template <typename Request, typename Response>

@@ -233,6 +233,12 @@ class Node::Implementation {
   void SetTopology(proto::Topology message) {
     auto topology = std::make_shared<const Topology>(std::move(message));
     const proto::Process* process = topology->FindProcess(node_id_);
+    if (process != nullptr && process->role() == proto::ROLE_REMOVED) {
+      ReportFatalError(MakeError(StatusCode::kFailedPrecondition,
+                                 "`waybill node forget` has removed {:?} from the cluster",
+                                 options_.name));
+      return;
+    }
     if (process == nullptr || process->incarnation() != incarnation_) {
       ReportFatalError(MakeError(StatusCode::kFailedPrecondition,
                                  "incarnation {:#x} is superseded by another process named '{}'",

@@ -2,13 +2,12 @@
 
 import contextlib
 import json
-import os
 
 import pytest
 
 from harness.api import Api
 from harness.commands import start_waybill
-from harness.events import assert_stored_once, make_event, make_shipment_id
+from harness.events import assert_stored_once
 from harness.operations import (
     add_node,
     add_node_beside,
@@ -25,6 +24,7 @@ from harness.operations import (
     list_operations,
     list_shard_ids,
     run_operation,
+    save_bulk_events,
     start_waiting_command,
     submit_operation,
     wait_for_operation,
@@ -32,18 +32,10 @@ from harness.operations import (
 )
 from harness.waiting import wait_until
 
-EVENT_COUNT = 1000
-
 
 @pytest.fixture
 def events(cluster):
-    """Saved events of 2 MiB after compression, which a stalled transfer cannot copy in a test."""
-    saved_events = [
-        make_event(make_shipment_id(), index, description=os.urandom(2048).hex())
-        for index in range(EVENT_COUNT)
-    ]
-    cluster.get_api().save_events(saved_events)
-    return saved_events
+    return save_bulk_events(cluster)
 
 
 def assert_events_kept(cluster, events):
@@ -133,6 +125,9 @@ def test_drain_undrain_and_forget(cluster, events):
 
     forget_node(cluster, "node-0")
     assert "node-0" not in get_nodes(cluster)
+    assert "permanently removed" in get_refusal(cluster, "node", "drain", "node-0")
+    wait_until(lambda: "node-0" not in cluster.get_pids(), "the exit of the forgotten node")
+    assert "node forget" in cluster.read_log("node-0").splitlines()[-1]
     cluster.bring_up()
     cluster.run_command("local", "down")
     result = cluster.bring_up()
@@ -146,15 +141,17 @@ def test_split_and_merge(cluster, events):
     left_id, right_id = sorted(run_operation(cluster, "shard", "split", 1)["created_shards"])
     assert list_shard_ids(cluster) == [left_id, right_id, 2]
     assert cluster.run_json_command("parts", "--shard", left_id)["parts"]
-    for command in ("parts", "verify"):
-        error = get_refusal(cluster, command, "--shard=1")
+    for arguments in (["parts"], ["replica", "add", "--node=node-3"]):
+        error = get_refusal(cluster, *arguments, "--shard=1")
         assert f"shard 1 was split into shards {left_id} and {right_id}" in error
+    replicas = cluster.run_json_command("verify", "--shard=1")["replicas"]
+    assert {replica["shard"] for replica in replicas} == {left_id, right_id}
     assert "adjacent" in get_refusal(cluster, "shard", "merge", left_id, 2)
     assert_events_kept(cluster, events)
 
     [merged_id] = run_operation(cluster, "shard", "merge", right_id, 2)["created_shards"]
     assert list_shard_ids(cluster) == [left_id, merged_id]
-    assert f"replaced by shard {merged_id}" in get_refusal(cluster, "parts", "--shard=2")
+    assert f"shard {merged_id} is a successor" in get_refusal(cluster, "parts", "--shard=2")
     assert_events_kept(cluster, events)
 
 

@@ -61,11 +61,13 @@ std::string FormatSteps(const Json& operation, bool is_plan) {
 
 std::string FormatPlan(const Json& plan) {
   const Json& steps = GetArray(plan, "steps");
+  const std::string request = EscapeText(FormatRequest(plan));
+  if (steps.empty()) return request + " needs no move, split or merge. Nothing was changed.\n";
   uint64_t byte_count = 0;
   for (const Json& step : steps) byte_count += GetCount(step, "bytes");
   return FormatSteps(plan, true) +
-         fmt::format("{} would take {} step(s) and copy {}. Nothing was changed.\n",
-                     EscapeText(FormatRequest(plan)), steps.size(), FormatByteCount(byte_count));
+         fmt::format("{} would take {} step(s) and copy {}. Nothing was changed.\n", request,
+                     steps.size(), FormatByteCount(byte_count));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "coordinator/operations/admission.h"
 
 #include "coordinator/operations/operation_queries.h"
+#include "manifest/lookup_errors.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -27,7 +28,7 @@ bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec&
 
 StatusOr<NodeId> ResolveNode(const ClusterView& view, const std::string& name) {
   if (const NodeId id = view.nodes.FindId(name)) return id;
-  return MakeError(StatusCode::kNotFound, "the cluster has no storage node {:?}", name);
+  return MakeMissingNodeError(view.GetTopology(), name);
 }
 
 void MarkDone(proto::Operation& operation) {
@@ -196,7 +197,7 @@ StatusOr<proto::TopologyCommand> AdmitOperation(const ClusterView& view,
   }
   for (const ShardId id : spec.shard_ids()) {
     if (view.FindShard(id) == nullptr) {
-      return MakeError(StatusCode::kNotFound, "the cluster has no shard {}", id);
+      return MakeMissingShardError(view.GetTopology().GetMessage(), id);
     }
   }
   NodeId node_id = 0;

@@ -2,16 +2,20 @@
 
 import collections
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
 from harness.commands import BackgroundCommand, start_waybill
+from harness.events import make_event, make_shipment_id
 from harness.waiting import wait_until
 
-# The lowest limit, at which a replica of a few hundred KiB stays seeding for minutes.
+# The lowest limit. Each donor still sends its first chunk of 256 KiB at once.
 STALLING_TRANSFER_RATE = "1KiB/s"
+BULK_EVENT_COUNT = 1000
+BULK_EVENT_RANDOM_BYTES = 4096
 REPLICAS_PER_SHARD = 3
 MAX_HASH = 2**64 - 1
 
@@ -91,6 +95,26 @@ def set_settings(cluster: Cluster, **values: object) -> None:
         cluster.run_command(
             "settings", "set", name, str(value).lower() if isinstance(value, bool) else value
         )
+
+
+def save_bulk_events(cluster: Cluster) -> list[Any]:
+    """Save and return 4 MiB of incompressible events, whose copy limit_transfers can stall."""
+    events = [
+        make_event(make_shipment_id(), index, description=os.urandom(BULK_EVENT_RANDOM_BYTES).hex())
+        for index in range(BULK_EVENT_COUNT)
+    ]
+    api = cluster.get_api(cluster.list_replica_nodes(0)[0])
+    # The limit applies only to merged parts, and a merge needs two insert parts.
+    api.save_events(events[::2])
+    api.save_events(events[1::2])
+    shard_indexes = range(len(list_shard_ids(cluster)))
+
+    def count_merged_rows() -> int:
+        parts = [part for index in shard_indexes for part in cluster.list_parts(index)]
+        return sum(part["rows"] for part in parts if part["level"] > 0)
+
+    wait_until(lambda: count_merged_rows() >= BULK_EVENT_COUNT, "insert merges")
+    return events
 
 
 @contextlib.contextmanager
