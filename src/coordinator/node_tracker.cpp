@@ -62,6 +62,16 @@ Task<> NodeTracker::WaitForHeartbeats(const ClusterState& state, TimePoint run_s
   }
 }
 
+Task<> NodeTracker::WaitForNewHeartbeats(TimePoint start_time) const {
+  const auto is_awaited = [start_time](const auto& entry) {
+    return entry.second.time < start_time && entry.second.time + kHeartbeatTimeout >= start_time;
+  };
+  while (clock_.GetTime() < start_time + kHeartbeatGracePeriod &&
+         std::ranges::any_of(heartbeats_, is_awaited)) {
+    co_await SleepFor(clock_, kHeartbeatCheckInterval);
+  }
+}
+
 proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {
   const proto::Topology& topology = state.GetTopology()->GetMessage();
   proto::ClusterStatusResponse response;

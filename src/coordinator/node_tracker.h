@@ -30,6 +30,8 @@ class NodeTracker {
   const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
   // Returns once every running node has reported to the appender that began at run_start_time.
   Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
+  // Returns once every running node has sent a heartbeat since start_time.
+  Task<> WaitForNewHeartbeats(TimePoint start_time) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
 
  private:

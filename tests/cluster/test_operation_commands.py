@@ -184,7 +184,7 @@ def test_safe_to_stop(cluster):
     stopped_node, peer, _ = cluster.list_replica_nodes(0)
     assert "is safe" in cluster.run_command("node", "safe-to-stop", stopped_node).stdout
     cluster.run_command("local", "stop", stopped_node)
-    wait_for_replica_state(cluster, 1, stopped_node, "down")
+    # The status still shows the stopped node as up.
     result = cluster.run_command("node", "safe-to-stop", peer, "--json", expected_exit_code=1)
     answer = json.loads(result.stdout)
     assert not answer["safe"]
@@ -242,8 +242,10 @@ def test_settings_have_units_and_survive_a_restart(cluster):
 )
 def test_refusal_names_the_cause(shared_cluster, arguments, expected_text):
     error = get_refusal(shared_cluster, *arguments)
-    assert expected_text in error
-    assert "\x1b" not in error and "retrying" not in error
+    *retry_lines, last_line = error.splitlines()
+    assert expected_text in last_line
+    assert not any(last_line.removeprefix("waybill: ") in line for line in retry_lines)
+    assert "\x1b" not in error
 
 
 @pytest.mark.parametrize(

@@ -57,7 +57,7 @@ Task<> OperationDriver::WaitForHeartbeats() const {
   return node_tracker_.WaitForHeartbeats(state_, follower_.GetRunStartTime());
 }
 
-ClusterView OperationDriver::MakeView() const {
+ClusterView OperationDriver::MakeView(TimePoint min_heartbeat_time) const {
   ClusterView view(state_.GetTopology(), state_.GetOperations());
   for (size_t index = 0; index < view.shards.size(); ++index) {
     view.SetShardTotals(index, state_.FindShard(view.shards[index].GetId())->GetTotals());
@@ -67,7 +67,8 @@ ClusterView OperationDriver::MakeView() const {
     view.rebuild_suspension_reason = run_.outage_monitor.GetSuspensionReason();
   }
   for (const NodeId id : view.nodes.GetIds()) {
-    if (const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process)) {
+    const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
+    if (heartbeat != nullptr && heartbeat->time >= min_heartbeat_time) {
       view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
     }
   }

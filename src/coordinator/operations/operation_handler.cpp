@@ -119,8 +119,11 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
 
 Task<StatusOr<proto::CheckSafeToStopResponse>> OperationHandler::CheckSafeToStop(
     const proto::CheckSafeToStopRequest& request) {
+  // The caller may have stopped another node less than a heartbeat timeout ago.
+  const TimePoint start_time = runtime_.clock.GetTime();
+  co_await driver_.WaitForNewHeartbeats(start_time);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
-                      ListStopObstacles(driver_.MakeView(), request.node_name()));
+                      ListStopObstacles(driver_.MakeView(start_time), request.node_name()));
   proto::CheckSafeToStopResponse response;
   response.mutable_reasons()->Add(reasons.begin(), reasons.end());
   co_return response;
