@@ -217,8 +217,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__, shard_count=1, duration_seconds=40, preload_seconds=0)
     add_flag = parser.add_argument
     add_flag("--steady-seconds", type=int, default=25, help="of load without seeding")
-    add_flag("--closed-days", type=int, default=12, help="of about 125 MB each")
-    add_flag("--merges-per-minute", type=float, default=65, help="of about 25 MB of old parts")
+    add_flag("--closed-days", type=int, default=18, help="of about 100 MB each")
+    add_flag("--merges-per-minute", type=float, default=65, help="of about 20 MB of old parts")
     add_flag("--max-transfer-rate", help="the setting, such as 20MB/s")
     add_flag("--min-transfer-rate", help="the setting; equal limits give a fixed rate")
     arguments = parser.parse_args()
