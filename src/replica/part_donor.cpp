@@ -28,11 +28,9 @@ Task<Status> PartDonor::FillResponse(proto::FetchPartRequest request,
     co_return MakeError(StatusCode::kInvalidArgument, "size is {}, expected at most {}",
                         request.size(), kMaxChunkBytes);
   }
-  if (tasks_.IsEmpty() && HasSeedingPeer()) tasks_.Spawn(PinSnapshot());
   // Without a quorum the shard accepts no writes until the recipient has caught up.
-  const bool is_paced =
-      request.is_bulk() && !request.is_index() && HasQuorum() &&
-      (state_.IsKnownPart(FromProto(request.id())) || snapshot_.contains(FromProto(request.id())));
+  const bool is_paced = request.is_bulk() && !request.is_index() && HasQuorum() &&
+                        state_.IsKnownPart(FromProto(request.id()));
   if (is_paced && !co_await context_.transfers->GetPacer().AcquireBytes(
                       request.size(), context_.GetTime() + kPacingTimeout)) {
     response.set_is_throttled(true);
@@ -47,8 +45,6 @@ Task<StatusOr<std::string>> PartDonor::ReadChunk(proto::FetchPartRequest request
   std::shared_ptr<const Part> part;
   if (const auto stored = state_.FindStoredPart(id)) {
     part = stored->part;
-  } else if (snapshot_.contains(id)) {
-    part = snapshot_.at(id);
   } else if (const LivePart* missing_part = state_.GetIndex().FindPart(id)) {
     part = co_await context_.store.FindQuarantinedCopy(missing_part->entry.part);
   }
@@ -58,18 +54,6 @@ Task<StatusOr<std::string>> PartDonor::ReadChunk(proto::FetchPartRequest request
   co_return co_await RunOnWorker(
       context_.runtime.workers, lane,
       [part, request = std::move(request)] { return ReadRequestedBytes(*part, request); });
-}
-
-bool PartDonor::HasSeedingPeer() const {
-  return std::ranges::count(peers_.GetPeers(), proto::REPLICA_STATE_SEEDING, &Peer::state) > 0;
-}
-
-Task<> PartDonor::PinSnapshot() {
-  for (const auto& [id, part] : state_.GetIndex().GetParts()) {
-    if (part.stored && part.entry.level > 0) snapshot_[id] = part.stored->part;
-  }
-  while (HasSeedingPeer()) co_await state_.GetChangeSignal().Wait();
-  snapshot_.clear();
 }
 
 bool PartDonor::HasQuorum() const {

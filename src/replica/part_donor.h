@@ -18,15 +18,10 @@ class PartDonor {
 
  private:
   bool HasQuorum() const;
-  bool HasSeedingPeer() const;
-  // Keeps every stored part until no peer is seeding.
-  Task<> PinSnapshot();
 
   NodeContext& context_;
   ShardState& state_;
   PeerGroup& peers_;
-  std::map<PartId, std::shared_ptr<const Part>> snapshot_;
-  TaskScope tasks_;
 };
 
 }  // namespace waybill

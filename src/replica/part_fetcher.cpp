@@ -258,7 +258,7 @@ Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfe
 
 Status PartFetcher::CheckStillNeeded(PartId id) const {
   if (state_.IsRetired()) return MakeError(StatusCode::kUnavailable, "the replica is retired");
-  if (state_.IsKnownPart(id) || snapshot_.contains(id)) return OkStatus();
+  if (state_.IsKnownPart(id)) return OkStatus();
   return MakeError(StatusCode::kUnavailable, "part {} was retired during its transfer", id);
 }
 

@@ -28,8 +28,6 @@ class PartFetcher {
   // kResourceExhausted if the part does not fit on the disk.
   Task<Status> FetchPart(ManifestEntry entry, TransferClass transfer_class);
 
-  // The parts that are fetched even if they are retired meanwhile.
-  std::map<PartId, ManifestEntry>& GetSnapshot() { return snapshot_; }
   PartDonor& GetDonor() { return donor_; }
 
  private:
@@ -69,7 +67,6 @@ class PartFetcher {
   ShardState& state_;
   PeerGroup& peers_;
   PartDonor donor_;
-  std::map<PartId, ManifestEntry> snapshot_;
   std::map<PartId, std::shared_ptr<Transfer>> transfers_;
   size_t next_peer_index_ = 0;
   TaskScope tasks_;

@@ -44,14 +44,6 @@ void Reconciler::Start() {
 Task<> Reconciler::RunReconciliation() {
   while (!state_.IsRetired()) {
     FetchPlan plan = Reconcile();
-    auto& snapshot = fetcher_.GetSnapshot();
-    if (state_.IsSeeding() && !std::exchange(has_taken_snapshot_, true)) {
-      for (const PartId id : plan.bulk_parts) snapshot[id] = state_.GetIndex().FindPart(id)->entry;
-    }
-    if (!snapshot.empty()) {
-      plan.bulk_parts.clear();
-      for (const auto& [id, entry] : snapshot) plan.bulk_parts.push_back(id);
-    }
     if (!plan.bulk_parts.empty()) {
       co_await FollowBulkPlan(std::move(plan));
       continue;
@@ -110,11 +102,6 @@ void Reconciler::StartLiveFetch(PartId id) {
 
 bool Reconciler::StartBulkFetch(PartId id) {
   const LivePart* part = FindFetchablePart(id);
-  LivePart snapshot_part;
-  if (fetcher_.GetSnapshot().contains(id) && !busy_parts_.contains(id)) {
-    snapshot_part.entry = fetcher_.GetSnapshot().at(id);
-    part = &snapshot_part;
-  }
   if (part == nullptr) return true;
   const uint64_t weight = std::clamp(part->entry.part.byte_count, kMinBulkWeight, kMaxBulkWeight);
   if (bulk_transfer_weight_ + weight > kMaxTotalBulkWeight ||
@@ -132,9 +119,6 @@ Task<> Reconciler::FetchPart(ManifestEntry entry, TransferClass transfer_class, 
   load += weight;
   const Status status = co_await fetcher_.FetchPart(entry, transfer_class);
   load -= weight;
-  // A donor pins its snapshot a moment after the recipient takes its own.
-  if (status.ok() || state_.GetIndex().FindPart(info.id) == nullptr)
-    fetcher_.GetSnapshot().erase(info.id);
   if (!status.ok()) {
     spdlog::debug("shard {}: {}", state_.GetShardId(), status);
     const bool is_unavailable = status.code() == StatusCode::kNotFound;

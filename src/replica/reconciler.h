@@ -46,7 +46,6 @@ class Reconciler {
   uint64_t small_transfer_count_ = 0;
   uint64_t large_transfer_count_ = 0;
   uint64_t bulk_transfer_weight_ = 0;
-  bool has_taken_snapshot_ = false;
 
   TaskScope tasks_;
 };
