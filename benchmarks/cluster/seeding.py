@@ -178,15 +178,8 @@ class Seeding:
 
     def run_cases(self) -> None:
         self.run_load(WARM_UP_SECONDS)
-        steady_seconds = self.arguments.steady_seconds
-        steady = self.run_load(steady_seconds)
-        steady_p99 = average_p99(steady, "lookup", START_SECONDS, steady_seconds)
-        self.scenario.report_result(
-            "steady",
-            steady,
-            mean_1s_lookup_p99_ms=steady_p99,
-            mean_1s_ack_p99_ms=average_p99(steady, "ack", START_SECONDS, steady_seconds),
-        )
+        steady = self.run_load(self.arguments.steady_seconds)
+        self.scenario.report_result("steady", steady)
 
         result = self.run_load(
             self.arguments.duration, Step(START_SECONDS, "add a replica", self.seed_replica)
@@ -194,13 +187,17 @@ class Seeding:
         self.check_recipient()
         seed = self.seed
         start_seconds = result["steps"][-1]["start_seconds"]
+        # The same seconds of both runs are compared, because the page cache refills during each.
         interval = (start_seconds, start_seconds + seed.seconds)
+        steady_p99 = average_p99(steady, "lookup", *interval)
         self.scenario.report_result(
             "seeding",
             result,
             mean_1s_lookup_p99_ms=average_p99(result, "lookup", *interval),
+            steady_mean_1s_lookup_p99_ms=steady_p99,
             lookup_p99_limit_ms=round(1.25 * steady_p99 + 1, 2),
             mean_1s_ack_p99_ms=average_p99(result, "ack", *interval),
+            steady_mean_1s_ack_p99_ms=average_p99(steady, "ack", *interval),
             seed_seconds=round(seed.seconds, 1),
             final_mb=seed.final_bytes // MEGABYTE,
             mb_per_second=round(seed.final_bytes / MEGABYTE / seed.seconds),
