@@ -17,9 +17,14 @@ constexpr size_t kSamplesPerSlowSample = 100;
 // The steady p99 until there is a sample.
 constexpr Duration kDefaultSteadyLatency = 4ms;
 
+constexpr Duration kLoopSampleDelay = 2ms;
+// Each sample costs a wake-up, so a node takes few while it sends no bulk chunks.
+constexpr Duration kIdleLoopSampleInterval = 100ms;
+
 constexpr Duration kAdjustmentInterval = 250ms;
 constexpr Duration kIdleDelay = 1s;
-constexpr Seconds kBurstDuration = 10ms;
+// The event loop handles the chunks of a burst in a row.
+constexpr Seconds kBurstDuration = 2ms;
 constexpr double kInitialRate = 100 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
@@ -52,7 +57,27 @@ bool LatencyMonitor::FinishInterval() {
 }
 
 TransferPacer::TransferPacer(Clock& clock, const SharedTopology& topology)
-    : clock_(clock), topology_(topology), lookups_(1.25, 1ms), syncs_(1.5, 2ms) {}
+    : clock_(clock),
+      topology_(topology),
+      lookups_(1.25, 1ms),
+      syncs_(1.5, 2ms),
+      loop_delays_(1.25, 500us) {}
+
+void TransferPacer::RecordLookup(Duration latency) {
+  lookups_.AddSample(latency, IsSteady());
+  const TimePoint now = clock_.GetTime();
+  if (!tasks_.IsEmpty() || (IsIdle(now) && loop_sample_time_ > now - kIdleLoopSampleInterval))
+    return;
+  loop_sample_time_ = now;
+  tasks_.Spawn(SampleLoopDelay());
+}
+
+// A timer is as late as a request that arrives at its deadline.
+Task<> TransferPacer::SampleLoopDelay() {
+  const TimePoint deadline = loop_sample_time_ + kLoopSampleDelay;
+  co_await SleepUntil(clock_, deadline);
+  loop_delays_.AddSample(clock_.GetTime() - deadline, IsSteady());
+}
 
 Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) {
   const auto waiter = waiters_.emplace(waiters_.end());
@@ -100,11 +125,12 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
   const bool are_lookups_slow = lookups_.FinishInterval();
   const bool are_syncs_slow = syncs_.FinishInterval();
+  const bool is_loop_slow = loop_delays_.FinishInterval();
   if (IsIdle(now)) {
     adaptive_rate_ = kInitialRate;
     probe_end_time_ = now;
   } else if (adjustment_time_ >= probe_end_time_) {
-    if (are_lookups_slow || are_syncs_slow) {
+    if (are_lookups_slow || are_syncs_slow || is_loop_slow) {
       adaptive_rate_ *= kRateDecreaseFactor;
       // The cause may be the node's own load, which the steady latencies do not reflect yet.
       if (now - probe_end_time_ >= kMinProbeInterval) {
@@ -118,8 +144,8 @@ void TransferPacer::AdjustRate(TimePoint now) {
   rate_ = now < probe_end_time_ ? min_rate : adaptive_rate_;
   has_delayed_chunk_ = false;
   adjustment_time_ = now;
-  spdlog::debug("bulk transfer rate: {:.0f} bytes/s; slow lookups: {}, slow syncs: {}", rate_,
-                are_lookups_slow, are_syncs_slow);
+  spdlog::debug("bulk transfer rate: {:.0f} bytes/s; slow lookups: {}, syncs: {}, event loop: {}",
+                rate_, are_lookups_slow, are_syncs_slow, is_loop_slow);
 }
 
 }  // namespace waybill

@@ -36,7 +36,8 @@ class TransferPacer {
  public:
   TransferPacer(Clock& clock, const SharedTopology& topology);
 
-  void RecordLookup(Duration latency) { lookups_.AddSample(latency, IsSteady()); }
+  // latency excludes the wait for the event loop, which the pacer samples itself.
+  void RecordLookup(Duration latency);
   void RecordSync(Duration latency) { syncs_.AddSample(latency, IsSteady()); }
 
   // Waits, in arrival order, until byte_count bytes may be sent. Returns false at deadline.
@@ -45,6 +46,7 @@ class TransferPacer {
  private:
   bool IsIdle(TimePoint now) const;
   bool IsSteady() const;
+  Task<> SampleLoopDelay();
   void UpdateBalance(TimePoint now);
   void AdjustRate(TimePoint now);
 
@@ -52,6 +54,8 @@ class TransferPacer {
   const SharedTopology& topology_;
   LatencyMonitor lookups_;
   LatencyMonitor syncs_;
+  LatencyMonitor loop_delays_;
+  TimePoint loop_sample_time_ = TimePoint::min();
 
   // In bytes per second.
   double rate_ = 0;
@@ -64,6 +68,7 @@ class TransferPacer {
   // A probe sends at the lowest rate, to measure the steady latencies again during a long transfer.
   TimePoint probe_end_time_ = TimePoint::min();
   std::list<Signal> waiters_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -60,7 +60,8 @@ class TransferPacerTest : public testing::Test {
   }
 
   World world_;
-  Clock& clock_ = world_.AddProcess("node").GetRuntime().clock;
+  SimulatedProcess& process_ = world_.AddProcess("node");
+  Clock& clock_ = process_.GetRuntime().clock;
   SharedTopology topology_;
   TransferPacer pacer_{clock_, topology_};
   Duration lookup_latency_ = 2ms;
@@ -98,6 +99,20 @@ TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilAProbeShowsThatItIsNotTheCaus
   EXPECT_NEAR(MeasureRate(), 16, 1);
   world_.RunFor(20s);
   EXPECT_NEAR(MeasureRate(), 400, 4);
+}
+
+TEST_F(TransferPacerTest, BacksOffWhileTheEventLoopIsLate) {
+  StartSenders(2);
+  world_.RunFor(5s);
+  for (int index = 0; index < 300; ++index) {
+    process_.Pause();
+    world_.RunFor(9ms);
+    process_.Resume();
+    world_.RunFor(1ms);
+  }
+  const uint64_t previous_byte_count = sent_byte_count_;
+  world_.RunFor(250ms);
+  EXPECT_LT(sent_byte_count_ - previous_byte_count, 20 * kMiB);
 }
 
 TEST_F(TransferPacerTest, FollowsAChangeOfTheSettings) {
