@@ -1,12 +1,12 @@
 #include "runtime/event_loop.h"
 
-#include <boost/asio/signal_set.hpp>
+#include <atomic>
 #include <csignal>
 #include <optional>
 
+#include "common/status.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
-#include "runtime/system_clock.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_pool.h"
 
@@ -19,6 +19,36 @@ std::mt19937_64 MakeSeededGenerator() {
   return std::mt19937_64(seed);
 }
 
+// Forwards SIGTERM and SIGINT to the event loop. A process has at most one at a time.
+class TerminationSignals {
+ public:
+  TerminationSignals(internal::Reactor& reactor, Callback handler)
+      : notifier_(reactor, [this, handler = std::move(handler)]() mutable {
+          for (int count = pending_count_.exchange(0); count > 0; --count) handler();
+        }) {
+    WAYBILL_CHECK(instance.exchange(this) == nullptr);
+    SetDisposition([](int /*signal_number*/) {
+      TerminationSignals* const signals = instance;
+      if (signals == nullptr) return;
+      ++signals->pending_count_;
+      signals->notifier_.Notify();
+    });
+  }
+  ~TerminationSignals() {
+    SetDisposition(SIG_DFL);
+    instance = nullptr;
+  }
+
+ private:
+  static void SetDisposition(void (*disposition)(int)) {
+    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, disposition);
+  }
+
+  static inline std::atomic<TerminationSignals*> instance = nullptr;
+  std::atomic<int> pending_count_ = 0;
+  internal::Notifier notifier_;
+};
+
 }  // namespace
 
 class EventLoop::Implementation {
@@ -26,31 +56,17 @@ class EventLoop::Implementation {
   Runtime& GetRuntime() { return runtime_; }
   internal::Reactor& GetReactor() { return reactor_; }
 
-  void SetTerminationHandler(Callback handler) {
-    termination_handler_ = std::move(handler);
-    if (signals_) return;
-    signals_.emplace(reactor_.GetExecutor(), SIGTERM, SIGINT);
-    WaitForSignal();
-  }
+  void SetTerminationHandler(Callback handler) { signals_.emplace(reactor_, std::move(handler)); }
 
  private:
-  void WaitForSignal() {
-    signals_->async_wait(reactor_.WrapHandler([this](const internal::ErrorCode&, int) {
-      WaitForSignal();
-      termination_handler_();
-    }));
-  }
-
   internal::Reactor reactor_;
-  internal::SystemClock clock_{reactor_};
-  internal::TcpNetwork network_{reactor_, clock_};
+  internal::TcpNetwork network_{reactor_};
   PosixFileSystem file_system_;
   std::mt19937_64 random_ = MakeSeededGenerator();
-  std::optional<boost::asio::basic_signal_set<internal::Executor>> signals_;
-  Callback termination_handler_;
+  std::optional<TerminationSignals> signals_;
   // Destroyed first, so that the jobs end before anything that they may refer to is destroyed.
   internal::ThreadPool workers_{reactor_};
-  Runtime runtime_{clock_, network_, file_system_, workers_, random_};
+  Runtime runtime_{reactor_.GetClock(), network_, file_system_, workers_, random_};
 };
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}

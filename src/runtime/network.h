@@ -46,7 +46,7 @@ class Listener {
   virtual ~Listener() = default;
 };
 
-// An address is "HOST:PORT".
+// An address is "HOST:PORT". An IPv6 host is written in brackets: "[::1]:7000".
 class Network {
  public:
   using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;

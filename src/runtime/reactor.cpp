@@ -1,24 +1,103 @@
 #include "runtime/reactor.h"
 
-#include <boost/asio/executor_work_guard.hpp>
+#include <sys/eventfd.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
+
+#include "common/status.h"
 #include "runtime/signal.h"
 
 namespace waybill::internal {
 
+void EventSource::ResetDescriptor(int descriptor) {
+  if (descriptor_ >= 0) {
+    // close alone leaves the registration while a forked child shares the descriptor.
+    SetInterest(0);
+    close(descriptor_);
+    for (epoll_event& event : reactor_.undelivered_events_) {
+      if (event.data.ptr == this) event.data.ptr = nullptr;
+    }
+  }
+  descriptor_ = descriptor;
+}
+
+int EventSource::SetInterest(uint32_t events) {
+  if (events == interest_) return 0;
+  int operation = EPOLL_CTL_MOD;
+  if (interest_ == 0) operation = EPOLL_CTL_ADD;
+  if (events == 0) operation = EPOLL_CTL_DEL;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  if (epoll_ctl(reactor_.epoll_.descriptor, operation, descriptor_, &event) != 0) return errno;
+  interest_ = events;
+  return 0;
+}
+
+void EventSource::DeferWork() {
+  if (!is_linked()) reactor_.deferred_.push_back(*this);
+}
+
+Notifier::Notifier(Reactor& reactor, Callback callback)
+    : EventSource(reactor), callback_(std::move(callback)) {
+  ResetDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  // Each write is an edge, so the 64-bit counter is never read.
+  WAYBILL_CHECK(SetInterest(EPOLLIN | EPOLLET) == 0);
+}
+
+void Notifier::Notify() const { WAYBILL_CHECK(eventfd_write(GetDescriptor(), 1) == 0); }
+
+Reactor::EpollInstance::EpollInstance() : descriptor(epoll_create1(EPOLL_CLOEXEC)) {
+  WAYBILL_CHECK(descriptor >= 0);
+}
+
+Reactor::EpollInstance::~EpollInstance() { close(descriptor); }
+
+Reactor::Reactor() : stop_notifier_(*this, [] {}) {}
+
 void Reactor::Run() {
-  const auto work_guard = asio::make_work_guard(context_);
   FinishEvent();
-  context_.run();
-  context_.restart();
+  while (!is_stop_requested_) {
+    WaitForEvents();
+    while (!undelivered_events_.empty()) {
+      const epoll_event event = undelivered_events_.front();
+      undelivered_events_ = undelivered_events_.subspan(1);
+      if (event.data.ptr == nullptr) continue;
+      static_cast<EventSource*>(event.data.ptr)->HandleEvents(event.events);
+      FinishEvent();
+    }
+    // After the sockets, so that a reply that arrived during a pause precedes its timeout.
+    clock_.RunDueTimers();
+    FinishEvent();
+  }
+  is_stop_requested_ = false;
+}
+
+void Reactor::RequestStop() {
+  is_stop_requested_ = true;
+  stop_notifier_.Notify();
+}
+
+void Reactor::WaitForEvents() {
+  const TimePoint now = clock_.GetTime();
+  const Duration delay = std::max(clock_.GetNextDeadline(), now) - now;
+  const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+  const int capacity = int(events_.size());
+  int count = epoll_pwait2(epoll_.descriptor, events_.data(), capacity, &timeout, nullptr);
+  // SIGCONT interrupts the wait, and the sockets must still precede the timers.
+  while (count < 0 && errno == EINTR) {
+    count = epoll_wait(epoll_.descriptor, events_.data(), capacity, 0);
+  }
+  WAYBILL_CHECK(count >= 0);
+  undelivered_events_ = {events_.data(), size_t(count)};
 }
 
 void Reactor::FinishEvent() {
   RunReadyCoroutines();
-  while (!deferred_callbacks_.empty()) {
-    running_callbacks_.swap(deferred_callbacks_);
-    for (Callback& callback : running_callbacks_) callback();
-    running_callbacks_.clear();
+  while (!deferred_.empty()) {
+    EventSource& source = deferred_.front();
+    deferred_.pop_front();
+    source.HandleDeferredWork();
     RunReadyCoroutines();
   }
 }

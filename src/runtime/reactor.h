@@ -1,47 +1,92 @@
-// Internal to EventLoop. Only src/runtime includes Asio.
+// Internal to EventLoop.
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <utility>
-#include <vector>
+#include <sys/epoll.h>
 
-#include "runtime/clock.h"
+#include <array>
+#include <atomic>
+#include <span>
+
+#include "runtime/system_clock.h"
+#include "runtime/task.h"
 
 namespace waybill::internal {
 
-namespace asio = boost::asio;
-using ErrorCode = boost::system::error_code;
-using Executor = asio::io_context::executor_type;
+class Reactor;
 
-// Runs each Asio completion as one event: the handler, the coroutines that it made ready, and then
-// the deferred callbacks, which write the bytes that both have queued.
-class Reactor {
+// Owns a non-blocking descriptor and its epoll registration. A callback may destroy the source.
+class EventSource : public AutoUnlinkHook {
  public:
-  Executor GetExecutor() { return context_.get_executor(); }
+  explicit EventSource(Reactor& reactor) : reactor_(reactor) {}
+  EventSource(const EventSource&) = delete;
+  EventSource& operator=(const EventSource&) = delete;
+  virtual ~EventSource() { ResetDescriptor(); }
 
-  void Run();
-  void RequestStop() { context_.stop(); }
+  // events is a mask of EPOLL flags. It may include flags that are no longer in the interest mask.
+  virtual void HandleEvents(uint32_t events) = 0;
+  virtual void HandleDeferredWork() {}
 
-  // Runs callback at the end of the current event.
-  void DeferCallback(Callback callback) { deferred_callbacks_.push_back(std::move(callback)); }
-
-  // Every Asio completion handler is wrapped by this. A cancelled operation does not call handler,
-  // whose owner may have been destroyed.
-  template <typename Handler>
-  auto WrapHandler(Handler handler) {
-    return [this, handler = std::move(handler)](const ErrorCode& error, auto&&... results) mutable {
-      if (error == asio::error::operation_aborted) return;
-      handler(error, std::forward<decltype(results)>(results)...);
-      FinishEvent();
-    };
-  }
+ protected:
+  int GetDescriptor() const { return descriptor_; }
+  // Closes the current descriptor, discards its undelivered events, and takes over descriptor.
+  void ResetDescriptor(int descriptor = -1);
+  // Makes a system call only if events differs from the current mask. A mask of 0 also suppresses
+  // EPOLLHUP and EPOLLERR. Returns errno, or 0.
+  int SetInterest(uint32_t events);
+  // Calls HandleDeferredWork once, at the end of the current event.
+  void DeferWork();
 
  private:
+  Reactor& reactor_;
+  int descriptor_ = -1;
+  uint32_t interest_ = 0;
+};
+
+// Wakes the event loop, and runs callback there at least once after each call of Notify.
+class Notifier final : public EventSource {
+ public:
+  Notifier(Reactor& reactor, Callback callback);
+
+  // Thread-safe and async-signal-safe.
+  void Notify() const;
+
+ private:
+  void HandleEvents(uint32_t /*events*/) override { callback_(); }
+
+  Callback callback_;
+};
+
+// Runs each epoll event as one event of the loop: the source's handler, the coroutines that it made
+// ready, and then the deferred work, which writes the bytes that both have queued.
+class Reactor {
+ public:
+  Reactor();
+
+  Clock& GetClock() { return clock_; }
+
+  void Run();
+  // Thread-safe.
+  void RequestStop();
+
+ private:
+  friend class EventSource;
+
+  struct EpollInstance {
+    EpollInstance();
+    ~EpollInstance();
+    const int descriptor;
+  };
+
+  void WaitForEvents();
   void FinishEvent();
 
-  asio::io_context context_{1};
-  std::vector<Callback> deferred_callbacks_;
-  std::vector<Callback> running_callbacks_;  // A member, to keep its capacity.
+  const EpollInstance epoll_;
+  SystemClock clock_;
+  boost::intrusive::list<EventSource, boost::intrusive::constant_time_size<false>> deferred_;
+  std::span<epoll_event> undelivered_events_;
+  std::atomic<bool> is_stop_requested_ = false;
+  Notifier stop_notifier_;
+  std::array<epoll_event, 128> events_;
 };
 
 }  // namespace waybill::internal

@@ -21,7 +21,6 @@ TimerId SystemClock::StartTimer(TimePoint deadline, Callback callback) {
   // Orders a timer that is already overdue behind those that the current event is running.
   const TimerId timer{std::max(deadline, last_run_time_), ++last_sequence_};
   callbacks_.emplace(timer, std::move(callback));
-  ArmTimer(timer.deadline);
   return timer;
 }
 
@@ -30,16 +29,11 @@ void SystemClock::CancelTimer(TimerId timer) {
   const auto entry = callbacks_.extract(timer);
 }
 
-void SystemClock::ArmTimer(TimePoint deadline) {
-  if (deadline >= armed_deadline_) return;
-  armed_deadline_ = deadline;
-  const TimePoint now = GetTime();
-  timer_.expires_after(std::max(deadline, now) - now);
-  timer_.async_wait(reactor_.WrapHandler([this](const ErrorCode&) { RunDueTimers(); }));
+TimePoint SystemClock::GetNextDeadline() const {
+  return callbacks_.empty() ? TimePoint::max() : callbacks_.begin()->first.deadline;
 }
 
 void SystemClock::RunDueTimers() {
-  armed_deadline_ = TimePoint::min();  // Defers re-arming to the end.
   last_run_time_ = GetTime();
   // A timer that a callback starts waits for the next event, so that it cannot starve the sockets.
   const uint64_t last_due_sequence = last_sequence_;
@@ -49,8 +43,6 @@ void SystemClock::RunDueTimers() {
     callbacks_.extract(callbacks_.begin()).mapped()();
     RunReadyCoroutines();
   }
-  armed_deadline_ = TimePoint::max();
-  if (!callbacks_.empty()) ArmTimer(callbacks_.begin()->first.deadline);
 }
 
 }  // namespace waybill::internal

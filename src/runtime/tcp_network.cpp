@@ -1,190 +1,109 @@
 #include "runtime/tcp_network.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <charconv>
+#include <system_error>
 
 #include "common/bytes.h"
 
 namespace waybill::internal {
 namespace {
 
-using Resolver = asio::ip::basic_resolver<Tcp, Executor>;
-
 constexpr size_t kReceiveBufferSize = 256 * kKiB;
-constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kMaxAcceptsPerEvent = 32;
 constexpr int kKeepaliveIdleSeconds = 120;
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-StatusOr<HostAndPort> ParseAddress(std::string_view address) {
-  if (const size_t colon = address.rfind(':'); colon != std::string_view::npos) {
-    std::string_view host = address.substr(0, colon);
-    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-    uint16_t port = 0;
-    const auto [end, error] = std::from_chars(address.begin() + colon + 1, address.end(), port);
-    if (!host.empty() && error == std::errc() && end == address.end()) {
-      return HostAndPort{std::string(host), port};
-    }
-  }
-  return MakeError(StatusCode::kInvalidArgument, "address \"{}\" is not HOST:PORT", address);
-}
-
-class TcpConnection final : public Connection {
+class TcpListener final : public Listener, private EventSource {
  public:
-  explicit TcpConnection(TcpContext& context)
-      : context_(context), stream_(std::make_shared<TcpStream>(context)) {}
-  ~TcpConnection() override { stream_->Close(); }
+  TcpListener(TcpContext& context, uint16_t port, Network::AcceptCallback on_accept)
+      : EventSource(context.reactor),
+        context_(context),
+        port_(port),
+        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))) {}
+  ~TcpListener() override { context_.clock.CancelTimer(retry_timer_); }
 
-  void AdoptSocket(const Tcp& protocol, int descriptor) {
-    stream_->AdoptSocket(protocol, descriptor);
-  }
-
-  void StartConnecting(const std::string& address) {
-    const StatusOr<HostAndPort> target = ParseAddress(address);
-    if (!target.ok()) return stream_->PostFailure(target.status());
-    stream_->StartConnectTimer(kConnectTimeout);
-    ErrorCode error;
-    const asio::ip::address ip_address = asio::ip::make_address(target->host, error);
-    error ? StartResolving(*target) : stream_->ConnectToEndpoints({{ip_address, target->port}});
-  }
-
-  void SetHandler(ConnectionHandler* handler) override { stream_->SetHandler(handler); }
-  void SendBytes(std::string_view bytes) override { stream_->SendBytes(bytes); }
-  size_t GetQueuedByteCount() const override { return stream_->GetQueuedByteCount(); }
-  void SetReadingEnabled(bool is_enabled) override { stream_->SetReadingEnabled(is_enabled); }
-
- private:
-  void StartResolving(const HostAndPort& target) {
-    auto handle_results = [stream = stream_, host = target.host](
-                              const ErrorCode& error, const Resolver::results_type& results) {
-      if (!error) return stream->ConnectToEndpoints({results.begin(), results.end()});
-      stream->PostFailure(
-          MakeError(StatusCode::kUnavailable, "cannot resolve {}: {}", host, error.message()));
-    };
-    resolver_ = std::make_unique<Resolver>(context_.reactor.GetExecutor());
-    resolver_->async_resolve(target.host, std::to_string(target.port), Resolver::numeric_service,
-                             context_.reactor.WrapHandler(std::move(handle_results)));
-  }
-
-  TcpContext& context_;
-  std::shared_ptr<TcpStream> stream_;
-  std::unique_ptr<Resolver> resolver_;  // Destruction cancels a lookup that is still queued.
-};
-
-// The state behind a Listener. Pending operations share it, so on_accept may destroy the Listener.
-class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
- public:
-  TcpAcceptor(TcpContext& context, Tcp::endpoint endpoint, Network::AcceptCallback on_accept)
-      : context_(context),
-        socket_(context.reactor.GetExecutor()),
-        endpoint_(std::move(endpoint)),
-        on_accept_(std::move(on_accept)) {}
-
-  ErrorCode StartListening() {
-    ErrorCode error = OpenSocket(socket_, endpoint_.protocol());
-    if (error || socket_.bind(endpoint_, error)) return error;
+  // Returns errno, or 0.
+  int StartListening(const SocketAddress& address) {
+    ResetDescriptor(OpenSocket(address));
+    const int descriptor = GetDescriptor();
+    constexpr int kEnabled = 1;
     // Accepted sockets inherit the options. Keepalives free those whose peer has vanished.
-    if (socket_.set_option(Tcp::socket::keep_alive(true), error)) return error;
-    if (setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,
+    if (descriptor < 0 || bind(descriptor, address.GetData(), address.size) != 0 ||
+        setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &kEnabled, sizeof kEnabled) != 0 ||
+        setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,
                    sizeof kKeepaliveIdleSeconds) != 0 ||
-        listen(socket_.native_handle(), SOMAXCONN) != 0) {
-      return {errno, boost::system::system_category()};
+        listen(descriptor, SOMAXCONN) != 0) {
+      return errno;
     }
-    WaitForConnections();
-    return {};
-  }
-
-  void Close() {
-    context_.clock.CancelTimer(retry_timer_);
-    ErrorCode ignored;
-    std::ignore = socket_.close(ignored);
+    return SetInterest(EPOLLIN);
   }
 
  private:
-  void WaitForConnections() {
-    if (!socket_.is_open()) return;
-    socket_.async_wait(Tcp::socket::wait_read,
-                       context_.reactor.WrapHandler([self = shared_from_this()](const ErrorCode&) {
-                         self->AcceptConnections();
-                       }));
-  }
-
-  void AcceptConnections() {
-    for (int count = 0; count < kMaxAcceptsPerEvent && socket_.is_open(); ++count) {
+  void HandleEvents(uint32_t /*events*/) override {
+    const auto on_accept = on_accept_;
+    for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
       const int descriptor =
-          accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (descriptor < 0 && errno == EAGAIN) break;
+          accept4(GetDescriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor < 0 && errno == EAGAIN) return;
       if (descriptor < 0 && errno == ECONNABORTED) continue;
       if (descriptor < 0) return ScheduleRetry(errno);
       is_failing_ = false;
-      auto connection = std::make_unique<TcpConnection>(context_);
-      connection->AdoptSocket(endpoint_.protocol(), descriptor);
-      on_accept_(std::move(connection));
+      (*on_accept)(std::make_unique<TcpStream>(context_, descriptor));
+      if (on_accept.use_count() == 1) return;  // The callback has destroyed the listener.
     }
-    WaitForConnections();
   }
 
   // After EMFILE the socket stays readable, so waiting on it would spin.
   void ScheduleRetry(int error) {
     if (!std::exchange(is_failing_, true)) {
-      spdlog::warn("cannot accept connections on port {}: {}", endpoint_.port(),
+      spdlog::warn("cannot accept connections on port {}: {}", port_,
                    std::generic_category().message(error));
     }
-    retry_timer_ =
-        context_.clock.StartTimer(context_.clock.GetTime() + kAcceptRetryDelay,
-                                  [self = shared_from_this()] { self->AcceptConnections(); });
+    SetInterest(0);
+    retry_timer_ = context_.clock.StartTimer(context_.clock.GetTime() + kAcceptRetryDelay, [this] {
+      if (const int poll_error = SetInterest(EPOLLIN)) ScheduleRetry(poll_error);
+    });
   }
 
   TcpContext& context_;
-  asio::basic_stream_socket<Tcp, Executor> socket_;
-  const Tcp::endpoint endpoint_;
-  Network::AcceptCallback on_accept_;
+  const uint16_t port_;
+  const std::shared_ptr<Network::AcceptCallback> on_accept_;
   TimerId retry_timer_;
   bool is_failing_ = false;
 };
 
-class TcpListener final : public Listener {
- public:
-  explicit TcpListener(std::shared_ptr<TcpAcceptor> acceptor) : acceptor_(std::move(acceptor)) {}
-  ~TcpListener() override { acceptor_->Close(); }
-
- private:
-  std::shared_ptr<TcpAcceptor> acceptor_;
-};
-
 }  // namespace
 
-TcpNetwork::TcpNetwork(Reactor& reactor, Clock& clock)
+TcpNetwork::TcpNetwork(Reactor& reactor)
     : receive_buffer_(std::make_unique_for_overwrite<char[]>(kReceiveBufferSize)),
-      context_{reactor, clock, {receive_buffer_.get(), kReceiveBufferSize}} {}
+      resolver_threads_(reactor),
+      context_{.reactor = reactor,
+               .clock = reactor.GetClock(),
+               .resolver_threads = resolver_threads_,
+               .receive_buffer = {receive_buffer_.get(), kReceiveBufferSize}} {}
 
 std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address) {
-  auto connection = std::make_unique<TcpConnection>(context_);
-  connection->StartConnecting(address);
-  return connection;
+  return std::make_unique<TcpStream>(context_, address);
 }
 
 StatusOr<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
+  const auto make_error = [&](std::string_view cause) {
+    return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address, cause);
+  };
   ASSIGN_OR_RETURN(const HostAndPort target, ParseAddress(address));
-  ErrorCode error;
-  const Resolver::results_type results =
-      Resolver(context_.reactor.GetExecutor())
-          .resolve(target.host, std::to_string(target.port), Resolver::numeric_service, error);
-  if (!error) {
-    auto acceptor = std::make_shared<TcpAcceptor>(context_, *results.begin(), std::move(on_accept));
-    error = acceptor->StartListening();
-    if (!error) return std::make_unique<TcpListener>(std::move(acceptor));
+  const auto addresses = ResolveAddress(target);
+  if (!addresses.ok()) return make_error(GetMessage(addresses.status()));
+  auto listener = std::make_unique<TcpListener>(context_, target.port, std::move(on_accept));
+  if (const int error = listener->StartListening(addresses->front())) {
+    return make_error(std::generic_category().message(error));
   }
-  return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address, error.message());
+  return listener;
 }
 
 }  // namespace waybill::internal

@@ -6,13 +6,13 @@
 
 #include "runtime/network.h"
 #include "runtime/tcp_stream.h"
+#include "runtime/thread_pool.h"
 
 namespace waybill::internal {
 
-// An IPv6 host is written in brackets: "[::1]:7000".
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(Reactor& reactor, Clock& clock);
+  explicit TcpNetwork(Reactor& reactor);
 
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   // Blocks while it resolves a host name.
@@ -21,6 +21,7 @@ class TcpNetwork final : public Network {
 
  private:
   std::unique_ptr<char[]> receive_buffer_;
+  ThreadPool resolver_threads_;  // Its own pool, so that a slow name server delays no disk job.
   TcpContext context_;
 };
 

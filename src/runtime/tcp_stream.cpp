@@ -1,190 +1,215 @@
 #include "runtime/tcp_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
-#include <boost/asio/post.hpp>
 #include <cerrno>
+#include <system_error>
 
 #include "common/bytes.h"
-#include "runtime/signal.h"
 
 namespace waybill::internal {
 namespace {
 
-// An idle connection keeps at most this much memory for its send queue.
-constexpr size_t kMaxIdleQueueCapacity = 4 * kKiB;
+constexpr Duration kConnectTimeout = 5s;
+constexpr size_t kMaxSpareQueueCount = 64;
+constexpr size_t kMaxSpareQueueCapacity = 32 * kKiB;
+constexpr size_t kMinQueueCapacity = 2 * kKiB;
 // Bounds how long one sender keeps the other connections waiting.
 constexpr int kMaxReadsPerEvent = 4;
 
-ErrorCode MakeErrorCode(int error) { return {error, boost::system::system_category()}; }
-
-Status MakeSocketError(std::string_view operation, const ErrorCode& error) {
-  return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation, error.message());
+Status MakeSocketError(std::string_view operation, int error) {
+  return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation,
+                   std::generic_category().message(error));
 }
 
 }  // namespace
 
-ErrorCode OpenSocket(asio::basic_socket<Tcp, Executor>& socket, const Tcp& protocol) {
-  // Asio cannot set close-on-exec when it opens a socket.
-  const int descriptor = ::socket(protocol.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return MakeErrorCode(errno);
-  ErrorCode error;
-  if (socket.assign(protocol, descriptor, error)) close(descriptor);
-  if (!error) error = socket.set_option(Tcp::no_delay(true), error);
-  if (!error) error = socket.set_option(Tcp::socket::reuse_address(true), error);
-  return error;
+int OpenSocket(const SocketAddress& address) {
+  const int descriptor = socket(address.GetFamily(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return descriptor;
+  constexpr int kEnabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &kEnabled, sizeof kEnabled);
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
+  return descriptor;
 }
 
-void TcpStream::AdoptSocket(const Tcp& protocol, int descriptor) {
-  if (ErrorCode error; socket_.assign(protocol, descriptor, error)) {
-    close(descriptor);
-    return PostFailure(MakeSocketError("register the socket", error));
+struct TcpStream::ConnectAttempt {
+  ~ConnectAttempt() { clock.CancelTimer(failure_timer); }
+
+  Clock& clock;
+  TimerId failure_timer;
+  std::vector<SocketAddress> untried_addresses;
+  TaskScope resolution;
+};
+
+TcpStream::TcpStream(TcpContext& context, int descriptor)
+    : EventSource(context.reactor), context_(context), state_(State::kOpen) {
+  ResetDescriptor(descriptor);
+  DeferWork();
+}
+
+TcpStream::TcpStream(TcpContext& context, const std::string& address)
+    : EventSource(context.reactor),
+      context_(context),
+      state_(State::kConnecting),
+      attempt_(std::make_unique<ConnectAttempt>(context.clock)) {
+  if (StatusOr<HostAndPort> target = ParseAddress(address); target.ok()) {
+    ScheduleConnectFailure(MakeSocketError("connect", ETIMEDOUT), kConnectTimeout);
+    attempt_->resolution.Spawn(ResolveAndConnect(*std::move(target)));
+  } else {
+    ScheduleConnectFailure(target.status());
   }
-  state_ = State::kOpen;
-  ScheduleService();
 }
 
-void TcpStream::StartConnectTimer(Duration timeout) {
+TcpStream::~TcpStream() {
+  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+  if (state_ == State::kOpen && GetQueuedByteCount() > 0) WriteOnce();
+}
+
+Task<> TcpStream::ResolveAndConnect(HostAndPort target) {
+  auto addresses = co_await ResolveAddressAsync(context_.resolver_threads, std::move(target));
+  if (!addresses.ok()) co_return ScheduleConnectFailure(addresses.status());
+  attempt_->untried_addresses = *std::move(addresses);
+  ConnectToNextAddress(EADDRNOTAVAIL);
+}
+
+void TcpStream::ConnectToNextAddress(int last_error) {
+  std::vector<SocketAddress>& addresses = attempt_->untried_addresses;
+  while (!addresses.empty()) {
+    const SocketAddress address = addresses.front();
+    addresses.erase(addresses.begin());
+    ResetDescriptor();
+    ResetDescriptor(OpenSocket(address));
+    const bool has_started =
+        GetDescriptor() >= 0 &&
+        (connect(GetDescriptor(), address.GetData(), address.size) == 0 || errno == EINPROGRESS);
+    last_error = has_started ? SetInterest(EPOLLOUT) : errno;
+    if (last_error == 0) return;
+  }
+  ResetDescriptor();
+  ScheduleConnectFailure(MakeSocketError("connect", last_error));
+}
+
+// Not deferred work: a handler that reconnects at once must not starve other events.
+void TcpStream::ScheduleConnectFailure(Status cause, Duration delay) {
   Clock& clock = context_.clock;
-  connect_timer_ = clock.StartTimer(clock.GetTime() + timeout, [self = shared_from_this()] {
-    self->Fail(MakeSocketError("connect", asio::error::timed_out));
-  });
+  clock.CancelTimer(attempt_->failure_timer);
+  attempt_->failure_timer =
+      clock.StartTimer(clock.GetTime() + delay, [this, cause = std::move(cause)] { Fail(cause); });
 }
 
-void TcpStream::ConnectToEndpoints(std::vector<Tcp::endpoint> endpoints) {
-  if (state_ != State::kConnecting) return;
-  const Tcp::endpoint endpoint = endpoints.front();
-  endpoints.erase(endpoints.begin());
-  auto handle_result = context_.reactor.WrapHandler(
-      [self = shared_from_this(), endpoints = std::move(endpoints)](const ErrorCode& error) {
-        self->HandleConnectResult(error, endpoints);
-      });
-  if (const ErrorCode error = OpenSocket(socket_, endpoint.protocol())) {
-    return asio::post(socket_.get_executor(), std::bind_front(std::move(handle_result), error));
-  }
-  socket_.async_connect(endpoint, std::move(handle_result));
-}
-
-void TcpStream::HandleConnectResult(const ErrorCode& error,
-                                    std::vector<Tcp::endpoint> other_endpoints) {
-  if (state_ != State::kConnecting) return;
-  if (!error) {
-    context_.clock.CancelTimer(connect_timer_);
-    state_ = State::kOpen;
-    return ScheduleService();
-  }
-  if (other_endpoints.empty()) return Fail(MakeSocketError("connect", error));
-  ErrorCode ignored;
-  std::ignore = socket_.close(ignored);
-  ConnectToEndpoints(std::move(other_endpoints));
-}
-
-void TcpStream::PostFailure(Status cause) {
-  // Not a deferred callback: a handler that reconnects at once must not starve other events.
-  context_.clock.StartTimer(
-      context_.clock.GetTime(),
-      [self = shared_from_this(), cause = std::move(cause)] { self->Fail(cause); });
+void TcpStream::FinishConnecting() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  if (getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+  if (error != 0) return ConnectToNextAddress(error);
+  attempt_.reset();
+  state_ = State::kOpen;
+  DeferWork();
 }
 
 void TcpStream::SendBytes(std::string_view bytes) {
   if (state_ == State::kClosed) return;
-  if (sent_byte_count_ > send_queue_.size() / 2) {
+  if (send_queue_.capacity() < kMinQueueCapacity) {
+    if (std::vector<std::string>& spares = context_.spare_send_queues; spares.empty()) {
+      send_queue_.reserve(kMinQueueCapacity);
+    } else {
+      send_queue_.swap(spares.back());
+      spares.pop_back();
+    }
+  } else if (sent_byte_count_ > send_queue_.size() / 2) {
     send_queue_.erase(0, std::exchange(sent_byte_count_, 0));
   }
   send_queue_.append(bytes);
-  ScheduleService();
+  DeferWork();
 }
 
 void TcpStream::SetReadingEnabled(bool is_enabled) {
   is_reading_enabled_ = is_enabled;
-  if (is_enabled && !is_waiting_to_read_) ScheduleService();
+  DeferWork();
 }
 
-void TcpStream::Close() {
-  handler_ = nullptr;
-  if (state_ == State::kOpen && GetQueuedByteCount() > 0) WriteOnce();
-  CloseSocket();
-}
-
-void TcpStream::ScheduleService() {
-  if (state_ != State::kOpen || std::exchange(is_service_scheduled_, true)) return;
-  context_.reactor.DeferCallback([self = shared_from_this()] { self->ServiceSocket(); });
-}
-
-// Writes first, so that re-arming the read wait does not delay a reply.
-void TcpStream::ServiceSocket() {
-  is_service_scheduled_ = false;
-  if (GetQueuedByteCount() > 0 && !is_waiting_to_write_) FlushSendQueue();
-  if (ShouldRead() && !is_waiting_to_read_) {
-    WaitForSocket(Tcp::socket::wait_read, &TcpStream::is_waiting_to_read_);
+void TcpStream::HandleEvents(uint32_t events) {
+  if (state_ == State::kConnecting) return FinishConnecting();
+  if (is_write_blocked_ && events != EPOLLIN) {
+    is_write_blocked_ = false;
+    DeferWork();
   }
+  if (events != EPOLLOUT) ReadAvailableBytes();
 }
 
-void TcpStream::WaitForSocket(Tcp::socket::wait_type type, bool TcpStream::* is_waiting) {
-  this->*is_waiting = true;
-  auto handle_readiness = [self = shared_from_this(), type, is_waiting](const ErrorCode& error) {
-    (*self).*is_waiting = false;
-    if (error) return self->Fail(MakeSocketError("wait for the socket", error));
-    if (type == Tcp::socket::wait_read) self->ReadAvailableBytes();
-    self->ScheduleService();
-  };
-  socket_.async_wait(type, context_.reactor.WrapHandler(std::move(handle_readiness)));
-}
-
-void TcpStream::FlushSendQueue() {
-  if (const int error = WriteOnce(); error != 0 && error != EAGAIN) {
-    ReadAvailableBytes();  // The peer may have sent its reason before it closed the stream.
-    return Fail(MakeSocketError("send", MakeErrorCode(error)));
+// Writes the send queue, and updates the epoll registration.
+void TcpStream::HandleDeferredWork() {
+  if (state_ != State::kOpen) return;
+  if (GetQueuedByteCount() > 0 && !is_write_blocked_) {
+    if (const int error = WriteOnce(); error != 0 && error != EAGAIN) {
+      // The peer may have sent its reason before it closed the stream.
+      if (ReadAvailableBytes()) Fail(MakeSocketError("send", error));
+      return;
+    }
+    is_write_blocked_ = GetQueuedByteCount() > 0;
+    should_notify_drain_ |= is_write_blocked_;
   }
-  if (GetQueuedByteCount() > 0) {
-    should_notify_drain_ = true;
-    return WaitForSocket(Tcp::socket::wait_write, &TcpStream::is_waiting_to_write_);
-  }
-  sent_byte_count_ = 0;
-  send_queue_.clear();
-  if (send_queue_.capacity() > kMaxIdleQueueCapacity) send_queue_.shrink_to_fit();
+  const uint32_t interest = (ShouldRead() ? EPOLLIN : 0U) | (is_write_blocked_ ? EPOLLOUT : 0U);
+  if (const int error = SetInterest(interest)) return Fail(MakeSocketError("poll", error));
+  if (is_write_blocked_) return;
+  ReleaseSendQueue();
   if (std::exchange(should_notify_drain_, false) && handler_ != nullptr) handler_->HandleDrain();
 }
 
 int TcpStream::WriteOnce() {
-  const ssize_t size = send(socket_.native_handle(), send_queue_.data() + sent_byte_count_,
+  const ssize_t size = send(GetDescriptor(), send_queue_.data() + sent_byte_count_,
                             GetQueuedByteCount(), MSG_NOSIGNAL);
   if (size < 0) return errno;
   sent_byte_count_ += size;
   return 0;
 }
 
-void TcpStream::ReadAvailableBytes() {
-  const std::span<char> buffer = context_.receive_buffer;
-  for (int read_count = 0; read_count < kMaxReadsPerEvent && ShouldRead(); ++read_count) {
-    const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
-    if (size < 0 && errno == EAGAIN) return;
-    if (size < 0) return Fail(MakeSocketError("receive", MakeErrorCode(errno)));
-    // The peer may have closed only its own direction, so queued bytes are still written.
-    if (size == 0) return NotifyClose(absl::UnavailableError("the peer closed the connection"));
-    handler_->HandleData({buffer.data(), size_t(size)});
-    if (size_t(size) < buffer.size()) return;
-    RunReadyCoroutines();  // They may consume the bytes, or disable reading.
+void TcpStream::ReleaseSendQueue() {
+  std::string queue;
+  queue.swap(send_queue_);
+  sent_byte_count_ = 0;
+  if (queue.capacity() >= kMinQueueCapacity && queue.capacity() <= kMaxSpareQueueCapacity &&
+      context_.spare_send_queues.size() < kMaxSpareQueueCount) {
+    queue.clear();
+    context_.spare_send_queues.push_back(std::move(queue));
   }
 }
 
+bool TcpStream::ReadAvailableBytes() {
+  const std::span<char> buffer = context_.receive_buffer;
+  bool is_destroyed = false;
+  is_destroyed_ = &is_destroyed;
+  for (int read_count = 0; read_count < kMaxReadsPerEvent && !is_destroyed && ShouldRead();
+       ++read_count) {
+    const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
+    if (size > 0) {
+      handler_->HandleData({buffer.data(), size_t(size)});
+    } else if (size == 0) {
+      DeferWork();  // The peer may have closed only its own direction, so writing continues.
+      NotifyClose(absl::UnavailableError("the peer closed the connection"));
+    } else if (errno != EAGAIN) {
+      Fail(MakeSocketError("receive", errno));
+    }
+    if (size < std::ssize(buffer)) break;
+    RunReadyCoroutines();  // They may consume the bytes, or disable reading.
+  }
+  if (!is_destroyed) is_destroyed_ = nullptr;
+  return !is_destroyed;
+}
+
 void TcpStream::Fail(const Status& cause) {
-  CloseSocket();
+  state_ = State::kClosed;
+  attempt_.reset();
+  ReleaseSendQueue();
+  ResetDescriptor();
   NotifyClose(cause);
 }
 
 void TcpStream::NotifyClose(const Status& cause) {
   if (handler_ != nullptr) std::exchange(handler_, nullptr)->HandleClose(cause);
-}
-
-void TcpStream::CloseSocket() {
-  if (state_ == State::kConnecting) context_.clock.CancelTimer(connect_timer_);
-  state_ = State::kClosed;
-  std::string().swap(send_queue_);
-  sent_byte_count_ = 0;
-  ErrorCode ignored;
-  std::ignore = socket_.close(ignored);
 }
 
 }  // namespace waybill::internal

@@ -1,7 +1,6 @@
 // Internal to EventLoop.
 #pragma once
 
-#include <boost/asio/ip/tcp.hpp>
 #include <memory>
 #include <span>
 #include <string>
@@ -9,72 +8,69 @@
 
 #include "runtime/network.h"
 #include "runtime/reactor.h"
+#include "runtime/socket_address.h"
+#include "runtime/worker_pool.h"
 
 namespace waybill::internal {
 
-using Tcp = asio::ip::tcp;
-
-// What the sockets of one event loop share.
+// What the sockets of one event loop share. An idle socket has no buffer of its own.
 struct TcpContext {
   Reactor& reactor;
   Clock& clock;
-  // A socket is read only when it is ready, so an idle one needs no buffer of its own.
+  WorkerPool& resolver_threads;
   std::span<char> receive_buffer;
+  // Empty send queues. The last one was used most recently, so it is likely to be in a CPU cache.
+  std::vector<std::string> spare_send_queues;
 };
 
-// Opens a non-blocking, close-on-exec socket with TCP_NODELAY and SO_REUSEADDR.
-ErrorCode OpenSocket(asio::basic_socket<Tcp, Executor>& socket, const Tcp& protocol);
+// Returns a non-blocking, close-on-exec socket with TCP_NODELAY and SO_REUSEADDR, or -1 and errno.
+int OpenSocket(const SocketAddress& address);
 
-// The state behind a Connection. Pending operations share it, so a callback may destroy the
-// Connection.
-class TcpStream : public std::enable_shared_from_this<TcpStream> {
+class TcpStream final : public Connection, private EventSource {
  public:
-  explicit TcpStream(TcpContext& context)
-      : context_(context), socket_(context.reactor.GetExecutor()) {}
-
   // Takes ownership of an accepted socket.
-  void AdoptSocket(const Tcp& protocol, int descriptor);
-  // Fails the stream unless ConnectToEndpoints succeeds within timeout.
-  void StartConnectTimer(Duration timeout);
-  // Tries endpoints in order.
-  void ConnectToEndpoints(std::vector<Tcp::endpoint> endpoints);
-  // Delivers HandleClose from the event loop.
-  void PostFailure(Status cause);
+  TcpStream(TcpContext& context, int descriptor);
+  // Starts connecting to address.
+  TcpStream(TcpContext& context, const std::string& address);
+  ~TcpStream() override;
 
-  void SetHandler(ConnectionHandler* handler) { handler_ = handler; }
-  void SendBytes(std::string_view bytes);
-  size_t GetQueuedByteCount() const { return send_queue_.size() - sent_byte_count_; }
-  void SetReadingEnabled(bool is_enabled);
-  void Close();
+  void SetHandler(ConnectionHandler* handler) override { handler_ = handler; }
+  void SendBytes(std::string_view bytes) override;
+  size_t GetQueuedByteCount() const override { return send_queue_.size() - sent_byte_count_; }
+  void SetReadingEnabled(bool is_enabled) override;
 
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
+  struct ConnectAttempt;
 
-  void HandleConnectResult(const ErrorCode& error, std::vector<Tcp::endpoint> other_endpoints);
-  void ScheduleService();
-  void ServiceSocket();
-  void FlushSendQueue();
+  void HandleEvents(uint32_t events) override;
+  void HandleDeferredWork() override;
+
+  // These report a failure from a timer, and so never run a callback themselves.
+  Task<> ResolveAndConnect(HostAndPort target);
+  void ConnectToNextAddress(int last_error);
+  void ScheduleConnectFailure(Status cause, Duration delay = {});
+  void FinishConnecting();
+
   // Returns errno, or 0 if the socket took any bytes.
   int WriteOnce();
-  void ReadAvailableBytes();
+  void ReleaseSendQueue();
+  // Returns false if the stream was destroyed.
+  bool ReadAvailableBytes();
   bool ShouldRead() const { return state_ == State::kOpen && handler_ && is_reading_enabled_; }
-  void WaitForSocket(Tcp::socket::wait_type type, bool TcpStream::* is_waiting);
   void Fail(const Status& cause);
   void NotifyClose(const Status& cause);
-  void CloseSocket();
 
   TcpContext& context_;
-  asio::basic_stream_socket<Tcp, Executor> socket_;
   ConnectionHandler* handler_ = nullptr;  // Null after the last callback.
+  bool* is_destroyed_ = nullptr;          // Set while ReadAvailableBytes runs.
   std::string send_queue_;
   size_t sent_byte_count_ = 0;  // The prefix of send_queue_ that the socket has taken.
-  TimerId connect_timer_;
-  State state_ = State::kConnecting;
+  State state_;
   bool is_reading_enabled_ = true;
-  bool is_service_scheduled_ = false;
-  bool is_waiting_to_read_ = false;
-  bool is_waiting_to_write_ = false;
+  bool is_write_blocked_ = false;
   bool should_notify_drain_ = false;
+  std::unique_ptr<ConnectAttempt> attempt_;  // Set while state_ is kConnecting.
 };
 
 }  // namespace waybill::internal

@@ -1,7 +1,6 @@
 #include "runtime/thread_pool.h"
 
 #include <pthread.h>
-#include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,8 +8,6 @@
 #include <deque>
 #include <thread>
 #include <tuple>
-
-#include "common/status.h"
 
 namespace waybill::internal {
 namespace {
@@ -89,13 +86,10 @@ class ThreadPool::LaneThreads {
 };
 
 ThreadPool::ThreadPool(Reactor& reactor)
-    : reactor_(reactor),
-      completion_event_(reactor.GetExecutor(), eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      completion_descriptor_(completion_event_.native_handle()) {
+    : completion_notifier_(reactor, [this] { RunCompletions(); }) {
   for (const LaneSettings& settings : kLaneSettings) {
     lanes_.push_back(std::make_unique<LaneThreads>(*this, settings));
   }
-  WaitForCompletions();
 }
 
 ThreadPool::~ThreadPool() {
@@ -116,27 +110,19 @@ void ThreadPool::QueueCompletion(std::unique_ptr<Job> job) {
   const bool was_empty = completed_jobs_.empty();
   completed_jobs_.push_back(std::move(job));
   lock.unlock();
-  if (was_empty) WAYBILL_CHECK(eventfd_write(completion_descriptor_, 1) == 0);
-}
-
-void ThreadPool::WaitForCompletions() {
-  completion_event_.async_read_some(asio::buffer(&completion_counter_, sizeof completion_counter_),
-                                    reactor_.WrapHandler([this](const ErrorCode& error, size_t) {
-                                      WAYBILL_CHECK(!error);
-                                      RunCompletions();
-                                      WaitForCompletions();
-                                    }));
+  if (was_empty) completion_notifier_.Notify();
 }
 
 void ThreadPool::RunCompletions() {
   std::unique_lock lock(completion_mutex_);
-  std::vector<std::unique_ptr<Job>> jobs = std::exchange(completed_jobs_, {});
+  finishing_jobs_.swap(completed_jobs_);
   lock.unlock();
-  for (std::unique_ptr<Job>& job : jobs) {
+  for (std::unique_ptr<Job>& job : finishing_jobs_) {
     if (job->on_done) job->on_done();
     job.reset();
     RunReadyCoroutines();
   }
+  finishing_jobs_.clear();
 }
 
 }  // namespace waybill::internal

@@ -1,7 +1,6 @@
 // Internal to EventLoop.
 #pragma once
 
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -28,17 +27,12 @@ class ThreadPool final : public WorkerPool {
 
   // Called on a worker thread.
   void QueueCompletion(std::unique_ptr<Job> job);
-  void WaitForCompletions();
   void RunCompletions();
 
-  Reactor& reactor_;
-  // An eventfd. asio::post would wake the event loop while holding a mutex that the loop needs, so
-  // a preempted low-priority worker could stall it.
-  asio::posix::basic_stream_descriptor<Executor> completion_event_;
-  const int completion_descriptor_;
-  uint64_t completion_counter_ = 0;
+  Notifier completion_notifier_;
   std::mutex completion_mutex_;
   std::vector<std::unique_ptr<Job>> completed_jobs_;
+  std::vector<std::unique_ptr<Job>> finishing_jobs_;  // A member, to keep its capacity.
   std::vector<std::unique_ptr<LaneThreads>> lanes_;
 };
 

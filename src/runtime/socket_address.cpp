@@ -1,0 +1,60 @@
+#include "runtime/socket_address.h"
+
+#include <netdb.h>
+
+#include <charconv>
+#include <cstring>
+
+namespace waybill::internal {
+namespace {
+
+using AddressList = std::vector<SocketAddress>;
+
+StatusOr<AddressList> GetAddressInfo(const HostAndPort& target, int flags) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error =
+          getaddrinfo(target.host.c_str(), std::to_string(target.port).c_str(), &hints, &results)) {
+    return MakeError(StatusCode::kUnavailable, "cannot resolve {}: {}", target.host,
+                     gai_strerror(error));
+  }
+  AddressList addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    SocketAddress& address = addresses.emplace_back();
+    address.size = result->ai_addrlen;
+    std::memcpy(&address.storage, result->ai_addr, address.size);
+  }
+  freeaddrinfo(results);
+  return addresses;
+}
+
+}  // namespace
+
+StatusOr<HostAndPort> ParseAddress(std::string_view address) {
+  if (const size_t colon = address.rfind(':'); colon != std::string_view::npos) {
+    std::string_view host = address.substr(0, colon);
+    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+    uint16_t port = 0;
+    const auto [end, error] = std::from_chars(address.begin() + colon + 1, address.end(), port);
+    if (!host.empty() && error == std::errc() && end == address.end()) {
+      return HostAndPort{std::string(host), port};
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "address \"{}\" is not HOST:PORT", address);
+}
+
+StatusOr<AddressList> ResolveAddress(const HostAndPort& target) {
+  return GetAddressInfo(target, 0);
+}
+
+Task<StatusOr<AddressList>> ResolveAddressAsync(WorkerPool& threads, HostAndPort target) {
+  if (auto addresses = GetAddressInfo(target, AI_NUMERICHOST); addresses.ok()) co_return addresses;
+  const auto shared_target = std::make_shared<const HostAndPort>(std::move(target));
+  auto resolve = [weak_target = std::weak_ptr(shared_target)]() -> StatusOr<AddressList> {
+    if (const auto live_target = weak_target.lock()) return ResolveAddress(*live_target);
+    return absl::CancelledError("the connection was closed");
+  };
+  co_return co_await RunOnWorker(threads, Lane::kRead, std::move(resolve));
+}
+
+}  // namespace waybill::internal
