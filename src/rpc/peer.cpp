@@ -40,6 +40,7 @@ PendingCall::~PendingCall() {
 }
 
 Peer::~Peer() {
+  if (!IsReachable()) --context_.unreachable_count;
   FailCalls(
       MakeError(StatusCode::kUnavailable, "the connection to {} was closed locally", address_));
 }
@@ -66,7 +67,7 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   call.peer = this;
   call.id = header.call_id;
   call.deadline = now + std::min(timeout, TimePoint::max() - now);
-  calls_.emplace_hint(calls_.end(), call.id, &call);
+  calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
   if (check_time_ == TimePoint::max()) ScheduleCheck(now + context_.options.probe_delay);
   context_.schedule_timeouts(call.deadline);
@@ -77,7 +78,7 @@ TimePoint Peer::HandleTimeouts(TimePoint now) {
   if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
   TimePoint next_time = check_time_;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
-    PendingCall& call = *entry->second;
+    PendingCall& call = *entry;
     if (call.deadline > now) {
       next_time = std::min(next_time, call.deadline);
       ++entry;
@@ -130,7 +131,7 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
 
   const auto entry = calls_.find(header.call_id);
   if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
-  PendingCall& call = *entry->second;
+  PendingCall& call = *entry;
   calls_.erase(entry);
   CompleteCall(call, header.kind == FrameKind::kError ? DecodeError(header, payload)
                                                       : ParseMessage(payload, *call.response));
@@ -156,6 +157,8 @@ void Peer::CheckUnreachablePeer(TimePoint now) {
 
 void Peer::ScheduleCheck(TimePoint time) {
   check_time_ = time;
+  if (time == TimePoint::max()) return unlink();
+  if (!is_linked()) context_.active_peers.push_back(*this);
   context_.schedule_timeouts(time);
 }
 
@@ -167,6 +170,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
   const bool was_reachable = IsReachable();
   failure_ = MakeError(StatusCode::kUnavailable, "{} is unreachable: {}", address_, cause);
   if (!was_reachable) return;
+  ++context_.unreachable_count;
   spdlog::debug("{}", failure_);
   FailCalls(failure_);
   probe_backoff_.Reset();
@@ -175,11 +179,12 @@ void Peer::MarkUnreachable(std::string_view cause) {
 
 void Peer::MarkReachable() {
   failure_ = OkStatus();
+  --context_.unreachable_count;
   spdlog::debug("{} is reachable again", address_);
 }
 
 void Peer::FailCalls(const Status& status) {
-  for (const auto& [id, call] : calls_) CompleteCall(*call, status);
+  for (PendingCall& call : calls_) CompleteCall(call, status);
   calls_.clear();
 }
 

@@ -1,8 +1,8 @@
 // The client's state for one address. Internal to RpcClient.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,7 +25,12 @@ namespace internal {
 class Peer;
 
 // Owned by the caller's task. Destruction abandons the reply.
-struct PendingCall {
+struct PendingCall : boost::intrusive::set_base_hook<> {
+  struct GetId {
+    using type = uint64_t;
+    uint64_t operator()(const PendingCall& call) const { return call.id; }
+  };
+
   PendingCall() = default;
   PendingCall(const PendingCall&) = delete;
   PendingCall& operator=(const PendingCall&) = delete;
@@ -47,10 +52,15 @@ struct PeerContext {
   uint16_t message_version = 0;
   // Arranges a call of Peer::HandleTimeouts no later than the given time.
   absl::AnyInvocable<void(TimePoint)> schedule_timeouts;
+  // The peers that have a check scheduled, which includes all with a pending call.
+  boost::intrusive::list<Peer, boost::intrusive::base_hook<AutoUnlinkHook>,
+                         boost::intrusive::constant_time_size<false>>
+      active_peers;
+  size_t unreachable_count = 0;
 };
 
 // One connection, its pending calls and its failure detector.
-class Peer final : private ConnectionHandler {
+class Peer final : public AutoUnlinkHook, private ConnectionHandler {
  public:
   Peer(PeerContext& context, std::string_view address) : context_(context), address_(address) {}
   Peer(const Peer&) = delete;
@@ -60,7 +70,7 @@ class Peer final : private ConnectionHandler {
   // On success, call is pending until its completion is notified.
   Status StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                    const google::protobuf::MessageLite& request, Duration timeout);
-  void AbandonCall(const PendingCall& call) { calls_.erase(call.id); }
+  void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
 
   // Handles whatever is due at now, and returns the time at which something is next due.
   TimePoint HandleTimeouts(TimePoint now);
@@ -93,7 +103,7 @@ class Peer final : private ConnectionHandler {
   const std::string address_;
   std::unique_ptr<Connection> connection_;
   FrameDecoder decoder_;
-  absl::btree_map<uint64_t, PendingCall*> calls_;
+  boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<PendingCall::GetId>> calls_;
   uint64_t last_call_id_ = 0;
   NodeId node_id_ = 0;  // Of the latest call; probes name it too.
 

@@ -5,7 +5,7 @@
 namespace waybill {
 namespace {
 
-// HandleTimeouts visits every peer and call, so it handles close deadlines together.
+// HandleTimeouts visits every active peer and call, so it handles close deadlines together.
 constexpr Duration kMinTimeoutScanInterval = 1ms;
 
 }  // namespace
@@ -26,6 +26,7 @@ void RpcClient::SetCluster(ClusterId cluster_id, ClusterVersion cluster_version)
 }
 
 bool RpcClient::IsReachable(std::string_view address) const {
+  if (context_.unreachable_count == 0) return true;
   const auto entry = peers_by_address_.find(address);
   if (entry == peers_by_address_.end() || entry->second->IsReachable()) return true;
   entry->second->RecordInterest();
@@ -57,13 +58,15 @@ void RpcClient::HandleTimeouts() {
   // timer_deadline_ stays in the past during the scan, so the peers start no timer.
   timer_ = {};
   const TimePoint now = context_.runtime.clock.GetTime();
-  std::erase_if(peers_, [&](const std::unique_ptr<internal::Peer>& peer) {
-    if (!peer->IsExpired(now)) return false;
-    peers_by_address_.erase(peer->GetAddress());
-    return true;
-  });
   TimePoint next_time = TimePoint::max();
-  for (const auto& peer : peers_) next_time = std::min(next_time, peer->HandleTimeouts(now));
+  for (auto next = context_.active_peers.begin(); next != context_.active_peers.end();) {
+    internal::Peer& peer = *next++;
+    if (peer.IsExpired(now)) {
+      ForgetPeer(std::string(peer.GetAddress()));
+    } else {
+      next_time = std::min(next_time, peer.HandleTimeouts(now));
+    }
+  }
   timer_deadline_ = TimePoint::max();
   ScheduleTimeouts(std::max(next_time, now + kMinTimeoutScanInterval));
 }

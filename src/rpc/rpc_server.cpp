@@ -33,7 +33,8 @@ FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
 }  // namespace
 
 // One accepted connection.
-class RpcServer::Session final : private ConnectionHandler {
+class RpcServer::Session final : public std::enable_shared_from_this<Session>,
+                                 private ConnectionHandler {
  public:
   Session(RpcServer& server, uint64_t id, std::unique_ptr<Connection> connection)
       : server_(server), id_(id), connection_(std::move(connection)) {
@@ -78,7 +79,7 @@ class RpcServer::Session final : private ConnectionHandler {
       return MakeError(StatusCode::kDataLoss, "unexpected frame kind {}", int(header.kind));
     }
     const Status status = header.kind == FrameKind::kRequest
-                              ? server_.StartCall({id_, header}, payload)
+                              ? server_.StartCall({weak_from_this(), header}, payload)
                               : AnswerProbe(header);
     if (!status.ok()) SendError(header, status);
     return OkStatus();
@@ -115,7 +116,7 @@ RpcServer::~RpcServer() = default;
 Status RpcServer::Listen(const std::string& address) {
   auto add_session = [this](std::unique_ptr<Connection> connection) {
     const uint64_t id = ++last_session_id_;
-    sessions_.emplace(id, std::make_unique<Session>(*this, id, std::move(connection)));
+    sessions_.emplace(id, std::make_shared<Session>(*this, id, std::move(connection)));
   };
   ASSIGN_OR_RETURN(listener_, runtime_.network.Listen(address, add_session));
   return OkStatus();
@@ -176,12 +177,11 @@ void RpcServer::FinishCall(const IncomingCall& call,
                            const StatusOr<const google::protobuf::MessageLite*>& response) {
   --running_call_count_;
   running_request_byte_count_ -= call.header.payload_size;
-  const auto entry = sessions_.find(call.session_id);
-  if (entry == sessions_.end()) return;
-  Session& session = *entry->second;
+  const std::shared_ptr<Session> session = call.session.lock();
+  if (session == nullptr) return;
   const Status status =
-      response.ok() ? session.SendResponse(call.header, **response) : response.status();
-  if (!status.ok()) session.SendError(call.header, status);
+      response.ok() ? session->SendResponse(call.header, **response) : response.status();
+  if (!status.ok()) session->SendError(call.header, status);
 }
 
 }  // namespace waybill

@@ -46,7 +46,7 @@ class RpcServer {
   class Session;
 
   struct IncomingCall {
-    uint64_t session_id;
+    std::weak_ptr<Session> session;
     FrameHeader header;
   };
 
@@ -71,7 +71,7 @@ class RpcServer {
   NodeId node_id_ = 0;
   absl::flat_hash_map<uint16_t, absl::AnyInvocable<void(const IncomingCall&, std::string_view)>>
       methods_;
-  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  std::map<uint64_t, std::shared_ptr<Session>> sessions_;
   uint64_t last_session_id_ = 0;
   size_t running_call_count_ = 0;
   size_t running_request_byte_count_ = 0;
