@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstring>
@@ -101,6 +102,11 @@ Status RaiseDescriptorLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("read", "RLIMIT_NOFILE");
   limit.rlim_cur = limit.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("raise", "RLIMIT_NOFILE");
+  // Once a process has threads, each doubling of its descriptor table waits for an RCU grace
+  // period.
+  constexpr rlim_t kReservedDescriptorCount = 8192;
+  const FileDescriptor last_descriptor(fcntl(
+      STDERR_FILENO, F_DUPFD_CLOEXEC, int(std::min(limit.rlim_cur, kReservedDescriptorCount) - 1)));
   return OkStatus();
 }
 

@@ -55,7 +55,7 @@ void ReserveStandardDescriptors();
 // Replaces the process image with the same executable and arguments. Returns only on failure.
 Status ReexecuteProcess();
 
-// Raises the soft limit on open descriptors to the hard limit.
+// Raises the soft limit on open descriptors to the hard limit, and grows the descriptor table.
 Status RaiseDescriptorLimit();
 
 // Returns a flag that the next SIGINT, SIGTERM or SIGHUP sets. A repeated signal ends the process.
