@@ -1,15 +1,22 @@
 #include "runtime/reactor.h"
 
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 
 #include "common/status.h"
 #include "runtime/signal.h"
 
 namespace waybill::internal {
+namespace {
+
+// Most timers are cancelled. The kernel timer keeps a cancelled deadline until it is this close, so
+// that a series of short calls costs neither a system call each nor a needless wake-up.
+constexpr Duration kRearmMargin = 3ms;
+
+}  // namespace
 
 void EventSource::ResetDescriptor(int descriptor) {
   if (descriptor_ >= 0) {
@@ -47,13 +54,28 @@ Notifier::Notifier(Reactor& reactor, Callback callback)
 
 void Notifier::Notify() const { WAYBILL_CHECK(eventfd_write(GetDescriptor(), 1) == 0); }
 
+WakeUpTimer::WakeUpTimer(Reactor& reactor) : EventSource(reactor) {
+  ResetDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
+  // Each expiry is an edge, so the descriptor is never read.
+  WAYBILL_CHECK(SetInterest(EPOLLIN | EPOLLET) == 0);
+}
+
+void WakeUpTimer::SetDeadline(TimePoint deadline, TimePoint now) {
+  if (deadline == armed_deadline_) return;
+  if (deadline > armed_deadline_ && armed_deadline_ > now + kRearmMargin) return;
+  armed_deadline_ = deadline;
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  WAYBILL_CHECK(timerfd_settime(GetDescriptor(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
 Reactor::EpollInstance::EpollInstance() : descriptor(epoll_create1(EPOLL_CLOEXEC)) {
   WAYBILL_CHECK(descriptor >= 0);
 }
 
 Reactor::EpollInstance::~EpollInstance() { close(descriptor); }
 
-Reactor::Reactor() : stop_notifier_(*this, [] {}) {}
+Reactor::Reactor() : stop_notifier_(*this, [] {}), wake_up_timer_(*this) {}
 
 void Reactor::Run() {
   FinishEvent();
@@ -80,14 +102,11 @@ void Reactor::RequestStop() {
 
 void Reactor::WaitForEvents() {
   const TimePoint now = clock_.GetTime();
-  const Duration delay = std::max(clock_.GetNextDeadline(), now) - now;
-  const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
-  const int capacity = int(events_.size());
-  int count = epoll_pwait2(epoll_.descriptor, events_.data(), capacity, &timeout, nullptr);
-  // SIGCONT interrupts the wait, and the sockets must still precede the timers.
-  while (count < 0 && errno == EINTR) {
-    count = epoll_wait(epoll_.descriptor, events_.data(), capacity, 0);
-  }
+  const TimePoint deadline = clock_.GetNextDeadline();
+  const bool should_block = deadline > now;
+  if (should_block) wake_up_timer_.SetDeadline(deadline, now);
+  const int count = TEMP_FAILURE_RETRY(
+      epoll_wait(epoll_.descriptor, events_.data(), int(events_.size()), should_block ? -1 : 0));
   WAYBILL_CHECK(count >= 0);
   undelivered_events_ = {events_.data(), size_t(count)};
 }

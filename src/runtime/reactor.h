@@ -56,6 +56,21 @@ class Notifier final : public EventSource {
   Callback callback_;
 };
 
+// Wakes the event loop for its timers. A timeout of epoll_wait would program the hardware timer at
+// most waits; see journal/transport.md.
+class WakeUpTimer final : public EventSource {
+ public:
+  explicit WakeUpTimer(Reactor& reactor);
+
+  // Arranges a wake-up no later than deadline, which is after now.
+  void SetDeadline(TimePoint deadline, TimePoint now);
+
+ private:
+  void HandleEvents(uint32_t /*events*/) override {}
+
+  TimePoint armed_deadline_ = TimePoint::max();
+};
+
 // Runs each epoll event as one event of the loop: the source's handler, the coroutines that it made
 // ready, and then the deferred work, which writes the bytes that both have queued.
 class Reactor {
@@ -86,6 +101,7 @@ class Reactor {
   std::span<epoll_event> undelivered_events_;
   std::atomic<bool> is_stop_requested_ = false;
   Notifier stop_notifier_;
+  WakeUpTimer wake_up_timer_;
   std::array<epoll_event, 128> events_;
 };
 
