@@ -2,3 +2,6 @@ waybill_add_layer(cli waybill_node absl::cord absl::strings CLI11::CLI11 tomlplu
 
 add_executable(waybill main.cpp)
 target_link_libraries(waybill PRIVATE waybill_cli)
+if(NOT WAYBILL_SANITIZERS) # A sanitizer brings its own allocator.
+  target_link_libraries(waybill PRIVATE ${TCMALLOC_LIBRARY})
+endif()
