@@ -21,6 +21,20 @@ others.
 - **Hedges are budgeted** at one in ten reads. When every replica is slow, unlimited hedging would
   double the load that made them slow.
 
+## Topology changes (reasoning; the alternatives were not built)
+
+- **A piece is filtered by hash range, not rebuilt.** After a split, the same linked rows are sent to
+  each successor with a narrower range. Partitioning a copy would need a second index mapping for
+  `unsaved`. The successors are written concurrently: every gateway meets a split once, so a second
+  commit interval would reach the p99 of that window.
+- **A misrouted write waits up to 5 ms for a topology before it tries the next replica**, which
+  would mostly forward the rows to the same refusal. A read goes on at once, because it is small and
+  the node may be the one that is behind.
+- **Refreshes are paced** from 2 to 100 ms for one topology version. Otherwise a shard without a
+  reachable replica would make every gateway ask the coordinator in every round of every request.
+- **A successor inherits no writer hint.** The coordinator lists the predecessor's writer first, and
+  its knowledge is newer than the gateway's.
+
 ## Measurement
 
 One run: 4 x 3 processes on one 32-core machine with a load average near 60 from other work, 41,667

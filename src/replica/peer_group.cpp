@@ -170,10 +170,11 @@ NodeId PeerGroup::ChooseWriter() {
   return node_ids.empty() ? 0 : node_ids.front();
 }
 
+// A stopping peer also sends messages while it answers none, but it will not write again.
 bool PeerGroup::HasReturningPeer() const {
   return std::ranges::any_of(peers_, [this](const Peer* peer) {
-    return peer->can_commit && peer->return_time && !IsReachable(*peer) &&
-           context_.GetTime() < *peer->return_time + kReturnTimeout;
+    return peer->can_commit && peer->health != proto::HEALTH_LEAVING && peer->return_time &&
+           !IsReachable(*peer) && context_.GetTime() < *peer->return_time + kReturnTimeout;
   });
 }
 
