@@ -57,12 +57,12 @@ class Scheduler {
     return &schedule_.commands.emplace_back(MakeCommand(topology_, operation));
   }
 
-  void SetActivity(const proto::Operation& operation, std::string activity) {
-    if (!activity.empty()) schedule_.activities.try_emplace(operation.id(), std::move(activity));
+  void SetActivity(const proto::Operation& operation, const std::string& activity) {
+    if (!activity.empty()) schedule_.activities.try_emplace(operation.id(), activity);
   }
 
   void ApplyDecision(const proto::Operation& operation, int step_index, StepDecision decision) {
-    SetActivity(operation, std::move(decision.activity));
+    SetActivity(operation, decision.activity);
     proto::TopologyCommand* command = decision.IsWaiting() ? nullptr : AddCommand(operation);
     if (command == nullptr) return;
     proto::Operation& updated = *command->mutable_operation();
