@@ -39,7 +39,8 @@ TEST_F(OperationAdmissionTest, RefusesMalformedSpecsAndUnknownNames) {
         MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 1)}) {
     EXPECT_EQ(CheckSpecFields(spec).code(), StatusCode::kInvalidArgument) << spec.DebugString();
   }
-  ExpectRefusal(MakeSpec(OPERATION_KIND_SPLIT_SHARD, {9}), "no shard 9", StatusCode::kNotFound);
+  ExpectRefusal(MakeSpec(OPERATION_KIND_SPLIT_SHARD, {9}), "shard 9 does not exist",
+                StatusCode::kNotFound);
   ExpectRefusal(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 9), "node-9", StatusCode::kNotFound);
   ExpectRefusal(MakeSpec(OPERATION_KIND_MERGE_SHARDS, {1, 1}), "not adjacent");
 }
