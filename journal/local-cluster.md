@@ -38,3 +38,15 @@ recovery.
 A new cluster starts etcd and the coordinators, initializes them, and then starts the nodes. An
 existing one starts everything at once. At 48 x 3 on the same busy machine, one run each: `up` took
 2.4 s for a new cluster and 1.4 s for an existing empty one, and `down` took 0.25 s.
+
+## Forgotten nodes
+
+A forgotten node exits as soon as it tries to register, which `local up` used to treat as a failed
+start. The options below were compared by reasoning, not by measurement.
+
+- **Remove it from `cluster.json` in `node forget`.** The command may have reached the cluster through
+  `--endpoint`, and then knows no directory. `add-node` could also pick the unusable name again.
+- **Take a node that is absent from the status as forgotten.** A spare that has yet to register is
+  absent too.
+- **Ask the coordinators for their tombstones.** `up` starts everything, waits for a coordinator, and
+  then waits only for the nodes without a tombstone. It needs no state in the directory, so it is used.
