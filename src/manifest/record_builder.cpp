@@ -280,7 +280,9 @@ bool RecordBuilder::IsCurrent(NodeId node_id, LogIndex incarnation) const {
 size_t RecordBuilder::CountHolders(const proto::CommitRequest& request,
                                    const proto::Shard& shard) const {
   return std::ranges::count_if(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
-    if (!IsActive(replica)) return false;
+    // NO_QUORUM must be final, because a merger then deletes its outputs. Otherwise a delayed copy
+    // of the request could commit once a leaving holder is active again.
+    if (!IsActive(replica) || replica.state_version() > request.topology_version()) return false;
     return std::ranges::any_of(request.holders(), [&](const proto::Holder& holder) {
       return holder.replica_id() == replica.replica_id() &&
              IsCurrent(replica.node_id(), holder.incarnation());

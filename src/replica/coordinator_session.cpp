@@ -133,6 +133,7 @@ Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& 
                                                                     proto::CommitRequest request) {
   FillSender(request.mutable_sender());
   shard.FillCursor(request.mutable_cursor());
+  request.set_topology_version(context_.topology->GetVersion());
   const auto response = co_await client_.Call(kCommitMethod, std::move(request));
   RecordResult(response.status());
   if (!response.ok()) co_return response.status();

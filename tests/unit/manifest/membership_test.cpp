@@ -183,6 +183,16 @@ TEST_F(MembershipTest, OnlyActiveReplicasAreHolders) {
   EXPECT_EQ(SubmitInsert(0, {1, 3}), proto::COMMIT_OUTCOME_COMMITTED);
 }
 
+TEST_F(MembershipTest, CopyOfARefusedCommitStaysRefusedAfterItsHolderIsUnmarked) {
+  AddActiveReplica();
+  const proto::CommitRequest request = MakeInsert();
+  ApplyChange(kMarkChange, GetNodeId(0));
+  ASSERT_EQ(*SubmitCommit(request), proto::COMMIT_OUTCOME_NO_QUORUM);
+  ApplyChange(kUnmarkChange, GetNodeId(0));
+  EXPECT_EQ(*SubmitCommit(request), proto::COMMIT_OUTCOME_NO_QUORUM);
+  EXPECT_EQ(*SubmitCommit(MakeInsert()), proto::COMMIT_OUTCOME_COMMITTED);
+}
+
 TEST_F(MembershipTest, CommitOfAReleasedReplicaIsUnassigned) {
   AddActiveReplica();
   const proto::CommitRequest request = MakeInsert();

@@ -59,6 +59,7 @@ inline proto::CommitRequest MakeCommitRequest(const Topology& topology, ShardId 
   request.mutable_sender()->set_incarnation(request.holders(0).incarnation());
   request.mutable_cursor()->set_shard_id(shard_id);
   request.mutable_cursor()->set_version(manifest.GetVersion());
+  request.set_topology_version(topology.GetVersion());
   return request;
 }
 
