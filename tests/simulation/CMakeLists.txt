@@ -33,9 +33,11 @@ add_test(NAME simulator_replay_across_processes
 function(waybill_add_mutation_test mutation check)
   add_executable(waybill_simulator_${mutation})
   target_link_libraries(waybill_simulator_${mutation} PRIVATE mutation_${mutation} simulator_main)
-  add_test(NAME simulator_detects_${mutation} COMMAND waybill_simulator_${mutation} ${seed_arguments})
+  set(pattern "safety violation .${check}.:")
+  add_test(NAME simulator_detects_${mutation}
+    COMMAND waybill_simulator_${mutation} ${seed_arguments} --stop-at ${pattern})
   set_tests_properties(simulator_detects_${mutation} PROPERTIES
-    TIMEOUT 1800 PASS_REGULAR_EXPRESSION "safety violation \\[${check}\\]")
+    TIMEOUT 1800 PASS_REGULAR_EXPRESSION ${pattern})
 endfunction()
 
 waybill_add_mutation_test(no_segment_sync "durability")

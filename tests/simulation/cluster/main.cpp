@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <thread>
 
 #include "common/status.h"
@@ -23,6 +24,7 @@ struct Arguments {
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   bool is_verbose = false;
   bool should_keep_going = false;
+  std::string stop_pattern = "^safety violation";
   bool requires_counters = false;
 };
 
@@ -57,8 +59,10 @@ SimulationResult ReadChildResult(const Child& child, int wait_status) {
 
 class SeedRunner {
  public:
-  SeedRunner(Arguments arguments, std::string program_path)
-      : arguments_(arguments), program_path_(std::move(program_path)) {}
+  SeedRunner(const Arguments& arguments, std::string program_path)
+      : arguments_(arguments),
+        program_path_(std::move(program_path)),
+        stop_pattern_(arguments.stop_pattern) {}
 
   // Returns whether every seed passed, and every required counter was reached.
   bool RunSeeds() {
@@ -111,14 +115,15 @@ class SeedRunner {
     for (const auto& [name, count] : result.counters) counters_[name] += count;
     if (!result.violation) return;
     ++failed_count_;
-    should_stop_ |=
-        result.violation->kind == ViolationKind::kSafety && !arguments_.should_keep_going;
+    should_stop_ |= !arguments_.should_keep_going &&
+                    std::regex_search(result.violation->description, stop_pattern_);
     fmt::print("seed {}: {}\n  replay: {} --seed {} --verbose\n", child.seed,
                result.violation->description, program_path_, child.seed);
   }
 
   const Arguments arguments_;
   const std::string program_path_;
+  const std::regex stop_pattern_;
   std::map<pid_t, Child> children_;
   CounterMap counters_;
   uint64_t trace_hash_sum_ = 0;
@@ -140,7 +145,9 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", arguments.job_count, "The number of seeds that run at once")
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", arguments.is_verbose, "Print the log; seeds then run one at a time");
-  app.add_flag("--keep-going", arguments.should_keep_going, "Continue after a safety violation");
+  app.add_option("--stop-at", arguments.stop_pattern,
+                 "Start no more seeds after a violation that matches this regular expression");
+  app.add_flag("--keep-going", arguments.should_keep_going, "Continue after every violation");
   app.add_flag("--require-counters", arguments.requires_counters,
                "Fail unless the seeds reach every fault and recovery path");
   CLI11_PARSE(app, argc, argv);
