@@ -8,8 +8,6 @@ namespace waybill {
 namespace {
 
 constexpr uint64_t kMaxChunkBytes = 4 * kMiB;
-// Well below the recipient's timeout. It also bounds how long a dropped part's requests linger.
-constexpr Duration kPacingTimeout = 1s;
 
 StatusOr<std::string> ReadRequestedBytes(const Part& part, const proto::FetchPartRequest& request) {
   const OpenMode mode = request.is_bulk() ? OpenMode::kReadDirect : OpenMode::kRead;
@@ -28,11 +26,10 @@ Task<Status> PartDonor::FillResponse(proto::FetchPartRequest request,
     co_return MakeError(StatusCode::kInvalidArgument, "size is {}, expected at most {}",
                         request.size(), kMaxChunkBytes);
   }
-  // Without a quorum the shard accepts no writes until the recipient has caught up.
   const bool is_paced = request.is_bulk() && !request.is_index() && HasQuorum() &&
                         state_.IsKnownPart(FromProto(request.id()));
   if (is_paced && !co_await context_.transfers->GetPacer().AcquireBytes(
-                      request.size(), context_.GetTime() + kPacingTimeout)) {
+                      request.size(), context_.GetTime() + TransferPacer::kWaitTimeout)) {
     response.set_is_throttled(true);
     co_return OkStatus();
   }

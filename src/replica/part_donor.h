@@ -15,10 +15,10 @@ class PartDonor {
   Task<Status> FillResponse(proto::FetchPartRequest request, proto::FetchPartResponse& response);
   // Without pacing. An empty result means that this replica has no readable copy.
   Task<StatusOr<std::string>> ReadChunk(proto::FetchPartRequest request);
-
- private:
+  // Without a quorum nothing is paced, because writes wait for the recipient to catch up.
   bool HasQuorum() const;
 
+ private:
   NodeContext& context_;
   ShardState& state_;
   PeerGroup& peers_;

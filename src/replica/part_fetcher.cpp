@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "manifest/quorum.h"
+
 namespace waybill {
 namespace {
 
@@ -238,6 +240,7 @@ Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfe
   const PartId id = transfer.entry.part.id;
   ToProto(id, request.mutable_id());
   request.set_is_bulk(transfer.is_bulk);
+  while (!co_await PaceReception(request)) CO_RETURN_IF_ERROR(CheckStillNeeded(id));
   proto::FetchPartResponse response;
   do {
     CO_RETURN_IF_ERROR(CheckStillNeeded(id));
@@ -254,6 +257,21 @@ Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfe
                         donor == nullptr ? context_.node_id : donor->node_id);
   }
   co_return std::move(*response.mutable_chunk());
+}
+
+// A recipient handles the chunks of all its donors, which delays the replicas that it already
+// serves.
+Task<bool> PartFetcher::PaceReception(const proto::FetchPartRequest& request) {
+  const auto is_serving = [](const ShardState* state) {
+    return state->IsCaughtUp() && !state->IsRetired();
+  };
+  if (!request.is_bulk() || request.is_index() || !donor_.HasQuorum() ||
+      std::ranges::none_of(context_.shard_states, is_serving)) {
+    co_return true;
+  }
+  // The settings limit each donor, so a recipient's limits are those of all donors together.
+  co_return co_await context_.transfers->GetPacer().AcquireBytes(
+      request.size() / kReplicasPerShard, context_.GetTime() + TransferPacer::kWaitTimeout);
 }
 
 Status PartFetcher::CheckStillNeeded(PartId id) const {

@@ -61,6 +61,8 @@ class PartFetcher {
   // Repeats the request while the donor throttles it. The result is not empty.
   Task<StatusOr<std::string>> RequestBytes(Peer* donor, const Transfer& transfer,
                                            proto::FetchPartRequest request);
+  // Returns false if this node's own pacing does not admit the chunk yet.
+  Task<bool> PaceReception(const proto::FetchPartRequest& request);
   Status CheckStillNeeded(PartId id) const;
 
   NodeContext& context_;

@@ -29,11 +29,14 @@ class LatencyMonitor {
   size_t slow_sample_count_ = 0;
 };
 
-// Limits the rate at which a node sends bulk chunks, for all of its replicas together. The rate
+// Limits the rate at which a node handles bulk chunks, for all of its replicas together. The rate
 // rises additively while the node's lookups and syncs are as fast as without a transfer, and
 // otherwise falls multiplicatively, within the cluster's settings. See journal/seeding.md.
 class TransferPacer {
  public:
+  // After waiting this long, a caller checks that its chunk is still needed and still paced.
+  static constexpr Duration kWaitTimeout = 1s;
+
   TransferPacer(Clock& clock, const SharedTopology& topology);
 
   // latency excludes the wait for the event loop, which the pacer samples itself.

@@ -14,6 +14,7 @@ namespace waybill {
 namespace {
 
 using testing::IsEmpty;
+using testing::Not;
 using testing::SizeIs;
 
 using PartPointer = std::shared_ptr<const Part>;
@@ -54,6 +55,7 @@ class TestNode {
 
   PartStore& GetStore() { return *store_; }
   std::deque<Replica>& GetReplicas() { return replicas_; }
+  TransferPacer& GetPacer() { return context_.transfers->GetPacer(); }
   uint64_t GetSentBytes() const { return sent_bytes_; }
 
   proto::ReplicaReport GetReport() {
@@ -105,6 +107,7 @@ class SeedingTest : public testing::Test {
     message.set_cluster_id(kTestClusterId);
     message.set_cluster_version(kMinClusterVersion);
     message.mutable_settings()->set_max_transfer_bytes_per_second(transfer_rate);
+    message.mutable_settings()->set_min_transfer_bytes_per_second(kKiB);
     for (NodeId node_id = 1; node_id <= nodes_.size(); ++node_id) {
       proto::Process& process = *message.add_processes();
       process.set_id(node_id);
@@ -362,6 +365,31 @@ TEST_F(SeedingTest, StopsPacingWhenTheShardLosesItsQuorum) {
   CrashNode(1);
   world_.RunFor(5s);
   EXPECT_TRUE(GetRecipient().GetReport().is_seeded());
+}
+
+TEST_F(SeedingTest, SlowsDownForTheRecipientsLookupsOnlyIfItServesAReplica) {
+  StartSeeding(12, kMiB);
+  const auto measure_sent_bytes = [&] {
+    uint64_t sent_bytes = 0;
+    for (int interval = 0; interval < 50; ++interval) {
+      if (interval == 40) sent_bytes = SumSentBytes();
+      GetRecipient().GetPacer().RecordLookup(1s);
+      world_.RunFor(50ms);
+    }
+    return SumSentBytes() - sent_bytes;
+  };
+  EXPECT_GT(measure_sent_bytes(), kMiB);
+
+  // It now heals while it serves, and its steady lookups are fast.
+  for (int count = 0; count < 10'000; ++count) GetRecipient().GetPacer().RecordLookup(1ms);
+  options_.max_live_backlog_bytes = 0;
+  proto::Shard shard = topology_->GetMessage().shards(0);
+  shard.mutable_replicas(kDonorCount)->set_state(proto::REPLICA_STATE_ACTIVE);
+  ShardState& state = GetRecipient().GetReplicas().front().GetState();
+  state.UpdateAssignment(shard);
+  state.MarkCaughtUp();
+  EXPECT_LT(measure_sent_bytes(), kMiB / 4);
+  EXPECT_THAT(state.GetIncompleteParts(), Not(IsEmpty()));
 }
 
 TEST_F(SeedingTest, AdoptsAMergeUnpacedOnlyIfItHoldsMostOfTheInputs) {
