@@ -12,6 +12,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import datetime
+import functools
 import json
 import math
 import os
@@ -111,7 +112,7 @@ class Seeding:
             send_time = time.monotonic()
             while self.open_days and not stop_event.wait(max(0, send_time - time.monotonic())):
                 body = encode_late_batch(self.open_days.pop())
-                retry_request(lambda body=body: self.api.post_body(body)).parse_json()
+                retry_request(functools.partial(self.api.post_body, body)).parse_json()
                 self.history_row_count += LATE_BATCH_SIZE
                 send_time += 60 / self.arguments.merges_per_minute
 

@@ -4,6 +4,7 @@ import dataclasses
 import http.client
 import json
 import urllib.parse
+from collections.abc import Callable
 from typing import Any
 
 from harness.events import decode_ndjson, encode_ndjson
@@ -34,7 +35,7 @@ class Response:
         return error
 
 
-def retry_request(send_request):
+def retry_request(send_request: Callable[[], Response]) -> Any:
     """Return the first response of send_request() that is not a retryable error."""
 
     def send_attempt():
@@ -68,7 +69,13 @@ class Api:
         finally:
             connection.close()
 
-    def post_body(self, body, content_type=NDJSON_CONTENT_TYPE, headers=None, **parameters):
+    def post_body(
+        self,
+        body: Any,
+        content_type: str = NDJSON_CONTENT_TYPE,
+        headers: Any = None,
+        **parameters: object,
+    ) -> Any:
         headers = {"Content-Type": content_type} | (headers or {})
         return self.send_request("POST", "/v1/events", body, headers, **parameters)
 
@@ -84,7 +91,7 @@ class Api:
     def save_events(self, events: list[dict[str, Any]], **parameters: object) -> Any:
         return retry_request(lambda: self.post_events(events, **parameters)).parse_json()
 
-    def get_response(self, path, **parameters):
+    def get_response(self, path: str, **parameters: object) -> Any:
         return retry_request(lambda: self.send_request("GET", path, **parameters))
 
     def run_query(self, path, query, **parameters):
@@ -100,7 +107,7 @@ class Api:
         response = self.run_query("/v1/shipments/latest", query, consistency="strong")
         return response.parse_json()["latest"]
 
-    def count_events(self, **members):
+    def count_events(self, **members: object) -> Any:
         query = {"aggregates": ["count"], **members}
         [row] = self.run_query("/v1/query", query, consistency="strong").parse_json()["rows"]
         return row["count"]
