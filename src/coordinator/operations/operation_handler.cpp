@@ -58,13 +58,12 @@ void OperationHandler::AddMethods(RpcServer& server) {
   add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
   add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
-  server.AddMethod(kSubmitOperationMethod, [this](proto::SubmitOperationRequest request) {
-    return HandleSubmission(std::move(request));
-  });
+  add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
 }
 
-Task<StatusOr<proto::OperationResponse>> OperationHandler::HandleSubmission(
-    proto::SubmitOperationRequest request) {
+// Only the appender queues submissions, because a forwarded one may return to its forwarder.
+Task<StatusOr<proto::OperationResponse>> OperationHandler::SubmitOperation(
+    const proto::SubmitOperationRequest& request) {
   CO_RETURN_IF_ERROR(CheckSpecFields(request.spec()));
   const TimePoint deadline = runtime_.clock.GetTime() + kSubmissionQueueTimeout;
   if (!co_await submission_ended_.WaitUntil(runtime_.clock, deadline,
@@ -76,12 +75,6 @@ Task<StatusOr<proto::OperationResponse>> OperationHandler::HandleSubmission(
     is_submitting_ = false;
     submission_ended_.NotifyAll();
   };
-  co_return co_await HandleRequest(kSubmitOperationMethod, &OperationHandler::SubmitOperation,
-                                   std::move(request));
-}
-
-Task<StatusOr<proto::OperationResponse>> OperationHandler::SubmitOperation(
-    const proto::SubmitOperationRequest& request) {
   CO_ASSIGN_OR_RETURN(
       const proto::Operation* repeated_operation,
       FindRepeatedOperation(state_.GetOperations(), request.request_id(), request.spec()));

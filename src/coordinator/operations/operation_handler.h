@@ -25,7 +25,6 @@ class OperationHandler {
   template <typename Request, typename Response>
   Task<StatusOr<Response>> HandleRequest(Method<Request, Response> method,
                                          ServeFunction<Request, Response> serve, Request request);
-  Task<StatusOr<proto::OperationResponse>> HandleSubmission(proto::SubmitOperationRequest request);
 
   Task<StatusOr<proto::OperationResponse>> SubmitOperation(
       const proto::SubmitOperationRequest& request);
