@@ -77,7 +77,7 @@ Task<> GroupCommitter::WaitForCommit(TimePoint deadline) {
 }
 
 bool GroupCommitter::IsLastWriter() const {
-  const PartId head = state_.GetManifest().GetHead();
+  const PartId head = state_.GetLastInsertId();
   return head.GetCreator() == context_.node_id && head.incarnation == context_.incarnation;
 }
 

@@ -59,6 +59,7 @@ void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
     agreement_time_ = std::min(agreement_time_, predecessor->agreement_time_);
   }
   manifest_ = Manifest::MakeSuccessor(manifests, shard);
+  inherited_head_ = predecessors.front()->GetLastInsertId();
   position_ = predecessors.front()->position_;
   for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
 }
@@ -66,6 +67,10 @@ void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
 void ShardState::Retire() {
   is_retired_ = true;
   changed_.NotifyAll();
+}
+
+PartId ShardState::GetLastInsertId() const {
+  return manifest_.GetHead().GetCreator() == 0 ? inherited_head_ : manifest_.GetHead();
 }
 
 void ShardState::FillCursor(proto::ShardCursor* cursor) const {

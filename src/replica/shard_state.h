@@ -71,6 +71,8 @@ class ShardState {
 
   const Manifest& GetManifest() const { return manifest_; }
   LogIndex GetVersion() const { return manifest_.GetVersion(); }
+  // The head, or before the first insert of a successor, that of its first predecessor.
+  PartId GetLastInsertId() const;
   // The shard has no edit after GetVersion() up to this log index.
   LogIndex GetKnownIndex() const { return position_.index(); }
   void FillCursor(proto::ShardCursor* cursor) const;
@@ -180,6 +182,7 @@ class ShardState {
   const WorkGuard work_guard_ = std::make_shared<char>();
 
   Manifest manifest_;
+  PartId inherited_head_;
   proto::LogPosition position_;
   uint64_t entry_digest_ = 0;
   std::deque<proto::ShardEdit> recent_edits_;
