@@ -11,6 +11,42 @@ namespace waybill {
 
 using FilterBucket = std::array<uint64_t, 4>;
 
+// The bits of one key. They do not depend on the filter, so many probes can share them.
+class FilterKey {
+ public:
+  FilterKey() = default;
+  explicit FilterKey(uint64_t key) : bucket_selector_(MixBits(key) >> 32) {
+    const uint64_t selectors = MixBits(MixBits(key)) >> 16;
+#pragma unroll
+    for (size_t word = 0; word < masks_.size(); ++word) {
+      masks_[word] = uint64_t{1} << (selectors >> 12 * word & 63) |
+                     uint64_t{1} << (selectors >> (12 * word + 6) & 63);
+    }
+  }
+
+  size_t GetBucketIndex(size_t bucket_count) const { return bucket_selector_ * bucket_count >> 32; }
+
+  void SetBits(FilterBucket& bucket) const {
+#pragma unroll
+    for (size_t word = 0; word < masks_.size(); ++word) bucket[word] |= masks_[word];
+  }
+
+  bool TestBits(const FilterBucket& bucket) const {
+    uint64_t missing_bits = 0;
+#pragma unroll
+    for (size_t word = 0; word < masks_.size(); ++word)
+      missing_bits |= masks_[word] & ~bucket[word];
+    return missing_bits == 0;
+  }
+
+ private:
+  // The shipment hashes in one filter share their upper bits, so keys are mixed again.
+  static uint64_t MixBits(uint64_t value) { return (value ^ value >> 32) * 0x9e3779b97f4a7c15; }
+
+  uint64_t bucket_selector_ = 0;
+  FilterBucket masks_{};
+};
+
 // Borrows its buckets. A filter without buckets is absent, and may contain every key.
 class BloomFilter {
  public:
@@ -20,10 +56,8 @@ class BloomFilter {
     constexpr size_t kBucketBits = 8 * sizeof(FilterBucket);
     std::vector<FilterBucket> buckets((keys.size() * bits_per_key + kBucketBits - 1) / kBucketBits);
     for (const uint64_t key : keys) {
-      const Probe probe = ComputeProbe(key, buckets.size());
-      FilterBucket& bucket = buckets[probe.bucket_index];
-#pragma unroll
-      for (size_t word = 0; word < bucket.size(); ++word) bucket[word] |= probe.GetMask(word);
+      const FilterKey bits(key);
+      bits.SetBits(buckets[bits.GetBucketIndex(buckets.size())]);
     }
     return buckets;
   }
@@ -32,39 +66,17 @@ class BloomFilter {
   explicit BloomFilter(std::span<const FilterBucket> buckets) : buckets_(buckets) {}
 
   bool IsPresent() const { return !buckets_.empty(); }
+  std::span<const FilterBucket> GetBuckets() const { return buckets_; }
 
-  bool MayContain(uint64_t key) const {
-    if (!IsPresent()) return true;
-    const Probe probe = ComputeProbe(key, buckets_.size());
-    const FilterBucket& bucket = buckets_[probe.bucket_index];
-    // The first two words reject 98% of the absent keys, so the branch is predictable.
-    return (probe.TestWord(bucket, 0) & probe.TestWord(bucket, 1)) != 0 &&
-           (probe.TestWord(bucket, 2) & probe.TestWord(bucket, 3)) != 0;
+  bool MayContain(const FilterKey& key) const {
+    return !IsPresent() || key.TestBits(*FindBucket(key));
   }
+  bool MayContain(uint64_t key) const { return !IsPresent() || MayContain(FilterKey(key)); }
+  void PrefetchBucket(uint64_t key) const { __builtin_prefetch(FindBucket(FilterKey(key))); }
 
  private:
-  struct Probe {
-    size_t bucket_index;
-    uint64_t bit_selectors;
-
-    // selector is 0 to 7. Selectors 2w and 2w + 1 belong to word w.
-    uint64_t GetBitIndex(size_t selector) const {
-      return bit_selectors >> (16 + 6 * selector) & 63;
-    }
-    uint64_t GetMask(size_t word) const {
-      return uint64_t{1} << GetBitIndex(2 * word) | uint64_t{1} << GetBitIndex(2 * word + 1);
-    }
-    uint64_t TestWord(const FilterBucket& bucket, size_t word) const {
-      return bucket[word] >> GetBitIndex(2 * word) & bucket[word] >> GetBitIndex(2 * word + 1) & 1;
-    }
-  };
-
-  // The shipment hashes in one filter share their upper bits, so keys are mixed again.
-  static uint64_t MixBits(uint64_t value) { return (value ^ value >> 32) * 0x9e3779b97f4a7c15; }
-
-  static Probe ComputeProbe(uint64_t key, size_t bucket_count) {
-    const uint64_t mixed = MixBits(key);
-    return {(mixed >> 32) * bucket_count >> 32, MixBits(mixed)};
+  const FilterBucket* FindBucket(const FilterKey& key) const {
+    return buckets_.data() + key.GetBucketIndex(buckets_.size());
   }
 
   std::span<const FilterBucket> buckets_;

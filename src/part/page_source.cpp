@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kFooterReadSize = 4 * kKiB;
 // The allocator's and the reference count's share of a cached page.
 constexpr size_t kPageOverheadBytes = 96;
+// Covers the key columns of a typical block.
+constexpr size_t kBlockPrefetchSize = kKiB;
 
 // Copies entries into the base class of Node, whose slots cannot move.
 template <typename Node, typename Entry>
@@ -18,23 +20,8 @@ std::vector<Node> MakeNodes(const std::vector<Entry>& entries) {
   return nodes;
 }
 
-template <typename Value>
-const Value* PeekValue(CacheSlot& slot) {
-  return static_cast<const Value*>(slot.GetValue().get());
-}
-
-// Returns an absent filter if buckets is null.
 BloomFilter MakeFilter(const FilterBucket* buckets, const PageReference& page) {
-  if (buckets == nullptr) return {};
   return BloomFilter({buckets, page.size / sizeof(FilterBucket)});
-}
-
-// Returns the first entry that contains hash, or null.
-template <typename Entry>
-const Entry* FindEntry(const std::vector<Entry>& entries, HashRange parent_range, uint64_t hash) {
-  const size_t index = FindFirstEntry(entries, parent_range, hash);
-  const bool is_found = index < entries.size() && entries[index].bounds.hash_range.first <= hash;
-  return is_found ? &entries[index] : nullptr;
 }
 
 StatusOr<std::unique_ptr<File>> OpenPartFile(const PartFile& file) {
@@ -236,24 +223,12 @@ StatusOr<LoadedFilter> PageSource::LoadRowFilter(const Section& section, ReadMod
   return LoadFilter(section.row_filter, section.row_filter_slot, mode);
 }
 
-bool PageSource::IsExcludedByLoadedPages(uint64_t hash, std::optional<uint64_t> digest) const {
-  const auto lock = LockSlots();
-  const auto* footer = PeekValue<LoadedFooter>(footer_slot_);
-  if (footer == nullptr) return false;
-  const Directory* directory = FindEntry(footer->directories, description_.info.hash_range, hash);
-  if (directory == nullptr) return true;
-  const auto* sections = PeekValue<SectionList>(directory->sections_slot);
-  if (sections == nullptr) return false;
-  const Section* section = FindEntry(*sections, directory->bounds.hash_range, hash);
-  if (section == nullptr) return true;
-  // The shipment may continue in the next section.
-  if (hash == section->bounds.hash_range.last) return false;
-
-  const auto excludes_key = [](CacheSlot& slot, const PageReference& page, uint64_t key) {
-    return !MakeFilter(PeekValue<FilterBucket>(slot), page).MayContain(key);
-  };
-  return (digest && excludes_key(section->row_filter_slot, section->row_filter, *digest)) ||
-         excludes_key(section->shipment_filter_slot, section->shipment_filter, hash);
+void PageSource::PrefetchBlock(const PageReference& page) const {
+  if (IsInMemory()) {
+    PrefetchBytes(bytes_.data() + page.offset, std::min(page.size, kBlockPrefetchSize));
+  } else {
+    __builtin_prefetch(file_slot_.GetValue().get());
+  }
 }
 
 Status PageSource::AddPartName(const Status& status) const {

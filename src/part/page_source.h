@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,6 +38,13 @@ using BlockList = std::vector<IndexEntry>;
 struct LoadedFilter : BloomFilter {
   std::shared_ptr<const void> buckets;
 };
+
+inline void PrefetchBytes(const void* data, size_t size) {
+  constexpr size_t kCacheLineSize = 64;
+  const char* const bytes = static_cast<const char*>(data);
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize)
+    __builtin_prefetch(bytes + offset);
+}
 
 struct PartFile {
   FileSystem* file_system = nullptr;
@@ -84,9 +90,11 @@ class PageSource {
   // The source must be file-backed.
   Status ReadFromFile(uint64_t offset, std::span<char> output, ReadMode mode) const;
 
-  // Returns true if the pages that are already loaded prove that the part has no row with this
-  // shipment hash or, if digest is set, no such row with this digest. Takes no reference counts.
-  bool IsExcludedByLoadedPages(uint64_t hash, std::optional<uint64_t> digest) const;
+  // For RunProbes. The cache is null if the source is memory-backed.
+  PartCache* GetCache() const { return file_.cache.get(); }
+  CacheSlot& GetFooterSlot() const { return footer_slot_; }
+  // Starts to load what reading the block touches first. The caller holds the cache's lock.
+  void PrefetchBlock(const PageReference& page) const;
 
   // Prefixes an error, other than a would-block error, with the part's path or id.
   Status AnnotateError(Status status) const {

@@ -51,15 +51,14 @@ class Part {
   const PartInfo& GetInfo() const { return source_.GetDescription().info; }
   // The encoded part if it is memory-backed, otherwise empty.
   std::string_view GetMemoryBytes() const { return bytes_; }
-  // For the other files of this layer.
   const PageSource& GetPageSource() const { return source_; }
+  // Both are absent unless the part is memory-backed and has one section, as most insert parts do.
+  BloomFilter GetShipmentFilter() const { return shipment_filter_; }
+  BloomFilter GetRowFilter() const { return row_filter_; }
 
   // Visits the shipment's rows within scan.time_range, in row order or its reverse. An error, also
   // a would-block error, can follow some visited rows.
-  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const {
-    if (!shipment_filter_.MayContain(scan.hash)) return OkStatus();
-    return ScanShipmentBlocks(scan, mode, visitor);
-  }
+  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
 
   // Appends to indexes the index of each element of rows that this part contains. rows must be in
   // row order, and digests[i] must be rows[i].ComputeDigest(). The appended indexes ascend. An
@@ -87,10 +86,6 @@ class Part {
   void CloseFile() const { source_.CloseFile(); }
 
  private:
-  Status ScanShipmentBlocks(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
-
-  // Present if the part is memory-backed and has one section, as most insert parts do. A miss then
-  // reads only this cache line and one of the filter.
   BloomFilter shipment_filter_;
   BloomFilter row_filter_;
   std::string bytes_;

@@ -130,16 +130,19 @@ StatusOr<std::vector<Entry>> ParseEntries(std::string_view bytes, size_t max_ent
   return entries;
 }
 
+// Interpolates the index of the entry for hash, among entry_count entries within parent_range.
+inline size_t EstimateEntryIndex(size_t entry_count, HashRange parent_range, uint64_t hash) {
+  if (entry_count <= 1 || !parent_range.Contains(hash)) return 0;
+  const uint64_t stride = (parent_range.last - parent_range.first) / entry_count + 1;
+  return (hash - parent_range.first) / stride;
+}
+
 // Returns the index of the first entry whose last hash is at least hash, or entries.size().
 // entries lie within parent_range. Hashes are uniform, so interpolation reads one or two cache
 // lines where a binary search reads five.
 template <typename Entry>
 size_t FindFirstEntry(const std::vector<Entry>& entries, HashRange parent_range, uint64_t hash) {
-  size_t index = 0;
-  if (entries.size() > 1 && parent_range.Contains(hash)) {
-    const uint64_t stride = (parent_range.last - parent_range.first) / entries.size() + 1;
-    index = (hash - parent_range.first) / stride;
-  }
+  size_t index = EstimateEntryIndex(entries.size(), parent_range, hash);
   while (index > 0 && entries[index - 1].bounds.hash_range.last >= hash) --index;
   while (index < entries.size() && entries[index].bounds.hash_range.last < hash) ++index;
   return index;

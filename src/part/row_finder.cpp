@@ -133,8 +133,7 @@ Status Part::FindRows(std::span<const RowView> rows, std::span<const uint64_t> d
   for (size_t index = 0; index < rows.size(); ++index) {
     const RowView row = rows[index];
     if (time_range.Contains(row.GetTime()) && hash_range.Contains(row.GetHash()) &&
-        row_filter_.MayContain(digests[index]) && shipment_filter_.MayContain(row.GetHash()) &&
-        !source_.IsExcludedByLoadedPages(row.GetHash(), digests[index])) {
+        row_filter_.MayContain(digests[index]) && shipment_filter_.MayContain(row.GetHash())) {
       candidates.push_back({row.GetHash(), row.GetTime(), digests[index], row, uint32_t(index)});
     }
   }

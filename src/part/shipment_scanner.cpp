@@ -78,10 +78,9 @@ class ShipmentScanner {
 
 }  // namespace
 
-Status Part::ScanShipmentBlocks(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const {
+Status Part::ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const {
   const PartInfo& info = GetInfo();
-  if (!info.hash_range.Contains(scan.hash) || !info.time_range.Overlaps(scan.time_range) ||
-      source_.IsExcludedByLoadedPages(scan.hash, std::nullopt)) {
+  if (!info.hash_range.Contains(scan.hash) || !info.time_range.Overlaps(scan.time_range)) {
     return OkStatus();
   }
   return source_.AnnotateError(ShipmentScanner(source_, scan, mode, visitor).ScanPart());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "part/part_probe.h"
+
 namespace waybill {
 namespace {
 
@@ -89,10 +91,14 @@ class TimelineCollector {
 };
 
 size_t CountUnreadParts(const ShipmentLookup& lookup) {
-  return std::ranges::count_if(lookup.parts, [&](const VisiblePart& visible) {
-    return visible.part->GetMemoryBytes().empty() &&
-           !visible.part->GetPageSource().IsExcludedByLoadedPages(lookup.hash, std::nullopt);
-  });
+  std::vector<PartProbe> probes;
+  for (const VisiblePart& visible : lookup.parts) {
+    if (visible.part->GetMemoryBytes().empty()) {
+      probes.push_back({&visible.part->GetPageSource(), lookup.hash});
+    }
+  }
+  RunProbes(probes);
+  return std::ranges::count(probes, false, &PartProbe::is_excluded);
 }
 
 Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {

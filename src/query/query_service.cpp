@@ -13,6 +13,8 @@ constexpr int kMaxLatestShipmentCount = 1000;
 // A latest request is answered in part once it has pinned this many parts, which bounds its memory
 // and its time on the event loop.
 constexpr size_t kMaxLatestPartCount = 4096;
+// A selection probes many parts even if it pins none, so it counts as at least this many.
+constexpr size_t kMinSelectionCost = 16;
 
 StatusOr<TimeRange> ParseReadOptions(const proto::ReadOptions& options) {
   if (!proto::Consistency_IsValid(options.consistency())) {
@@ -150,7 +152,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectParts(hash_range, time_range));
+  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, time_range));
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
@@ -173,8 +175,8 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
        selected_count < lookups.size() && part_count < kMaxLatestPartCount;) {
     ShipmentLookup& lookup = lookups[selected_count++];
     CO_ASSIGN_OR_RETURN(lookup.parts,
-                        snapshots_.SelectParts({lookup.hash, lookup.hash}, lookup.time_range));
-    part_count += lookup.parts.size();
+                        snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
+    part_count += std::max(lookup.parts.size(), kMinSelectionCost);
   }
   lookups.resize(selected_count);
   co_return co_await RunLookup(

@@ -2,16 +2,11 @@
 
 namespace waybill {
 
-int64_t PartIndex::GetDayKey(const ManifestEntry& entry) {
-  const int64_t day = GetDay(entry.part.time_range.first);
-  return day == GetDay(entry.part.time_range.last) ? day : kMixedDays;
-}
-
 LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
   const auto [iterator, is_new] = parts_.try_emplace(entry.part.id, LivePart{entry, now});
   WAYBILL_CHECK(is_new);
   LivePart& part = iterator->second;
-  slices_[entry.visible_range].push_back(&part);
+  search_index_.AddPart(part);
   Day& day = days_[GetDayKey(entry)];
   day.parts.push_back(&part);
   day.revision = ++revision_;
@@ -26,12 +21,15 @@ LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
   return part;
 }
 
+void PartIndex::AttachStoredPart(LivePart& part, std::shared_ptr<const StoredPart> stored) {
+  part.stored = std::move(stored);
+  search_index_.CopyFilters(part);
+}
+
 void PartIndex::ErasePart(PartId id) {
   const LivePart& part = parts_.at(id);
   const ManifestEntry& entry = part.entry;
-  const auto slice = slices_.find(entry.visible_range);
-  std::erase(slice->second, &part);
-  if (slice->second.empty()) slices_.erase(slice);
+  search_index_.RemovePart(part);
   const auto day = days_.find(GetDayKey(entry));
   std::erase(day->second.parts, &part);
   day->second.revision = ++revision_;
@@ -50,19 +48,6 @@ LivePart* PartIndex::FindPart(PartId id) {
 
 const LivePart* PartIndex::FindPart(PartId id) const {
   return const_cast<PartIndex*>(this)->FindPart(id);
-}
-
-PartIndex::PartList PartIndex::SelectParts(HashRange hash_range, TimeRange time_range) const {
-  PartList selected;
-  for (const auto& [slice, parts] : slices_) {
-    if (slice.first > hash_range.last) break;
-    if (slice.last < hash_range.first) continue;
-    selected.reserve(selected.size() + parts.size());
-    for (const LivePart* part : parts) {
-      if (part->entry.part.time_range.Overlaps(time_range)) selected.push_back(part);
-    }
-  }
-  return selected;
 }
 
 }  // namespace waybill

@@ -2,36 +2,21 @@
 
 #include <absl/container/btree_map.h>
 
-#include <limits>
 #include <map>
 #include <memory>
 #include <vector>
 
-#include "manifest/manifest.h"
-#include "storage/part_store.h"
+#include "replica/search_index.h"
 
 namespace waybill {
-
-// A manifest entry and its local copy.
-struct LivePart {
-  ManifestEntry entry;
-  TimePoint listed_time;                     // When this process learned of the entry.
-  std::shared_ptr<const StoredPart> stored;  // Null while the part is missing.
-  bool is_unavailable = false;               // No reachable replica could supply it.
-  // While a merge output is being fetched: retired parts, all stored, that include all of its rows.
-  std::vector<LivePart> merge_inputs;
-
-  VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
-};
 
 // The parts of a manifest, indexed so that a lookup, a duplicate check and a merge plan each visit
 // a small share of them. Pointers stay valid until their part is erased.
 class PartIndex {
  public:
-  // The key of the parts that span more than one UTC day.
-  static constexpr int64_t kMixedDays = std::numeric_limits<int64_t>::min();
+  static constexpr int64_t kMixedDays = SearchIndex::kMixedDays;
 
-  using PartList = std::vector<const LivePart*>;
+  using PartList = SearchIndex::PartList;
 
   // After a shard merge, two parts may have one insert version.
   using InsertPartMap = absl::btree_map<std::pair<LogIndex, PartId>, const LivePart*>;
@@ -43,16 +28,17 @@ class PartIndex {
     TimePoint last_insert_time;  // When last_insert_version last rose.
   };
 
-  static int64_t GetDayKey(const ManifestEntry& entry);
+  static int64_t GetDayKey(const ManifestEntry& entry) { return SearchIndex::GetDayKey(entry); }
 
   LivePart& InsertPart(const ManifestEntry& entry, TimePoint now);
+  void AttachStoredPart(LivePart& part, std::shared_ptr<const StoredPart> stored);
   // The part must exist.
   void ErasePart(PartId id);
 
   LivePart* FindPart(PartId id);
   const LivePart* FindPart(PartId id) const;
-  PartList SelectParts(HashRange hash_range, TimeRange time_range) const;
 
+  const SearchIndex& GetSearchIndex() const { return search_index_; }
   const std::map<PartId, LivePart>& GetParts() const { return parts_; }
   const absl::btree_map<int64_t, Day>& GetDays() const { return days_; }
   // The parts of level 0, by insert version.
@@ -61,7 +47,7 @@ class PartIndex {
 
  private:
   std::map<PartId, LivePart> parts_;
-  absl::btree_map<HashRange, PartList> slices_;
+  SearchIndex search_index_;
   absl::btree_map<int64_t, Day> days_;
   InsertPartMap insert_parts_;
   uint64_t insert_part_bytes_ = 0;

@@ -107,10 +107,8 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
   }
 }
 
-StatusOr<std::vector<VisiblePart>> Replica::SelectParts(HashRange hash_range,
-                                                        TimeRange time_range) const {
+StatusOr<std::vector<VisiblePart>> Replica::PinParts(const PartIndex::PartList& parts) const {
   RETURN_IF_ERROR(state_.CheckServing());
-  const PartIndex::PartList parts = state_.GetIndex().SelectParts(hash_range, time_range);
   std::vector<VisiblePart> pinned_parts;
   pinned_parts.reserve(parts.size());
   for (const LivePart* part : parts) {

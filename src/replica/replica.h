@@ -29,7 +29,9 @@ class Replica {
 
   // As in SnapshotProvider.
   Task<Status> WaitUntilFresh(const proto::ReadOptions& options);
-  StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range, TimeRange time_range) const;
+  const SearchIndex& GetSearchIndex() const { return state_.GetIndex().GetSearchIndex(); }
+  // Fails unless the replica is serving and stores every part.
+  StatusOr<std::vector<VisiblePart>> PinParts(const PartIndex::PartList& parts) const;
   void ReportReadError(PartId id, const Status& error) { reconciler_.ReportReadError(id, error); }
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request) {

@@ -159,7 +159,13 @@ Task<Status> ReplicaSet::WaitUntilFresh(HashRange hash_range, const proto::ReadO
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
                                                            TimeRange time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
-  return replica->SelectParts(hash_range, time_range);
+  return replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, time_range));
+}
+
+StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash,
+                                                                   TimeRange time_range) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
+  return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range));
 }
 
 void ReplicaSet::ReportReadError(PartId id, const Status& error) {

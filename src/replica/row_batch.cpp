@@ -39,16 +39,13 @@ StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange
 
   batch->rows_.clear();
   batch->digests_.reserve(keys.size());
-  TimeRange time_range = TimeRange::MakeEmpty();
+  batch->keys_.reserve(keys.size());
   for (const SortKey& key : keys) {
     batch->rows_.push_back(key.row);
     batch->digests_.push_back(key.row.ComputeDigest());
-    const int64_t time_us = key.row.GetTime();
-    batch->day_ranges_.try_emplace(GetDay(time_us), TimeRange::MakeEmpty())
-        .first->second.Include(time_us);
-    time_range.Include(time_us);
+    batch->keys_.push_back({key.row.GetTime(), key.hash, batch->digests_.back()});
   }
-  batch->day_ranges_[PartIndex::kMixedDays] = time_range;
+  std::ranges::sort(batch->keys_, {}, &RowKey::time_us);
   return batch;
 }
 
@@ -62,27 +59,16 @@ bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
 StatusOr<std::vector<VisiblePart>> RowBatch::SelectCandidates(const PartIndex& index,
                                                               LogIndex checked_version) const {
   std::vector<VisiblePart> candidates;
-  for (const auto& [day_key, time_range] : day_ranges_) {
-    const auto day = index.GetDays().find(day_key);
-    if (day == index.GetDays().end() || day->second.last_insert_version <= checked_version) {
-      continue;
-    }
-    for (const LivePart* part : day->second.parts) {
-      const ManifestEntry& entry = part->entry;
-      if (entry.insert_versions.last <= checked_version ||
-          !entry.part.time_range.Overlaps(time_range)) {
-        continue;
+  for (const LivePart* part : index.GetSearchIndex().SelectByRows(keys_, checked_version)) {
+    if (part->stored) {
+      candidates.push_back(part->Pin());
+    } else if (!part->merge_inputs.empty()) {
+      for (const LivePart& input : part->merge_inputs) {
+        if (input.entry.insert_versions.last > checked_version) candidates.push_back(input.Pin());
       }
-      if (part->stored) {
-        candidates.push_back(part->Pin());
-      } else if (!part->merge_inputs.empty()) {
-        for (const LivePart& input : part->merge_inputs) {
-          if (input.entry.insert_versions.last > checked_version) candidates.push_back(input.Pin());
-        }
-      } else if (HasRowWithin(entry)) {
-        return MakeError(StatusCode::kUnavailable,
-                         "part {}, which may hold these events, is missing", entry.part.id);
-      }
+    } else if (HasRowWithin(part->entry)) {
+      return MakeError(StatusCode::kUnavailable, "part {}, which may hold these events, is missing",
+                       part->entry.part.id);
     }
   }
   return candidates;

@@ -38,8 +38,7 @@ class RowBatch {
   size_t input_row_count_ = 0;
   std::vector<RowView> rows_;
   std::vector<uint64_t> digests_;
-  // The hull of each UTC day's rows, and under PartIndex::kMixedDays that of all rows.
-  absl::btree_map<int64_t, TimeRange> day_ranges_;
+  std::vector<RowKey> keys_;  // Sorted by time. It keeps the keys of removed rows.
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();
 };

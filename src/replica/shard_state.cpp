@@ -214,7 +214,7 @@ void ShardState::AttachStoredPart(LivePart& part) {
   const PartId id = part.entry.part.id;
   auto stored = context_.store.FindPart(part.entry.part);
   if (stored.ok()) {
-    part.stored = *std::move(stored);
+    index_.AttachStoredPart(part, *std::move(stored));
     part.is_unavailable = false;
     part.merge_inputs = std::vector<LivePart>();
   } else if (stored.status().code() == StatusCode::kDataLoss) {

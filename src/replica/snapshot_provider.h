@@ -21,6 +21,9 @@ class SnapshotProvider {
   // suspension between them see the same version. Fails with kUnavailable if a part is missing.
   virtual StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
                                                          TimeRange time_range) = 0;
+  // As SelectParts, but may omit parts that have no row with this shipment hash.
+  virtual StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
+                                                                 TimeRange time_range) = 0;
 
   // Reports that reading the part failed with error, so that a corrupt copy is replaced.
   virtual void ReportReadError(PartId id, const Status& error) = 0;

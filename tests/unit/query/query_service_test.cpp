@@ -108,6 +108,11 @@ class FakeSnapshots : public SnapshotProvider {
     return selected;
   }
 
+  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
+                                                         TimeRange time_range) override {
+    return SelectParts({hash, hash}, time_range);
+  }
+
   void ReportReadError(PartId id, const Status&) override { failed_parts.push_back(id); }
 
   Status freshness_status;

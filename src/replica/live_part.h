@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "manifest/manifest.h"
+#include "storage/part_store.h"
+
+namespace waybill {
+
+// A manifest entry and its local copy.
+struct LivePart {
+  ManifestEntry entry;
+  TimePoint listed_time;                     // When this process learned of the entry.
+  std::shared_ptr<const StoredPart> stored;  // Null while the part is missing.
+  bool is_unavailable = false;               // No reachable replica could supply it.
+  // While a merge output is being fetched: retired parts, all stored, that include all of its rows.
+  std::vector<LivePart> merge_inputs;
+
+  VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
+};
+
+}  // namespace waybill
