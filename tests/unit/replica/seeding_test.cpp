@@ -280,7 +280,7 @@ TEST_F(SeedingTest, CopiesEachByteOnceFromAllDonorsWithinTheirRate) {
   StartSeeding(9, kRate);
   world_.RunFor(3s);
   for (size_t index = 0; index < kDonorCount; ++index) {
-    EXPECT_NEAR(nodes_[index]->GetSentBytes(), 3 * kRate, kRate / 2);
+    EXPECT_NEAR(nodes_[index]->GetSentBytes(), 3 * kRate, 0.5 * kRate);
   }
   const proto::ReplicaReport report = GetRecipient().GetReport();
   EXPECT_FALSE(report.is_seeded());
