@@ -133,17 +133,27 @@ class Scenario:
         print_progress(f"starting {self.arguments.shards} shards in {self.cluster.directory}")
         self.cluster.bring_up("--shards", self.arguments.shards, *up_flags)
 
-    def build_bench_arguments(self, excluded_nodes: Collection[str]) -> list[str]:
+    def build_bench_arguments(
+        self,
+        excluded_nodes: Collection[str],
+        events_per_second: float | None = None,
+        lookups_per_second: float | None = None,
+    ) -> list[str]:
+        """A rate of None is the standard one, multiplied by --load-factor."""
         arguments = self.arguments
         scale = arguments.shards * arguments.load_factor
+        if events_per_second is None:
+            events_per_second = STANDARD_EVENTS_PER_SECOND * scale
+        if lookups_per_second is None:
+            lookups_per_second = STANDARD_LOOKUPS_PER_SECOND * scale
         nodes = self.cluster.list_processes("node")
         urls = [node["http_url"] for name, node in nodes.items() if name not in excluded_nodes]
         return [
             *("bench", "--json", "--no-discover", f"--endpoint={','.join(urls)}"),
             *(["--verify"] if arguments.verify else []),
-            f"--events-per-second={round(STANDARD_EVENTS_PER_SECOND * scale)}",
-            f"--lookups-per-second={round(STANDARD_LOOKUPS_PER_SECOND * scale)}",
-            f"--preload={round(STANDARD_EVENTS_PER_SECOND * scale * arguments.preload_seconds)}",
+            f"--events-per-second={round(events_per_second)}",
+            f"--lookups-per-second={round(lookups_per_second)}",
+            f"--preload={round(events_per_second * arguments.preload_seconds)}",
         ]
 
     def run_load(
@@ -152,6 +162,8 @@ class Scenario:
         excluded_nodes: Collection[str] = (),
         bench_flags: Sequence[str] = (),
         duration_seconds: int | None = None,
+        events_per_second: float | None = None,
+        lookups_per_second: float | None = None,
     ) -> Result:
         """Return the result of `waybill bench`, with resource usage, steps and a timeline.
 
@@ -160,7 +172,7 @@ class Scenario:
         self.run_count += 1
         duration = duration_seconds or self.arguments.duration
         arguments = [
-            *self.build_bench_arguments(excluded_nodes),
+            *self.build_bench_arguments(excluded_nodes, events_per_second, lookups_per_second),
             f"--duration={duration}",
             *bench_flags,
         ]
@@ -176,11 +188,7 @@ class Scenario:
                 )
             part_counts = [shard["part_count"] for shard in self.cluster.get_status()["shards"]]
             print_progress("the load has ended; waiting for the driver")
-            bench.process.wait()
-        if not bench.read_stdout():
-            raise RuntimeError(f"waybill bench printed no result:\n{bench.read_stderr()[-2000:]}")
-        result: Result = json.loads(bench.read_stdout())
-        self.is_successful &= result["successful"]
+            result = self.read_result(bench)
         timeline = parse_timeline(bench.read_stderr())
         add_step_latencies(step_records, timeline)
         return {
@@ -190,6 +198,15 @@ class Scenario:
             "steps": step_records,
             "timeline": timeline,
         }
+
+    def read_result(self, bench: BackgroundCommand) -> Result:
+        """Wait for `waybill bench` to exit, and return its result."""
+        bench.process.wait()
+        if not bench.read_stdout():
+            raise RuntimeError(f"waybill bench printed no result:\n{bench.read_stderr()[-2000:]}")
+        result: Result = json.loads(bench.read_stdout())
+        self.is_successful &= result["successful"]
+        return result
 
     def report_result(self, name: str, result: Result, **measurements: object) -> None:
         """Print a result of run_load, and the scenario's own measurements."""

@@ -4,6 +4,7 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <cctype>
 #include <charconv>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -18,7 +19,7 @@ using boost::beast::string_view;
 
 constexpr size_t kMaxBufferedBodyBytes = 512 * kMiB;
 constexpr size_t kMaxUnparsedBytes = 64 * kKiB;
-constexpr size_t kMaxIdleSessionsPerEndpoint = 64;
+constexpr size_t kMaxIdleSessionsPerEndpoint = 4096;
 // How long an endpoint is avoided after it failed to answer.
 constexpr Duration kSkipDuration = 1s;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
@@ -216,7 +217,7 @@ StatusCode GetStatusCode(unsigned http_status_code) {
 struct HttpClient::Endpoint {
   std::string address;
   TimePoint skip_until = TimePoint::min();
-  std::vector<std::unique_ptr<Session>> idle_sessions;
+  std::list<std::unique_ptr<Session>> idle_sessions;
 };
 
 StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(Runtime& runtime,
@@ -264,7 +265,8 @@ HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
 Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                                      bool& has_streamed) {
   std::unique_ptr<Session> session;
-  while (session == nullptr && !endpoint.idle_sessions.empty()) {
+  while (session == nullptr &&
+         endpoint.idle_sessions.size() >= std::max<size_t>(options_.min_connection_count, 1)) {
     if (endpoint.idle_sessions.back()->IsReusable()) {
       session = std::move(endpoint.idle_sessions.back());
     }
@@ -272,10 +274,18 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   }
   if (session == nullptr) session = std::make_unique<Session>(runtime_, endpoint.address);
 
+  const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await session->RunExchange(request, options_.attempt_timeout, has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
   if (session->IsReusable() && endpoint.idle_sessions.size() < kMaxIdleSessionsPerEndpoint) {
-    endpoint.idle_sessions.push_back(std::move(session));
+    // Sessions are taken from the back, so by default the unneeded ones expire.
+    endpoint.idle_sessions.insert(options_.min_connection_count > 0 ? endpoint.idle_sessions.begin()
+                                                                    : endpoint.idle_sessions.end(),
+                                  std::move(session));
+  }
+  if (options_.on_refusal && response.ok() &&
+      IsRetryable(Status(GetStatusCode(response->status_code), ""))) {
+    options_.on_refusal(runtime_.clock.GetTime() - start_time);
   }
   co_return response;
 }

@@ -44,6 +44,10 @@ struct HttpClientOptions {
   Duration total_timeout = 30s;
   // Called with the cause before each retry.
   std::function<void(const Status&)> on_retry;
+  // Called with the duration of each attempt that gets a 429 or a 503.
+  std::function<void(Duration)> on_refusal;
+  // If it is not 0, an endpoint's requests rotate over at least this many connections.
+  size_t min_connection_count = 0;
 };
 
 // Keeps connections alive, and uses one for each concurrent request. Callers bound the concurrency.

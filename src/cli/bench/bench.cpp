@@ -6,6 +6,7 @@
 
 #include "cli/bench/load_driver.h"
 #include "cli/client/export_stream.h"
+#include "common/ids.h"
 #include "runtime/event_loop.h"
 
 namespace waybill {
@@ -17,7 +18,7 @@ constexpr double kMaxEventCount = 4e9;
 
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr double kEventsPerSecondPerThread = 250'000;
-constexpr double kLookupsPerSecondPerThread = 7'500;
+constexpr double kRequestsPerSecondPerThread = 7'500;
 constexpr uint32_t kMaxInFlightEventCount = 512'000;
 constexpr uint32_t kMaxInFlightRequestCount = 2048;
 constexpr uint32_t kPreloadInFlightBatchCount = 32;
@@ -45,6 +46,8 @@ Status CheckOptions(const BenchOptions& options) {
   RETURN_IF_ERROR(CheckRange("batch size", options.batch_size, 1, 100'000));
   RETURN_IF_ERROR(CheckRange("late percent", options.late_percent, 0, 100));
   RETURN_IF_ERROR(CheckRange("token percent", options.token_percent, 0, 100));
+  RETURN_IF_ERROR(CheckRange("extra field count", options.extra_field_count, 0, 10'000));
+  RETURN_IF_ERROR(CheckRange("client count", options.client_count.value_or(1), 1, 100'000));
   RETURN_IF_ERROR(CheckRange("thread count", options.thread_count, 0, kMaxThreadCount));
   RETURN_IF_ERROR(CheckRange("attempt timeout in seconds",
                              ConvertToSeconds(options.attempt_timeout), 0.001, 3600));
@@ -93,6 +96,22 @@ std::vector<std::string> ListNodeUrls(const nlohmann::json& cluster) {
     }
   }
   return urls;
+}
+
+StatusOr<HashRange> FindHashRange(const nlohmann::json& cluster, uint32_t shard_id) {
+  for (const nlohmann::json& shard : cluster["shards"]) {
+    if (!shard.is_object() || shard.value("id", nlohmann::json()) != shard_id) continue;
+    const auto parse_bound = [&](const char* name) {
+      const auto text =
+          shard.value(nlohmann::json::json_pointer("/hash_range") / name, nlohmann::json());
+      return text.is_string() ? ParseHex64(text.get<std::string>()) : std::nullopt;
+    };
+    const auto first = parse_bound("first");
+    const auto last = parse_bound("last");
+    if (first && last && *first < *last) return HashRange{*first, *last};
+  }
+  return MakeError(StatusCode::kNotFound, "GET /v1/cluster lists no hash range for shard {}",
+                   shard_id);
 }
 
 class BenchRun {
@@ -144,6 +163,9 @@ class BenchRun {
       co_return MakeError(StatusCode::kUnavailable, "GET /v1/cluster lists no shards");
     }
     result_.shard_count = cluster["shards"].size();
+    if (options_.shard_id) {
+      CO_ASSIGN_OR_RETURN(hash_range_, FindHashRange(cluster, *options_.shard_id));
+    }
     if (options_.should_discover_endpoints) options_.endpoints = ListNodeUrls(cluster);
     if (options_.endpoints.empty()) {
       co_return MakeError(StatusCode::kUnavailable, "GET /v1/cluster lists no node that is up");
@@ -177,7 +199,9 @@ class BenchRun {
                         .first_time_us = runtime.clock.GetWallTimeUs() - preload_span_us,
                         .events_per_second = event_rate,
                         .live_shipment_count = uint64_t(std::max(event_rate, batch_size)),
-                        .late_percent = options_.late_percent},
+                        .late_percent = options_.late_percent,
+                        .extra_field_count = options_.extra_field_count,
+                        .hash_range = hash_range_},
         uint64_t(batch_count), options_.batch_size);
     return OkStatus();
   }
@@ -187,16 +211,19 @@ class BenchRun {
     const auto count_threads = [](double rate, double rate_per_thread) {
       return std::min(uint32_t(std::ceil(rate / rate_per_thread)), kMaxThreadCount);
     };
-    write_thread_count_ =
-        count_threads(result_.offered_events_per_second, kEventsPerSecondPerThread);
+    write_thread_count_ = count_threads(
+        result_.offered_events_per_second,
+        std::min(kEventsPerSecondPerThread, kRequestsPerSecondPerThread * options_.batch_size));
     lookup_thread_count_ =
-        count_threads(result_.offered_lookups_per_second, kLookupsPerSecondPerThread);
+        count_threads(result_.offered_lookups_per_second, kRequestsPerSecondPerThread);
     if (const uint32_t total = options_.thread_count; total > 0) {
       const uint32_t planned_total = write_thread_count_ + lookup_thread_count_;
       write_thread_count_ = std::max(1U, total * write_thread_count_ / planned_total);
       if (lookup_thread_count_ > 0)
         lookup_thread_count_ = std::max(1U, total - write_thread_count_);
     }
+    write_thread_count_ =
+        std::min(write_thread_count_, options_.client_count.value_or(kMaxThreadCount));
     result_.thread_count = write_thread_count_ + lookup_thread_count_;
   }
 
@@ -255,14 +282,17 @@ class BenchRun {
                   .thread_count = write_thread_count_,
                   .start_time = start_time,
                   .requests_per_second = result_.offered_events_per_second / options_.batch_size,
-                  .max_in_flight_count = GetMaxInFlightBatchCount()},
+                  .max_in_flight_count = options_.client_count.value_or(GetMaxInFlightBatchCount()),
+                  .end_time = options_.client_count ? std::optional(start_time + options_.duration)
+                                                    : std::nullopt},
                  writes_, threads);
     StartThreads({.kind = Schedule::Kind::kLookup,
                   .end_number = uint64_t(result_.offered_lookups_per_second * GetSeconds()),
                   .thread_count = lookup_thread_count_,
                   .start_time = start_time,
                   .requests_per_second = result_.offered_lookups_per_second,
-                  .max_in_flight_count = kMaxInFlightRequestCount},
+                  .max_in_flight_count = kMaxInFlightRequestCount,
+                  .min_connection_count = options_.lookup_connection_count},
                  lookups_, threads);
     const Status status = co_await WaitForThreads(runtime.clock, start_time, std::move(threads),
                                                   [this, second = 0s](Duration elapsed) mutable {
@@ -329,6 +359,7 @@ class BenchRun {
 
   BenchOptions options_;
   BenchResult result_;
+  HashRange hash_range_;
   uint64_t preload_batch_count_ = 0;
   uint32_t write_thread_count_ = 0;
   uint32_t lookup_thread_count_ = 0;

@@ -29,8 +29,16 @@ struct BenchOptions {
   // Written as fast as the cluster accepts them, before the timed phase. Rounded up to whole
   // batches.
   uint64_t preload_event_count = 0;
-  uint32_t late_percent = 2;    // Of the events.
-  uint32_t token_percent = 20;  // Of the lookups.
+  uint32_t late_percent = 2;       // Of the events.
+  uint32_t token_percent = 20;     // Of the lookups.
+  uint32_t extra_field_count = 0;  // Of each event.
+  // If set, every shipment belongs to the shard with this id.
+  std::optional<uint32_t> shard_id;
+  // If set, the writes are a closed loop: at most this many are in flight, events_per_second is an
+  // upper bound, and each is timed from its first send.
+  std::optional<uint32_t> client_count;
+  // The lookups rotate over about this many connections. 0: as few as they need.
+  uint32_t lookup_connection_count = 0;
   // Absent: random. Runs on one cluster must not share a seed.
   std::optional<uint64_t> seed;
   // 0: chosen from the rates. Writes and lookups each get at least one thread.
@@ -58,6 +66,10 @@ struct RequestSummary {
   double p99_ms = 0;
   double worst_10s_p99_ms = 0;  // The maximum over all windows of ten consecutive seconds.
   double longest_wait_ms = 0;
+  // The attempts that got a 429 or a 503, each timed from its own send.
+  uint64_t refusal_count = 0;
+  double refusal_p99_ms = 0;
+  double longest_refusal_ms = 0;
 };
 
 struct WrongAnswerCounts {

@@ -21,19 +21,34 @@ bool MatchMember(const simdjson::dom::key_value_pair& member,
   return true;
 }
 
+bool MatchExtraField(const simdjson::dom::key_value_pair& member, const GeneratedEvent& expected,
+                     std::vector<bool>& is_matched) {
+  const auto& fields = expected.extra_fields;
+  const auto field = std::ranges::partition_point(
+      fields, [&](const auto& other) { return other.first < member.key; });
+  double value = 0;
+  if (field == fields.end() || field->first != member.key || is_matched[field - fields.begin()] ||
+      member.value.get(value) != simdjson::SUCCESS || value != double(field->second)) {
+    return false;
+  }
+  is_matched[field - fields.begin()] = true;
+  return true;
+}
+
 // Compares by value, so member order and the spelling of strings and numbers do not matter.
 bool IsEqual(simdjson::dom::object actual, const GeneratedEvent& expected) {
   std::bitset<GeneratedEvent::kTextNames.size()> texts;
   std::bitset<GeneratedEvent::kNumberNames.size()> numbers;
+  std::vector<bool> extra_fields(expected.extra_fields.size());
   for (const simdjson::dom::key_value_pair member : actual) {
     const bool is_equal =
         member.value.is_string()
             ? MatchMember<std::string_view>(member, GeneratedEvent::kTextNames, expected.texts,
                                             texts)
             : MatchMember<double>(member, GeneratedEvent::kNumberNames, expected.numbers, numbers);
-    if (!is_equal) return false;
+    if (!is_equal && !MatchExtraField(member, expected, extra_fields)) return false;
   }
-  return texts.all() && numbers.all();
+  return texts.all() && numbers.all() && std::ranges::count(extra_fields, false) == 0;
 }
 
 void ReportEvent(BenchWorkload& workload, ErrorLog::Kind kind, std::string_view problem,

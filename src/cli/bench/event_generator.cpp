@@ -13,7 +13,16 @@
 namespace waybill {
 namespace {
 
-enum Stream : uint64_t { kRun, kIdHigh, kIdMask, kLateness, kDelay, kShipment, kFacility };
+enum Stream : uint64_t {
+  kRun,
+  kIdHigh,
+  kIdMask,
+  kLateness,
+  kDelay,
+  kShipment,
+  kFacility,
+  kExtraField
+};
 
 constexpr int64_t kMaxLatenessUs = 3 * kMicrosecondsPerDay;
 constexpr uint64_t kCustomerCount = 20'000;
@@ -103,6 +112,9 @@ void GeneratedEvent::AppendJson(std::string& output) const {
     output.append(",\"").append(kNumberNames[index]).append("\":");
     output.append(buffer, fmt::format_to(buffer, FMT_COMPILE("{}"), numbers[index]));
   }
+  for (const auto& [name, value] : extra_fields) {
+    output.append(",\"").append(name).append("\":").append(fmt::format_int(value).c_str());
+  }
   output += '}';
 }
 
@@ -139,7 +151,13 @@ BenchEventGenerator::IndexList BenchEventGenerator::ListEventIndexes(uint64_t sh
 }
 
 std::string BenchEventGenerator::FormatShipmentId(uint64_t shipment) const {
-  return shipment_id_prefix_ + fmt::format_int(shipment).c_str();
+  std::string id = shipment_id_prefix_ + fmt::format_int(shipment).c_str();
+  const size_t size = id.size();
+  for (uint64_t suffix = 0; !config_.hash_range.Contains(HashShipmentId(id)); ++suffix) {
+    id.resize(size);
+    id.append("-").append(fmt::format_int(suffix).c_str());
+  }
+  return id;
 }
 
 bool BenchEventGenerator::IsOwnShipmentId(std::string_view shipment_id) const {
@@ -183,12 +201,20 @@ void BenchEventGenerator::GenerateEvent(uint64_t index, GeneratedEvent& event) c
   country = location.country;
   latitude = (location.latitude_e4 + 37 * facility_number) / 1e4;
   longitude = (location.longitude_e4 - 53 * facility_number) / 1e4;
+
+  for (size_t field = event.extra_fields.size(); field < config_.extra_field_count; ++field) {
+    event.extra_fields.emplace_back(fmt::format("sensor_{:04}", field), 0);
+  }
+  bits = index * config_.extra_field_count;
+  for (auto& [name, value] : event.extra_fields) value = HashValue(kExtraField, bits++) % 100'000;
 }
 
 std::string BenchEventGenerator::GenerateBatch(uint64_t first_index, uint64_t end_index) const {
   constexpr size_t kMaxLineSize = 384;
+  constexpr size_t kMaxExtraFieldSize = 20;
   std::string batch;
-  batch.reserve((end_index - first_index) * kMaxLineSize);
+  batch.reserve((end_index - first_index) *
+                (kMaxLineSize + config_.extra_field_count * kMaxExtraFieldSize));
   GeneratedEvent event;
   for (uint64_t index = first_index; index < end_index; ++index) {
     GenerateEvent(index, event);

@@ -9,6 +9,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "common/range.h"
 
 namespace waybill {
 
@@ -22,6 +25,7 @@ struct GeneratedEvent {
   int64_t time_us = 0;
   std::array<std::string, kTextNames.size()> texts;  // None needs escaping in JSON.
   std::array<double, kNumberNames.size()> numbers{};
+  std::vector<std::pair<std::string, uint64_t>> extra_fields;  // Sorted by name.
 
   // Appends a JSON object, without a newline.
   void AppendJson(std::string& output) const;
@@ -34,6 +38,8 @@ struct GeneratorConfig {
   // Consecutive events belong to this many different shipments.
   uint64_t live_shipment_count = 1;
   uint32_t late_percent = 0;
+  uint32_t extra_field_count = 0;  // At most 10,000.
+  HashRange hash_range;            // Of every shipment id.
 };
 
 // Thread-safe.

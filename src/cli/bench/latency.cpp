@@ -44,6 +44,11 @@ void RequestRecorder::RecordRetry() {
   ++summary_.retry_count;
 }
 
+void RequestRecorder::RecordRefusal(Duration latency) {
+  const std::lock_guard lock(mutex_);
+  refusals_.AddSample(latency);
+}
+
 LatencyHistogram RequestRecorder::CloseSecond() {
   const std::lock_guard lock(mutex_);
   total_.Merge(current_second_);
@@ -63,6 +68,9 @@ RequestSummary RequestRecorder::GetSummary() const {
   summary.p50_ms = total_.GetPercentileMs(50);
   summary.p99_ms = total_.GetPercentileMs(99);
   summary.longest_wait_ms = total_.GetMaxMs();
+  summary.refusal_count = refusals_.GetSampleCount();
+  summary.refusal_p99_ms = refusals_.GetPercentileMs(99);
+  summary.longest_refusal_ms = refusals_.GetMaxMs();
   if (window_.size() < kWindowSeconds) summary.worst_10s_p99_ms = summary.p99_ms;
   return summary;
 }

@@ -36,6 +36,7 @@ class RequestRecorder {
 
   void RecordRequest(Duration latency, bool is_successful);
   void RecordRetry();
+  void RecordRefusal(Duration latency);
 
   // Ends the current second, and returns its latencies.
   LatencyHistogram CloseSecond();
@@ -48,6 +49,7 @@ class RequestRecorder {
   LatencyHistogram current_second_;
   std::deque<LatencyHistogram> window_;
   LatencyHistogram total_;
+  LatencyHistogram refusals_;
 };
 
 }  // namespace waybill

@@ -26,13 +26,17 @@ class LoadDriver {
     Clock& clock = runtime_.clock;
     const bool is_closed_loop = schedule_.requests_per_second == 0;
     const Duration lead_time = schedule_.kind == Schedule::Kind::kWrite ? kBatchLeadTime : 0ms;
-    const size_t max_in_flight_count =
-        std::max(1U, schedule_.max_in_flight_count / schedule_.thread_count);
+    const size_t max_in_flight_count = std::max(
+        1U, (schedule_.max_in_flight_count + schedule_.thread_index) / schedule_.thread_count);
     for (uint64_t number = schedule_.first_number + schedule_.thread_index;
          number < schedule_.end_number; number += schedule_.thread_count) {
       while (in_flight_count_ >= max_in_flight_count) co_await request_finished_.Wait();
       if (is_closed_loop && !first_failure_.ok()) co_return first_failure_;
-      const TimePoint due_time = is_closed_loop ? clock.GetTime() : GetDueTime(number);
+      TimePoint due_time = is_closed_loop ? clock.GetTime() : GetDueTime(number);
+      if (schedule_.end_time) {
+        due_time = std::max(due_time, clock.GetTime());
+        if (due_time >= *schedule_.end_time) break;
+      }
       // This suspends even when the request is overdue, so that a backlog starves no socket.
       co_await SleepUntil(clock, due_time - lead_time);
       requests_.Spawn(RunRequest(number, due_time));
@@ -134,7 +138,10 @@ Task<Status> DriveLoad(Runtime& runtime, const BenchOptions& options, Schedule s
       .endpoints = options.endpoints,
       .attempt_timeout = options.attempt_timeout,
       .total_timeout = options.request_timeout,
-      .on_retry = [&recorder](const Status&) { recorder.RecordRetry(); }};
+      .on_retry = [&recorder](const Status&) { recorder.RecordRetry(); },
+      .on_refusal = [&recorder](Duration latency) { recorder.RecordRefusal(latency); },
+      .min_connection_count =
+          schedule.min_connection_count / schedule.thread_count / options.endpoints.size()};
   CO_ASSIGN_OR_RETURN(const auto client, HttpClient::Create(runtime, std::move(client_options)));
   LoadDriver driver(runtime, options, schedule, workload, recorder, *client);
   co_return co_await driver.SendRequests();

@@ -23,6 +23,10 @@ struct Schedule {
   double requests_per_second = 0;
   // For all threads together. Further requests wait, and that wait is part of their latency.
   uint32_t max_in_flight_count = 1;
+  // If set, that wait postpones the requests instead, and none is sent after this time.
+  std::optional<TimePoint> end_time;
+  // For all threads and endpoints together. See HttpClientOptions::min_connection_count.
+  uint32_t min_connection_count = 0;
 };
 
 // Sends the requests of schedule, records their outcomes and checks their answers. It uses

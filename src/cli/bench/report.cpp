@@ -17,7 +17,10 @@ Json ConvertToJson(const RequestSummary& summary) {
           {"p50_ms", summary.p50_ms},
           {"p99_ms", summary.p99_ms},
           {"worst_10s_p99_ms", summary.worst_10s_p99_ms},
-          {"longest_wait_ms", summary.longest_wait_ms}};
+          {"longest_wait_ms", summary.longest_wait_ms},
+          {"refusals", summary.refusal_count},
+          {"refusal_p99_ms", summary.refusal_p99_ms},
+          {"longest_refusal_ms", summary.longest_refusal_ms}};
 }
 
 Json ConvertToJson(const WrongAnswerCounts& counts) {

@@ -14,6 +14,7 @@ namespace {
 
 constexpr int64_t kMaxBenchBatchSize = 1'000'000;
 constexpr int64_t kMaxConcurrency = 256;
+constexpr int64_t kMaxConnectionCount = 100'000;
 constexpr int64_t kMaxRate = 1'000'000'000;
 constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 
@@ -125,6 +126,18 @@ void AddBenchCommand(CommandSet& commands) {
   command.add_option("--token-percent", bench.token_percent, "Lookups that carry the newest token")
       ->check(MakeRangeValidator(0, 100))
       ->capture_default_str();
+  command.add_option("--extra-fields", bench.extra_field_count, "Extra fields in each event")
+      ->check(MakeRangeValidator(0, 10'000));
+  command.add_option("--shard", bench.shard_id, "Send the whole load to the shard with this id")
+      ->check(MakeRangeValidator(1, std::numeric_limits<uint32_t>::max()));
+  command
+      .add_option("--clients", bench.client_count,
+                  "Write in a closed loop, with this many requests in flight")
+      ->check(MakeRangeValidator(1, kMaxConnectionCount));
+  command
+      .add_option("--lookup-connections", bench.lookup_connection_count,
+                  "Rotate the lookups over this many connections")
+      ->check(MakeRangeValidator(0, kMaxConnectionCount));
   command.add_option("--seed", bench.seed, "Must be new to the cluster; by default, random");
   command.add_option("--threads", bench.thread_count, "By default, chosen from the rates")
       ->check(MakeRangeValidator(1, kMaxConcurrency));

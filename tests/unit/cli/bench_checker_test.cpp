@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/bench/checker.h"
+#include "common/hash.h"
 
 namespace waybill {
 namespace {
@@ -168,6 +169,38 @@ TEST_F(BenchCheckerTest, FindsEachKindOfWrongExport) {
   EXPECT_EQ(counts.duplicate, 3);
   EXPECT_EQ(counts.never_sent, 4);
   EXPECT_EQ(counts.malformed, 1);
+}
+
+TEST(BenchExtraFieldsTest, FindsAChangedRemovedOrRepeatedField) {
+  GeneratorConfig config = kConfig;
+  config.extra_field_count = 3;
+  BenchWorkload workload(config, 1, kBatchSize);
+  workload.ledger.RecordSend(0);
+  AnswerChecker checker(workload);
+  const auto count_altered = [&](const std::string& line) {
+    checker.CheckExportLine(line);
+    return workload.errors.GetCounts().altered;
+  };
+  Json event = Json::parse(workload.generator.GenerateBatch(1, 2));
+  EXPECT_EQ(count_altered(event.dump()), 0);
+  const std::string repeated_member = R"("sensor_0000":)" + event["sensor_0000"].dump() + ",";
+  EXPECT_EQ(count_altered(event.dump().insert(1, repeated_member)), 1);
+  event["sensor_0002"] = event["sensor_0002"].get<int>() + 1;
+  EXPECT_EQ(count_altered(event.dump()), 2);
+  event.erase("sensor_0002");
+  EXPECT_EQ(count_altered(event.dump()), 3);
+}
+
+TEST(EventGeneratorTest, ShipmentIdsAreDistinctAndWithinTheHashRange) {
+  GeneratorConfig config = kConfig;
+  config.hash_range = {uint64_t{5} << 58, uint64_t{6} << 58};
+  const BenchEventGenerator generator(config);
+  std::set<std::string> ids;
+  for (uint64_t shipment = 0; shipment < 1000; ++shipment) {
+    const std::string id = generator.FormatShipmentId(shipment);
+    EXPECT_TRUE(config.hash_range.Contains(HashShipmentId(id)));
+    EXPECT_TRUE(ids.insert(id).second);
+  }
 }
 
 TEST(EventGeneratorTest, ShipmentsPartitionTheEvents) {

@@ -154,6 +154,8 @@ TEST_F(LoadDriverTest, RetriesArePartOfTheLatency) {
   RunLoad();
   const RequestSummary summary = writes_.GetSummary();
   EXPECT_GT(summary.retry_count, 0);
+  EXPECT_EQ(summary.refusal_count, summary.retry_count);
+  EXPECT_LT(summary.longest_refusal_ms, 100);
   EXPECT_GE(summary.longest_wait_ms, 700);
   EXPECT_EQ(summary.success_count, kBatchCount);
   EXPECT_EQ(workload_.errors.GetCounts().GetTotal(), 0);
@@ -174,6 +176,23 @@ TEST_F(LoadDriverTest, ClosedLoopEndsAtTheFirstFailure) {
       DriveLoad(runtime_, options_, {.end_number = kBatchCount}, workload_, writes_));
   EXPECT_EQ(status, node_.error);
   EXPECT_EQ(writes_.GetSummary().failure_count, 1);
+}
+
+TEST_F(LoadDriverTest, ScheduleWithAnEndTimePostponesRequests) {
+  driver_process_.PostEvent([this] { node_process_.Pause(); }, 1s);
+  driver_process_.PostEvent([this] { node_process_.Resume(); }, 2500ms);
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const Schedule schedule{.end_number = kBatchCount,
+                          .start_time = start_time,
+                          .requests_per_second = 50,
+                          .end_time = start_time + 3s};
+  EXPECT_EQ(world_.RunTask(DriveLoad(runtime_, options_, schedule, workload_, writes_)),
+            OkStatus());
+  writes_.CloseSecond();
+  const RequestSummary summary = writes_.GetSummary();
+  EXPECT_EQ(summary.success_count, 150);
+  EXPECT_NEAR(summary.longest_wait_ms, 1500, 30);
+  EXPECT_LT(summary.p99_ms, 100);
 }
 
 TEST(RunBenchTest, RejectsInvalidOptions) {
