@@ -147,6 +147,7 @@ class HistoryLoader {
       holder.set_incarnation(topology_->FindProcess(replica.node_id())->incarnation());
     }
     request.mutable_cursor()->set_shard_id(shard.id());
+    request.set_topology_version(topology_->GetVersion());
     return request;
   }
 

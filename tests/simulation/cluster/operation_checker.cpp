@@ -39,7 +39,7 @@ void OperationChecker::ApplyRecord(const proto::LogRecord& record, const std::ve
     if (!operations_.contains(operation.id())) StartOperation(operation);
   }
   for (const Step& step : steps) {
-    const proto::OperationKind kind = FindOwnerKind(step);
+    const proto::OperationKind kind = operation.spec().kind();
     if (step.kind == StepKind::kAdd) CheckAddition(kind, step);
     RecordStep(kind, step);
   }
@@ -221,21 +221,6 @@ void OperationChecker::CheckAddition(proto::OperationKind kind, const Step& step
     verdict_.ReportSafetyViolation("operation", "the drained {} has received a replica",
                                    step.node->GetName());
   }
-}
-
-proto::OperationKind OperationChecker::FindOwnerKind(const Step& step) const {
-  const auto is_match = [&](const proto::OperationStep& planned) {
-    if (planned.is_done() || !step.hash_range.Contains(planned.hash())) return false;
-    if (step.kind == StepKind::kSplit) return planned.kind() == proto::STEP_KIND_SPLIT;
-    if (step.kind == StepKind::kMerge) return planned.kind() == proto::STEP_KIND_MERGE;
-    return manifest_checker_.FindNode(planned.source_node_id()) == step.node ||
-           manifest_checker_.FindNode(planned.target_node_id()) == step.node;
-  };
-  for (const auto& [id, model] : operations_) {
-    if (IsUnfinished(model.message.state()) && std::ranges::any_of(model.message.steps(), is_match))
-      return model.message.spec().kind();
-  }
-  return proto::OPERATION_KIND_UNSPECIFIED;
 }
 
 void OperationChecker::RecordStep(proto::OperationKind kind, const Step& step) {

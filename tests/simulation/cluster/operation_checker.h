@@ -47,8 +47,6 @@ class OperationChecker {
   void ChangeState(OperationModel& model, proto::OperationState previous_state);
   bool HasRequestedResult(const OperationModel& model) const;
   void CheckAddition(proto::OperationKind kind, const Step& step);
-  // The kind of the unfinished operation that step belongs to, or unspecified.
-  proto::OperationKind FindOwnerKind(const Step& step) const;
   void RecordStep(proto::OperationKind kind, const Step& step);
 
   World& world_;

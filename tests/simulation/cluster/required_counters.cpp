@@ -46,7 +46,11 @@ void AddOperationPatterns(bool is_long_run, std::vector<std::string>& patterns) 
     for (const StepKind step : steps) {
       patterns.push_back(fmt::format("step.{}.{}", operation, GetStepName(step)));
       if (!is_long_run) continue;
+      // The other steps of a rebuild change the replica of the node that is down already.
+      const bool is_subject_up = kind != proto::OPERATION_KIND_REBUILD_NODE ||
+                                 step == StepKind::kAdd || step == StepKind::kPromote;
       for (const std::string_view role : kRoleNames) {
+        if (role == "subject" && !is_subject_up) continue;
         AddAimedFaultPatterns(operation, GetStepName(step), role, patterns);
       }
     }
