@@ -93,8 +93,13 @@ Task<> ReplicaSet::StopReplicas() {
   if (!CheckServing().ok()) co_return;
   is_stopped_ = true;
   Clock& clock = context_->runtime.clock;
+  // A restart would quarantine the undecided parts, also those of an unassigned replica.
+  const auto is_settled = [this] {
+    return lifecycle_->GetUnassignedReplicas().empty() &&
+           std::ranges::none_of(ListStates(), HasUndecidedParts);
+  };
   for (const TimePoint deadline = clock.GetTime() + kStopTimeout;
-       clock.GetTime() < deadline && std::ranges::any_of(ListStates(), HasUndecidedParts);) {
+       clock.GetTime() < deadline && !is_settled();) {
     session_->RequestCurrentTime(clock.GetTime());
     co_await SleepFor(clock, kStopPollInterval);
   }

@@ -284,6 +284,11 @@ class Scheduler {
       return std::nullopt;
     }
     for (const ShardView* shard : {&lower, &upper}) {
+      // The new plan of an earlier operation may have split a shard that this one names.
+      const auto& named_ids = operation.spec().shard_ids();
+      if (!named_ids.empty() && std::ranges::count(named_ids, shard->GetId()) == 0) {
+        return std::nullopt;
+      }
       if (!shard->message->restoring_replica_ids().empty() ||
           !std::ranges::all_of(shard->replicas, &ReplicaView::IsActive) ||
           !HasWriteQuorum(shard->ListNodes(&ReplicaView::IsReady).size())) {

@@ -35,6 +35,7 @@ class OperationModel {
   StatusOr<uint64_t> SubmitOperation(const proto::OperationSpec& spec);
   void CancelOperation(uint64_t id);
   void UpdateSettings(const proto::Settings& settings);
+  uint64_t AppendCommand(const proto::TopologyCommand& command);
   // Returns false if every operation has finished or is waiting.
   bool AppendNextCommand();
   void RunUntilIdle();
@@ -48,8 +49,6 @@ class OperationModel {
   bool are_seeds_finished = true;
 
  private:
-  uint64_t AppendCommand(const proto::TopologyCommand& command);
-
   TestCluster cluster_;
   std::map<NodeId, google::protobuf::RepeatedPtrField<proto::ReplicaReport>> reports_;
 };

@@ -33,6 +33,21 @@ void ExpectEvenLoad(OperationModel& model) {
   }
 }
 
+TEST(SchedulerTest, MergeFailsIfOneOfItsShardsIsSplitMeanwhile) {
+  OperationModel model(2, 3, 0);
+  const uint64_t id = model.SubmitOperation(MakeSpec(OPERATION_KIND_MERGE_SHARDS, {1, 2})).value();
+  proto::TopologyCommand split;
+  split.set_expected_topology_version(model.GetTopology().GetVersion());
+  split.mutable_shard_change()->set_kind(proto::SHARD_CHANGE_KIND_SPLIT);
+  split.mutable_shard_change()->set_shard_id(1);
+  split.mutable_shard_change()->set_hash(uint64_t{1} << 62);
+  model.AppendCommand(split);
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_FAILED);
+  EXPECT_THAT(model.GetOperation(id).error(), HasSubstr("replaces shard 1"));
+  EXPECT_EQ(model.GetTopology().GetMessage().shards_size(), 3);
+}
+
 TEST(SchedulerTest, GrowsShrinksMergesAndReplacesEveryNode) {
   OperationModel model(4, 12, 6);
   const auto created_ids =
