@@ -150,10 +150,13 @@ void SimulationRun::StopClients() {
   fault_injector.StopFaults();
   // The default settings end a throttled copy, and start no rebuild during a later phase.
   if (scenario.HasOperations()) {
+    const auto reset_settings = [this] { return operation_client.UpdateSettings({}); };
+    RequireSuccess("operation", reset_settings);
     Require(
         "request duration", [&] { return operation_client.IsIdle(); }, kRecoveryTimeout,
         "an operator's request has not finished");
-    RequireSuccess("operation", [&] { return operation_client.UpdateSettings({}); });
+    // One of those requests may have changed them.
+    RequireSuccess("operation", reset_settings);
   }
   WaitUntilReady();
   Require(
