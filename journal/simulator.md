@@ -181,3 +181,60 @@ part is spilled or merged.
 
 Seeds 1 to 20,000 passed, so the wider exemptions hid no production bug in them. No mutation was
 written that only the narrower checks catch.
+
+## Operations
+
+The third version changes the topology under load. The choices below were reasoned, not measured
+against their alternatives.
+
+- **The checker derives successors itself.** It takes only the shard definitions from the log. An
+  entry's visible events are those of its part within the shard's range, so a shard merge that widens
+  a range, or a commit to a replaced shard, is a violation at that record.
+- **A release is compared with the disks at its append,** like a commit. Waiting for a later loss to
+  show an early release would need a second fault on the one replica that has the part.
+- **Faults follow the log's steps.** A step lasts about 200 ms and involves two or three of up to 13
+  processes, so random faults would rarely hit a given step of a given operation. A fault counts for
+  a step only if it strikes before the shard's next one.
+- **The full matrix is required only of 20,000 seeds.** 1,000 seeds must hit each operation, each
+  step and each role with each fault, but have too few rebuilds and removals for every combination.
+- **Seeds with operations run fewer of the scripted phases,** which keeps their cost near the old one.
+
+The `early_release` mutation first replaced the comparison in `topology_rules.cpp`. From reading the
+driver, that could not fail: it tests the same evidence before it sends the command. The mutation now
+falsifies the evidence, and seeds 2, 3 and 4 catch it.
+
+`no_recovery_restore` had been loosened to accept read violations, because a run stopped at its first
+safety violation, whichever check that was. Of 400 seeds, 26 fail `log loss` and 8 a read check. With
+`--stop-at`, each mutation runs until its own check fails.
+
+### Production bugs
+
+The rates are from the run that found each bug.
+
+| bug | seeds | cause and fix |
+|---|---|---|
+| **A merge output committed with one durable copy.** | 1 of 8,000 | A holder was marked leaving, the merger got `NO_QUORUM` and deleted its output. The holder was unmarked, and a delayed copy of the request committed. The refusal had been final while only incarnations could disqualify a holder. A request now names its topology version, and a replica that became active later is no holder. |
+| A node deleted its last copy of some rows. | 1 of 1,500 | A split arrived during start-up, so a replica without a manifest received a recovered part. Its insert versions were [0, 0], which every replica holds. They now reach the incarnation. The cause was read from the code; the seed passed afterwards, but other changes had altered its run. |
+| The same, with a shared part. | 2 of 3,000 | One child of a split had retired the part while the node was down, and so did not know it. Its sibling deleted it. A deletion now asks every local replica whether it holds the rows. |
+| A merge joined other shards than it named. | 1 of 2,500 without faults | Steps name shards by hash, and a new plan of an earlier rebalance had split one of them. The merge now fails with that reason. |
+| A rebalance waited for ever. | 1 of 4,000 | It waited for the rewrite of a split's parts. Each replica prefers the last merger that it saw, and a restarted one had seen none, so two left the role to each other. Only new inserts would have ended that. The preference now expires after 10 s. |
+| Journals of released replicas stayed. | 9 of 1,500 | Start-up ignored a damaged or half-written journal, which only its replica would have replaced. It now removes those. A disposal also waits for a journal write in flight. |
+| Quarantine entries without a fault. | 3 of 1,500, 3 of 4,000, 1 of 2,500 without faults | A graceful stop did not record abandoned merge outputs or wait for disposals, and a released replica counted as replaced if its shard split within 500 ms. My fix for shared parts caused one of these: it handed a part to a retired replica, whose journal nobody rewrote. |
+
+One more run of 2,500 seeds had operations, no faults and a limit of 200 ms on each request. One write
+exceeded it, with 202 ms: a merge was cancelled after its shards had paused their commits, so the pause
+ran to its timeout of 150 ms. That is not fixed.
+
+### False alarms
+
+- A fourth replica may share a rack. It stays if the operator added it, if a recovery kept both
+  replicas of a move, or if a move was cancelled while its source was down and its target not ready.
+  Any other fourth replica is a violation.
+- The evacuation of a node that is down may exceed `max_concurrent_seeds` by the stalled seeds.
+- An operation fails without any fault if another one drains its target.
+- A node whose last replica is released does not examine its parts any more, so a stray file stays
+  until its next start. With operations, a stray part may be `unknown` or `foreign`.
+- A replica that skips edits quarantines its newest part. Runs with operations and no faults keep the
+  production number of edits, instead of 2 or 16.
+- Two were older. A delayed purge arrived after a disk rollback had cleared its exemption. A quarantine
+  entry's durable bytes changed to those that the node had seen in the page cache.
