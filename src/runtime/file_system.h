@@ -26,7 +26,7 @@ enum class OpenMode : uint8_t {
   kRead,
   kReadDirect,   // As kRead, but from the disk: it neither uses nor fills the page cache.
   kWrite,        // Reads and writes. Creates the file if it does not exist.
-  kTruncate,     // As kWrite, and empties an existing file.
+  kTruncate,     // As kWrite, and empties an existing file. For one sequential pass and a sync.
   kWriteDirect,  // As kWrite, bypassing the page cache. Offsets and sizes are whole disk blocks.
 };
 
@@ -54,6 +54,15 @@ class DirectoryLock {
   virtual ~DirectoryLock() = default;
 };
 
+// The disk space of a file that has no name any more. Destruction frees all that remains.
+class UnlinkedFile {
+ public:
+  virtual ~UnlinkedFile() = default;
+
+  // Frees up to byte_count bytes, and returns whether a further call would free more.
+  virtual bool FreeBytes(uint64_t byte_count) = 0;
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -63,6 +72,12 @@ class FileSystem {
   virtual Status RenameFile(const std::string& source_path, const std::string& target_path) = 0;
   // Open handles remain usable.
   virtual Status RemoveFile(const std::string& path) = 0;
+  // As RemoveFile, but lets the caller pace the freeing of the space, once the directory is synced.
+  // The result is null if there is nothing to pace.
+  virtual StatusOr<std::unique_ptr<UnlinkedFile>> UnlinkFile(const std::string& path) {
+    RETURN_IF_ERROR(RemoveFile(path));
+    return nullptr;
+  }
 
   // Creates path and its missing parents durably. An existing directory is not an error.
   virtual Status CreateDirectories(const std::string& path) = 0;

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
 #include <filesystem>
 #include <system_error>
@@ -20,6 +21,7 @@ namespace waybill {
 namespace {
 
 constexpr size_t kMaxDirectTransferSize = kMiB;
+constexpr uint64_t kWritebackBytes = 512 * kKiB;
 
 // Describes errno, which the failed system call has just set.
 Status MakeSystemError(std::string_view operation, std::string_view path, int error = errno) {
@@ -111,10 +113,39 @@ class BufferedFile : public File {
   }
 
   const std::string& GetPath() const { return path_; }
+  int GetDescriptorNumber() const { return descriptor_.GetNumber(); }
 
  private:
   const FileDescriptor descriptor_;
   const std::string path_;
+};
+
+// Keeps one request of kWritebackBytes in flight. Otherwise the sync would submit the whole file at
+// once, and the write path's syncs would queue behind it (journal/disk-traffic.md).
+class SequentialFile final : public BufferedFile {
+ public:
+  using BufferedFile::BufferedFile;
+
+  Status WriteAt(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const std::string_view chunk = bytes.substr(0, kWritebackBytes - offset % kWritebackBytes);
+      RETURN_IF_ERROR(BufferedFile::WriteAt(offset, chunk));
+      offset += chunk.size();
+      bytes.remove_prefix(chunk.size());
+      if (offset % kWritebackBytes == 0) RETURN_IF_ERROR(StartWriteback(offset));
+    }
+    return OkStatus();
+  }
+
+ private:
+  // First waits for the previous request. A later sync would not repeat an error from that.
+  Status StartWriteback(uint64_t end_offset) {
+    if (sync_file_range(GetDescriptorNumber(), 0, off_t(end_offset),
+                        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) == 0) {
+      return OkStatus();
+    }
+    return MakeSystemError("write", GetPath());
+  }
 };
 
 // O_DIRECT needs aligned memory, so transfers go through a temporary buffer.
@@ -167,6 +198,29 @@ class DirectFile final : public BufferedFile {
   };
 };
 
+class PosixUnlinkedFile final : public UnlinkedFile {
+ public:
+  PosixUnlinkedFile(FileDescriptor descriptor, uint64_t size)
+      : descriptor_(std::move(descriptor)), size_(size) {}
+
+  bool FreeBytes(uint64_t byte_count) override {
+    size_ -= std::min(size_, byte_count);
+    return ftruncate(descriptor_.GetNumber(), off_t(size_)) == 0 && size_ > 0;
+  }
+
+ private:
+  const FileDescriptor descriptor_;
+  uint64_t size_;
+};
+
+// Linux grants a write lease only on a file's sole open description.
+bool IsOnlyOpener(const FileDescriptor& descriptor) {
+  const int number = descriptor.GetNumber();
+  // An open during the lease raises this signal, which is ignored by default, instead of SIGIO.
+  return fcntl(number, F_SETSIG, SIGURG) == 0 && fcntl(number, F_SETLEASE, F_WRLCK) == 0 &&
+         fcntl(number, F_SETLEASE, F_UNLCK) == 0;
+}
+
 struct PosixDirectoryLock final : DirectoryLock {
   explicit PosixDirectoryLock(FileDescriptor directory) : directory(std::move(directory)) {}
 
@@ -202,6 +256,9 @@ StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& pat
   if (mode == OpenMode::kReadDirect || mode == OpenMode::kWriteDirect) {
     return std::make_unique<DirectFile>(std::move(descriptor), path);
   }
+  if (mode == OpenMode::kTruncate) {
+    return std::make_unique<SequentialFile>(std::move(descriptor), path);
+  }
   return std::make_unique<BufferedFile>(std::move(descriptor), path);
 }
 
@@ -213,6 +270,18 @@ Status PosixFileSystem::RenameFile(const std::string& source_path, const std::st
 
 Status PosixFileSystem::RemoveFile(const std::string& path) {
   return unlink(path.c_str()) == 0 ? OkStatus() : MakeSystemError("remove", path);
+}
+
+StatusOr<std::unique_ptr<UnlinkedFile>> PosixFileSystem::UnlinkFile(const std::string& path) {
+  auto descriptor = FileDescriptor::Open(path, O_RDWR | O_NOFOLLOW);
+  RETURN_IF_ERROR(RemoveFile(path));
+  // Truncation would also empty the file for a hard link or an open handle, such as a backup's.
+  struct stat attributes{};
+  if (!descriptor.ok() || fstat(descriptor->GetNumber(), &attributes) != 0 ||
+      attributes.st_nlink != 0 || !IsOnlyOpener(*descriptor)) {
+    return nullptr;
+  }
+  return std::make_unique<PosixUnlinkedFile>(*std::move(descriptor), attributes.st_size);
 }
 
 Status PosixFileSystem::CreateDirectories(const std::string& path) {

@@ -10,6 +10,7 @@ class PosixFileSystem final : public FileSystem {
   StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
   Status RenameFile(const std::string& source_path, const std::string& target_path) override;
   Status RemoveFile(const std::string& path) override;
+  StatusOr<std::unique_ptr<UnlinkedFile>> UnlinkFile(const std::string& path) override;
 
   Status CreateDirectories(const std::string& path) override;
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;

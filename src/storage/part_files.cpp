@@ -12,6 +12,32 @@ namespace {
 // Readers may release a Part on any thread, so removals poll for them.
 constexpr Duration kRemovalInterval = 200ms;
 constexpr size_t kMaxRemovalBatchSize = 64;
+// On a file system that discards freed blocks, removing a large file at once stalls every sync on
+// the disk (journal/disk-traffic.md). This frees up to 500 MiB/s.
+constexpr uint64_t kFreeStepBytes = 1 * kMiB;
+constexpr Duration kFreeStepPause = 2ms;
+
+struct RemovalResult {
+  Status status;
+  std::shared_ptr<UnlinkedFile> file;
+};
+
+RemovalResult UnlinkFileIfPresent(FileSystem& file_system, const std::string& path) {
+  auto file = file_system.UnlinkFile(path);
+  if (file.ok()) return {.file = *std::move(file)};
+  return {absl::IsNotFound(file.status()) ? OkStatus() : file.status()};
+}
+
+Task<> FreeSpaceGradually(Runtime& runtime, std::shared_ptr<UnlinkedFile> file) {
+  while (file) {
+    file = co_await RunOnWorker(runtime.workers, Lane::kMetadata,
+                                [remainder = std::move(file)]() mutable {
+                                  if (!remainder->FreeBytes(kFreeStepBytes)) remainder.reset();
+                                  return remainder;
+                                });
+    co_await SleepFor(runtime.clock, kFreeStepPause);
+  }
+}
 
 bool HaveExpired(const PartFiles::Readers& readers) {
   return std::ranges::all_of(readers, [](const auto& reader) { return reader.expired(); });
@@ -137,29 +163,33 @@ std::vector<PartId> PartFiles::SelectRemovalBatch() {
 }
 
 Task<Status> PartFiles::RemoveFiles(std::vector<PartId> ids) {
-  const OperationSequencer::Ticket ticket(sequencer_, ids);
+  std::optional<OperationSequencer::Ticket> ticket(std::in_place, sequencer_, ids);
   auto remove_files = [&file_system = runtime_.file_system, directory = directory_,
-                       ids]() -> StatusOr<std::vector<Status>> {
-    std::vector<Status> results;
+                       ids]() -> StatusOr<std::vector<RemovalResult>> {
+    std::vector<RemovalResult> results;
     results.reserve(ids.size());
     for (const PartId id : ids) {
       results.push_back(
-          RemoveFileIfPresent(file_system, JoinPath(directory, FormatPartFileName(id))));
+          UnlinkFileIfPresent(file_system, JoinPath(directory, FormatPartFileName(id))));
     }
     RETURN_IF_ERROR(MarkSyncResult(file_system.SyncDirectory(directory)));
     return results;
   };
-  CO_ASSIGN_OR_RETURN(const std::vector<Status> results,
+  CO_ASSIGN_OR_RETURN(std::vector<RemovalResult> results,
                       co_await jobs_.RunJob(Lane::kMetadata, std::move(remove_files)));
 
   Status first_error;
   for (size_t index = 0; index < ids.size(); ++index) {
-    first_error.Update(results[index]);
+    first_error.Update(results[index].status);
     // A removal that is not running was scheduled during the job, for a later file of the id.
     const auto found = removals_.find(ids[index]);
-    if (results[index].ok() && found != removals_.end() && found->second.is_running) {
+    if (results[index].status.ok() && found != removals_.end() && found->second.is_running) {
       removals_.erase(found);
     }
+  }
+  ticket.reset();
+  for (RemovalResult& result : results) {
+    co_await FreeSpaceGradually(runtime_, std::move(result.file));
   }
   co_return first_error;
 }

@@ -105,6 +105,37 @@ TEST_F(PosixFileSystemTest, CreatesListsRenamesAndRemoves) {
   EXPECT_GT(file_system_.GetAvailableBytes(root).value(), 0);
 }
 
+TEST_F(PosixFileSystemTest, SequentialWritesMayCrossWritebackBoundaries) {
+  const std::string contents = MakeContents(3 * kMiB + 4);
+  const auto file = OpenFile(OpenMode::kTruncate);
+  ASSERT_TRUE(file->WriteAt(0, contents.substr(0, 5)).ok());
+  ASSERT_TRUE(file->WriteAt(5, contents.substr(5)).ok());
+  ASSERT_TRUE(file->SyncData().ok());
+  EXPECT_TRUE(ReadBytes(*OpenFile(OpenMode::kReadDirect), 0, contents.size()).value() == contents);
+}
+
+TEST_F(PosixFileSystemTest, UnlinkedFileIsFreedInSteps) {
+  ASSERT_TRUE(OpenFile(OpenMode::kWrite)->WriteAt(0, MakeContents(2 * kMiB + 4)).ok());
+  const auto file = file_system_.UnlinkFile(path_).value();
+  EXPECT_EQ(file_system_.UnlinkFile(path_).status().code(), StatusCode::kNotFound);
+  ASSERT_NE(file, nullptr);
+  EXPECT_TRUE(file->FreeBytes(kMiB));
+  EXPECT_TRUE(file->FreeBytes(kMiB));
+  EXPECT_FALSE(file->FreeBytes(kMiB));
+}
+
+TEST_F(PosixFileSystemTest, UnlinkingNeverTruncatesAFileThatIsStillReachable) {
+  const std::string other_path = directory_.GetPath() + "/other";
+  ASSERT_TRUE(OpenFile(OpenMode::kWrite)->WriteAt(0, "abc").ok());
+  for (const auto create_link : {link, symlink}) {
+    ASSERT_EQ(create_link(path_.c_str(), other_path.c_str()), 0);
+    EXPECT_EQ(file_system_.UnlinkFile(other_path).value(), nullptr);
+  }
+  const auto reader = OpenFile(OpenMode::kRead);
+  EXPECT_EQ(file_system_.UnlinkFile(path_).value(), nullptr);
+  EXPECT_EQ(ReadBytes(*reader, 0, 3).value(), "abc");
+}
+
 TEST_F(PosixFileSystemTest, DirectoryLockIsExclusiveAndCreatesNoFile) {
   const std::string& root = directory_.GetPath();
   auto lock = file_system_.LockDirectory(root).value();
