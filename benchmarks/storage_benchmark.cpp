@@ -104,7 +104,7 @@ void BenchmarkWriteRecord(benchmark::State& state) {
                    {kClusterId, kFormats.segment, 1});
   uint64_t offset = kSegmentHeaderBytes;
   if (state.range(0) != 0) {
-    WAYBILL_CHECK(file.Preallocate(offset + state.max_iterations * record_size).ok());
+    while (!file.PreallocateChunk(offset + state.max_iterations * record_size).value()) continue;
   }
   LatencyRecorder recorder(state);
   while (state.KeepRunning()) {

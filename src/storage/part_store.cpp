@@ -48,9 +48,9 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
       recovered_partial_files_(std::move(recovered.partial_files)),
       disk_space_(runtime, data_directory, file_bytes_) {
   const JobRunner jobs(runtime.workers, std::bind_front(&PartStore::HandleSyncFailure, this));
-  segments_ =
-      std::make_unique<SegmentLog>(runtime, jobs, JoinPath(data_directory, kSegmentsDirectoryName),
-                                   cluster_id, formats.segment, options.segment_bytes);
+  segments_ = std::make_unique<SegmentLog>(
+      runtime, jobs, JoinPath(data_directory, kSegmentsDirectoryName), cluster_id, formats.segment,
+      options.segment_bytes, options.spill_delay);
   files_ = std::make_unique<PartFiles>(runtime, jobs, data_directory, cluster_id, formats,
                                        options.cache, recovered.quarantine_entries);
 
@@ -71,8 +71,8 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
 PartStore::~PartStore() = default;
 
 void PartStore::AdoptSegment(RecoveredSegment segment) {
-  const auto pin =
-      segments_->AddRecoveredSegment(segment.generation, segment.size, std::move(segment.part_ids));
+  const auto pin = segments_->AddRecoveredSegment(segment.generation, segment.size,
+                                                  segment.is_reusable, std::move(segment.part_ids));
   for (const auto& [part, offset] : segment.parts) {
     Entry& entry = CreateEntry(part->GetInfo().id);
     AttachMemoryCopy(entry, part);

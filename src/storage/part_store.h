@@ -21,7 +21,8 @@ struct PartStoreOptions {
   size_t segment_bytes = 4 * kMiB;
   // A larger part gets a file of its own.
   size_t max_segment_part_bytes = 1 * kMiB;
-  // A part that stays in a segment for this long is moved to a file, to free the segment.
+  // A part that stays in a segment for this long is moved to a file, to free the segment. So a
+  // spare segment that stays unused for this long is surplus.
   Duration spill_delay = 10s;
   // AddPart refuses while the memory-backed parts total more than this.
   size_t max_memory_bytes = 128 * kMiB;

@@ -4,27 +4,24 @@
 #include "storage/layout.h"
 
 namespace waybill {
-namespace {
-
-// Small enough that an append to the same disk never queues behind much of it.
-constexpr size_t kZeroFillChunkBytes = 256 * kKiB;
-
-}  // namespace
 
 SegmentFile::SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity)
     : file_system_(file_system), directory_(std::move(directory)), identity_(identity) {}
 
-Status SegmentFile::Preallocate(uint64_t size) {
-  RETURN_IF_ERROR(OpenFile());
-  RETURN_IF_ERROR(file_->WriteAt(0, EncodeSegmentHeader(identity_)));
-  const std::string zeros(kZeroFillChunkBytes, '\0');
-  for (uint64_t offset = kSegmentHeaderBytes; offset < size; offset += zeros.size()) {
-    RETURN_IF_ERROR(file_->WriteAt(offset, std::string_view(zeros).substr(0, size - offset)));
+StatusOr<bool> SegmentFile::PreallocateChunk(uint64_t size) {
+  std::string bytes;
+  if (preallocated_size_ == 0) {
+    RETURN_IF_ERROR(OpenFile());
+    bytes = EncodeSegmentHeader(identity_);
   }
+  bytes.resize(std::min(kZeroFillChunkBytes, size - preallocated_size_));
+  RETURN_IF_ERROR(file_->WriteAt(preallocated_size_, bytes));
+  preallocated_size_ += bytes.size();
+  if (preallocated_size_ < size) return false;
   RETURN_IF_ERROR(MarkSyncResult(file_->SyncData()));
   RETURN_IF_ERROR(SyncDirectory());
   is_created_ = true;
-  return OkStatus();
+  return true;
 }
 
 Status SegmentFile::WriteRecords(uint64_t offset,
@@ -56,11 +53,13 @@ Status SegmentFile::ChangeGeneration(uint64_t generation) {
   RETURN_IF_ERROR(file_system_.RenameFile(GetPath(identity_.generation), GetPath(generation)));
   identity_.generation = generation;
   RETURN_IF_ERROR(SyncDirectory());
+  is_created_ = true;
   return OpenFile();  // So that errors name the new path.
 }
 
 Status SegmentFile::RemoveFile() {
   file_.reset();
+  preallocated_size_ = 0;
   RETURN_IF_ERROR(RemoveFileIfPresent(file_system_, GetPath(identity_.generation)));
   return SyncDirectory();
 }

@@ -4,10 +4,14 @@
 #include <span>
 #include <string>
 
+#include "common/bytes.h"
 #include "part/part.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
+
+// Small enough that an append to the same disk never queues behind much of it.
+inline constexpr size_t kZeroFillChunkBytes = 256 * kKiB;
 
 // The I/O of one segment. All methods block, and only one may run at a time.
 class SegmentFile {
@@ -15,9 +19,10 @@ class SegmentFile {
   // Performs no I/O.
   SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity);
 
-  // Durably creates the file and writes every block, so that later syncs commit no metadata.
-  Status Preallocate(uint64_t size);
-  // Durably writes the records at offset. Creates the file if Preallocate was not called.
+  // Writes the next blocks of a new file of size bytes, so that later syncs allocate nothing.
+  // Returns true when the file is complete and durable.
+  StatusOr<bool> PreallocateChunk(uint64_t size);
+  // Durably writes the records at offset. Creates the file if it is not preallocated.
   Status WriteRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts);
   // Durably invalidates all records.
   Status ChangeGeneration(uint64_t generation);
@@ -35,6 +40,7 @@ class SegmentFile {
   const std::string directory_;
   SegmentIdentity identity_;
   std::unique_ptr<File> file_;
+  uint64_t preallocated_size_ = 0;
   bool is_created_ = false;  // The header block and the directory entry are durable.
 };
 

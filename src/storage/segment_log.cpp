@@ -9,8 +9,13 @@
 namespace waybill {
 namespace {
 
-// With two, the steady state rotates three files and neither creates nor removes one.
-constexpr size_t kMaxSpareCount = 2;
+// An insert merge frees several segments at once. They are all kept, so that the steady state
+// neither creates nor removes a file.
+constexpr size_t kMaxSpareCount = 16;
+constexpr size_t kIdleSpareCount = 2;
+// A spare is zero-filled at twice the rate of the appends, and by at least a chunk in this time.
+// At full speed, nodes that start together would saturate a disk that they share.
+constexpr Duration kMaxZeroFillPause = 50ms;
 
 uint64_t GetRecordSize(const Part& part) {
   return GetSegmentRecordSize(part.GetMemoryBytes().size());
@@ -45,20 +50,24 @@ class SegmentLog::Pin {
 };
 
 SegmentLog::SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory,
-                       ClusterId cluster_id, uint16_t format_version, uint64_t segment_bytes)
+                       ClusterId cluster_id, uint16_t format_version, uint64_t segment_bytes,
+                       Duration spare_lifetime)
     : runtime_(runtime),
       jobs_(std::move(jobs)),
       directory_(std::move(directory)),
       cluster_id_(cluster_id),
       format_version_(format_version),
-      segment_bytes_(RoundUpToBlock(segment_bytes)) {
+      segment_bytes_(RoundUpToBlock(segment_bytes)),
+      spare_lifetime_(spare_lifetime) {
   tasks_.Spawn(RunAppendLoop());
 }
 
 std::shared_ptr<SegmentLog::Pin> SegmentLog::AddRecoveredSegment(uint64_t generation, uint64_t size,
+                                                                 bool is_reusable,
                                                                  std::vector<PartId> part_ids) {
   Segment& segment = sealed_.emplace_back(MakeSegment(generation));
   for (const PartId id : part_ids) ++records_[id].record_count;
+  segment.is_preallocated = is_reusable && size == segment_bytes_;
   segment.end_offset = size;
   segment.part_ids = std::move(part_ids);
   return CreatePin(segment);
@@ -160,8 +169,8 @@ void SegmentLog::SelectActiveSegment() {
   if (spares_.empty()) {
     active_ = MakeSegment(runtime_.random());
   } else {
-    active_ = std::move(spares_.front());
-    spares_.pop_front();
+    active_ = std::move(spares_.back());
+    spares_.pop_back();
     maintenance_needed_.NotifyAll();
   }
   active_pin_ = CreatePin(*active_);
@@ -181,11 +190,13 @@ Task<> SegmentLog::WriteBatch() {
     parts.push_back(queued.part);
   }
   const size_t part_count = parts.size();
+  if (spares_.empty()) bytes_since_zero_fill_ += end_offset - active_->end_offset;
   const Status status = co_await jobs_.RunJob(
       Lane::kSync, [file = active_->file, offset = active_->end_offset, parts = std::move(parts)] {
         return file->WriteRecords(offset, parts);
       });
 
+  if (GetZeroFillTime() == TimePoint::min()) maintenance_needed_.NotifyAll();
   for (size_t index = 0; index < part_count; ++index, queue_.pop_front()) {
     const QueuedPart& queued = queue_.front();
     if (status.ok()) {
@@ -207,19 +218,45 @@ Task<> SegmentLog::WriteBatch() {
 }
 
 Task<> SegmentLog::RunMaintenanceLoop() {
+  Clock& clock = runtime_.clock;
   while (true) {
-    while (!NeedsMaintenance()) co_await maintenance_needed_.Wait();
+    co_await WaitForMaintenance();
+    if (GetSpareExpiryTime() <= clock.GetTime()) {
+      sealed_.push_back({.file = std::move(spares_.front().file)});
+      spares_.pop_front();
+    }
     Status status = co_await ReclaimSegments();
-    if (spares_.empty()) status.Update(co_await CreateSpare());
+    if (GetZeroFillTime() <= clock.GetTime()) status.Update(co_await ZeroFillChunk());
     if (status.ok()) continue;
     spdlog::warn("segment maintenance failed and will be retried: {}", status);
-    co_await SleepFor(runtime_.clock, kStorageRetryDelay);
+    co_await SleepFor(clock, kStorageRetryDelay);
   }
 }
 
-bool SegmentLog::NeedsMaintenance() const {
-  return spares_.empty() ||
-         std::ranges::any_of(sealed_, [](const Segment& segment) { return segment.pin.expired(); });
+Task<> SegmentLog::WaitForMaintenance() {
+  const auto is_reclaimable = [](const Segment& segment) { return segment.pin.expired(); };
+  while (std::ranges::none_of(sealed_, is_reclaimable)) {
+    const TimePoint due_time = std::min(GetZeroFillTime(), GetSpareExpiryTime());
+    if (due_time <= runtime_.clock.GetTime()) break;
+    if (due_time == TimePoint::max()) {
+      co_await maintenance_needed_.Wait();
+    } else {
+      co_await maintenance_needed_.WaitUntil(runtime_.clock, due_time);
+    }
+  }
+}
+
+TimePoint SegmentLog::GetZeroFillTime() const {
+  if (!spares_.empty()) return TimePoint::max();
+  if (!incomplete_spare_ || 2 * bytes_since_zero_fill_ >= kZeroFillChunkBytes) {
+    return TimePoint::min();
+  }
+  return last_zero_fill_time_ + kMaxZeroFillPause;
+}
+
+TimePoint SegmentLog::GetSpareExpiryTime() const {
+  if (spares_.size() <= kIdleSpareCount) return TimePoint::max();
+  return spares_.front().recycle_time + spare_lifetime_;
 }
 
 Task<Status> SegmentLog::ReclaimSegments() {
@@ -239,22 +276,32 @@ Task<Status> SegmentLog::ReclaimSegments() {
       continue;
     }
     for (const PartId id : segment->part_ids) ForgetRecord(id);
-    if (is_recycled) spares_.push_back({.file = std::move(segment->file), .is_preallocated = true});
+    if (is_recycled) AddSpare(std::move(segment->file));
     sealed_.erase(segment);
   }
   co_return first_error;
 }
 
-Task<Status> SegmentLog::CreateSpare() {
+Task<Status> SegmentLog::ZeroFillChunk() {
   if (!incomplete_spare_) incomplete_spare_ = MakeSegment(runtime_.random()).file;
+  // The appends that this chunk does not make up for count toward the next one.
+  bytes_since_zero_fill_ -= std::min(bytes_since_zero_fill_, kZeroFillChunkBytes / 2);
+  last_zero_fill_time_ = runtime_.clock.GetTime();
   auto preallocate = [file = incomplete_spare_, size = segment_bytes_] {
-    Status status = file->Preallocate(size);
-    if (!status.ok()) file->RemoveFile().IgnoreError();  // Appends may need the space.
-    return status;
+    StatusOr<bool> is_complete = file->PreallocateChunk(size);
+    if (!is_complete.ok()) file->RemoveFile().IgnoreError();  // Appends may need the space.
+    return is_complete;
   };
-  CO_RETURN_IF_ERROR(co_await jobs_.RunJob(Lane::kMetadata, std::move(preallocate)));
-  spares_.push_back({.file = std::move(incomplete_spare_), .is_preallocated = true});
+  CO_ASSIGN_OR_RETURN(const bool is_complete,
+                      co_await jobs_.RunJob(Lane::kMetadata, std::move(preallocate)));
+  if (is_complete) AddSpare(std::move(incomplete_spare_));
   co_return OkStatus();
+}
+
+void SegmentLog::AddSpare(std::shared_ptr<SegmentFile> file) {
+  bytes_since_zero_fill_ = 0;
+  spares_.push_back(
+      {.file = std::move(file), .is_preallocated = true, .recycle_time = runtime_.clock.GetTime()});
 }
 
 }  // namespace waybill

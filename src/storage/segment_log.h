@@ -25,11 +25,13 @@ class SegmentLog {
     uint64_t offset = 0;
   };
 
+  // Spares beyond two are removed when they have been unused for spare_lifetime.
   SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory, ClusterId cluster_id,
-             uint16_t format_version, uint64_t segment_bytes);
+             uint16_t format_version, uint64_t segment_bytes, Duration spare_lifetime);
 
-  // The segment is never written, and is removed after its pin is released.
-  std::shared_ptr<Pin> AddRecoveredSegment(uint64_t generation, uint64_t size,
+  // Nothing is appended to the segment. After its pin is released it is removed, or recycled if
+  // is_reusable and it has the full size.
+  std::shared_ptr<Pin> AddRecoveredSegment(uint64_t generation, uint64_t size, bool is_reusable,
                                            std::vector<PartId> part_ids);
   // Until this call, no file is preallocated, recycled or removed.
   void StartMaintenance();
@@ -56,6 +58,7 @@ class SegmentLog {
     uint64_t end_offset = kSegmentHeaderBytes;
     std::vector<PartId> part_ids;
     std::weak_ptr<Pin> pin;
+    TimePoint recycle_time;  // Of a spare.
   };
   struct QueuedPart {
     std::shared_ptr<const Part> part;
@@ -76,9 +79,12 @@ class SegmentLog {
   Task<> WriteBatch();
 
   Task<> RunMaintenanceLoop();
-  bool NeedsMaintenance() const;
+  Task<> WaitForMaintenance();
+  TimePoint GetZeroFillTime() const;
+  TimePoint GetSpareExpiryTime() const;
   Task<Status> ReclaimSegments();
-  Task<Status> CreateSpare();
+  Task<Status> ZeroFillChunk();
+  void AddSpare(std::shared_ptr<SegmentFile> file);
 
   Runtime& runtime_;
   const JobRunner jobs_;
@@ -86,6 +92,7 @@ class SegmentLog {
   const ClusterId cluster_id_;
   const uint16_t format_version_;
   const uint64_t segment_bytes_;
+  const Duration spare_lifetime_;
 
   Signal maintenance_needed_;  // A Pin refers to it, so it is declared before their owners.
   Signal queue_changed_;
@@ -94,8 +101,10 @@ class SegmentLog {
   std::shared_ptr<Pin> active_pin_;
   bool is_seal_requested_ = false;
   std::list<Segment> sealed_;
-  std::deque<Segment> spares_;
+  std::deque<Segment> spares_;  // The newest is used first, so that surplus ones expire.
   std::shared_ptr<SegmentFile> incomplete_spare_;  // Reused by retries, so failures add no files.
+  TimePoint last_zero_fill_time_ = TimePoint::min();
+  uint64_t bytes_since_zero_fill_ = 0;  // Of appended records.
   absl::btree_map<PartId, PartRecords> records_;
   TaskScope tasks_;
 };

@@ -41,7 +41,8 @@ StatusOr<std::string> ReadReadableBlocks(FileSystem& file_system, const std::str
 class StoreScanner {
  public:
   StoreScanner(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
-               const Quarantine& quarantine, int64_t wall_time_us, RecoveredStore& store)
+               uint16_t format_version, const Quarantine& quarantine, int64_t wall_time_us,
+               RecoveredStore& store)
       : file_system_(file_system),
         quarantine_(quarantine),
         wall_time_us_(wall_time_us),
@@ -49,6 +50,7 @@ class StoreScanner {
         parts_directory_(JoinPath(data_directory, kPartsDirectoryName)),
         segments_directory_(JoinPath(data_directory, kSegmentsDirectoryName)),
         cluster_id_(cluster_id),
+        segment_header_(EncodeSegmentHeader({cluster_id, format_version})),
         store_(store) {}
 
   Status ListPartFiles() {
@@ -151,6 +153,8 @@ class StoreScanner {
     }
     RETURN_IF_ERROR(absl::IsInternal(io_error) ? ReplaceSegment(entry.name, bytes, io_error)
                                                : io_error);
+    segment.is_reusable =
+        io_error.ok() && segment.rejected_records.empty() && bytes.starts_with(segment_header_);
     store_.segments.push_back(std::move(segment));
     return OkStatus();
   }
@@ -222,6 +226,7 @@ class StoreScanner {
   const std::string parts_directory_;
   const std::string segments_directory_;
   const ClusterId cluster_id_;
+  const std::string segment_header_;
   RecoveredStore& store_;
   absl::btree_map<PartId, PartInfo> record_parts_;
 };
@@ -256,7 +261,8 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
 
   RecoveredStore store;
   const Quarantine quarantine(file_system, data_directory, cluster_id, formats);
-  StoreScanner scanner(file_system, data_directory, cluster_id, quarantine, wall_time_us, store);
+  StoreScanner scanner(file_system, data_directory, cluster_id, formats.segment, quarantine,
+                       wall_time_us, store);
   RETURN_IF_ERROR(scanner.ListPartFiles());
   RETURN_IF_ERROR(scanner.FinishSegmentReplacements());
   RETURN_IF_ERROR(scanner.ScanSegments());

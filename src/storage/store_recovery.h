@@ -19,6 +19,7 @@ struct RecoveredRecord {
 struct RecoveredSegment {
   uint64_t generation = 0;
   uint64_t size = 0;
+  bool is_reusable = false;  // It shows no damage, and has the header of a new segment.
   // The id of every record, including rejected ones and the duplicates of records and of files.
   std::vector<PartId> part_ids;
   // The parts of which this segment has the copy to use.

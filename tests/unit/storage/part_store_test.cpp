@@ -95,8 +95,55 @@ TEST_F(PartStoreTest, BurstGrowsNewSegmentsAndSurplusIsTrimmed) {
   ASSERT_OK(world.RunTask(store->WaitUntilDurable(last)));
   EXPECT_GE(ListFiles("segments").size(), 14);
   for (const PartId stored_id : store->ListParts()) store->DeletePart(stored_id);
-  world.RunFor(1s);
+  world.RunFor(options.spill_delay + 1s);
   EXPECT_THAT(ListFiles("segments"), SizeIs(3));
+}
+
+TEST_F(PartStoreTest, DeletingManySegmentsAtOnceCausesNoAllocation) {
+  uint64_t sequence = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (int count = 0; count < 35; ++count) {
+      ASSERT_OK(AddDurably(MakeTestPart(++sequence)));
+      world.RunFor(100ms);
+    }
+    for (const PartId stored_id : store->ListParts()) store->DeletePart(stored_id);
+    if (round == 3) disk.GetOptions().capacity_bytes = 0;
+  }
+  EXPECT_EQ(world.GetCounters().count("disk.full"), 0);
+}
+
+TEST_F(PartStoreTest, RestartRecyclesIntactSegments) {
+  for (uint64_t sequence = 1; sequence <= 10; ++sequence) {
+    ASSERT_OK(AddDurably(MakeTestPart(sequence)));
+    world.RunFor(100ms);
+  }
+  RestartAfterPowerLoss();
+  disk.GetOptions().capacity_bytes = 0;
+  for (const PartId stored_id : store->ListParts()) store->DeletePart(stored_id);
+  world.RunFor(1s);
+  ASSERT_OK(AddDurably(MakeTestPart(11)));
+  RestartAfterPowerLoss();
+  EXPECT_THAT(store->ListParts(), ElementsAre(MakeTestPartId(11)));
+}
+
+TEST_F(PartStoreTest, SpareIsZeroFilledGraduallyButAheadOfAppends) {
+  options.segment_bytes = 4 * kMiB;  // So the recovered spare is too short to be recycled.
+  RestartAfterPowerLoss();
+  store->StartMaintenance();
+  world.RunFor(200ms);
+  EXPECT_LT(disk.GetUsedBytes(), options.segment_bytes / 2);
+  world.RunFor(1s);
+  EXPECT_EQ(disk.GetUsedBytes(), options.segment_bytes);
+
+  for (uint64_t sequence = 1; sequence <= 400; ++sequence) {
+    ASSERT_OK(AddDurably(MakeTestPart(sequence, 30 * kKiB)));
+  }
+  // An append that had found no spare would have left a short file, besides the incomplete spare.
+  EXPECT_LE(std::ranges::count_if(ListFiles("segments"),
+                                  [&](const std::string& path) {
+                                    return ReadFile(path).size() < options.segment_bytes;
+                                  }),
+            1);
 }
 
 TEST_F(PartStoreTest, SpillsOldPartAndKeepsFileForEarlierReader) {
@@ -248,6 +295,7 @@ TEST_F(PartStoreTest, QuarantineOnFullDiskSucceedsAfterDeletionFreesSpace) {
 }
 
 TEST_F(PartStoreTest, FullDiskFailsWritesUntilSpaceReturns) {
+  options.segment_bytes *= 2;  // So the recovered spare is too short to be recycled.
   RestartAfterPowerLoss();
   disk.GetOptions().capacity_bytes = 0;
   for (int attempt = 0; attempt < 100; ++attempt) {

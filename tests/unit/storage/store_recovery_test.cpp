@@ -144,7 +144,7 @@ TEST_F(StoreRecoveryTest, KeepsSegmentUntilItsRecordIsQuarantined) {
     disk.GetOptions().capacity_bytes = 0;
     if (!is_damaged) store->QuarantinePart(record_part->GetInfo().id, {});
     RunMaintenance();
-    EXPECT_THAT(ListFiles("segments"), ElementsAre(path));
+    EXPECT_THAT(ListFiles("segments"), testing::Contains(path));
     disk.GetOptions() = {};
     RunMaintenance();
     EXPECT_THAT(ListQuarantine(), SizeIs(1 + is_damaged));
