@@ -28,6 +28,7 @@ class MergePlanner {
   // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
   PartIndex::PartList PlanMerge(MergeClass merge_class, const PartIndex& index,
                                 const std::set<PartId>& busy_parts, TimePoint now);
+  Duration GetInsertMergeDelay() const { return insert_merge_delay_; }
 
  private:
   struct DayStamp {

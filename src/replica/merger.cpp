@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kPlanInterval = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kCommitRetryDelay = 50ms;
-// The replica of rank N in the order of preference takes over after N times this without progress.
-constexpr Duration kTakeoverDelay = 5s;
+// The replica of rank N in the order of preference takes over when an insert merge is overdue by
+// N times this.
+constexpr Duration kTakeoverDelay = 4s;
 
 // How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.
 Duration ComputeTransferTimeout(Duration fixed_time, uint64_t byte_count, uint64_t mib_per_second) {
@@ -62,7 +63,8 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
   if (own_position == node_ids.end()) return false;
   const auto rank = own_position - node_ids.begin();
   return rank == 0 || (merge_class == MergeClass::kInsert &&
-                       context_.GetTime() - oldest_insert_change_time_ > rank * kTakeoverDelay);
+                       context_.GetTime() - oldest_insert_change_time_ >
+                           planner_.GetInsertMergeDelay() + rank * kTakeoverDelay);
 }
 
 Task<> Merger::RunMerges(MergeClass merge_class) {

@@ -29,7 +29,7 @@ struct WriteOptions {
 struct MergePolicy {
   // Insert parts are merged when the oldest has about this age, or when they reach either limit.
   Duration insert_merge_delay = 1s;
-  size_t max_insert_merge_parts = 256;
+  size_t max_insert_merge_parts = 1024;
   uint64_t max_insert_merge_bytes = 16 * kMiB;
   // This many parts of one day, slice and size tier are merged.
   size_t fan_in = 8;
