@@ -1,6 +1,7 @@
 // waybill_volatile_disk: a FUSE file system that puts a volatile write cache in front of each disk
 // image in a directory. A loop device turns its flush requests into fsync calls, and only those
 // write the cache to the image. Killing this process is a power loss on all of the disks at once.
+// The extended attributes user.flush_delay_us and user.sector_delay_us of an image slow it down.
 #define FUSE_USE_VERSION 31
 
 #include <fcntl.h>
@@ -11,13 +12,17 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
+#include <charconv>
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <mutex>
 #include <random>
 #include <span>
 #include <string>
+#include <thread>
 
 namespace waybill {
 namespace {
@@ -46,6 +51,18 @@ class VolatileDisk {
     return fstat(descriptor_, &attributes) == 0 ? 0 : -errno;
   }
 
+  int SetDelay(std::string_view name, std::string_view value) {
+    const bool is_flush = name == "user.flush_delay_us";
+    if (!is_flush && name != "user.sector_delay_us") return -EOPNOTSUPP;
+    uint32_t delay_us = 0;
+    const char* const end = value.data() + value.size();
+    if (std::from_chars(value.data(), end, delay_us) != std::from_chars_result{end, {}}) {
+      return -EINVAL;
+    }
+    (is_flush ? flush_delay_us_ : sector_delay_us_) = delay_us;
+    return 0;
+  }
+
   int ReadSectors(off_t offset, std::span<char> bytes) {
     if (!IsAligned(offset, bytes.size())) return -EINVAL;
     const std::scoped_lock lock(mutex_);
@@ -60,6 +77,8 @@ class VolatileDisk {
   int WriteSectors(off_t offset, std::span<const char> bytes) {
     if (!IsAligned(offset, bytes.size())) return -EINVAL;
     const std::scoped_lock lock(mutex_);
+    std::this_thread::sleep_for(
+        std::chrono::microseconds(bytes.size() / kSectorBytes * sector_delay_us_));
     for (size_t index = 0; index < bytes.size(); index += kSectorBytes) {
       const off_t sector_offset = offset + off_t(index);
       Sector& sector = cache_[sector_offset];
@@ -71,6 +90,7 @@ class VolatileDisk {
 
   int FlushCache() {
     const std::scoped_lock lock(mutex_);
+    std::this_thread::sleep_for(std::chrono::microseconds(flush_delay_us_));
     for (const auto& [offset, sector] : cache_) {
       if (!PersistSector(offset, sector)) return -EIO;
     }
@@ -91,6 +111,8 @@ class VolatileDisk {
   }
 
   const int descriptor_;
+  std::atomic<uint32_t> flush_delay_us_ = 0;
+  std::atomic<uint32_t> sector_delay_us_ = 0;  // For each written sector.
   std::mutex mutex_;
   std::map<off_t, Sector> cache_;  // By offset.
   std::bernoulli_distribution is_written_early_;
@@ -124,6 +146,11 @@ fuse_operations BuildOperations() {
   };
   operations.fsync = [](const char* path, int, fuse_file_info*) {
     return GetDisks().at(path).FlushCache();
+  };
+  operations.setxattr = [](const char* path, const char* name, const char* value, size_t size,
+                           int) {
+    const auto found = GetDisks().find(path);
+    return found == GetDisks().end() ? -EOPNOTSUPP : found->second.SetDelay(name, {value, size});
   };
   return operations;
 }

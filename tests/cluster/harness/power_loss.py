@@ -99,6 +99,13 @@ class DiskSet:
             # The kernel defers this until the unmount, so the device is never named again.
             run_tool("losetup", "--detach", device)
 
+    def set_delays(self, mount_point, flush_seconds=0.0, sector_seconds=0.0):
+        """Slow down each flush and each written sector of one disk. Zero restores its speed."""
+        [name] = (name for name, path in self.mount_points.items() if path == mount_point)
+        for kind, seconds in (("flush", flush_seconds), ("sector", sector_seconds)):
+            value = str(round(seconds * 1e6)).encode()
+            os.setxattr(self.device_directory / name, f"user.{kind}_delay_us", value)
+
     def cut_power(self, pids=()):
         """Freeze the processes, drop every write cache, kill the processes and unmount."""
         for pid in pids:
