@@ -13,11 +13,20 @@ SHARD_COUNT = 2
 
 def pytest_addoption(parser):
     parser.addoption(
-        "--fault-duration", type=float, default=30, help="seconds of each random-fault test"
+        "--fault-duration",
+        type=float,
+        default=30,
+        help="seconds of each random-fault test; also scales the step-fault tests",
     )
     parser.addoption(
-        "--fault-seeds", default="1,2", help="comma-separated seeds of the random-fault test"
+        "--fault-seeds", default="1,2", help="comma-separated seeds of both kinds of test"
     )
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        seeds = metafunc.config.getoption("--fault-seeds").split(",")
+        metafunc.parametrize("seed", map(int, seeds))
 
 
 def pytest_configure():
@@ -45,6 +54,13 @@ def cluster(new_cluster):
 def isolated_cluster(tmp_path):
     """A running cluster in a private network namespace. Its `network` injects faults."""
     with start_isolated_cluster(tmp_path / "cluster", SHARD_COUNT) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def isolated_cluster_with_spares(tmp_path):
+    """An isolated_cluster with a node without replicas in each rack."""
+    with start_isolated_cluster(tmp_path / "cluster", SHARD_COUNT, "--spare-nodes=3") as cluster:
         yield cluster
 
 

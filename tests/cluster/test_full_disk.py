@@ -8,7 +8,19 @@ import pytest
 
 from harness.cluster import reserve_cluster
 from harness.events import assert_stored_once, make_batch
+from harness.operations import (
+    add_node_beside,
+    assert_settled,
+    get_refusal,
+    limit_transfers,
+    run_operation,
+    save_bulk_events,
+    submit_operation,
+    wait_for_operation,
+    wait_for_replica_state,
+)
 from harness.power_loss import find_skip_reason, run_tool, unmount_when_unused
+from harness.scenarios import wait_for_empty_directories
 from harness.waiting import wait_until
 
 SKIP_REASON = find_skip_reason()
@@ -187,3 +199,39 @@ def test_new_directory_on_a_full_disk_waits_for_space(cluster):
     free_disk(cluster, "node-2")
     assert_recovers(cluster, events)
     assert cluster.get_pids() == pids
+
+
+def test_operation_never_fills_a_disk(cluster):
+    events = save_bulk_events(cluster)
+    new_node = add_node_beside(cluster, "node-0")
+    run_operation(cluster, "node", "replace", "node-0", new_node)
+    wait_for_empty_directories(cluster, ["node-0"])
+    replacement = ("node", "replace", new_node, "node-0")
+
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, *replacement)
+        wait_for_replica_state(cluster, 1, "node-0", "seeding")
+        fill_disk(cluster, "node-0", remaining_bytes=RESERVE_BYTES // 2)
+        assert "disk" in wait_for_operation(cluster, operation_id, "failed")["error"]
+    wait_for_empty_directories(cluster, ["node-0"])
+
+    # Enough space to leave the full state, but not for the shard beside the reserve.
+    free_disk(cluster, "node-0")
+    wait_for_full_nodes(cluster, [])
+    fill_disk(cluster, "node-0", remaining_bytes=RESERVE_BYTES + 3 * MIB)
+    wait_until(
+        lambda: cluster.run_command(*replacement, "--dry-run", expected_exit_code=None).returncode,
+        "a report of the free space",
+    )
+    assert "would be full" in get_refusal(cluster, *replacement)
+    assert "disk space" in get_refusal(cluster, "node", "drain", new_node)
+
+    free_disk(cluster, "node-0")
+    wait_until(
+        lambda: (
+            cluster.run_command(*replacement, "--wait", expected_exit_code=None).returncode == 0
+        ),
+        "a replacement onto the freed disk",
+    )
+    assert_settled(cluster)
+    assert_stored_once(cluster.get_api().export_events(), events)

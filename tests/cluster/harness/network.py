@@ -197,12 +197,12 @@ class IsolatedCluster(Cluster):
 
 
 @contextlib.contextmanager
-def start_isolated_cluster(directory, shard_count):
+def start_isolated_cluster(directory, shard_count, *up_flags):
     """Yield a running IsolatedCluster."""
     with (
         enter_network_namespace() as namespace_inode,
         reserve_cluster(directory, IsolatedCluster) as cluster,
     ):
-        cluster.bring_up("--shards", shard_count)
+        cluster.bring_up("--shards", shard_count, *up_flags)
         cluster.create_network(namespace_inode)
         yield cluster

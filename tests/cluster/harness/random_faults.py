@@ -15,6 +15,7 @@ import time
 from harness import disk_faults
 from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.network import CLIENT_NAME
+from harness.operation_client import OPERATION_KINDS, OperationClient
 from harness.scenarios import wait_until_verified
 from harness.waiting import wait_until
 
@@ -244,16 +245,18 @@ class FaultInjector:
         # A member with a corrupt directory may have exited.
         return [name for name in names if name not in self.corrupt_member_names]
 
+    def has_quorum(self, group):
+        return len(group - self.affected_names) >= 2
+
+    def can_commit(self):
+        coordinator_names, member_names = self.control_groups
+        return coordinator_names - self.affected_names and self.has_quorum(member_names)
+
     def list_shards_with_quorum(self):
         """Return the shards whose unaffected processes suffice, and can all reach each other."""
-
-        def has_quorum(group):
-            return len(group - self.affected_names) >= 2
-
-        coordinator_names, member_names = self.control_groups
-        if not (coordinator_names - self.affected_names and has_quorum(member_names)):
+        if not self.can_commit():
             return []
-        return [index for index, group in enumerate(self.shard_groups) if has_quorum(group)]
+        return [index for index, group in enumerate(self.shard_groups) if self.has_quorum(group)]
 
     def run_round(self):
         with contextlib.ExitStack() as stack:
@@ -337,3 +340,50 @@ class FaultInjector:
                 self.lose_coordinator_log()
         self.restore_quarantine()
         self.load.add_note(f"injected {sorted(self.fault_counts.items())}")
+
+
+class OperationFaultInjector(FaultInjector):
+    """Also starts a random operation before each round, and cancels some."""
+
+    def __init__(self, load, seed, snapshot_directory):
+        super().__init__(load, seed, snapshot_directory)
+        # Its choices depend on timing, so they must not affect the sequence of faults.
+        self.client = OperationClient(load, random.Random(seed))
+        # Any two nodes may come to share a shard, so only one may lose data at a time.
+        self.shard_groups = [frozenset(self.list_names("node"))]
+
+    def list_shards_with_quorum(self):
+        """Each shard has an active replica in every rack throughout."""
+        affected_racks = {self.client.racks.get(name) for name in self.affected_names} - {None}
+        has_quorum = self.can_commit() and len(affected_racks) <= 1
+        return list(range(len(self.load.shards))) if has_quorum else []
+
+    def change_operations(self):
+        """Submit or cancel an operation. A node that is still down may cause a refusal."""
+        client = self.client
+        client.select_endpoint(self.affected_names)
+        operations = client.get_status()["operations"]
+        if operations and client.rng.random() < 0.3:
+            client.send_cancellation(client.rng.choice(operations)["id"])
+            self.fault_counts["operation", "cancel"] += 1
+        elif len(operations) < 2:
+            kind = client.rng.choice(OPERATION_KINDS)
+            if request := client.make_request(kind):
+                response = client.send_request(request)
+                assert response.status_code in (200, 400, 404), response.body
+                self.fault_counts["operation", kind] += response.status_code == 200
+
+    def run_round(self):
+        self.change_operations()
+        super().run_round()
+
+    def lose_coordinator_log(self):
+        self.change_operations()
+        super().lose_coordinator_log()
+
+    def recover_completely(self):
+        # First, because `waybill verify` skips seeding replicas.
+        self.client.select_endpoint(self.affected_names)
+        self.client.wait_for_operations()
+        super().recover_completely()
+        self.client.restore_layout()

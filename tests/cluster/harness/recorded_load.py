@@ -29,18 +29,26 @@ class RecordedLoad:
     def __init__(self, cluster, seed, executor):
         self.cluster = cluster
         self.executor = executor
-        self.nodes = cluster.list_processes("node")
-        self.node_names = list(self.nodes)  # A test may restrict the nodes that get requests.
-        self.shards = cluster.get_status()["shards"]
         self.history = History()
-        urls_by_node = {name: node["http_url"] for name, node in self.nodes.items()}
-        self.client = RecordingClient(self.history, urls_by_node)
+        self.client = RecordingClient(self.history, urls_by_node={})
+        self.refresh_topology()
         self.workload = Workload(self.client.intern_event)
         self.rng = random.Random(seed)  # For the test's thread.
         self.tokens = []
         self.write_resume_time = 0
         self.stop_event = threading.Event()
         self.futures = []
+
+    def refresh_topology(self):
+        """Adopt the current shards and nodes. A test may then restrict node_names."""
+        self.nodes = {
+            name: node
+            for name, node in self.cluster.list_processes("node").items()
+            if name not in self.cluster.forgotten_node_names
+        }
+        self.client.urls_by_node |= {name: node["http_url"] for name, node in self.nodes.items()}
+        self.node_names = list(self.nodes)  # The nodes that get requests.
+        self.shards = self.cluster.get_status()["shards"]
 
     def start_clients(self, run_client, client_count):
         for _ in range(client_count):

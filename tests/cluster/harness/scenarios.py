@@ -2,7 +2,7 @@
 
 import json
 
-from harness.disk_faults import read_quarantine_digests
+from harness.disk_faults import list_segment_files, read_quarantine_digests
 from harness.history import Read
 from harness.waiting import wait_until
 from harness.workload import SECONDS_PER_DAY, format_event_time
@@ -11,6 +11,11 @@ from harness.workload import SECONDS_PER_DAY, format_event_time
 ARCHIVE_OFFSET_SECONDS = -500 * SECONDS_PER_DAY
 ARCHIVE_FROM_TIME = format_event_time(ARCHIVE_OFFSET_SECONDS)
 ARCHIVE_TO_TIME = format_event_time(ARCHIVE_OFFSET_SECONDS + SECONDS_PER_DAY)
+# In the size tier that starts at 4,096 rows, which the background writers fill only slowly.
+LARGE_PART_ROW_COUNT = 4400
+INCOMPRESSIBLE_BYTES = 4 << 20
+# Every node keeps its current segment file and a spare one.
+PREALLOCATED_SEGMENT_COUNT = 2
 
 
 def get_serial(event):
@@ -67,6 +72,24 @@ def save_archive_part(load, shard_index, row_count=200):
     return events
 
 
+def save_incompressible_events(load):
+    """Save and return archive events that become one large part of each shard."""
+    event_count = LARGE_PART_ROW_COUNT * len(load.shards)
+    events = [
+        load.workload.make_event(
+            load.rng,
+            ARCHIVE_OFFSET_SECONDS,
+            f"archive/{index}",
+            description=load.rng.randbytes(INCOMPRESSIBLE_BYTES // event_count).hex(),
+        )
+        for index in range(event_count)
+    ]
+    load.save_events(events)
+    for shard_index in range(len(load.shards)):
+        wait_for_insert_merges(load.cluster, shard_index)
+    return events
+
+
 def merge_away_parts(load, shard_index, part_ids):
     """Fill the size tiers of archive parts until merges have replaced all of part_ids."""
 
@@ -107,6 +130,22 @@ def wait_for_quarantine(cluster, node_name, expected_digests):
         lambda: set(expected_digests) <= set(read_quarantine_digests(data_directory).values()),
         f"{len(expected_digests)} damaged files in the quarantine of {node_name}",
     )
+
+
+def wait_for_empty_directories(cluster, node_names):
+    """Wait until the nodes have deleted every part and journal. The quarantine may remain."""
+    for name in node_names:
+        data_directory = cluster.get_data_directory(name)
+        wait_until(
+            lambda directory=data_directory: not list_replica_files(directory),
+            f"the deletion of {list_replica_files(data_directory)[:5]}",
+        )
+
+
+def list_replica_files(data_directory):
+    patterns = ("parts/*", "staging/*", "manifests/*")
+    paths = [path for pattern in patterns for path in data_directory.glob(pattern)]
+    return paths + list_segment_files(data_directory)[PREALLOCATED_SEGMENT_COUNT:]
 
 
 def wait_until_verified(cluster):

@@ -11,11 +11,14 @@ Result = TypeVar("Result")
 
 
 def wait_until(
-    condition: Callable[[], Result], description: str, timeout_seconds: float = TIMEOUT_SECONDS
+    condition: Callable[[], Result],
+    description: str,
+    timeout_seconds: float = TIMEOUT_SECONDS,
+    poll_interval_seconds: float = POLL_INTERVAL_SECONDS,
 ) -> Result:
     """Return the first truthy result of condition(), or fail after timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds
     while not (result := condition()):
         assert time.monotonic() < deadline, f"timed out after {timeout_seconds} s: {description}"
-        time.sleep(POLL_INTERVAL_SECONDS)
+        time.sleep(poll_interval_seconds)
     return result
