@@ -12,9 +12,10 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr size_t kSteadySampleCount = 2048;
+constexpr size_t kWindowSampleCount = 128;
+constexpr size_t kMaxWindowCount = 16;
 constexpr size_t kSamplesPerSlowSample = 100;
-// The steady p99 until there is a sample.
+// The steady p99 until a window is complete.
 constexpr Duration kDefaultSteadyLatency = 4ms;
 
 constexpr Duration kLoopSampleDelay = 2ms;
@@ -34,24 +35,34 @@ constexpr Duration kMinProbeInterval = 30s;
 constexpr Duration kProbeSettlingDuration = 500ms;
 constexpr Duration kProbeSamplingDuration = 1500ms;
 
+Duration SelectGreatest(std::vector<Duration> values, size_t skipped_count) {
+  std::ranges::nth_element(values, values.begin() + int64_t(skipped_count), std::greater());
+  return values[skipped_count];
+}
+
 }  // namespace
 
 void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
   ++sample_count_;
   if (latency > limit_) ++slow_sample_count_;
   if (!is_steady) return;
-  if (steady_samples_.size() < kSteadySampleCount) steady_samples_.emplace_back();
-  steady_samples_[steady_sample_count_++ % kSteadySampleCount] = latency;
+  steady_window_.push_back(latency);
+  if (steady_window_.size() < kWindowSampleCount) return;
+  if (std::exchange(is_outdated_, false)) window_p99s_.clear();
+  window_p99s_.push_back(SelectGreatest(std::exchange(steady_window_, {}),
+                                        kWindowSampleCount / kSamplesPerSlowSample));
+  if (window_p99s_.size() > kMaxWindowCount) window_p99s_.pop_front();
+}
+
+// The upper quartile of the windows. With one p99 over all samples, a single stall, such as that of
+// a start-up, would raise the limit until it had left the history.
+Duration LatencyMonitor::EstimateSteadyP99() const {
+  if (window_p99s_.empty()) return kDefaultSteadyLatency;
+  return SelectGreatest({window_p99s_.begin(), window_p99s_.end()}, (window_p99s_.size() + 1) / 4);
 }
 
 bool LatencyMonitor::FinishInterval() {
-  Duration steady_latency = kDefaultSteadyLatency;
-  if (std::vector<Duration> samples = steady_samples_; !samples.empty()) {
-    const auto percentile = samples.end() - 1 - int64_t(samples.size() / kSamplesPerSlowSample);
-    std::ranges::nth_element(samples, percentile);
-    steady_latency = *percentile;
-  }
-  limit_ = std::chrono::duration_cast<Duration>(steady_latency * factor_) + margin_;
+  limit_ = std::chrono::duration_cast<Duration>(EstimateSteadyP99() * factor_) + margin_;
   return std::exchange(slow_sample_count_, 0) * kSamplesPerSlowSample >
          std::exchange(sample_count_, 0);
 }
@@ -135,6 +146,8 @@ void TransferPacer::AdjustRate(TimePoint now) {
       // The cause may be the node's own load, which the steady latencies do not reflect yet.
       if (now - probe_end_time_ >= kMinProbeInterval) {
         probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
+        for (auto* monitor : {&lookups_, &syncs_, &loop_delays_})
+          monitor->MarkSteadyValueOutdated();
       }
     } else if (has_delayed_chunk_) {
       adaptive_rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <vector>
 
@@ -18,12 +19,17 @@ class LatencyMonitor {
   void AddSample(Duration latency, bool is_steady);
   // Returns whether more than 1% of the samples since the last call were slow.
   bool FinishInterval();
+  // The next complete window of steady samples then replaces the earlier ones.
+  void MarkSteadyValueOutdated() { is_outdated_ = true; }
 
  private:
+  Duration EstimateSteadyP99() const;
+
   const double factor_;
   const Duration margin_;
-  std::vector<Duration> steady_samples_;  // A ring buffer.
-  size_t steady_sample_count_ = 0;
+  std::vector<Duration> steady_window_;
+  std::deque<Duration> window_p99s_;  // Of the last complete windows.
+  bool is_outdated_ = false;
   Duration limit_ = Duration::max();
   size_t sample_count_ = 0;
   size_t slow_sample_count_ = 0;

@@ -34,8 +34,10 @@ class TransferPacerTest : public testing::Test {
       const uint64_t previous_byte_count = sent_byte_count_;
       co_await SleepFor(clock_, 20ms);
       const bool is_overloaded = (sent_byte_count_ - previous_byte_count) * 50 > disk_rate_;
-      pacer_.RecordLookup(is_overloaded ? 10 * lookup_latency_ : lookup_latency_);
-      pacer_.RecordSync(sync_latency_);
+      for (int index = 0; index < 3; ++index) {
+        pacer_.RecordLookup(is_overloaded ? 10 * lookup_latency_ : lookup_latency_);
+        pacer_.RecordSync(sync_latency_);
+      }
     }
   }
 
@@ -113,6 +115,16 @@ TEST_F(TransferPacerTest, BacksOffWhileTheEventLoopIsLate) {
   const uint64_t previous_byte_count = sent_byte_count_;
   world_.RunFor(250ms);
   EXPECT_LT(sent_byte_count_ - previous_byte_count, 20 * kMiB);
+}
+
+TEST_F(TransferPacerTest, IgnoresAShortStallBeforeTheTransfer) {
+  lookup_latency_ = 500ms;
+  world_.RunFor(1s);
+  lookup_latency_ = 2ms;
+  world_.RunFor(1s);
+  StartSenders(2);
+  disk_rate_ = 0;
+  EXPECT_NEAR(MeasureRate(), 16, 4);
 }
 
 TEST_F(TransferPacerTest, FollowsAChangeOfTheSettings) {
