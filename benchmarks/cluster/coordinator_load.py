@@ -28,7 +28,8 @@ RESTART_DELAY_SECONDS = 10
 
 
 class CoordinatorHosts:
-    def __init__(self, directory: Path, base_port: int) -> None:
+    def __init__(self, directory: Path, base_port: int, network_thread_count: int) -> None:
+        self.network_thread_count = network_thread_count
         self.directory = directory
         self.rpc_addresses, self.client_addresses, self.peer_addresses = (
             [f"127.0.0.1:{base_port + offset + index}" for index in HOST_INDEXES]
@@ -58,6 +59,7 @@ class CoordinatorHosts:
             name,
             *("coordinator", "--name", name, "--rack", f"rack-{index}"),
             *("--listen", self.rpc_addresses[index], "--etcd", ",".join(endpoints)),
+            *(("--network-threads", self.network_thread_count) if self.network_thread_count else ()),
         )
 
     def get_log_path(self, name: str) -> Path:
@@ -83,12 +85,12 @@ class CoordinatorHosts:
 
 
 @contextlib.contextmanager
-def run_hosts(parent_directory: Path) -> Iterator[CoordinatorHosts]:
+def run_hosts(parent_directory: Path, network_thread_count: int) -> Iterator[CoordinatorHosts]:
     with (
         tempfile.TemporaryDirectory(prefix="waybill-coordinators-", dir=parent_directory) as path,
         reserve_ports() as base_port,
     ):
-        hosts = CoordinatorHosts(Path(path), base_port)
+        hosts = CoordinatorHosts(Path(path), base_port, network_thread_count)
         try:
             for index in HOST_INDEXES:
                 hosts.start_member(index)
@@ -170,6 +172,7 @@ def parse_arguments() -> argparse.Namespace:
     add_flag("--entries", type=int, default=20_834, help="preloaded into each shard")
     add_flag("--commits", type=float, default=100, help="inserts a second for each shard")
     add_flag("--token-syncs", type=float, default=0, help="a second for each shard")
+    add_flag("--network-threads", type=int, default=4, help="of each coordinator")
     add_flag("--duration", type=int, default=180, help="seconds of timed load")
     add_flag("--kill", type=int, default=0, help="second at which the appender is killed")
     add_flag("--pause", type=int, default=0, help="second at which the appender is paused")
@@ -185,7 +188,7 @@ def run_scenario() -> None:
         f"--{name.replace('_', '-')}={getattr(arguments, name)}"
         for name in ("shards", "entries", "commits", "token_syncs", "duration", "rack_restart")
     ]
-    with run_hosts(arguments.temp_dir) as hosts:
+    with run_hosts(arguments.temp_dir, arguments.network_threads) as hosts:
         command_line = [str(DRIVER_PATH), *flags, "--coordinators", *hosts.rpc_addresses]
         faults = [
             AppenderFault(hosts, arguments.kill, signal.SIGKILL),

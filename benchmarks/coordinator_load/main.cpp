@@ -55,7 +55,8 @@ Task<SharedTopology> CreateCluster(Runtime& runtime, const LoadOptions& options)
   proto::RegisterResponse response;
   for (const proto::Process& node : request.nodes()) {
     proto::RegisterRequest registration = MakeRegisterRequest(initial_topology, node.name());
-    registration.mutable_process()->set_http_url(fmt::format("http://{}.invalid:7400", node.name()));
+    registration.mutable_process()->set_http_url(
+        fmt::format("http://{}.invalid:7400", node.name()));
     registration.mutable_process()->set_rpc_address(node.name() + ".invalid:7401");
     response = co_await CallUntilAnswered(runtime.clock, client, kRegisterMethod, registration);
     WAYBILL_CHECK(response.is_registered());

@@ -147,7 +147,8 @@ Task<> SimulatedShard::SendSync(Node& node, proto::SyncMode mode, RequestRecorde
 
 Task<> SimulatedShard::CommitInsert(uint64_t row_count) {
   const int64_t time_us = runtime_.clock.GetWallTimeUs();
-  const TimeRange time_range{time_us - DrawDelay(72h) / 1us, time_us - DrawDelay(1s) / 1us + 1'000'000};
+  const TimeRange time_range{time_us - DrawDelay(72h) / 1us,
+                             time_us - DrawDelay(1s) / 1us + 1'000'000};
   proto::CommitRequest request;
   ToProto(head_, request.mutable_expected_head());
   ToProto(MakeEntry(MakePart(*nodes_[0], PartOrigin::kInsert, time_range,
@@ -232,7 +233,8 @@ void SimulatedShard::ApplyUpdate(const proto::ManifestUpdate& update) {
     for (const proto::ManifestEntry& added : edit.added()) {
       const size_t level = std::min<size_t>(added.level(), entries_by_level_.size() - 1);
       EntryList& entries = entries_by_level_[level];
-      if (level == 0 || entries.size() < kMaxOldEntrySampleSize) entries.push_back(FromProto(added));
+      if (level == 0 || entries.size() < kMaxOldEntrySampleSize)
+        entries.push_back(FromProto(added));
     }
   }
   if (update.position().index() > cursor_.position().index()) {

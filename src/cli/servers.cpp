@@ -1,5 +1,6 @@
 #include "cli/servers.h"
 
+#include <absl/synchronization/mutex.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -94,7 +95,9 @@ Status RunCoordinator(CoordinatorConfig config) {
                GetBinaryVersion(), getpid(), options.advertised_address,
                fmt::join(config.etcd_endpoints, ","));
 
-  EventLoop loop;
+  // Debian's Abseil would record a stack trace and a lock graph for gRPC's mutexes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  EventLoop loop(config.network_thread_count);
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints);
   Coordinator coordinator(loop.GetRuntime(), log, std::move(options), ExitOnFatalError);
   loop.SetTerminationHandler([&loop] {

@@ -9,6 +9,7 @@
 #include "runtime/reactor.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_pool.h"
+#include "runtime/threaded_network.h"
 
 namespace waybill {
 namespace {
@@ -53,6 +54,12 @@ class TerminationSignals {
 
 class EventLoop::Implementation {
  public:
+  explicit Implementation(size_t network_thread_count)
+      : threaded_network_(reactor_, network_, network_thread_count),
+        runtime_{reactor_.GetClock(),
+                 network_thread_count == 0 ? static_cast<Network&>(network_) : threaded_network_,
+                 file_system_, workers_, random_} {}
+
   Runtime& GetRuntime() { return runtime_; }
   internal::Reactor& GetReactor() { return reactor_; }
 
@@ -61,15 +68,17 @@ class EventLoop::Implementation {
  private:
   internal::Reactor reactor_;
   internal::TcpNetwork network_{reactor_};
+  internal::ThreadedNetwork threaded_network_;
   PosixFileSystem file_system_;
   std::mt19937_64 random_ = MakeSeededGenerator();
   std::optional<TerminationSignals> signals_;
   // Destroyed first, so that the jobs end before anything that they may refer to is destroyed.
   internal::ThreadPool workers_{reactor_};
-  Runtime runtime_{reactor_.GetClock(), network_, file_system_, workers_, random_};
+  Runtime runtime_;
 };
 
-EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+EventLoop::EventLoop(size_t network_thread_count)
+    : implementation_(std::make_unique<Implementation>(network_thread_count)) {}
 
 EventLoop::~EventLoop() = default;
 

@@ -11,7 +11,9 @@ namespace waybill {
 // worker jobs, discards the queued ones and runs no completion.
 class EventLoop {
  public:
-  EventLoop();
+  EventLoop() : EventLoop(0) {}
+  // That many other threads read and write the accepted connections; see ThreadedNetwork.
+  explicit EventLoop(size_t network_thread_count);
   ~EventLoop();
 
   Runtime& GetRuntime();

@@ -20,11 +20,11 @@ constexpr int kKeepaliveIdleSeconds = 120;
 
 class TcpListener final : public Listener, private EventSource {
  public:
-  TcpListener(TcpContext& context, uint16_t port, Network::AcceptCallback on_accept)
+  TcpListener(TcpContext& context, uint16_t port, TcpNetwork::SocketCallback on_accept)
       : EventSource(context.reactor),
         context_(context),
         port_(port),
-        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))) {}
+        on_accept_(std::make_shared<TcpNetwork::SocketCallback>(std::move(on_accept))) {}
   ~TcpListener() override { context_.clock.CancelTimer(retry_timer_); }
 
   // Returns errno, or 0.
@@ -53,7 +53,7 @@ class TcpListener final : public Listener, private EventSource {
       if (descriptor < 0 && errno == ECONNABORTED) continue;
       if (descriptor < 0) return ScheduleRetry(errno);
       is_failing_ = false;
-      (*on_accept)(std::make_unique<TcpStream>(context_, descriptor));
+      (*on_accept)(descriptor);
       if (on_accept.use_count() == 1) return;  // The callback has destroyed the listener.
     }
   }
@@ -72,7 +72,7 @@ class TcpListener final : public Listener, private EventSource {
 
   TcpContext& context_;
   const uint16_t port_;
-  const std::shared_ptr<Network::AcceptCallback> on_accept_;
+  const std::shared_ptr<TcpNetwork::SocketCallback> on_accept_;
   TimerId retry_timer_;
   bool is_failing_ = false;
 };
@@ -93,6 +93,18 @@ std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address) {
 
 StatusOr<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
+  return ListenForSockets(address,
+                          [this, on_accept = std::move(on_accept)](int descriptor) mutable {
+                            on_accept(AdoptSocket(descriptor));
+                          });
+}
+
+std::unique_ptr<Connection> TcpNetwork::AdoptSocket(int descriptor) {
+  return std::make_unique<TcpStream>(context_, descriptor);
+}
+
+StatusOr<std::unique_ptr<Listener>> TcpNetwork::ListenForSockets(const std::string& address,
+                                                                 SocketCallback on_accept) {
   const auto make_error = [&](std::string_view cause) {
     return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address, cause);
   };

@@ -19,6 +19,12 @@ class TcpNetwork final : public Network {
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback on_accept) override;
 
+  // The two steps of Listen. on_accept owns the descriptor, until it passes it to AdoptSocket.
+  using SocketCallback = absl::AnyInvocable<void(int descriptor)>;
+  StatusOr<std::unique_ptr<Listener>> ListenForSockets(const std::string& address,
+                                                       SocketCallback on_accept);
+  std::unique_ptr<Connection> AdoptSocket(int descriptor);
+
  private:
   std::unique_ptr<char[]> receive_buffer_;
   ThreadPool resolver_threads_;  // Its own pool, so that a slow name server delays no disk job.

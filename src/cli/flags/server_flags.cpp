@@ -84,6 +84,11 @@ void AddCoordinatorCommand(CommandSet& commands) {
       ->capture_default_str();
   command.add_option("--advertise", options.advertised_address,
                      "HOST:PORT at which peers reach --listen");
+  command
+      .add_option("--network-threads", config.network_thread_count,
+                  "Threads that read and write the nodes' connections; use 4 above 100 shards")
+      ->check(MakeRangeValidator(0, 32))
+      ->capture_default_str();
   AddSharedServerFlags(command, options.probe, config.log_level);
 }
 

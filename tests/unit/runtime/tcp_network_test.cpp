@@ -47,6 +47,8 @@ struct Endpoint : ConnectionHandler {
 
 class TcpNetworkTest : public testing::Test {
  protected:
+  explicit TcpNetworkTest(size_t network_thread_count = 0) : loop_(network_thread_count) {}
+
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address) {
     return network_.Listen(address, [this](std::unique_ptr<Connection> connection) {
       servers_.emplace_back(std::move(connection), changed_);
@@ -179,6 +181,77 @@ TEST_F(TcpNetworkTest, AcceptsAgainAfterTheDescriptorLimitWasReached) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
   EXPECT_FALSE(has_accepted);
   EXPECT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].received == "request"; }));
+}
+
+class ThreadedNetworkTest : public TcpNetworkTest {
+ protected:
+  ThreadedNetworkTest() : TcpNetworkTest(3) {}
+};
+
+TEST_F(ThreadedNetworkTest, KeepsTheBytesOfEachConnectionInOrder) {
+  constexpr size_t kConnectionCount = 20;
+  std::vector<std::string> expected(kConnectionCount);
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    Connect(port_.GetAddress());
+    ASSERT_TRUE(RunUntil([&] { return servers_.size() > index; }));
+  }
+  for (int round = 0; round < 200; ++round) {
+    for (size_t index = 0; index < kConnectionCount; ++index) {
+      const std::string bytes = fmt::format("{:{}}/{};", round, 1 + round * round / 4, index);
+      expected[index] += bytes;
+      clients_[index].connection->SendBytes(bytes);
+      servers_[index].connection->SendBytes(bytes);
+    }
+    const size_t index = round % kConnectionCount;
+    ASSERT_TRUE(RunUntil([&] { return servers_[index].received == expected[index]; }));
+  }
+  for (const auto* endpoints : {&clients_, &servers_}) {
+    EXPECT_TRUE(RunUntil(
+        [&] { return std::ranges::equal(*endpoints, expected, {}, &Endpoint::received); }));
+  }
+}
+
+TEST_F(ThreadedNetworkTest, CountsQueuedBytesAndReportsTheDrain) {
+  auto [client, server] = ConnectPair();
+  client.connection->SetReadingEnabled(false);
+  server.connection->SendBytes(std::string(64 * kMiB, 'x'));
+  // These round trips outlast the thread's report of the blocked write.
+  for (const std::string_view expected : {"a", "aa", "aaa"}) {
+    client.connection->SendBytes("a");
+    ASSERT_TRUE(RunUntil([&] { return server.received == expected; }));
+  }
+  EXPECT_GT(server.connection->GetQueuedByteCount(), 32 * kMiB);
+  EXPECT_EQ(server.drain_count, 0);
+
+  client.connection->SetReadingEnabled(true);
+  ASSERT_TRUE(
+      RunUntil([&] { return client.received.size() == 64 * kMiB && server.drain_count == 1; }));
+  EXPECT_EQ(server.connection->GetQueuedByteCount(), 0);
+}
+
+TEST_F(ThreadedNetworkTest, WritesTheLastBytesBeforeItCloses) {
+  auto [client, server] = ConnectPair();
+  server.connection->SendBytes("last");
+  server.connection.reset();
+  ASSERT_TRUE(RunUntil([&] { return client.close_cause.has_value(); }));
+  EXPECT_EQ(client.received, "last");
+}
+
+TEST_F(ThreadedNetworkTest, DeliversTheLastBytesAndTheClose) {
+  auto [client, server] = ConnectPair();
+  client.connection->SendBytes("last");
+  client.connection.reset();
+  ASSERT_TRUE(RunUntil([&] { return server.close_cause.has_value(); }));
+  EXPECT_EQ(server.received, "last");
+  EXPECT_EQ(server.close_cause->code(), StatusCode::kUnavailable);
+}
+
+TEST_F(ThreadedNetworkTest, HandlerMayDestroyItsConnection) {
+  auto [client, server] = ConnectPair();
+  server.should_close_on_data = true;
+  client.connection->SendBytes(std::string(64 * kMiB, 'x'));
+  ASSERT_TRUE(RunUntil([&] { return client.close_cause.has_value(); }));
+  EXPECT_LT(server.received.size(), kMiB);
 }
 
 }  // namespace
