@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "common/hash.h"
 #include "coordinator/etcd_maintenance.h"
+#include "part/compression.h"
 #include "proto/etcd.pb.h"
 
 namespace waybill {
@@ -18,6 +20,11 @@ constexpr size_t kHexSize = 16;
 
 // A value has at most LogAppend::kMaxByteCount bytes, so this also bounds a response's size.
 constexpr int64_t kMaxKeysPerRead = 64;
+// etcd visits every key of a range for each read of it, whatever the limit. So a range with more
+// keys than this is divided.
+constexpr int64_t kMaxKeysPerRange = 8 * kMaxKeysPerRead;
+constexpr size_t kConcurrentPageReadCount = 4;
+constexpr size_t kMinCompressedSize = 256;
 
 // Longer than most elections, which a call therefore outlasts.
 constexpr Duration kMinTimeout = 600ms;
@@ -41,6 +48,33 @@ Status MakeMalformedError(const etcd::KeyValue& entry) {
                    entry.key(), entry.value().size());
 }
 
+// etcd keeps each value in its WAL, its database and its memory, on three members.
+std::string CompressValue(std::string prefix, std::string_view value) {
+  std::string output = std::move(prefix);
+  AppendValue(output, uint32_t(value.size()));
+  const size_t offset = output.size();
+  output.append(value);
+  if (value.size() < kMinCompressedSize) return output;
+  const size_t size =
+      CompressBytes(Compression::kZstd, value, std::span(output).subspan(offset, value.size() - 1));
+  if (size == 0) return output.replace(offset, value.size(), value);
+  output.resize(offset + size);
+  return output;
+}
+
+// Returns a corrupt value as it is. Its reader's checks then stop the coordinator, which would
+// otherwise repeat the read.
+std::string DecompressValue(std::string_view stored) {
+  ByteReader reader(stored);
+  const auto size = reader.ReadValue<uint32_t>();
+  if (reader.HasFailed() || size > LogAppend::kMaxByteCount) return std::string(stored);
+  if (reader.GetRemaining().size() == size) return std::string(reader.GetRemaining());
+  std::string value(size, '\0');
+  const bool is_valid = DecompressBytes(Compression::kZstd, reader.GetRemaining(), value).ok();
+  if (!is_valid) value = stored;
+  return value;
+}
+
 // range is the result of reading kHeadKey.
 StatusOr<LogHead> ParseHead(const etcd::RangeResponse& range) {
   if (range.entries().empty()) return LogHead{};
@@ -55,7 +89,16 @@ StatusOr<StoredRecord> ParseRecord(const etcd::KeyValue& entry) {
   const std::string_view key = entry.key();
   const std::optional<uint64_t> index = ParseHex64(key.substr(key.rfind('/') + 1));
   if (!index || entry.value().size() < kHexSize) return MakeMalformedError(entry);
-  return StoredRecord{*index, entry.value().substr(kHexSize)};
+  return StoredRecord{*index, DecompressValue(std::string_view(entry.value()).substr(kHexSize))};
+}
+
+StatusOr<std::vector<CheckpointPage>> ParsePages(const etcd::RangeResponse& response) {
+  std::vector<CheckpointPage> pages;
+  for (const etcd::KeyValue& entry : response.entries()) {
+    if (!entry.key().starts_with(kPagePrefix)) return MakeMalformedError(entry);
+    pages.push_back({entry.key().substr(kPagePrefix.size()), DecompressValue(entry.value())});
+  }
+  return pages;
 }
 
 void AddPut(etcd::TxnRequest& request, std::string key, std::string value) {
@@ -72,7 +115,7 @@ void AddDelete(etcd::TxnRequest& request, std::string key, std::string range_end
 
 // etcd serves a transaction without writes as a read. This one has them in its success branch, so
 // it goes through consensus even if the guard fails.
-etcd::TxnRequest BuildTransaction(LogAppend append, LogHead new_head,
+etcd::TxnRequest BuildTransaction(const LogAppend& append, LogHead new_head,
                                   const std::string& append_id) {
   etcd::TxnRequest request;
   etcd::Compare& guard = *request.add_compare();
@@ -85,15 +128,15 @@ etcd::TxnRequest BuildTransaction(LogAppend append, LogHead new_head,
   }
 
   AddPut(request, std::string(kHeadKey), FormatHead(new_head));
-  AddPut(request, MakeRecordKey(append.index), append_id + append.record);
-  for (CheckpointPage& page : append.pages) {
+  AddPut(request, MakeRecordKey(append.index), CompressValue(append_id, append.record));
+  for (const CheckpointPage& page : append.pages) {
     std::string key = std::string(kPagePrefix) + page.key;
     if (page.IsPrefixDeletion()) {
       AddDelete(request, key, MakePrefixEnd(key));
     } else if (page.value.empty()) {
       AddDelete(request, std::move(key));
     } else {
-      AddPut(request, std::move(key), std::move(page.value));
+      AddPut(request, std::move(key), CompressValue("", page.value));
     }
   }
   if (append.should_delete_all_pages) {
@@ -132,6 +175,32 @@ etcd::RangeRequest BuildScan(std::string_view prefix, std::string first_key) {
   return request;
 }
 
+// The state of one ReadCheckpoint.
+struct PageScan {
+  std::vector<etcd::RangeRequest> requests;
+  size_t running_count = 0;
+  Signal changed;
+  std::vector<CheckpointPage> pages;
+  Status status;
+};
+
+// Queues the reads of the keys that request has left. A large range is cut after each prefix of the
+// last key that was read.
+void AddRemainingRanges(etcd::RangeRequest request, const etcd::RangeResponse& response,
+                        PageScan& scan) {
+  if (!response.has_more() || response.entries().empty()) return;
+  const std::string_view last_key = response.entries().rbegin()->key();
+  request.set_key(std::string(last_key) + '\0');
+  for (size_t size = last_key.size(); response.count() > kMaxKeysPerRange && size > 0; --size) {
+    if (last_key[size - 1] == '\xff') continue;
+    const std::string cut = MakePrefixEnd(last_key.substr(0, size));
+    if (cut >= request.range_end()) break;
+    scan.requests.emplace_back(request).set_range_end(cut);
+    request.set_key(cut);
+  }
+  scan.requests.push_back(std::move(request));
+}
+
 }  // namespace
 
 class EtcdLog::Implementation {
@@ -143,7 +212,7 @@ class EtcdLog::Implementation {
   Task<StatusOr<AppendResult>> Append(LogAppend append) {
     const LogHead new_head{append.index, ComputeChecksum(append.record)};
     const std::string append_id = fmt::format("{:016x}", runtime_.random());
-    const etcd::TxnRequest request = BuildTransaction(std::move(append), new_head, append_id);
+    const etcd::TxnRequest request = BuildTransaction(append, new_head, append_id);
     etcd::TxnResponse response;
     const Status status =
         co_await client_.CallMethod(internal::kEtcdTxnMethod, request, response, append_timeout_);
@@ -177,22 +246,45 @@ class EtcdLog::Implementation {
     Checkpoint checkpoint;
     CO_ASSIGN_OR_RETURN(checkpoint.head, ParseHead(response));
 
-    request = BuildScan(kPagePrefix, std::string(kPagePrefix));
-    request.set_revision(response.header().revision());
-    do {
-      CO_RETURN_IF_ERROR(
-          co_await client_.CallMethod(kRangeMethod, request, response, page_timeout_));
-      for (etcd::KeyValue& entry : *response.mutable_entries()) {
-        if (!entry.key().starts_with(kPagePrefix)) co_return MakeMalformedError(entry);
-        checkpoint.pages.push_back(
-            {entry.key().substr(kPagePrefix.size()), std::move(*entry.mutable_value())});
-        request.set_key(entry.key() + '\0');
+    PageScan scan{.requests = {BuildScan(kPagePrefix, std::string(kPagePrefix))}};
+    scan.requests.front().set_revision(response.header().revision());
+    TaskScope reads;
+    while (scan.status.ok() && (!scan.requests.empty() || scan.running_count > 0)) {
+      if (scan.requests.empty() || scan.running_count == kConcurrentPageReadCount) {
+        co_await scan.changed.Wait();
+      } else {
+        reads.Spawn(RunNextRead(scan));
       }
-    } while (response.has_more());
+    }
+    CO_RETURN_IF_ERROR(scan.status);
+    checkpoint.pages = std::move(scan.pages);
+    std::ranges::sort(checkpoint.pages, {}, &CheckpointPage::key);
     co_return checkpoint;
   }
 
  private:
+  Task<> RunNextRead(PageScan& scan) {
+    etcd::RangeRequest request = std::move(scan.requests.back());
+    scan.requests.pop_back();
+    ++scan.running_count;
+    const Status status = co_await ReadPages(std::move(request), scan);
+    scan.status.Update(status);
+    --scan.running_count;
+    scan.changed.NotifyAll();
+  }
+
+  Task<Status> ReadPages(etcd::RangeRequest request, PageScan& scan) {
+    etcd::RangeResponse response;
+    CO_RETURN_IF_ERROR(co_await client_.CallMethod(kRangeMethod, request, response, page_timeout_));
+    AddRemainingRanges(std::move(request), response, scan);
+    scan.changed.NotifyAll();
+    auto parse = [response = std::move(response)] { return ParsePages(response); };
+    CO_ASSIGN_OR_RETURN(std::vector<CheckpointPage> pages,
+                        co_await RunOnWorker(runtime_.workers, Lane::kCompute, std::move(parse)));
+    std::ranges::move(pages, std::back_inserter(scan.pages));
+    co_return OkStatus();
+  }
+
   Runtime& runtime_;
   internal::EtcdClient client_;
   internal::AdaptiveTimeout append_timeout_{kMinTimeout, kMaxTimeout};

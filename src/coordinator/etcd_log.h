@@ -10,7 +10,7 @@
 namespace waybill {
 
 struct EtcdLogOptions {
-  // How often the appender compacts etcd's history, and looks for etcd's leader.
+  // How often the appender looks for etcd's leader, and decides whether to compact its history.
   Duration compaction_interval = 1s;
   // How long overwritten values stay readable. A ReadCheckpoint that takes longer may fail.
   // It is halved each time that etcd's quota fills up.

@@ -21,6 +21,8 @@ constexpr Duration kMemberPollInterval = 500ms;
 // While a voter is missing, so that its promotion follows its catch-up promptly.
 constexpr Duration kDegradedPollInterval = 25ms;
 
+// A compaction visits every key, and syncs the database several times while appends wait.
+constexpr size_t kCompactionsPerRetention = 3;
 constexpr size_t kMinRetainedStepCount = 2;
 constexpr Duration kMinRecoveryInterval = 250ms;
 
@@ -88,15 +90,18 @@ Task<> EtcdMaintenance::PromoteCaughtUpLearner(const EtcdMembers& members) {
 Task<> EtcdMaintenance::RunCompaction() {
   std::deque<int64_t> revisions;
   int64_t compacted_revision = 0;
+  size_t step_count = 0;  // Since the last compaction.
   while (true) {
     co_await SleepFor(runtime_.clock, compaction_interval_);
     revisions.push_back(latest_revision_);
     while (revisions.size() > retained_step_count_ + 1) revisions.pop_front();
     if (!std::exchange(has_appended_, false)) continue;
     co_await client_.PreferLeader();
-    if (revisions.size() <= retained_step_count_ || revisions.front() == compacted_revision) {
+    if (revisions.size() <= retained_step_count_ || revisions.front() == compacted_revision ||
+        ++step_count < retained_step_count_ / kCompactionsPerRetention) {
       continue;
     }
+    step_count = 0;
     compacted_revision = revisions.front();
     const Status status = co_await CompactHistory(compacted_revision, false);
     // The next step covers this one, and another coordinator may have been first.

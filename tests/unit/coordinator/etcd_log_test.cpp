@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "common/bytes.h"
 #include "common/hash.h"
 #include "coordinator/etcd_client.h"
 #include "proto/etcd.pb.h"
@@ -137,6 +138,28 @@ TEST_F(EtcdLogTest, StoresAndDeletesBinaryPagesUpToTheAppendLimits) {
   EXPECT_EQ(checkpoint.head, head_);
   EXPECT_EQ(checkpoint.pages.size(), expected_pages.size());
   for (const auto& [key, value] : checkpoint.pages) ASSERT_TRUE(expected_pages.at(key) == value);
+}
+
+TEST_F(EtcdLogTest, ReadsEveryPageOfARangeThatItDivides) {
+  std::map<std::string, std::string> expected_pages;
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 60; ++round) {
+    LogAppend append = MakeAppend();
+    for (size_t index = 0; index < LogAppend::kMaxPageCount; ++index) {
+      const std::string suffix =
+          index % 4 == 0 ? std::string(index / 4 + 1, '\xff') : std::to_string(index);
+      const std::string key = fmt::format("shard/{}/{}", 7 * round, suffix);
+      // Some values compress, and some do not.
+      std::string& value = expected_pages[key] = key;
+      while (value.size() < 10 * index) AppendValue(value, index % 2 == 0 ? random() : 0);
+      append.pages.push_back({key, value});
+    }
+    loop_.RunTask(AppendRecord(append));
+  }
+  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  EXPECT_TRUE(std::ranges::equal(checkpoint.pages, expected_pages, [](auto& page, auto& expected) {
+    return page.key == expected.first && page.value == expected.second;
+  }));
 }
 
 TEST_F(EtcdLogTest, DeletesThePagesWithAPrefix) {
