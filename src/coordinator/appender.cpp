@@ -24,6 +24,7 @@ Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower
       log_(log),
       follower_(follower),
       address_(options.advertised_address),
+      min_append_interval_(options.min_append_interval),
       checkpoint_writer_(options.checkpoint_interval_records),
       history_id_(MakeHistoryId()) {}
 
@@ -80,7 +81,7 @@ Task<> Appender::RunLoop() {
 TimePoint Appender::GetAppendTime() const {
   // An appender retries without callers too, so that it knows when an outage has ended.
   if (unanswered_since_ && IsActive()) return *unanswered_since_;
-  return queue_.empty() ? TimePoint::max() : append_time_;
+  return queue_.empty() ? TimePoint::max() : std::max(append_time_, earliest_append_time_);
 }
 
 TimePoint Appender::GetPollTime() const {
@@ -128,6 +129,7 @@ Task<Status> Appender::CatchUpAndAppend() {
 
 Task<Status> Appender::AppendBatch() {
   const ClusterState& state = follower_.GetState();
+  earliest_append_time_ = runtime_.clock.GetTime() + min_append_interval_;
   RecordBuilder builder(state);
   FillBatch(builder);
   if (!builder.CanFinish()) {

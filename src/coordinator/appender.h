@@ -72,6 +72,7 @@ class Appender {
   CoordinationLog& log_;
   LogFollower& follower_;
   const std::string address_;
+  const Duration min_append_interval_;
   CheckpointWriter checkpoint_writer_;
   uint64_t history_id_;  // Of the current or the next run.
   LogHead latest_head_;  // From the last guarded write that was answered.
@@ -80,6 +81,7 @@ class Appender {
   WaiterList queue_;
   WaiterList batch_;  // The commands in the append that is in flight.
   TimePoint append_time_ = TimePoint::max();
+  TimePoint earliest_append_time_ = TimePoint::min();
   TimePoint last_access_time_;
   bool has_unread_records_ = true;
   // The start of the oldest attempt to append since the log last answered one.

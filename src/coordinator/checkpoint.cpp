@@ -8,7 +8,13 @@ namespace {
 // Commits wait for the whole append, so each carries only a little checkpoint work.
 constexpr size_t kMaxPagesPerAppend = 8;
 constexpr size_t kTargetPageBytesPerAppend = 16 * kKiB;
+// A larger record raises both limits in proportion, since nothing is trimmed until the round ends.
+constexpr size_t kRecordBytesPerBudget = 16 * kKiB;
+constexpr size_t kMaxBudgetCount = (LogAppend::kMaxPageCount - 1) / kMaxPagesPerAppend;
 constexpr LogIndex kTrimStepRecords = 16;
+
+// A worker job loads at least this many pages, and whole shards.
+constexpr size_t kMinPagesPerJob = 1024;
 
 // Room for the root page and for the record's checkpoint mark.
 constexpr size_t kCompletionByteCount = kKiB;
@@ -68,6 +74,46 @@ void AddTrimStep(const ClusterState& state, proto::LogRecord& record, LogAppend&
   record.set_first_retained_index(append.trim_before);
 }
 
+bool HasRootPage(const Checkpoint& checkpoint) {
+  const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
+  return std::ranges::count(checkpoint.pages, root_key, &CheckpointPage::key) > 0;
+}
+
+Status AddPages(std::span<const CheckpointPage> pages, ClusterStateLoader& loader) {
+  for (const CheckpointPage& encoded : pages) {
+    ASSIGN_OR_RETURN(const proto::StatePage page, DecodePage(encoded));
+    RETURN_IF_ERROR(loader.AddPage(page));
+  }
+  return OkStatus();
+}
+
+// Moves the shards' pages out of checkpoint, into groups that share no shard.
+std::vector<std::vector<CheckpointPage>> ExtractShardPages(Checkpoint& checkpoint) {
+  std::map<std::string, size_t> group_indexes;
+  std::vector<std::vector<CheckpointPage>> groups;
+  for (CheckpointPage& page : std::exchange(checkpoint.pages, {})) {
+    if (!page.key.starts_with("shard/")) {
+      checkpoint.pages.push_back(std::move(page));
+      continue;
+    }
+    const auto [entry, is_new] = group_indexes.try_emplace(page.key.substr(0, page.key.rfind('/')));
+    if (is_new) {
+      if (groups.empty() || groups.back().size() >= kMinPagesPerJob) groups.emplace_back();
+      entry->second = groups.size() - 1;
+    }
+    groups[entry->second].push_back(std::move(page));
+  }
+  return groups;
+}
+
+StatusOr<ClusterStateLoader> LoadShards(std::vector<CheckpointPage> pages,
+                                        size_t retained_edits_per_shard) {
+  ClusterStateLoader loader(retained_edits_per_shard);
+  RETURN_IF_ERROR(AddPages(pages, loader));
+  loader.FlushEntries();
+  return loader;
+}
+
 }  // namespace
 
 LogAppend CheckpointWriter::MakeAppend(const ClusterState& state, proto::LogRecord& record) {
@@ -102,11 +148,15 @@ void CheckpointWriter::UpdateRound(const ClusterState& state) {
 
 void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& record,
                                 LogAppend& append) {
-  const size_t byte_limit = LogAppend::kMaxByteCount - record.ByteSizeLong() - kCompletionByteCount;
+  const size_t record_size = record.ByteSizeLong();
+  const size_t byte_limit = LogAppend::kMaxByteCount - record_size - kCompletionByteCount;
+  const size_t budget_count = std::min(1 + record_size / kRecordBytesPerBudget, kMaxBudgetCount);
   size_t byte_count = 0;
   while (written_page_count_ + unconfirmed_page_count_ < round_pages_.size()) {
-    if (append.pages.size() == kMaxPagesPerAppend || byte_count >= kTargetPageBytesPerAppend)
+    if (append.pages.size() == budget_count * kMaxPagesPerAppend ||
+        byte_count >= budget_count * kTargetPageBytesPerAppend) {
       return;
+    }
     CheckpointPage page =
         EncodePage(state.MakePage(round_pages_[written_page_count_ + unconfirmed_page_count_]));
     byte_count += page.key.size() + page.value.size();
@@ -124,20 +174,32 @@ void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& rec
   append.pages.push_back(EncodePage(root));
 }
 
-StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint,
-                                      size_t retained_edits_per_shard) {
-  const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
-  if (std::ranges::find(checkpoint.pages, root_key, &CheckpointPage::key) ==
-      checkpoint.pages.end()) {
+StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint, ClusterStateLoader loader) {
+  if (!HasRootPage(checkpoint)) {
     const LogIndex first_index = GetFirstIndex(GetEpoch(checkpoint.head.index));
-    return ClusterState(retained_edits_per_shard, std::max(first_index, kFirstLogIndex));
+    return loader.MakeEmptyState(std::max(first_index, kFirstLogIndex));
+  }
+  RETURN_IF_ERROR(AddPages(checkpoint.pages, loader));
+  return std::move(loader).FinishLoading(checkpoint.head.index);
+}
+
+Task<StatusOr<ClusterState>> LoadCheckpointOnWorkers(WorkerPool& workers, Checkpoint checkpoint,
+                                                     size_t retained_edits_per_shard) {
+  std::vector<Task<StatusOr<ClusterStateLoader>>> jobs;
+  if (HasRootPage(checkpoint)) {
+    for (std::vector<CheckpointPage>& pages : ExtractShardPages(checkpoint)) {
+      auto load = [pages = std::move(pages), retained_edits_per_shard]() mutable {
+        return LoadShards(std::move(pages), retained_edits_per_shard);
+      };
+      jobs.push_back(RunOnWorker(workers, Lane::kCompute, std::move(load)));
+    }
   }
   ClusterStateLoader loader(retained_edits_per_shard);
-  for (const CheckpointPage& encoded : checkpoint.pages) {
-    ASSIGN_OR_RETURN(const proto::StatePage page, DecodePage(encoded));
-    RETURN_IF_ERROR(loader.AddPage(page));
+  for (auto& job : jobs) {
+    CO_ASSIGN_OR_RETURN(ClusterStateLoader shards, co_await job);
+    CO_RETURN_IF_ERROR(loader.AddShards(std::move(shards)));
   }
-  return std::move(loader).FinishLoading(checkpoint.head.index);
+  co_return LoadCheckpoint(checkpoint, std::move(loader));
 }
 
 }  // namespace waybill

@@ -6,6 +6,7 @@
 
 #include "coordinator/coordination_log.h"
 #include "manifest/cluster_state.h"
+#include "runtime/worker_pool.h"
 
 namespace waybill {
 
@@ -35,7 +36,10 @@ class CheckpointWriter {
 
 // Returns the state from which to apply the records up to checkpoint.head. That is the empty state
 // if no round has been completed. Fails with kDataLoss or kUnimplemented.
-StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint,
-                                      size_t retained_edits_per_shard);
+// loader may hold shards whose pages were removed from checkpoint.
+StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint, ClusterStateLoader loader);
+// The same, with the shards loaded in parallel.
+Task<StatusOr<ClusterState>> LoadCheckpointOnWorkers(WorkerPool& workers, Checkpoint checkpoint,
+                                                     size_t retained_edits_per_shard);
 
 }  // namespace waybill

@@ -16,6 +16,9 @@ struct CoordinatorOptions {
   std::string listen_address;
   std::string advertised_address;
   ProbeOptions probe;
+  // The least time between the starts of two appends. Each append costs etcd the same CPU time,
+  // however many commands it carries.
+  Duration min_append_interval = 4ms;
   // A checkpoint round starts after this many records.
   uint64_t checkpoint_interval_records = 2000;
   // A replica that is further behind than this receives a snapshot.

@@ -57,11 +57,8 @@ Task<StatusOr<bool>> LogFollower::ContinueRestore() {
       co_return false;
     }
     restore_head_ = checkpoint.head;
-    auto load = [checkpoint = std::move(checkpoint), edit_count = retained_edits_per_shard_] {
-      return LoadCheckpoint(checkpoint, edit_count);
-    };
-    StatusOr<ClusterState> loaded =
-        co_await RunOnWorker(runtime_.workers, Lane::kCompute, std::move(load));
+    StatusOr<ClusterState> loaded = co_await LoadCheckpointOnWorkers(
+        runtime_.workers, std::move(checkpoint), retained_edits_per_shard_);
     StopOnError(loaded.status());
     if (!loaded.ok()) co_return stop_status_;
     restored_state_ = *std::move(loaded);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "manifest/placement.h"
+#include "manifest/topology_delta.h"
 
 namespace waybill {
 namespace {
@@ -219,7 +220,12 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   const Topology& topology = *state_.GetTopology();
   const bool is_superseded = request.has_sender() && FindSender(request.sender()) == nullptr;
   if (is_superseded || topology.GetVersion() > request.topology_version()) {
-    *response.mutable_topology() = topology.GetMessage();
+    response.set_is_topology_delta(!is_superseded &&
+                                   state_.HasTopologyDeltaAfter(request.topology_version()));
+    *response.mutable_topology() =
+        response.is_topology_delta()
+            ? MakeTopologyDelta(topology.GetMessage(), request.topology_version())
+            : topology.GetMessage();
   }
   for (int index = 0; index < request.cursors_size(); ++index) {
     proto::ManifestUpdate* update = response.add_updates();

@@ -86,6 +86,7 @@ Status ClusterState::SetTopology(proto::Topology message) {
   for (const proto::Shard& shard : message.shards()) {
     shards_.try_emplace(shard.id(), retained_edits_per_shard_);
   }
+  topology_base_version_ = std::max(index_, message.version());
   topology_ = std::make_shared<Topology>(std::move(message));
   for (const proto::Shard& shard : topology_->GetMessage().shards()) {
     if (topology_->FindShard(shard.id()) != &shard) {
@@ -111,6 +112,9 @@ Status ClusterState::ApplyTopologyEffects(const proto::LogRecord& record) {
   }
   // After the effect, whose shard may still list them.
   for (const ReplicaId id : record.restored_replica_ids()) MarkReplicaRestored(id, message);
+  if (IsCutover(record.topology(), index_) || !record.restored_replica_ids().empty()) {
+    topology_base_version_ = std::max(topology_base_version_, index_);
+  }
   MarkPage({proto::PAGE_KIND_TOPOLOGY});
   topology_ = std::make_shared<Topology>(std::move(message));
   return OkStatus();

@@ -53,6 +53,8 @@ class ClusterState {
 
   // Null until the cluster is initialized.
   const SharedTopology& GetTopology() const { return topology_; }
+  // Whether MakeTopologyDelta can describe the changes after that version of the topology.
+  bool HasTopologyDeltaAfter(LogIndex version) const { return version >= topology_base_version_; }
   // Null unless the shard is in the topology.
   const ShardMetadata* FindShard(ShardId id) const;
   // Whether a split or a shard merge has removed the shard.
@@ -128,7 +130,8 @@ class ClusterState {
   // The last records that the loaded pages reflect.
   LogIndex topology_page_index_ = 0;
   LogIndex operations_page_index_ = 0;
-  SharedTopology topology_;  // Its processes are in ascending order of id.
+  LogIndex topology_base_version_ = 0;  // No later record has a change that a delta would omit.
+  SharedTopology topology_;             // Its processes are in ascending order of id.
   std::map<ShardId, ShardMetadata> shards_;
   std::deque<ReplacedShard> replaced_shards_;  // In the order of their cutovers.
   size_t released_shard_count_ = 0;            // The first ones, which keep only their last edits.
@@ -143,13 +146,27 @@ class ClusterStateLoader {
  public:
   explicit ClusterStateLoader(size_t retained_edits_per_shard) : state_(retained_edits_per_shard) {}
 
+  // Fastest if the pages of each shard are consecutive.
   Status AddPage(const proto::StatePage& page);
+  // Completes the work that AddPage has deferred. The methods below do so too.
+  void FlushEntries();
+  // other has all pages of some shards, and no other page.
+  Status AddShards(ClusterStateLoader other);
+  // For a log that has no checkpoint.
+  ClusterState MakeEmptyState(LogIndex first_index) const {
+    return ClusterState(state_.retained_edits_per_shard_, first_index);
+  }
   // head_index was the log's head when the pages were read. The result IsRestoring.
   StatusOr<ClusterState> FinishLoading(LogIndex head_index) &&;
 
  private:
+  Status CheckClusterId(ClusterId cluster_id);
+
   ClusterState state_;
   ClusterId cluster_id_ = 0;
+  // Entries that are not yet in their manifest, which takes them fastest in order of id.
+  ShardId pending_shard_id_ = 0;
+  std::vector<ManifestEntry> pending_entries_;
   proto::Topology topology_;
   std::map<NodeId, proto::Process> processes_;
   std::map<LogIndex, uint64_t> history_ids_;

@@ -89,14 +89,17 @@ Status ClusterState::FinishRestore() {
   return OkStatus();
 }
 
+Status ClusterStateLoader::CheckClusterId(ClusterId cluster_id) {
+  if (cluster_id_ == 0) cluster_id_ = cluster_id;
+  if (cluster_id == cluster_id_) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "the checkpoint has pages of cluster {:016x} and of cluster {:016x}",
+                   cluster_id_, cluster_id);
+}
+
 Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
   RETURN_IF_ERROR(CheckLogFormat(page.format_version()));
-  if (cluster_id_ == 0) cluster_id_ = page.cluster_id();
-  if (page.cluster_id() != cluster_id_) {
-    return MakeError(StatusCode::kDataLoss,
-                     "the checkpoint has pages of cluster {:016x} and of cluster {:016x}",
-                     cluster_id_, page.cluster_id());
-  }
+  RETURN_IF_ERROR(CheckClusterId(page.cluster_id()));
   if (page.has_root()) state_.checkpoint_ = page.root();
   if (page.has_topology()) {
     topology_ = page.topology();
@@ -114,13 +117,29 @@ Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
                        "the checkpoint has page {} of shard {}, above the last page {}",
                        page.number(), page.shard_id(), ShardMetadata::kHashedPageCount);
     }
+    if (page.shard_id() != pending_shard_id_) FlushEntries();
+    pending_shard_id_ = page.shard_id();
     state_.shards_.try_emplace(page.shard_id(), state_.retained_edits_per_shard_)
-        .first->second.LoadPage(page.number(), page.manifest());
+        .first->second.LoadPage(page.number(), page.manifest(), pending_entries_);
   }
   return OkStatus();
 }
 
+void ClusterStateLoader::FlushEntries() {
+  if (pending_entries_.empty()) return;
+  state_.shards_.at(pending_shard_id_).LoadEntries(pending_entries_);
+  pending_entries_.clear();
+}
+
+Status ClusterStateLoader::AddShards(ClusterStateLoader other) {
+  RETURN_IF_ERROR(CheckClusterId(other.cluster_id_));
+  other.FlushEntries();
+  state_.shards_.merge(other.state_.shards_);
+  return OkStatus();
+}
+
 StatusOr<ClusterState> ClusterStateLoader::FinishLoading(LogIndex head_index) && {
+  FlushEntries();
   state_.index_ = state_.checkpoint_.index();
   state_.record_checksum_ = state_.checkpoint_.record_checksum();
   state_.restore_index_ = head_index;

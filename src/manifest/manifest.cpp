@@ -1,5 +1,6 @@
 #include "manifest/manifest.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "manifest/log_record.h"
@@ -45,7 +46,12 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
   output->set_last_insert_version(entry.insert_versions.last);
 }
 
-Manifest::Manifest(const proto::ManifestSnapshot& snapshot) { MergeSnapshot(snapshot); }
+Manifest::Manifest(const proto::ManifestSnapshot& snapshot) {
+  for (const proto::ManifestEntry& entry : snapshot.entries()) {
+    entries_.emplace_hint(entries_.end(), FromProto(entry.id()), FromProto(entry));
+  }
+  if (snapshot.version() != 0) SetHeader(snapshot);
+}
 
 Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
                                  const proto::Shard& shard) {
@@ -63,11 +69,16 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
   return successor;
 }
 
-void Manifest::MergeSnapshot(const proto::ManifestSnapshot& snapshot) {
-  for (const proto::ManifestEntry& entry : snapshot.entries()) {
-    entries_.emplace_hint(entries_.end(), FromProto(entry.id()), FromProto(entry));
-  }
-  if (snapshot.version() == 0) return;
+// Ascending insertion searches nothing, and leaves the tree's nodes full.
+void Manifest::AddEntries(std::span<const ManifestEntry> entries) {
+  std::vector<std::pair<PartId, size_t>> order;
+  order.reserve(entries.size());
+  for (const ManifestEntry& entry : entries) order.emplace_back(entry.part.id, order.size());
+  std::ranges::sort(order);
+  for (const auto& [id, index] : order) entries_.emplace_hint(entries_.end(), id, entries[index]);
+}
+
+void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   version_ = snapshot.version();
   head_ = FromProto(snapshot.head());
   head_version_ = snapshot.head_version();

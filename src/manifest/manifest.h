@@ -49,8 +49,10 @@ class Manifest {
   Status CheckEdit(const proto::ShardEdit& edit) const;
   // Sets and deletes by key, without checks: the manifest may already reflect edit or later edits.
   void ReplayEdit(const proto::ShardEdit& edit);
-  // Adds the entries of snapshot, and takes its version and head unless its version is 0.
-  void MergeSnapshot(const proto::ManifestSnapshot& snapshot);
+  // Takes the version and the head of snapshot.
+  void SetHeader(const proto::ManifestSnapshot& snapshot);
+  // entries may be in any order. Skips those whose id is present.
+  void AddEntries(std::span<const ManifestEntry> entries);
   proto::ManifestSnapshot MakeSnapshot() const;
 
   LogIndex GetVersion() const { return version_; }

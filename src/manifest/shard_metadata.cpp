@@ -102,8 +102,14 @@ std::optional<uint32_t> ShardMetadata::UntrackEntry(PartId id) {
 std::optional<size_t> ShardMetadata::CountEditsAfter(LogIndex version) const {
   if (version == 0) return std::nullopt;
   if (version == manifest_.GetVersion()) return 0;
-  const auto first =
-      std::ranges::lower_bound(recent_edits_, version, {}, &RecentEdit::previous_version);
+  // Most callers lack only the last few edits, so the search starts from the end.
+  size_t count = 1;
+  while (count < recent_edits_.size() &&
+         recent_edits_.end()[-ptrdiff_t(count)].previous_version > version)
+    count *= 2;
+  const auto first = std::ranges::lower_bound(
+      recent_edits_.end() - ptrdiff_t(std::min(count, recent_edits_.size())), recent_edits_.end(),
+      version, {}, &RecentEdit::previous_version);
   if (first == recent_edits_.end() || first->previous_version != version) return std::nullopt;
   return recent_edits_.end() - first;
 }
@@ -154,9 +160,14 @@ proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
   return page;
 }
 
-void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& page) {
-  for (const proto::ManifestEntry& entry : page.entries()) TrackEntry(FromProto(entry), number);
-  manifest_.MergeSnapshot(page);
+void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& page,
+                             std::vector<ManifestEntry>& entries) {
+  if (number >= ids_by_page_.size()) ids_by_page_.resize(number + 1);
+  ids_by_page_[number].reserve(page.entries_size());
+  for (const proto::ManifestEntry& entry : page.entries()) {
+    TrackEntry(entries.emplace_back(FromProto(entry)), number);
+  }
+  if (page.version() != 0) manifest_.SetHeader(page);
 }
 
 }  // namespace waybill

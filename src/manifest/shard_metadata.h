@@ -52,8 +52,11 @@ class ShardMetadata {
   // The header page and the hashed pages that have entries.
   std::vector<uint32_t> ListPageNumbers() const;
   proto::ManifestSnapshot MakePage(uint32_t number) const;
-  // number is at most kHashedPageCount.
-  void LoadPage(uint32_t number, const proto::ManifestSnapshot& page);
+  // number is at most kHashedPageCount. Appends the page's entries to entries, which the caller
+  // passes to LoadEntries.
+  void LoadPage(uint32_t number, const proto::ManifestSnapshot& page,
+                std::vector<ManifestEntry>& entries);
+  void LoadEntries(std::span<const ManifestEntry> entries) { manifest_.AddEntries(entries); }
 
  private:
   // Encoded, because that takes a third of the memory of a parsed message.

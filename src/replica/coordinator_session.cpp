@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "manifest/topology_delta.h"
+
 namespace waybill {
 namespace {
 
@@ -121,7 +123,11 @@ void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint 
     if (shard->GetVersion() >= update->second->version()) updated_shards.push_back(shard);
   }
   if (response.topology().version() > context_.topology->GetVersion()) {
-    callbacks_.on_topology(std::move(*response.mutable_topology()));
+    proto::Topology topology = std::move(*response.mutable_topology());
+    if (response.is_topology_delta()) {
+      topology = ApplyTopologyDelta(context_.topology->GetMessage(), std::move(topology));
+    }
+    callbacks_.on_topology(std::move(topology));
   }
   if (response.is_current()) {
     for (ShardState* shard : updated_shards) shard->MarkCurrent(send_time);

@@ -97,7 +97,7 @@ bool FuzzCheckpoint(std::string_view input) {
   Checkpoint checkpoint{.head = {.index = record->index()}};
   for (const auto& [key, value] : pages) checkpoint.pages.push_back({key, value});
 
-  StatusOr<ClusterState> state = LoadCheckpoint(checkpoint, kRetainedEditCount);
+  StatusOr<ClusterState> state = LoadCheckpoint(checkpoint, ClusterStateLoader(kRetainedEditCount));
   if (!state.ok() || !ApplyChainedRecord(*state, chunks.back()).ok()) return false;
   UseState(*state);
   return true;

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "manifest/topology_delta.h"
 #include "unit/manifest/test_cluster.h"
 
 namespace waybill {
@@ -93,7 +94,8 @@ class CheckpointedCluster : public TestCluster {
   StatusOr<ClusterState> RestoreState() const {
     Checkpoint checkpoint{.head = {GetState().GetIndex(), GetState().GetRecordChecksum()}};
     for (const auto& [key, value] : pages_) checkpoint.pages.push_back({key, value});
-    ASSIGN_OR_RETURN(ClusterState state, LoadCheckpoint(checkpoint, kRetainedEditCount));
+    ASSIGN_OR_RETURN(ClusterState state,
+                     LoadCheckpoint(checkpoint, ClusterStateLoader(kRetainedEditCount)));
     while (state.GetIndex() < checkpoint.head.index) {
       RETURN_IF_ERROR(state.ApplyRecord(records_.at(state.GetNextIndex())));
     }
@@ -234,11 +236,28 @@ class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
       ASSERT_TRUE(restored.ok()) << restored.status();
       ASSERT_TRUE(DescribeState(*restored) == DescribeState(cluster_.GetState()))
           << "step " << step;
+      ASSERT_NO_FATAL_FAILURE(CheckTopologyDeltas(*restored));
       if (random_() % 16 == 0 && has_restarts_) {
         states_[active_] = *std::move(restored);
         writers_[active_] = CheckpointWriter(interval_records_);
       }
     }
+  }
+
+  // A node may have received later topologies while its request was in flight.
+  void CheckTopologyDeltas(const ClusterState& restored) {
+    topologies_.push_back(cluster_.GetState().GetTopology());
+    const proto::Topology& expected = topologies_.back()->GetMessage();
+    const size_t age = random_() % std::min<size_t>(topologies_.size(), 16);
+    const LogIndex version = topologies_.rbegin()[ptrdiff_t(age)]->GetVersion();
+    const Topology& base = *topologies_.rbegin()[ptrdiff_t(random_() % (age + 1))];
+    if (!cluster_.GetState().HasTopologyDeltaAfter(version)) {
+      ASSERT_FALSE(restored.HasTopologyDeltaAfter(version));
+      return;
+    }
+    ASSERT_EQ(
+        ApplyTopologyDelta(base.GetMessage(), MakeTopologyDelta(expected, version)).DebugString(),
+        expected.DebugString());
   }
 
   // Appends empty records until a round that starts after this call completes.
@@ -254,6 +273,7 @@ class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
   CheckpointedCluster cluster_{6, interval_records_};
   std::vector<CheckpointWriter> writers_{2, CheckpointWriter(interval_records_)};
   std::vector<ClusterState> states_{2, cluster_.GetState()};
+  std::vector<SharedTopology> topologies_;
   size_t active_ = 0;
   bool has_restarts_ = true;
 };
@@ -279,6 +299,10 @@ TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossTopologyChanges) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CheckpointRestoreTest, testing::Range<uint64_t>(1, 21));
+
+TEST(TopologyDeltaTest, NamesEveryFieldOfTheTopology) {
+  EXPECT_EQ(proto::Topology::descriptor()->field_count(), 9) << "update MakeTopologyDelta";
+}
 
 TEST(CheckpointTest, RoundRewritesOnlyChangedPages) {
   CheckpointedCluster cluster(2, 10);

@@ -1,6 +1,7 @@
 // Requests to healthy coordinators.
 #include <gmock/gmock.h>
 
+#include "manifest/topology_delta.h"
 #include "unit/coordinator/coordinator_fixture.h"
 
 namespace waybill {
@@ -97,6 +98,49 @@ TEST_F(CoordinatorTest, WaitingRequestsShareAnAppend) {
   world_.RunFor(1s);
   for (const auto& result : syncs) EXPECT_TRUE(result->value().is_current());
   EXPECT_EQ(log_state_.GetIndex() - previous_index, 1);
+}
+
+TEST_F(CoordinatorTest, AppendsKeepTheirMinimumInterval) {
+  options_.min_append_interval = 20ms;
+  StartCluster(4);
+  StartLoad();
+  const LogIndex previous_index = log_state_.GetIndex();
+  world_.RunFor(2s);
+  EXPECT_NEAR(double(log_state_.GetIndex() - previous_index), 100, 2);
+  StopLoad();
+}
+
+TEST_F(CoordinatorTest, SyncCarriesOnlyTheChangesOfTheTopology) {
+  StartCluster();
+  const SharedTopology base = log_state_.GetTopology();
+  RegisterNode(2);
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.set_topology_version(base->GetVersion());
+  const proto::SyncResponse response = CallAny(kSyncMethod, request).value();
+  ASSERT_TRUE(response.is_topology_delta());
+  EXPECT_EQ(response.topology().processes_size(), 1);
+  EXPECT_EQ(response.topology().shards_size(), 0);
+  EXPECT_EQ(ApplyTopologyDelta(base->GetMessage(), response.topology()).DebugString(),
+            log_state_.GetTopology()->GetMessage().DebugString());
+
+  request.set_topology_version(0);
+  EXPECT_FALSE(CallAny(kSyncMethod, request)->is_topology_delta());
+}
+
+TEST_F(CoordinatorTest, RestoresACheckpointThatTakesSeveralWorkerJobs) {
+  StartCluster(6);
+  for (ShardView& shard : shards_) AddParts(shard, 3000);
+  const LogIndex index = log_state_.GetIndex();
+  while (log_state_.GetCheckpoint().index() < index) CommitInserts(10);
+  ASSERT_GT(store_.GetContents().pages.size(), 1500);
+  for (Host& host : hosts_) CrashCoordinator(host);
+  StartAllCoordinators();
+  for (const ShardView& shard : shards_) {
+    proto::SyncRequest request;
+    request.add_cursors()->set_shard_id(shard.id);
+    const Manifest restored(CallAny(kSyncMethod, request).value().updates(0).snapshot());
+    EXPECT_TRUE(restored.GetEntries() == shard.manifest.GetEntries());
+  }
 }
 
 TEST_F(CoordinatorTest, RefusalAlsoNeedsAGuardedWrite) {

@@ -1,0 +1,39 @@
+#include "manifest/topology_delta.h"
+
+#include <algorithm>
+
+#include "manifest/topology_effects.h"
+
+namespace waybill {
+
+proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base_version) {
+  proto::Topology delta;
+  delta.set_cluster_id(topology.cluster_id());
+  delta.set_cluster_version(topology.cluster_version());
+  delta.set_version(topology.version());
+  delta.set_last_shard_id(topology.last_shard_id());
+  delta.set_last_replica_id(topology.last_replica_id());
+  if (topology.has_settings()) *delta.mutable_settings() = topology.settings();
+  *delta.mutable_drained_node_ids() = topology.drained_node_ids();
+  for (const proto::Process& process : topology.processes()) {
+    if (process.incarnation() > base_version) *delta.add_processes() = process;
+  }
+  for (const proto::Shard& shard : topology.shards()) {
+    if (shard.membership_version() > base_version) *delta.add_shards() = shard;
+  }
+  return delta;
+}
+
+proto::Topology ApplyTopologyDelta(const proto::Topology& base, proto::Topology delta) {
+  proto::Topology topology = std::move(delta);
+  const auto changed_processes = std::exchange(*topology.mutable_processes(), base.processes());
+  for (const proto::Process& process : changed_processes) SetProcess(process, topology);
+  const auto changed_shards = std::exchange(*topology.mutable_shards(), base.shards());
+  for (proto::Shard& shard : *topology.mutable_shards()) {
+    const auto changed = std::ranges::find(changed_shards, shard.id(), &proto::Shard::id);
+    if (changed != changed_shards.end()) shard = *changed;
+  }
+  return topology;
+}
+
+}  // namespace waybill
