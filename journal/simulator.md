@@ -236,5 +236,7 @@ ran to its timeout of 150 ms. That is not fixed.
   until its next start. With operations, a stray part may be `unknown` or `foreign`.
 - A replica that skips edits quarantines its newest part. Runs with operations and no faults keep the
   production number of edits, instead of 2 or 16.
+- The exemption for a damaged copy ended at the release of its replica, but a new replica on that node
+  adopted the damaged file; a disk rollback also brought one back. It now lasts while that file exists.
 - Two were older. A delayed purge arrived after a disk rollback had cleared its exemption. A quarantine
   entry's durable bytes changed to those that the node had seen in the page cache.

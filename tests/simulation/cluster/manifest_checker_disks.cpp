@@ -262,7 +262,11 @@ void ManifestChecker::MarkHealedCopies() {
 
 bool ManifestChecker::HasUnhealedDamage(const Server& node, PartId id) const {
   const auto damage = damaged_copies_.find({node.GetName(), id});
-  return damage != damaged_copies_.end() && !damage->second.is_healed;
+  if (damage == damaged_copies_.end()) return false;
+  if (!damage->second.is_healed) return true;
+  // The damaged file may outlast its released replica, or return with a rollback of the disk.
+  const std::string_view bytes = node.process.GetDisk().GetCachedContents(GetPartFilePath(id));
+  return !bytes.empty() && bytes != parts_.at(id).bytes;
 }
 
 bool ManifestChecker::HasUnhealedDamage(const Server& node, const ModelEvent& event) const {
