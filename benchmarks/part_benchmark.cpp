@@ -1,127 +1,13 @@
 // Measures the part layer on synthetic tracking events, with files in the page cache. Times are
 // CPU times.
 #include <benchmark/benchmark.h>
-#include <unistd.h>
 
-#include <algorithm>
-#include <filesystem>
-#include <random>
-
-#include "part/part_builder.h"
-#include "part/part_merger.h"
-#include "runtime/posix_file_system.h"
+#include "cold_timer.h"
+#include "part/part_cursor.h"
+#include "synthetic_parts.h"
 
 namespace waybill {
 namespace {
-
-constexpr ClusterId kClusterId = 1;
-constexpr int64_t kStartTimeUs = 20'000 * kMicrosecondsPerDay + 3'600'000'000;
-
-// Owns distinct rows in row order.
-struct RowSet {
-  std::unique_ptr<std::string> bytes = std::make_unique<std::string>();
-  std::vector<RowView> rows;
-};
-
-std::string MakeShipmentId(uint64_t shipment) {
-  const uint64_t bits = ComputeChecksum(GetValueBytes(shipment));
-  if (bits % 3 == 0) return fmt::format("1Z{:016X}", bits);
-  return fmt::format("{}{:015}", bits % 3 == 1 ? "" : "9400111", bits % 1'000'000'000'000'000);
-}
-
-// A shipment has one carrier, customer and weight. A facility has one city and position.
-void AppendEvent(uint64_t shipment, int64_t time_us, std::mt19937_64& random, std::string& rows) {
-  static constexpr std::array kStatuses = {"picked_up", "in_transit", "arrived", "sorted",
-                                           "departed"};
-  static constexpr std::array kCarriers = {"Northline", "Air Parcel", "Postal", "Roadway"};
-  static constexpr std::array kCountries = {"US", "US", "DE", "GB", "FR", "JP", "BR", "IN"};
-  static constexpr std::array kPrefixes = {"Ash",  "Bel",  "Cor", "Dun",
-                                           "Glen", "High", "Lin", "New"};
-  static constexpr std::array kSuffixes = {"ton",  "field", "bridge", "mouth",
-                                           "wick", "dale",  "ford"};
-  const std::string shipment_id = MakeShipmentId(shipment);
-  const uint64_t shipment_bits = ComputeChecksum(shipment_id, 1);
-  const uint64_t facility = random() % (1 + random() % 2000);
-  const uint64_t facility_bits = ComputeChecksum(GetValueBytes(facility));
-  const char* status = kStatuses[random() % kStatuses.size()];
-  const char* country = kCountries[facility_bits % kCountries.size()];
-  const std::string city = fmt::format("{}{}", kPrefixes[facility % 8], kSuffixes[facility % 7]);
-  const std::array<std::string, kStringFieldNames.size()> strings = {
-      fmt::format("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}", random() >> 32, random() >> 48,
-                  random() >> 52, random() >> 48, random() >> 16),
-      status,
-      kCarriers[shipment_bits % kCarriers.size()],
-      fmt::format("C{:05}", shipment_bits % 20'000),
-      fmt::format("{}-{:04}", country, facility),
-      city,
-      country,
-      random() % 2 == 0 ? fmt::format("Scanned at {}", city)
-                        : fmt::format("Loaded at dock {:04}", random() % 10'000)};
-  RowFields fields{
-      .shipment_id = shipment_id,
-      .time_us = time_us,
-      .presence_mask = kExtraFieldsBit - 1,
-      .numbers = {double(facility_bits % 900'000) / 1e4, double(facility_bits % 1'799'999) / 1e4,
-                  double(shipment_bits % 5'999) / 1e2}};
-  std::ranges::copy(strings, fields.strings.begin());
-  AppendRow(fields, rows);
-}
-
-// 2% of the events are up to three days late.
-RowSet GenerateRows(size_t row_count, size_t shipment_count, uint64_t seed) {
-  std::mt19937_64 random(seed);
-  RowSet result;
-  for (size_t index = 0; index < row_count; ++index) {
-    const auto delay_ms = int64_t(random() % 50 == 0 ? random() % 259'200'000 : 0);
-    const auto elapsed_ms = int64_t(seed * row_count + index) / 10;
-    AppendEvent(random() % shipment_count, kStartTimeUs + 1000 * (elapsed_ms - delay_ms), random,
-                *result.bytes);
-  }
-  result.rows = SplitRows(*result.bytes);
-  std::ranges::sort(result.rows);
-  return result;
-}
-
-PartIdentity MakeIdentity() { return {kClusterId, {1, 1}, HashRange{}, 1}; }
-
-std::string BuildPart(const RowSet& rows, const PartEncoding& encoding) {
-  PartBuilder builder(MakeIdentity(), encoding);
-  for (const RowView row : rows.rows) builder.AddRow(row);
-  builder.FinishPart();
-  return std::move(builder.GetOutput());
-}
-
-// A temporary directory of part files.
-class PartDirectory {
- public:
-  PartDirectory() { std::filesystem::create_directories(path_); }
-  ~PartDirectory() { std::filesystem::remove_all(path_); }
-
-  std::shared_ptr<const Part> StorePart(const std::string& bytes) {
-    const MergeOutputFile output = CreateFile().value();
-    WAYBILL_CHECK(output.file->WriteAt(0, bytes).ok());
-    const std::string path = GetPath(output.id);
-    auto part = Part::OpenFromFile(file_system_, cache_, path, kClusterId,
-                                   Part::DescribeFile(file_system_, path).value().info);
-    WAYBILL_CHECK(part->ReadEncodedBytes(0, 1).ok());  // Opens the descriptor.
-    return part;
-  }
-  StatusOr<MergeOutputFile> CreateFile() {
-    const PartId id{1, ++file_count_};
-    ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(GetPath(id), OpenMode::kTruncate));
-    return MergeOutputFile{id, std::move(file)};
-  }
-  void RemoveFile(PartId id) { WAYBILL_CHECK(file_system_.RemoveFile(GetPath(id)).ok()); }
-
- private:
-  std::string GetPath(PartId id) const { return path_ / FormatPartId(id); }
-
-  std::filesystem::path path_ =
-      std::filesystem::temp_directory_path() / fmt::format("waybill-part-benchmark-{}", getpid());
-  PosixFileSystem file_system_;
-  std::shared_ptr<PartCache> cache_ = std::make_shared<PartCache>(PartCacheLimits{});
-  uint64_t file_count_ = 0;
-};
 
 void ReportTimePer(benchmark::State& state, const std::string& name, size_t count) {
   state.counters[name] = {
@@ -149,17 +35,18 @@ void MeasureOpenFromMemory(benchmark::State& state) {
 }
 BENCHMARK(MeasureOpenFromMemory)->Arg(100)->Arg(1000);
 
-// The next benchmarks share one data set, and take a Compression and a block size.
+// The next benchmarks share one data set, and take a Compression, a block size and a PayloadLayout.
 constexpr size_t kShipmentCount = 60'000;
 const RowSet& GetLargeRowSet() {
   static const RowSet kRows = GenerateRows(200'000, kShipmentCount, 1);
   return kRows;
 }
 PartEncoding GetEncoding(const benchmark::State& state) {
-  return {Compression(state.range(0)), size_t(state.range(1))};
+  return {Compression(state.range(0)), size_t(state.range(1)), true, PayloadLayout(state.range(2))};
 }
 void AddEncodings(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"compression", "block_rows"})->ArgsProduct({{0, 1, 2}, {16, 32, 64, 128}});
+  benchmark->ArgNames({"compression", "block_rows", "row_layout"})
+      ->ArgsProduct({{0, 1, 2}, {8, 16, 32, 64, 128, 512}, {0, 1}});
 }
 
 void MeasureBuildPart(benchmark::State& state) {
@@ -197,19 +84,51 @@ size_t CountShipmentRows(const Part& part, std::string_view shipment_id, uint64_
   return row_count;
 }
 
-void MeasureLookupHit(benchmark::State& state) {
+void MeasureLookupHit(benchmark::State& state, bool is_file) {
   PartDirectory directory;
   const RowSet& rows = GetLargeRowSet();
-  const auto part = directory.StorePart(BuildPart(rows, GetEncoding(state)));
-  std::mt19937_64 random(1);
-  std::vector<std::string> shipment_ids(16'384);
-  for (std::string& id : shipment_ids) id = rows.rows[random() % rows.rows.size()].GetShipmentId();
-  for (auto iteration : state) {
-    const std::string& id = shipment_ids[random() % shipment_ids.size()];
+  const std::string bytes = BuildPart(rows, GetEncoding(state));
+  const auto part = is_file ? directory.StorePart(bytes) : Part::OpenFromMemory(bytes).value();
+  const auto look_up = [&](std::string_view id) {
     WAYBILL_CHECK(CountShipmentRows(*part, id, HashShipmentId(id)) > 0);
+  };
+  for (size_t index = 0; index < rows.rows.size(); index += 100) {
+    look_up(rows.rows[index].GetShipmentId());  // Loads the indexes and filters.
+  }
+  std::mt19937_64 random(1);
+  for (auto iteration : state) {
+    // The first hit of a lookup also loads the code, so it takes three to show a typical one.
+    std::array<std::string, 3> ids;
+    for (std::string& id : ids) id = rows.rows[random() % rows.rows.size()].GetShipmentId();
+    TimeWithColdCaches(state, [&] { std::ranges::for_each(ids, look_up); });
   }
 }
-BENCHMARK(MeasureLookupHit)->Apply(AddEncodings);
+BENCHMARK_CAPTURE(MeasureLookupHit, file, true)->Apply(AddEncodings)->Apply(UseColdTimer);
+BENCHMARK_CAPTURE(MeasureLookupHit, memory, false)->Apply(AddEncodings)->Apply(UseColdTimer);
+
+// Counts the rows with one status, as an aggregation would.
+void MeasureScanColumn(benchmark::State& state) {
+  PartDirectory directory;
+  const auto part = directory.StorePart(BuildPart(GetLargeRowSet(), GetEncoding(state)));
+  const PageSource& source = part->GetPageSource();
+  BlockDecoder decoder;
+  std::vector<std::string_view> cells;
+  for (auto iteration : state) {
+    BlockPrefetcher prefetcher(source);
+    SectionCursor cursor(source, {});
+    while (const Section* section = cursor.ReadNextSection().value()) {
+      const BlockList blocks = source.ReadBlockList(*section).value();
+      for (const IndexEntry& block : blocks) {
+        WAYBILL_CHECK(
+            decoder.OpenBlock(prefetcher.ReadBlock(*section, block).value(), block.bounds).ok());
+        WAYBILL_CHECK(decoder.ReadStringCells(1, cells).ok());
+        benchmark::DoNotOptimize(std::ranges::count(cells, "sorted"));
+      }
+    }
+  }
+  ReportTimePer(state, "time/row", part->GetInfo().row_count);
+}
+BENCHMARK(MeasureScanColumn)->Apply(AddEncodings);
 
 // Returns 100 insert parts if row_count is 100, and otherwise 8 files.
 std::vector<VisiblePart> MakeTier(PartDirectory& directory, size_t row_count,
@@ -223,19 +142,6 @@ std::vector<VisiblePart> MakeTier(PartDirectory& directory, size_t row_count,
   }
   return parts;
 }
-
-// Includes the cost of the filters' false positives.
-void MeasureLookupMiss(benchmark::State& state) {
-  PartDirectory directory;
-  const auto parts = MakeTier(directory, state.range(0));
-  std::mt19937_64 random(1);
-  for (auto iteration : state) {
-    const uint64_t hash = random();
-    for (const auto& [part, range] : parts) WAYBILL_CHECK(CountShipmentRows(*part, "x", hash) == 0);
-  }
-  ReportTimePer(state, "time/part", parts.size());
-}
-BENCHMARK(MeasureLookupMiss)->ArgName("part_rows")->Arg(100)->Arg(10'000)->Arg(200'000);
 
 void MeasureFindRows(benchmark::State& state, const Part& part, const RowSet& request,
                      size_t expected_count) {

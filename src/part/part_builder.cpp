@@ -65,7 +65,8 @@ bool PartBuilder::IsBlockFull(RowView next_row) const {
 
 void PartBuilder::FinishBlock() {
   const RowBounds bounds = block_encoder_.GetBounds();
-  blocks_.push_back({bounds, AppendPage(block_encoder_.FinishBlock(encoding_.compression))});
+  blocks_.push_back(
+      {bounds, AppendPage(block_encoder_.FinishBlock(encoding_.compression, encoding_.layout))});
   if (blocks_.size() == kMaxSectionBlocks) FinishSection();
 }
 
