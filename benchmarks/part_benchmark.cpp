@@ -3,7 +3,6 @@
 #include <benchmark/benchmark.h>
 
 #include "cold_timer.h"
-#include "part/part_cursor.h"
 #include "synthetic_parts.h"
 
 namespace waybill {
@@ -35,18 +34,17 @@ void MeasureOpenFromMemory(benchmark::State& state) {
 }
 BENCHMARK(MeasureOpenFromMemory)->Arg(100)->Arg(1000);
 
-// The next benchmarks share one data set, and take a Compression, a block size and a PayloadLayout.
+// The next benchmarks share one data set, and take a Compression and a block size.
 constexpr size_t kShipmentCount = 60'000;
 const RowSet& GetLargeRowSet() {
   static const RowSet kRows = GenerateRows(200'000, kShipmentCount, 1);
   return kRows;
 }
 PartEncoding GetEncoding(const benchmark::State& state) {
-  return {Compression(state.range(0)), size_t(state.range(1)), true, PayloadLayout(state.range(2))};
+  return {Compression(state.range(0)), size_t(state.range(1))};
 }
 void AddEncodings(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"compression", "block_rows", "row_layout"})
-      ->ArgsProduct({{0, 1, 2}, {8, 16, 32, 64, 128, 512}, {0, 1}});
+  benchmark->ArgNames({"compression", "block_rows"})->ArgsProduct({{0, 1, 2}, {16, 32, 64, 128}});
 }
 
 void MeasureBuildPart(benchmark::State& state) {
@@ -105,30 +103,6 @@ void MeasureLookupHit(benchmark::State& state, bool is_file) {
 }
 BENCHMARK_CAPTURE(MeasureLookupHit, file, true)->Apply(AddEncodings)->Apply(UseColdTimer);
 BENCHMARK_CAPTURE(MeasureLookupHit, memory, false)->Apply(AddEncodings)->Apply(UseColdTimer);
-
-// Counts the rows with one status, as an aggregation would.
-void MeasureScanColumn(benchmark::State& state) {
-  PartDirectory directory;
-  const auto part = directory.StorePart(BuildPart(GetLargeRowSet(), GetEncoding(state)));
-  const PageSource& source = part->GetPageSource();
-  BlockDecoder decoder;
-  std::vector<std::string_view> cells;
-  for (auto iteration : state) {
-    BlockPrefetcher prefetcher(source);
-    SectionCursor cursor(source, {});
-    while (const Section* section = cursor.ReadNextSection().value()) {
-      const BlockList blocks = source.ReadBlockList(*section).value();
-      for (const IndexEntry& block : blocks) {
-        WAYBILL_CHECK(
-            decoder.OpenBlock(prefetcher.ReadBlock(*section, block).value(), block.bounds).ok());
-        WAYBILL_CHECK(decoder.ReadStringCells(1, cells).ok());
-        benchmark::DoNotOptimize(std::ranges::count(cells, "sorted"));
-      }
-    }
-  }
-  ReportTimePer(state, "time/row", part->GetInfo().row_count);
-}
-BENCHMARK(MeasureScanColumn)->Apply(AddEncodings);
 
 // Returns 100 insert parts if row_count is 100, and otherwise 8 files.
 std::vector<VisiblePart> MakeTier(PartDirectory& directory, size_t row_count,

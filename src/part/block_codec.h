@@ -1,4 +1,4 @@
-// Converts between rows and blocks. No other file knows the layout of a block.
+// Converts between rows and columnar blocks. No other file knows the layout of a block.
 #pragma once
 
 #include <array>
@@ -14,9 +14,6 @@
 
 namespace waybill {
 
-// The order of the cells in a block's payload. The values are stored in blocks.
-enum class PayloadLayout : uint8_t { kColumns = 0, kRows = 1 };
-
 class BlockEncoder {
  public:
   // Copies row. Rows must arrive in row order.
@@ -28,7 +25,7 @@ class BlockEncoder {
   size_t GetRowByteCount() const { return rows_.size(); }
 
   // Encodes and forgets the added rows. The result is valid until the next call.
-  std::string_view FinishBlock(Compression compression, PayloadLayout layout);
+  std::string_view FinishBlock(Compression compression);
 
  private:
   struct PendingRow {
@@ -40,8 +37,7 @@ class BlockEncoder {
   void LocateRows();
   char* StoreRuns(char* output) const;
   char* StoreTimes(char* output, size_t time_width) const;
-  char* StoreColumnPayload(char* output);
-  char* StoreRowPayload(char* output) const;
+  char* StorePayload(char* output);
 
   std::string rows_;
   RowBounds bounds_;
@@ -81,16 +77,11 @@ class BlockDecoder {
   Status DecodeRows(size_t begin, size_t end, DecodedRows& output);
   Status DecodeAllRows(DecodedRows& output) { return DecodeRows(0, row_count_, output); }
 
-  // Replaces cells with the cell of string field field_index in each row that has it.
-  Status ReadStringCells(size_t field_index, std::vector<std::string_view>& cells);
-
   size_t GetCapacity() const { return payload_buffer_.GetCapacity(); }
 
  private:
   bool ParseRuns(std::string_view bytes);
   StatusOr<std::string_view> LoadPayload();
-  template <typename PayloadReader>
-  Status DecodePayload(std::string_view payload, size_t begin, size_t end, DecodedRows& output);
 
   size_t row_count_ = 0;
   std::vector<ShipmentRun> runs_;
@@ -99,7 +90,6 @@ class BlockDecoder {
   size_t time_width_ = 0;
   int64_t base_time_us_ = 0;
   Compression compression_ = Compression::kNone;
-  PayloadLayout layout_ = PayloadLayout::kColumns;
   size_t payload_size_ = 0;
   std::string_view stored_payload_;
   ScratchBuffer payload_buffer_;

@@ -65,8 +65,7 @@ bool PartBuilder::IsBlockFull(RowView next_row) const {
 
 void PartBuilder::FinishBlock() {
   const RowBounds bounds = block_encoder_.GetBounds();
-  blocks_.push_back(
-      {bounds, AppendPage(block_encoder_.FinishBlock(encoding_.compression, encoding_.layout))});
+  blocks_.push_back({bounds, AppendPage(block_encoder_.FinishBlock(encoding_.compression))});
   if (blocks_.size() == kMaxSectionBlocks) FinishSection();
 }
 

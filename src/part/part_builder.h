@@ -16,7 +16,6 @@ struct PartEncoding {
   // A block ends at the first new shipment after this many rows. At most kMaxBlockRows / 2.
   size_t target_block_rows = 32;
   bool has_row_filter = true;
-  PayloadLayout layout = PayloadLayout::kColumns;
 };
 
 // Encodes a part as a stream. Apart from the output, it holds one block, the filter keys of one

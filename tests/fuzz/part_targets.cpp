@@ -191,8 +191,7 @@ std::vector<std::string> MakeBlockSeeds() {
       const std::string rows = MakeSampleRows(row_count);
       BlockEncoder encoder;
       for (const RowView row : SortDistinctRows(SplitRows(rows))) encoder.AddRow(row);
-      seeds.push_back(char(row_count) +
-                      std::string(encoder.FinishBlock(compression, PayloadLayout(row_count % 2))));
+      seeds.push_back(char(row_count) + std::string(encoder.FinishBlock(compression)));
     }
   }
   return seeds;
