@@ -82,7 +82,7 @@ void MeasureDuplicateCheck(benchmark::State& state) {
     const auto batch = MakeRequest(++seed);
     TimeWithColdCaches(state, [&] {
       const auto candidates = batch->SelectCandidates(shard.GetIndex(), 0);
-      for (const VisiblePart& visible : candidates.value()) {
+      for (const VisiblePart& visible : candidates.value().parts) {
         WAYBILL_CHECK(batch->RemoveStoredRows(*visible.part, ReadMode::kCachedOnly).ok());
       }
     });

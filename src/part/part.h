@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,11 +18,22 @@
 
 namespace waybill {
 
+// The position of a row in its shipment's timeline.
+struct TimelineKey {
+  static TimelineKey FromRow(RowView row) { return {row.GetTime(), row.ComputeTieBreaker()}; }
+
+  int64_t time_us = 0;
+  Fingerprint tie_breaker;
+  auto operator<=>(const TimelineKey&) const = default;
+};
+
 struct ShipmentScan {
   std::string_view shipment_id;
   uint64_t hash = 0;
   TimeRange time_range;
   bool is_descending = false;
+  // The scan may omit the rows that precede this key in its direction.
+  std::optional<TimelineKey> start;
 };
 
 // Receives rows that are valid only during the call. Returns false to end the scan.

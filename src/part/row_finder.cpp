@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "part/block_codec.h"
+#include "part/first_row.h"
 #include "part/part.h"
 
 namespace waybill {
@@ -41,7 +42,37 @@ class RowFinder {
   Status SearchEntries(const std::vector<Entry>& entries, HashRange parent_range,
                        Candidates candidates) {
     const HashRange hash_range{candidates.front().hash, candidates.back().hash};
-    for (const Entry& entry : SelectEntries(entries, parent_range, hash_range)) {
+    return BisectEntries(SelectEntries(entries, parent_range, hash_range), candidates);
+  }
+
+  // Divides the candidates at an entry whose bounds cannot, so that a few of them do not read every
+  // block of a shipment's rows of one time.
+  template <typename Entry>
+  Status BisectEntries(std::span<const Entry> entries, Candidates candidates) {
+    if (candidates.empty()) return OkStatus();
+    if (entries.size() <= 1) return SearchEachEntry(entries, candidates);
+    const size_t middle = entries.size() / 2;
+    const RowBounds& bounds = entries[middle].bounds;
+    const uint64_t hash = bounds.hash_range.first;
+    const Candidates tied = SelectCandidates(candidates, {hash, hash});
+    // Rows with the entry's first hash may be on either side.
+    Candidates left(candidates.begin(), tied.end());
+    Candidates right(tied.begin(), candidates.end());
+    if (HasSingleKey(bounds) &&
+        std::ranges::find(tied, bounds.time_range.first, &Candidate::time_us) != tied.end()) {
+      ASSIGN_OR_RETURN(const std::string bytes, ReadFirstRow(source_, entries[middle], mode_));
+      const auto pivot =
+          std::ranges::lower_bound(tied, RowView(bytes.data()), std::less(), &Candidate::row);
+      left = {candidates.begin(), pivot};
+      right = {pivot, candidates.end()};
+    }
+    RETURN_IF_ERROR(BisectEntries(entries.first(middle), left));
+    return BisectEntries(entries.subspan(middle), right);
+  }
+
+  template <typename Entry>
+  Status SearchEachEntry(std::span<const Entry> entries, Candidates candidates) {
+    for (const Entry& entry : entries) {
       const Candidates selected = SelectCandidates(candidates, entry.bounds.hash_range);
       const auto is_in_time_range = [&](const Candidate& candidate) {
         return entry.bounds.time_range.Contains(candidate.time_us);

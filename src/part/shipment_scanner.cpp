@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "part/block_codec.h"
+#include "part/first_row.h"
 #include "part/part.h"
 
 namespace waybill {
@@ -26,11 +27,43 @@ class ShipmentScanner {
 
   template <typename Entry>
   Status ScanEntries(const std::vector<Entry>& entries, HashRange parent_range) {
-    const auto selected = SelectEntries(entries, parent_range, {scan_.hash, scan_.hash});
+    auto selected = SelectEntries(entries, parent_range, {scan_.hash, scan_.hash});
+    if (scan_.start) RETURN_IF_ERROR(SkipToStart(selected));
     for (size_t index = 0; index < selected.size() && !is_stopped_; ++index) {
       const Entry& entry = GetInScanOrder(selected, index);
       if (entry.bounds.time_range.Overlaps(scan_.time_range)) RETURN_IF_ERROR(ScanEntry(entry));
     }
+    return OkStatus();
+  }
+
+  // Bisects the entries that have only rows of the start key's time, and drops those that precede
+  // it.
+  template <typename Entry>
+  Status SkipToStart(std::span<const Entry>& entries) const {
+    auto tied = Range<size_t>::MakeEmpty();
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const RowBounds& bounds = entries[index].bounds;
+      if (HasSingleKey(bounds) && bounds.time_range.first == scan_.start->time_us)
+        tied.Include(index);
+    }
+    if (tied.IsEmpty()) return OkStatus();
+
+    // The entries before low begin with a row that is at most the start key, and those from high on
+    // with a greater one.
+    size_t low = tied.first;
+    for (size_t high = tied.last + 1; low < high;) {
+      const size_t middle = (low + high) / 2;
+      ASSIGN_OR_RETURN(const std::string bytes, ReadFirstRow(source_, entries[middle], mode_));
+      const RowView row(bytes.data());
+      if (std::pair(row.GetShipmentId(), TimelineKey::FromRow(row)) <=
+          std::pair(scan_.shipment_id, *scan_.start)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (scan_.is_descending && low <= tied.last) entries = entries.first(low);
+    if (!scan_.is_descending && low > tied.first) entries = entries.subspan(low - 1);
     return OkStatus();
   }
 

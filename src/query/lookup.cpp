@@ -7,8 +7,6 @@
 namespace waybill {
 namespace {
 
-TimelineKey GetKey(RowView row) { return {row.GetTime(), row.ComputeTieBreaker()}; }
-
 // Keeps the rows of one shipment that come first in a lookup's direction, within a row count and
 // kMaxLookupResponseBytes. The kept rows are always a gapless prefix of all the rows offered.
 class TimelineCollector {
@@ -18,6 +16,8 @@ class TimelineCollector {
         after_(lookup.after),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
+    heap_.clear();
+    bytes_.clear();
     if (!after_) return;
     time_range_ = time_range_.Intersect(order_.is_descending ? TimeRange{.last = after_->time_us}
                                                              : TimeRange{.first = after_->time_us});
@@ -30,11 +30,13 @@ class TimelineCollector {
 
   // Returns false if no row that follows this one can be kept.
   bool OfferRow(RowView row) {
-    const TimelineKey key = GetKey(row);
+    const TimelineKey key = TimelineKey::FromRow(row);
     if (after_ && !order_(*after_, key)) return true;
     if (bound_ && !order_(key, *bound_)) return false;
 
-    heap_.push_back({key, std::string(row.GetBytes())});
+    if (bytes_.size() > 2 * byte_count_ + kMinCompactionBytes) CompactBytes();
+    heap_.push_back({key, bytes_.size()});
+    bytes_ += row.GetBytes();
     std::ranges::push_heap(heap_, order_, &Entry::key);
     byte_count_ += row.GetBytes().size();
     if (heap_.size() > max_row_count_) RemoveLastRow();
@@ -52,7 +54,7 @@ class TimelineCollector {
 
   void RemoveLastRow() {
     std::ranges::pop_heap(heap_, order_, &Entry::key);
-    byte_count_ -= heap_.back().row.size();
+    byte_count_ -= GetRowBytes(heap_.back()).size();
     heap_.pop_back();
   }
 
@@ -60,7 +62,7 @@ class TimelineCollector {
   void AppendRows(std::string& output) {
     std::ranges::sort_heap(heap_, order_, &Entry::key);
     output.reserve(output.size() + byte_count_);
-    for (const Entry& entry : heap_) output += entry.row;
+    for (const Entry& entry : heap_) output += GetRowBytes(entry);
   }
 
  private:
@@ -72,8 +74,32 @@ class TimelineCollector {
   };
   struct Entry {
     TimelineKey key;
-    std::string row;
+    size_t offset;  // In bytes_.
   };
+  struct Storage {
+    std::vector<Entry> heap;
+    std::string bytes;
+
+    size_t GetCapacity() const { return heap.capacity() * sizeof(Entry) + bytes.capacity(); }
+  };
+
+  static constexpr size_t kMinCompactionBytes = 64 * kKiB;
+
+  std::string_view GetRowBytes(const Entry& entry) const {
+    return RowView(bytes_.data() + entry.offset).GetBytes();
+  }
+
+  // Frees the bytes of the removed rows.
+  void CompactBytes() {
+    std::string kept_bytes;
+    kept_bytes.reserve(byte_count_);
+    for (Entry& entry : heap_) {
+      const std::string_view row = GetRowBytes(entry);
+      entry.offset = kept_bytes.size();
+      kept_bytes += row;
+    }
+    bytes_ = std::move(kept_bytes);
+  }
 
   void SetBound(const TimelineKey& key) {
     bound_ = key;
@@ -84,8 +110,10 @@ class TimelineCollector {
   std::optional<TimelineKey> after_;
   size_t max_row_count_;
   TimeRange time_range_;
-  std::vector<Entry> heap_;  // Its top is the last kept row.
-  size_t byte_count_ = 0;
+  ScratchLease<Storage> storage_;
+  std::vector<Entry>& heap_ = storage_->heap;  // Its top is the last kept row.
+  std::string& bytes_ = storage_->bytes;
+  size_t byte_count_ = 0;             // Of the kept rows.
   std::optional<TimelineKey> bound_;  // Rows from this key onward cannot be added.
   bool is_truncated_ = false;
 };
@@ -111,7 +139,7 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
   });
   for (const auto& [part, visible_range] : lookup.parts) {
     const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
-                            lookup.is_descending};
+                            lookup.is_descending, lookup.after};
     if (!visible_range.Contains(lookup.hash)) continue;
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();

@@ -14,12 +14,6 @@ namespace waybill {
 // A response holds at most this many bytes of rows, or else a single row.
 inline constexpr size_t kMaxLookupResponseBytes = 4 * kMiB;
 
-struct TimelineKey {
-  int64_t time_us = 0;
-  Fingerprint tie_breaker;
-  auto operator<=>(const TimelineKey&) const = default;
-};
-
 struct ShipmentLookup {
   std::string shipment_id;
   uint64_t hash = 0;

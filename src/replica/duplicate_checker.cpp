@@ -1,5 +1,7 @@
 #include "replica/duplicate_checker.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace waybill {
@@ -8,14 +10,26 @@ namespace {
 // A new writer may lack the last part of the old one for the duration of a fetch.
 constexpr Duration kMissingPartTimeout = 150ms;
 constexpr Duration kMaxEventLoopTime = 500us;
-// Leaves the other threads of the read lane to lookups during a backfill.
+// Of each queue. It leaves the other threads of the read lane to lookups, and bounds a backfill's
+// share of the disk and the processors.
 constexpr size_t kMaxJobs = 2;
 // Repeated checks get more slots, and so precede first checks. At the end of the queue they would
 // be outdated again by each commit, and an overloaded writer would do little but repeat them.
 constexpr size_t kMaxJobsForRecheck = 2 * kMaxJobs;
 constexpr Duration kJobSlotTimeout = 1s;
-// A job that checks no part in one such interval has stalled. Two fit in a gateway's retry window.
+// While this many bytes of batches wait for a backfill slot, further ones are refused.
+constexpr size_t kMaxWaitingBackfillBytes = 8 * kMiB;
+// A job that finishes no step in one such interval has stalled. Two fit in a gateway's retry
+// window.
 constexpr Duration kProgressCheckInterval = 300ms;
+
+// Whether more rows have to be read than a live feed's late events and false positives explain.
+bool IsBackfill(const RowBatch& batch, const CandidateParts& candidates) {
+  constexpr size_t kMinBackfillRows = 8;
+  constexpr size_t kMaxLiveRows = 64;
+  return candidates.row_count >
+         std::clamp(batch.GetInputRowCount() / 4, kMinBackfillRows, kMaxLiveRows);
+}
 
 }  // namespace
 
@@ -28,19 +42,29 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
   const size_t max_job_count = checked_version == 0 ? kMaxJobs : kMaxJobsForRecheck;
   const TimePoint slot_deadline = context_.GetTime() + kJobSlotTimeout;
   while (true) {
-    CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
+    CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                         co_await WaitForCandidates(*batch, checked_version));
     const LogIndex version = state_.GetVersion();
-    CheckCachedParts(*batch, parts);
-    if (!parts.empty() && job_count_ >= max_job_count) {
+    const bool is_backfill = IsBackfill(*batch, candidates);
+    JobQueue& queue = is_backfill ? backfill_jobs_ : live_jobs_;
+    std::vector<VisiblePart>& parts = candidates.parts;
+    if (!is_backfill) CheckCachedParts(*batch, parts);
+    if (!parts.empty() && queue.job_count >= max_job_count) {
+      if (is_backfill && checked_version == 0 &&
+          queue.waiting_byte_count >= kMaxWaitingBackfillBytes) {
+        co_return MakeError(StatusCode::kResourceExhausted,
+                            "shard {} has {} bytes of late or repeated events waiting",
+                            state_.GetShardId(), queue.waiting_byte_count);
+      }
       // The selection would be outdated after the wait, and would keep retired parts in memory.
       parts.clear();
-      CO_RETURN_IF_ERROR(co_await WaitForJobSlot(max_job_count, slot_deadline));
+      CO_RETURN_IF_ERROR(
+          co_await WaitForJobSlot(queue, batch->GetByteCount(), max_job_count, slot_deadline));
       continue;
     }
     if (!parts.empty()) {
       const auto job = std::make_shared<Job>();
-      tasks_.Spawn(RunJob(job, batch, std::move(parts)));
+      tasks_.Spawn(RunJob(queue, job, batch, std::move(parts)));
       CO_RETURN_IF_ERROR(co_await job->result.TakeValue());
     }
     checked_version = version;
@@ -48,9 +72,9 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
   }
 }
 
-Task<StatusOr<std::vector<VisiblePart>>> DuplicateChecker::WaitForCandidates(
-    const RowBatch& batch, LogIndex checked_version) {
-  StatusOr<std::vector<VisiblePart>> candidates;
+Task<StatusOr<CandidateParts>> DuplicateChecker::WaitForCandidates(const RowBatch& batch,
+                                                                   LogIndex checked_version) {
+  StatusOr<CandidateParts> candidates;
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kMissingPartTimeout, [&] {
         candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);
@@ -77,52 +101,57 @@ void DuplicateChecker::CheckCachedParts(RowBatch& batch, std::vector<VisiblePart
   });
 }
 
-Task<Status> DuplicateChecker::WaitForJobSlot(size_t max_job_count, TimePoint deadline) {
-  while (job_count_ >= max_job_count) {
+Task<Status> DuplicateChecker::WaitForJobSlot(JobQueue& queue, size_t byte_count,
+                                              size_t max_job_count, TimePoint deadline) {
+  queue.waiting_byte_count += byte_count;
+  const absl::Cleanup end_wait = [&] { queue.waiting_byte_count -= byte_count; };
+  while (queue.job_count >= max_job_count) {
     CO_RETURN_IF_ERROR(CheckWriterRole());
     if (context_.GetTime() >= deadline) {
       co_return MakeError(StatusCode::kResourceExhausted,
                           "shard {} could not start the duplicate check within {} ms",
                           state_.GetShardId(), kJobSlotTimeout / 1ms);
     }
-    co_await jobs_changed_.WaitUntil(context_.runtime.clock, deadline);
+    co_await queue.jobs_changed.WaitUntil(context_.runtime.clock, deadline);
   }
   co_return OkStatus();
 }
 
 // Keeps its slot until the worker returns, even if MonitorJob has failed the request.
-Task<> DuplicateChecker::RunJob(std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
-                                std::vector<VisiblePart> parts) {
-  ++job_count_;
+Task<> DuplicateChecker::RunJob(JobQueue& queue, std::shared_ptr<Job> job,
+                                std::shared_ptr<RowBatch> batch, std::vector<VisiblePart> parts) {
+  ++queue.job_count;
+  queue.running_byte_count += batch->GetByteCount();
   TaskScope monitor;
-  monitor.Spawn(MonitorJob(*job));
+  monitor.Spawn(MonitorJob(queue, *job));
   const auto [failed_part, status] = co_await RunOnWorker(
-      context_.runtime.workers, Lane::kRead, [job, batch, parts = std::move(parts)] {
+      context_.runtime.workers, queue.lane, [job, batch, parts = std::move(parts)] {
         for (const VisiblePart& part : parts) {
-          const Status error = batch->RemoveStoredRows(*part.part, ReadMode::kBlocking);
+          const Status error =
+              batch->RemoveStoredRows(*part.part, ReadMode::kBlocking, [&] { ++job->step_count; });
           if (!error.ok()) return std::pair(part.part->GetInfo().id, error);
-          ++job->checked_part_count;
         }
         return std::pair(PartId(), OkStatus());
       });
-  --job_count_;
+  --queue.job_count;
+  queue.running_byte_count -= batch->GetByteCount();
   // Before the waiters wake, so that this batch reaches the commit chain first.
   job->result.SetValue(
       status.ok() ? status
                   : MakeError(StatusCode::kUnavailable, "cannot check for duplicates: {}", status));
-  jobs_changed_.NotifyAll();
+  queue.jobs_changed.NotifyAll();
   if (!status.ok()) reconciler_.ReportReadError(failed_part, status);
 }
 
 // A writer whose reads hang still answers probes and heartbeats, so only it can notice the stall.
-Task<> DuplicateChecker::MonitorJob(Job& job) {
+Task<> DuplicateChecker::MonitorJob(JobQueue& queue, Job& job) {
   while (true) {
-    const size_t previous_count = job.checked_part_count;
+    const size_t previous_count = job.step_count;
     co_await SleepFor(context_.runtime.clock, kProgressCheckInterval);
-    if (job.checked_part_count != previous_count) continue;
+    if (job.step_count != previous_count) continue;
     peers_.MarkDegraded("a duplicate check has stalled");
     if (const Status status = CheckWriterRole(); !status.ok()) job.result.SetValue(status);
-    jobs_changed_.NotifyAll();
+    queue.jobs_changed.NotifyAll();
   }
 }
 
@@ -135,9 +164,9 @@ Status DuplicateChecker::CheckWriterRole() {
 
 bool DuplicateChecker::RecheckBatch(RowBatch& batch, LogIndex& checked_version) {
   if (checked_version < state_.GetManifest().GetHeadVersion()) {
-    const auto parts = batch.SelectCandidates(state_.GetIndex(), checked_version);
-    if (!parts.ok()) return false;
-    for (const VisiblePart& part : *parts) {
+    const auto candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);
+    if (!candidates.ok()) return false;
+    for (const VisiblePart& part : candidates->parts) {
       if (!batch.RemoveStoredRows(*part.part, ReadMode::kCachedOnly).ok()) return false;
     }
   }

@@ -22,19 +22,32 @@ class DuplicateChecker {
   // Checks against what has committed since. Returns false if that would have to wait.
   bool RecheckBatch(RowBatch& batch, LogIndex& checked_version);
 
+  // The size of the batches in the backfill queue, which has its own limit.
+  size_t GetBackfillByteCount() const {
+    return backfill_jobs_.waiting_byte_count + backfill_jobs_.running_byte_count;
+  }
+
  private:
   struct Job {
-    std::atomic<size_t> checked_part_count = 0;
+    std::atomic<size_t> step_count = 0;
     Future<Status> result;
   };
 
-  Task<StatusOr<std::vector<VisiblePart>>> WaitForCandidates(const RowBatch& batch,
-                                                             LogIndex checked_version);
+  struct JobQueue {
+    Lane lane;
+    size_t job_count = 0;
+    size_t running_byte_count = 0;
+    size_t waiting_byte_count = 0;
+    Signal jobs_changed;  // A job has finished or stalled.
+  };
+
+  Task<StatusOr<CandidateParts>> WaitForCandidates(const RowBatch& batch, LogIndex checked_version);
   void CheckCachedParts(RowBatch& batch, std::vector<VisiblePart>& parts) const;
-  Task<Status> WaitForJobSlot(size_t max_job_count, TimePoint deadline);
-  Task<> RunJob(std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
+  Task<Status> WaitForJobSlot(JobQueue& queue, size_t byte_count, size_t max_job_count,
+                              TimePoint deadline);
+  Task<> RunJob(JobQueue& queue, std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
                 std::vector<VisiblePart> parts);
-  Task<> MonitorJob(Job& job);
+  Task<> MonitorJob(JobQueue& queue, Job& job);
   // Fails if a peer should be the writer.
   Status CheckWriterRole();
 
@@ -42,8 +55,9 @@ class DuplicateChecker {
   ShardState& state_;
   PeerGroup& peers_;
   Reconciler& reconciler_;
-  size_t job_count_ = 0;
-  Signal jobs_changed_;  // A job has finished or stalled.
+  // Checks of a few late events, and checks that may read the disk for much of their batch.
+  JobQueue live_jobs_{Lane::kRead};
+  JobQueue backfill_jobs_{Lane::kBackfill};
   TaskScope tasks_;
 };
 

@@ -5,6 +5,9 @@
 namespace waybill {
 namespace {
 
+// Each row may take a few disk reads.
+constexpr size_t kRowsPerStep = 64;
+
 // Carries the hash, so that most comparisons do not touch the row.
 struct SortKey {
   uint64_t hash;
@@ -56,10 +59,11 @@ bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
   });
 }
 
-StatusOr<std::vector<VisiblePart>> RowBatch::SelectCandidates(const PartIndex& index,
-                                                              LogIndex checked_version) const {
+StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
+                                                    LogIndex checked_version) const {
   std::vector<VisiblePart> candidates;
-  for (const LivePart* part : index.GetSearchIndex().SelectByRows(keys_, checked_version)) {
+  const auto matches = index.GetSearchIndex().SelectByRows(keys_, checked_version);
+  for (const LivePart* part : matches.parts) {
     if (part->stored) {
       candidates.push_back(part->Pin());
     } else if (!part->merge_inputs.empty()) {
@@ -71,15 +75,28 @@ StatusOr<std::vector<VisiblePart>> RowBatch::SelectCandidates(const PartIndex& i
                        part->entry.part.id);
     }
   }
-  return candidates;
+  return CandidateParts{std::move(candidates), std::min(matches.key_count, rows_.size())};
 }
 
-Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode) {
-  std::vector<uint32_t> indexes;
-  if (!rows_.empty()) RETURN_IF_ERROR(part.FindRows(rows_, digests_, mode, indexes));
-  if (indexes.empty()) return OkStatus();
-  std::vector<bool> is_stored(rows_.size());
-  for (const uint32_t index : indexes) is_stored[index] = true;
+Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
+                                  absl::FunctionRef<void()> on_progress) {
+  // A part of one hash slice concerns few rows of a large batch.
+  const HashRange hash_range = part.GetInfo().hash_range;
+  const size_t begin =
+      std::ranges::lower_bound(rows_, hash_range.first, {}, &RowView::GetHash) - rows_.begin();
+  const size_t end =
+      std::ranges::upper_bound(rows_, hash_range.last, {}, &RowView::GetHash) - rows_.begin();
+  std::vector<bool> is_stored;
+  for (size_t offset = begin; offset < end; offset += kRowsPerStep) {
+    const size_t count = std::min(kRowsPerStep, end - offset);
+    std::vector<uint32_t> indexes;
+    RETURN_IF_ERROR(part.FindRows(std::span(rows_).subspan(offset, count),
+                                  std::span(digests_).subspan(offset, count), mode, indexes));
+    if (!indexes.empty()) is_stored.resize(rows_.size());
+    for (const uint32_t index : indexes) is_stored[offset + index] = true;
+    on_progress();
+  }
+  if (is_stored.empty()) return OkStatus();
   size_t kept_count = 0;
   for (size_t index = 0; index < rows_.size(); ++index) {
     if (is_stored[index]) {

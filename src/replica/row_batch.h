@@ -10,6 +10,11 @@
 
 namespace waybill {
 
+struct CandidateParts {
+  std::vector<VisiblePart> parts;
+  size_t row_count = 0;  // Of the rows that no loaded filter has ruled out. An estimate.
+};
+
 // The rows of one write request. Rows that turn out to be stored already are removed from it.
 class RowBatch {
  public:
@@ -26,10 +31,11 @@ class RowBatch {
 
   // Pins the parts that may hold one of the rows and have rows inserted after checked_version.
   // Fails with kUnavailable if one of them is missing.
-  StatusOr<std::vector<VisiblePart>> SelectCandidates(const PartIndex& index,
-                                                      LogIndex checked_version) const;
+  StatusOr<CandidateParts> SelectCandidates(const PartIndex& index, LogIndex checked_version) const;
   // Removes the rows that part contains. Changes nothing if it fails.
-  Status RemoveStoredRows(const Part& part, ReadMode mode);
+  // on_progress is called after each bounded amount of work.
+  Status RemoveStoredRows(
+      const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
 
  private:
   bool HasRowWithin(const ManifestEntry& entry) const;

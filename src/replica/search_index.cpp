@@ -23,32 +23,33 @@ void EraseEntry(absl::btree_map<Key, std::vector<Entry>>& groups, Key key, const
   if (group->second.empty()) groups.erase(group);
 }
 
+void AppendDistinct(PartList& parts, const LivePart& part) {
+  if (parts.empty() || parts.back() != &part) parts.push_back(&part);
+}
+
 // Collects probes of candidate parts, and runs them together.
 class ProbeBatch {
  public:
-  explicit ProbeBatch(size_t expected_count) {
-    parts_.reserve(expected_count);
-    probes_.reserve(expected_count);
+  ProbeBatch() {
+    parts_.clear();
+    probes_.clear();
   }
 
-  // The probes of one part must be consecutive.
   void AddProbe(const LivePart& part, uint64_t hash, std::optional<uint64_t> digest) {
     __builtin_prefetch(&part.stored);
     parts_.push_back(&part);
     probes_.push_back({.hash = hash, .digest = digest});
   }
 
-  // Appends each part that is missing, or that one of its probes does not exclude.
-  void AppendMatches(PartList& matches) {
-    const auto append_match = [&](const LivePart* part) {
-      if (matches.empty() || matches.back() != part) matches.push_back(part);
-    };
+  // Calls visit(part, probe) for each probe whose part is missing or not excluded.
+  template <typename Visitor>
+  void VisitMatches(Visitor visit) {
     for (const LivePart* part : parts_) __builtin_prefetch(part->stored.get());
     size_t stored_count = 0;
     for (size_t index = 0; index < parts_.size(); ++index) {
       const LivePart* const part = parts_[index];
       if (!part->stored) {
-        append_match(part);
+        visit(*part, probes_[index]);
         continue;
       }
       parts_[stored_count] = part;
@@ -57,13 +58,21 @@ class ProbeBatch {
     }
     RunProbes(std::span(probes_).first(stored_count));
     for (size_t index = 0; index < stored_count; ++index) {
-      if (!probes_[index].is_excluded) append_match(parts_[index]);
+      if (!probes_[index].is_excluded) visit(*parts_[index], probes_[index]);
     }
   }
 
  private:
-  PartList parts_;
-  std::vector<PartProbe> probes_;
+  struct Storage {
+    PartList parts;
+    std::vector<PartProbe> probes;
+
+    size_t GetCapacity() const { return probes.capacity() * sizeof(PartProbe); }
+  };
+
+  ScratchLease<Storage> storage_;
+  PartList& parts_ = storage_->parts;
+  std::vector<PartProbe>& probes_ = storage_->probes;
 };
 
 }  // namespace
@@ -73,14 +82,19 @@ class SearchIndex::RowSearch {
   RowSearch(const SearchIndex& index, std::span<const RowKey> keys, LogIndex checked_version)
       : index_(index), keys_(keys), checked_version_(checked_version) {}
 
-  PartList FindParts() && {
+  RowMatches FindMatches() && {
     for (const InsertEntry& entry :
          std::span(index_.inserts_).subspan(index_.CountInsertsThrough(checked_version_))) {
       SearchInsert(entry);
     }
     if (index_.last_merged_version_ > checked_version_) SearchMergedParts();
-    probes_.AppendMatches(parts_);
-    return std::move(parts_);
+    probes_.VisitMatches([this](const LivePart& part, const PartProbe& probe) {
+      AddMatch(part, probe.digest.value_or(0));
+    });
+    std::ranges::sort(matched_digests_);
+    const size_t matched_count =
+        std::ranges::unique(matched_digests_).begin() - matched_digests_.begin();
+    return {std::move(parts_), std::max(matched_count, max_unprobed_count_)};
   }
 
  private:
@@ -92,10 +106,17 @@ class SearchIndex::RowSearch {
             std::ranges::upper_bound(begin, keys.end(), time_range.last, {}, &RowKey::time_us)};
   }
 
-  // If the budget does not cover cost, selects the entry's part and returns false.
-  bool ChargeCost(const Entry& entry, size_t cost) {
+  void AddMatch(const LivePart& part, uint64_t digest) {
+    AppendDistinct(parts_, part);
+    matched_digests_.push_back(digest);
+  }
+
+  // If the budget does not cover the cost, selects the entry's part and returns false.
+  bool ChargeKeys(const Entry& entry, size_t key_count, size_t cost_per_key) {
+    const size_t cost = key_count * cost_per_key;
     if (cost > budget_) {
       parts_.push_back(entry.part);
+      max_unprobed_count_ = std::max(max_unprobed_count_, key_count);
       return false;
     }
     budget_ -= cost;
@@ -117,13 +138,12 @@ class SearchIndex::RowSearch {
     if (keys.empty()) return;
     const BloomFilter rows = entry.row_filter.GetFilter(index_.row_buckets_);
     if (!rows.IsPresent()) return AddProbes(entry, keys);
-    if (!ChargeCost(entry, keys.size())) return;
+    if (!ChargeKeys(entry, keys.size(), 1)) return;
     const BloomFilter shipments = entry.shipment_filter.GetFilter(index_.shipment_buckets_);
     const auto filter_keys = GetFilterKeys(keys);
     for (size_t index = 0; index < keys.size(); ++index) {
       if (rows.MayContain(filter_keys[index]) && shipments.MayContain(keys[index].hash)) {
-        parts_.push_back(entry.part);
-        return;
+        AddMatch(*entry.part, keys[index].digest);
       }
     }
   }
@@ -150,12 +170,12 @@ class SearchIndex::RowSearch {
   }
 
   void AddProbes(const Entry& entry, std::span<const RowKey> keys) {
-    if (!ChargeCost(entry, keys.size())) return;
+    if (!ChargeKeys(entry, keys.size(), 1)) return;
     const auto is_visible = [&](const RowKey& key) {
       return entry.visible_range.Contains(key.hash);
     };
     const size_t probe_count = std::ranges::count_if(keys, is_visible);
-    if (probe_count == 0 || !ChargeCost(entry, probe_count * kPartProbeCost)) return;
+    if (probe_count == 0 || !ChargeKeys(entry, probe_count, kPartProbeCost)) return;
     for (const RowKey& key : keys) {
       if (is_visible(key)) probes_.AddProbe(*entry.part, key.hash, key.digest);
     }
@@ -166,8 +186,10 @@ class SearchIndex::RowSearch {
   LogIndex checked_version_;
   size_t budget_ = kRowSearchBudget;
   std::vector<FilterKey> filter_keys_;
-  ProbeBatch probes_{0};
+  ProbeBatch probes_;
   PartList parts_;
+  std::vector<uint64_t> matched_digests_;
+  size_t max_unprobed_count_ = 0;
 };
 
 SearchIndex::Entry::Entry(const LivePart& live_part)
@@ -291,16 +313,17 @@ PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range) cons
       parts.push_back(entry.part);
     }
   }
-  ProbeBatch probes(parts.size());
+  ProbeBatch probes;
   for (const LivePart* part : parts) probes.AddProbe(*part, hash, std::nullopt);
   parts.clear();
-  probes.AppendMatches(parts);
+  probes.VisitMatches([&](const LivePart& part, const PartProbe&) { parts.push_back(&part); });
   return parts;
 }
 
-PartList SearchIndex::SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const {
+SearchIndex::RowMatches SearchIndex::SelectByRows(std::span<const RowKey> keys,
+                                                  LogIndex checked_version) const {
   if (keys.empty()) return {};
-  return RowSearch(*this, keys, checked_version).FindParts();
+  return RowSearch(*this, keys, checked_version).FindMatches();
 }
 
 }  // namespace waybill

@@ -28,6 +28,11 @@ class SearchIndex {
 
   using PartList = std::vector<const LivePart*>;
 
+  struct RowMatches {
+    PartList parts;
+    size_t key_count = 0;  // Of the keys that may be in one of parts. An estimate.
+  };
+
   // part must keep its address until it is removed.
   void AddPart(const LivePart& part);
   void RemovePart(const LivePart& part);
@@ -40,7 +45,7 @@ class SearchIndex {
   PartList SelectByShipment(uint64_t hash, TimeRange time_range) const;
   // keys must be sorted by time. Omits the parts with no row inserted after checked_version. The
   // filter probes of one call are limited, and further parts are selected by their ranges alone.
-  PartList SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const;
+  RowMatches SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const;
 
  private:
   class RowSearch;

@@ -51,7 +51,10 @@ Status Writer::CheckCapacity(size_t byte_count) const {
   const bool is_delayed = !admission_times_.empty() &&
                           context_.GetTime() - admission_times_.front() > options.max_queue_delay;
   const size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
-  if (admitted_bytes_ > 0 && admitted_bytes_ + byte_count > max_byte_count) {
+  // A backfill has its own limit, so that it cannot cause the refusal of other writes.
+  const size_t queued_bytes =
+      admitted_bytes_ - std::min(admitted_bytes_, checker_.GetBackfillByteCount());
+  if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
     return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
                      state_.GetShardId(), admitted_bytes_);
   }

@@ -14,6 +14,7 @@ enum class Lane : uint8_t {
   kSync,        // Writes and syncs that an acknowledgement waits for.
   kCompute,     // Parsing and encoding of large requests.
   kRead,        // Lookups and duplicate checks that miss the caches.
+  kBackfill,    // Duplicate checks of batches with many late or repeated events.
   kMetadata,    // Journals, deletions and directory operations.
   kScan,        // Counts and exports, at a low CPU priority.
   kBackground,  // Merges, live transfers and verification, at a low CPU priority.

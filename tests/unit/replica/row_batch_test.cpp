@@ -49,9 +49,9 @@ TEST(RowBatchTest, SelectsCandidatesByTimeAndVersion) {
   ListPart(index, 3, {5, 2 * kMicrosecondsPerDay});
   ListPart(index, 4, {kMicrosecondsPerDay});
   const auto batch = MakeBatch({15, 3 * kMicrosecondsPerDay});
-  EXPECT_THAT(batch->SelectCandidates(index, 0).value(), SizeIs(2));
-  EXPECT_THAT(batch->SelectCandidates(index, 1).value(), SizeIs(1));
-  EXPECT_THAT(batch->SelectCandidates(index, 3).value(), SizeIs(0));
+  EXPECT_THAT(batch->SelectCandidates(index, 0).value().parts, SizeIs(2));
+  EXPECT_THAT(batch->SelectCandidates(index, 1).value().parts, SizeIs(1));
+  EXPECT_THAT(batch->SelectCandidates(index, 3).value().parts, SizeIs(0));
 }
 
 TEST(RowBatchTest, NeverSkipsAMissingPartThatMayHoldARow) {

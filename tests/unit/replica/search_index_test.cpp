@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "unit/replica/test_rows.h"
+
+namespace waybill {
+namespace {
+
+using testing::IsSupersetOf;
+
+// Adds and removes random parts, and keeps their rows as the reference model.
+class SearchIndexTest : public testing::TestWithParam<int> {
+ protected:
+  struct ModelPart {
+    const LivePart* part;
+    std::shared_ptr<RowBatch> rows;
+  };
+
+  std::shared_ptr<RowBatch> DrawBatch(size_t row_count) {
+    const auto start_time_us = int64_t(random_() % 5 - 2) * kMicrosecondsPerDay;
+    const uint64_t duration_us = random_() % 2 == 0 ? 1'000'000 : 3 * kMicrosecondsPerDay;
+    std::string rows;
+    for (size_t index = 0; index < row_count; ++index) {
+      AppendRow({.shipment_id = std::to_string(random_() % 50'000),
+                 .time_us = start_time_us + int64_t(random_() % duration_us)},
+                rows);
+    }
+    return RowBatch::Parse(std::move(rows), {}).value();
+  }
+
+  // A part of 3,000 rows has two sections, so its filters are not copied.
+  void AddPart(bool is_stored) {
+    const auto rows = DrawBatch(random_() % 20 == 0 ? 3000 : 1 + random_() % 100);
+    const auto part = MakeGroupPart({1, ++part_count_}, {rows}).part;
+    const LogIndex version = 1 + random_() % kVersionCount;
+    ManifestEntry entry{.part = part->GetInfo(), .insert_versions = {version, version}};
+    entry.level = random_() % 3 == 0 ? 1 : 0;
+    if (random_() % 5 == 0) entry.visible_range.last = random_();
+    LivePart& live = index_.InsertPart(entry, {});
+    if (is_stored) index_.AttachStoredPart(live, std::make_shared<StoredPart>(part));
+    model_.push_back({&live, rows});
+  }
+
+  void RemoveParts(size_t count) {
+    for (; count > 0; --count) {
+      std::swap(model_[random_() % model_.size()], model_.back());
+      index_.ErasePart(model_.back().part->entry.part.id);
+      model_.pop_back();
+    }
+  }
+
+  template <typename Predicate>
+  PartIndex::PartList ListPartsWithRow(Predicate matches) const {
+    PartIndex::PartList parts;
+    for (const auto& [part, rows] : model_) {
+      const auto is_match = [&, part = part](RowView row) {
+        return part->entry.visible_range.Contains(row.GetHash()) && matches(part->entry, row);
+      };
+      if (std::ranges::any_of(rows->GetRows(), is_match)) parts.push_back(part);
+    }
+    return parts;
+  }
+
+  RowView DrawStoredRow() {
+    const auto rows = model_[random_() % model_.size()].rows->GetRows();
+    return rows[random_() % rows.size()];
+  }
+
+  // A repeated part would repeat its rows in a timeline.
+  void ExpectDistinctLiveParts(PartIndex::PartList parts) const {
+    std::ranges::sort(parts);
+    EXPECT_EQ(std::ranges::adjacent_find(parts), parts.end());
+    for (const LivePart* part : parts) {
+      EXPECT_EQ(std::ranges::count(model_, part, &ModelPart::part), 1);
+    }
+  }
+
+  static RowKey GetKey(RowView row) { return {row.GetTime(), row.GetHash(), row.ComputeDigest()}; }
+  const SearchIndex& GetIndex() const { return index_.GetSearchIndex(); }
+
+  static constexpr LogIndex kVersionCount = 100;
+  std::mt19937_64 random_{uint64_t(GetParam())};
+  PartIndex index_;
+  std::vector<ModelPart> model_;
+  uint64_t part_count_ = 0;
+};
+
+TEST_P(SearchIndexTest, SelectsEveryPartThatHoldsAShipmentOrARow) {
+  for (int round = 0; round < 10; ++round) {
+    for (int count = 0; count < 40; ++count) AddPart(random_() % 10 != 0);
+    RemoveParts(random_() % model_.size());
+
+    const uint64_t hash = DrawStoredRow().GetHash();
+    const auto parts = GetIndex().SelectByShipment(hash, {});
+    ExpectDistinctLiveParts(parts);
+    EXPECT_THAT(parts, IsSupersetOf(ListPartsWithRow([&](const ManifestEntry&, RowView row) {
+                  return row.GetHash() == hash;
+                })));
+    EXPECT_EQ(GetIndex().SelectByRanges({}, {}).size(), model_.size());
+
+    // The larger count exhausts the budget of probes.
+    std::vector<RowKey> keys(random_() % 2 == 0 ? 3 : 5000);
+    std::set<uint64_t> digests;
+    for (RowKey& key : keys) digests.insert((key = GetKey(DrawStoredRow())).digest);
+    std::ranges::sort(keys, {}, &RowKey::time_us);
+    const LogIndex checked_version = random_() % 2 == 0 ? 0 : random_() % kVersionCount;
+    const auto matches = GetIndex().SelectByRows(keys, checked_version);
+    ExpectDistinctLiveParts(matches.parts);
+    EXPECT_THAT(matches.parts,
+                IsSupersetOf(ListPartsWithRow([&](const ManifestEntry& entry, RowView row) {
+                  return entry.insert_versions.last > checked_version &&
+                         digests.contains(row.ComputeDigest());
+                })));
+  }
+}
+
+TEST_P(SearchIndexTest, ExcludesMostOtherPartsAndCountsTheRowsToRead) {
+  for (int count = 0; count < 200; ++count) AddPart(true);
+  RemoveParts(120);
+  EXPECT_LE(GetIndex().SelectByShipment(HashShipmentId("absent"), {}).size(), 2);
+  EXPECT_LE(DrawBatch(20)->SelectCandidates(index_, 0).value().row_count, 3);
+
+  AddPart(true);
+  const auto& [part, rows] = model_.back();
+  const size_t visible_count = std::ranges::count_if(rows->GetRows(), [part = part](RowView row) {
+    return part->entry.visible_range.Contains(row.GetHash());
+  });
+  EXPECT_GE(rows->SelectCandidates(index_, 0).value().row_count, visible_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SearchIndexTest, testing::Range(1, 9));
+
+}  // namespace
+}  // namespace waybill
