@@ -98,8 +98,13 @@ Stability EstimateStability(const PartIndex::PartList& group, bool is_idle,
 // Shards fill at the same rate. With one delay they would start every tier's merges together, so
 // each gets its own, from 60% to 140% of the policy's (journal/merge-scheduling.md).
 MergePlanner::MergePlanner(const MergePolicy& policy, ShardId shard_id)
-    : policy_(policy),
-      insert_merge_delay_(policy.insert_merge_delay * (60 + uint64_t{shard_id} * 50 % 81) / 100) {}
+    : policy_(policy), delay_percent_(60 + int64_t{shard_id} * 50 % 81) {}
+
+Duration MergePlanner::GetInsertMergeDelay(const PartIndex& index) const {
+  const bool is_busy = index.GetInsertPartBytes() >= policy_.min_busy_bytes;
+  return (is_busy ? policy_.busy_insert_merge_delay : policy_.insert_merge_delay) * delay_percent_ /
+         100;
+}
 
 uint64_t SumPartBytes(const PartIndex::PartList& parts) {
   uint64_t byte_count = 0;
@@ -137,8 +142,16 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
 PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePoint now) const {
   PartIndex::PartList inputs;
   uint64_t byte_count = 0;
+  const Duration delay = GetInsertMergeDelay(index);
+  const bool is_below_limits = index.GetInsertParts().size() < policy_.max_insert_merge_parts &&
+                               index.GetInsertPartBytes() < policy_.max_insert_merge_bytes;
   for (const auto& [version, part] : index.GetInsertParts()) {
     if (!part->stored) continue;
+    // Most calls end here, without visiting hundreds of parts.
+    if (inputs.empty() && is_below_limits && part->entry.IsWhollyVisible() &&
+        now - part->listed_time < delay) {
+      return {};
+    }
     inputs.push_back(part);
     byte_count += part->entry.part.byte_count;
     if (inputs.size() >= policy_.max_insert_merge_parts ||
@@ -147,7 +160,7 @@ PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePo
     }
   }
   if (!inputs.empty() && !inputs.front()->entry.IsWhollyVisible()) return inputs;
-  if (inputs.size() < 2 || now - inputs.front()->listed_time < insert_merge_delay_) return {};
+  if (inputs.size() < 2 || now - inputs.front()->listed_time < delay) return {};
   return inputs;
 }
 

@@ -28,7 +28,8 @@ class MergePlanner {
   // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
   PartIndex::PartList PlanMerge(MergeClass merge_class, const PartIndex& index,
                                 const std::set<PartId>& busy_parts, TimePoint now);
-  Duration GetInsertMergeDelay() const { return insert_merge_delay_; }
+  // The age of the oldest insert part at which they are all merged.
+  Duration GetInsertMergeDelay(const PartIndex& index) const;
 
  private:
   struct DayStamp {
@@ -42,7 +43,7 @@ class MergePlanner {
                                                   const std::set<PartId>& busy_parts) const;
 
   const MergePolicy& policy_;
-  const Duration insert_merge_delay_;
+  const int64_t delay_percent_;
   std::map<int64_t, DayStamp> settled_days_;
 };
 

@@ -11,6 +11,8 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPlanInterval = 100ms;
+// For a replica that is not the merger.
+constexpr Duration kStandbyPlanInterval = 5 * kPlanInterval;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kCommitRetryDelay = 50ms;
 // The replica of rank N in the order of preference takes over when an insert merge is overdue by
@@ -64,7 +66,7 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
   const auto rank = own_position - node_ids.begin();
   return rank == 0 || (merge_class == MergeClass::kInsert &&
                        context_.GetTime() - oldest_insert_change_time_ >
-                           planner_.GetInsertMergeDelay() + rank * kTakeoverDelay);
+                           planner_.GetInsertMergeDelay(state_.GetIndex()) + rank * kTakeoverDelay);
 }
 
 Task<> Merger::RunMerges(MergeClass merge_class) {
@@ -72,14 +74,16 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
   Backoff backoff(kPlanInterval, kMaxRetryDelay);
   while (true) {
     PartIndex::PartList inputs;
-    if (ShouldMerge(merge_class)) {
+    const bool should_merge = ShouldMerge(merge_class);
+    if (should_merge) {
       inputs = planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, clock.GetTime());
     }
     if (inputs.empty()) {
       // Aligned, so that the three loops share one wake-up.
       const TimePoint now = clock.GetTime();
       const Duration phase = now.time_since_epoch() + 1ms * context_.node_id * 7;
-      co_await SleepUntil(clock, now + kPlanInterval - phase % kPlanInterval);
+      const Duration interval = should_merge ? kPlanInterval : kStandbyPlanInterval;
+      co_await SleepUntil(clock, now + interval - phase % interval);
       continue;
     }
     const Status status = co_await RunMerge(merge_class, std::move(inputs));
@@ -184,7 +188,8 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   bool has_quorum = co_await poll.WaitForQuorum(context_.GetTime());
   for (size_t index = 0; index < checkers.size() && !has_quorum; ++index) {
     poll.AddVote(peers_.RequestVote(kAdoptMergeMethod, *checkers[index], request, timeout));
-    has_quorum = co_await poll.WaitForQuorum(context_.GetTime() + timeout);
+    const Peer* next_checker = index + 1 < checkers.size() ? checkers[index + 1] : nullptr;
+    has_quorum = co_await WaitForChecker(poll, *checkers[index], next_checker, timeout);
   }
   if (!has_quorum) co_return MakeError(StatusCode::kUnavailable, "no peer confirmed the outputs");
   // A replica that lacks a committed output cannot answer reads until it has fetched it.

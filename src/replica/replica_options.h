@@ -29,6 +29,10 @@ struct WriteOptions {
 struct MergePolicy {
   // Insert parts are merged when the oldest has about this age, or when they reach either limit.
   Duration insert_merge_delay = 1s;
+  // The age instead once they total min_busy_bytes. Larger first outputs save a rewrite of each
+  // row, which matters only on a busy shard (journal/merge-fan-in.md).
+  Duration busy_insert_merge_delay = 4s;
+  uint64_t min_busy_bytes = 512 * kKiB;
   size_t max_insert_merge_parts = 1024;
   uint64_t max_insert_merge_bytes = 16 * kMiB;
   // This many parts of one day, slice and size tier are merged.

@@ -53,8 +53,8 @@ void AddNodeCommand(CommandSet& commands) {
   AddDurationFlag(command, "--slow-commit-ms", options.replica.write.slow_commit_threshold, 1ms, 1,
                   "Log the stages of a commit that takes this long");
   MergePolicy& merge = options.replica.merge;
-  AddDurationFlag(command, "--insert-merge-delay-ms", merge.insert_merge_delay, 1ms, 1,
-                  "Typical age at which insert parts are merged");
+  AddDurationFlag(command, "--insert-merge-delay-ms", merge.busy_insert_merge_delay, 1ms, 1,
+                  "Typical age at which the insert parts of a busy shard are merged");
   command.add_option("--merge-fan-in", merge.fan_in, "Parts of one size that are merged together")
       ->check(CLI::Range(2, 64))
       ->capture_default_str();

@@ -59,6 +59,14 @@ TEST_F(MergePlannerTest, MergesInsertPartsAfterTheDelay) {
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(20));
 }
 
+TEST_F(MergePlannerTest, WaitsLongerOnABusyShard) {
+  AddParts(4, {.level = 0, .byte_count = policy_.min_busy_bytes / 4});
+  now_ += policy_.insert_merge_delay * 7 / 5;
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), IsEmpty());
+  now_ += policy_.busy_insert_merge_delay;
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(4));
+}
+
 TEST_F(MergePlannerTest, SpreadsTheInsertMergesOfDifferentShards) {
   AddParts(20, {.level = 0});
   now_ += policy_.insert_merge_delay;
