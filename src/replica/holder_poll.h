@@ -22,6 +22,7 @@ class HolderPoll {
   // Returns false if all votes end, or deadline passes, without a write quorum.
   Task<bool> WaitForQuorum(TimePoint deadline);
   Task<bool> WaitForAllVotes(TimePoint deadline);
+  bool HasPendingVotes() const { return tally_->pending_count > 0; }
 
   void FillHolders(proto::CommitRequest& request) const;
 

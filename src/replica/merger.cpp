@@ -212,6 +212,18 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   }
 }
 
+Task<bool> Merger::WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,
+                                  Duration timeout) {
+  const TimePoint deadline = context_.GetTime() + timeout;
+  while (!co_await poll.WaitForQuorum(std::min(deadline, context_.GetTime() + kPlanInterval))) {
+    if (!poll.HasPendingVotes() || context_.GetTime() >= deadline ||
+        (next_checker != nullptr && next_checker->health < checker.health)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
   Merge merge;
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));

@@ -35,6 +35,10 @@ class Merger {
                                                      std::vector<VisiblePart> inputs);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge);
+  // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
+  // the healthier one.
+  Task<bool> WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,
+                            Duration timeout);
   bool HoldsMostInputBytes(const Merge& merge) const;
   Task<Status> FetchOutputs(const Merge& merge);
   // Returns whether one of the local copies that CheckOutputRows reads was damaged.

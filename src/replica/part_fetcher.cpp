@@ -67,7 +67,10 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
   const PartInfo& info = transfer.entry.part;
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(info.byte_count));
-  if (info.id.GetOrigin() != PartOrigin::kInsert) {
+  if (info.id.GetOrigin() == PartOrigin::kInsert) {
+    // Otherwise a replica whose disk has fallen behind would fetch and drop the part repeatedly.
+    CO_RETURN_IF_ERROR(context_.store.CheckMemoryLimit());
+  } else {
     transfer.is_resumable =
         transfer.is_bulk || context_.transfers->GetPartialFiles().contains(info.id);
     transfer.download = std::make_shared<StagedDownload>(

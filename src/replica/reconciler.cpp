@@ -16,6 +16,9 @@ constexpr uint64_t kMaxSmallPartBytes = 2 * kMiB;
 constexpr size_t kMaxBusyParts = 256;
 // A replica that lacks an older part would make writes wait for it.
 constexpr Duration kMaxFetchDelay = 1s;
+// Two other replicas had synced a part before it was listed, so this compares the disk with theirs,
+// and a disk that they all share never makes the roles rotate.
+constexpr Duration kMaxSyncLag = 200ms;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLongRetryDelay = 500ms;
 // A bulk transfer weighs its size, within these limits: from 4 to 16 run at a time.
@@ -63,12 +66,19 @@ FetchPlan Reconciler::Reconcile() {
                                       state_.GetVersion()));
   }
   if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
-  if (state_.IsCaughtUp() && std::ranges::any_of(plan.parts_to_fetch, [&](const LivePart* part) {
-        return context_.GetTime() - part->listed_time > kMaxFetchDelay && !part->is_unavailable;
-      })) {
-    peers_.MarkDegraded("the fetch of a live part is overdue");
-  }
+  if (state_.IsCaughtUp()) CheckForOverdueParts();
   return PlanFetches(plan.parts_to_fetch, state_, context_, state_.IsSeeding());
+}
+
+void Reconciler::CheckForOverdueParts() {
+  const TimePoint now = context_.GetTime();
+  for (const auto& [key, part] : state_.GetIncompletePartsByVersion()) {
+    const Duration max_delay = part->stored ? kMaxSyncLag : kMaxFetchDelay;
+    if (part->is_unavailable || now - part->listed_time <= max_delay) continue;
+    peers_.MarkDegraded(part->stored ? "its disk is slower than those of its peers"
+                                     : "the fetch of a live part is overdue");
+    return;
+  }
 }
 
 Task<> Reconciler::FollowBulkPlan(FetchPlan plan) {

@@ -23,6 +23,7 @@ class Reconciler {
  private:
   Task<> RunReconciliation();
   FetchPlan Reconcile();
+  void CheckForOverdueParts();
   // Fetches the plan's parts until the next plan is due.
   Task<> FollowBulkPlan(FetchPlan plan);
   // Returns null unless the part is live and missing, and not busy.

@@ -133,11 +133,7 @@ StatusOr<std::shared_ptr<const StoredPart>> PartStore::AddPart(std::shared_ptr<c
   }
   StartMaintenance();
   if (HasPart(info.id)) return FindPart(info);
-  if (memory_bytes_ > options_.max_memory_bytes) {
-    return MakeError(StatusCode::kResourceExhausted,
-                     "memory-backed parts total {} bytes, above max_memory_bytes={}", memory_bytes_,
-                     options_.max_memory_bytes);
-  }
+  RETURN_IF_ERROR(CheckMemoryLimit());
 
   if (const auto found = entries_.find(info.id); found != entries_.end()) {
     // A running publication will make the part durable; until then it is read from memory.
@@ -154,6 +150,13 @@ StatusOr<std::shared_ptr<const StoredPart>> PartStore::AddPart(std::shared_ptr<c
     tasks_.Spawn(WriteToFile(entry.state, entry.memory_copy));
   }
   return entry.state;
+}
+
+Status PartStore::CheckMemoryLimit() const {
+  if (memory_bytes_ <= options_.max_memory_bytes) return OkStatus();
+  return MakeError(StatusCode::kResourceExhausted,
+                   "memory-backed parts total {} bytes, above max_memory_bytes={}", memory_bytes_,
+                   options_.max_memory_bytes);
 }
 
 Task<Status> PartStore::WaitUntilDurable(std::shared_ptr<const StoredPart> part) {

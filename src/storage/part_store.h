@@ -93,6 +93,8 @@ class PartStore {
   // Starts to write a memory-backed part; concurrent small parts share one sync. If the id is
   // already stored, behaves as FindPart. Fails with kResourceExhausted above max_memory_bytes.
   StatusOr<std::shared_ptr<const StoredPart>> AddPart(std::shared_ptr<const Part> part);
+  // Fails as AddPart would for a lack of memory.
+  Status CheckMemoryLimit() const;
   // Returns part->write_error if the write fails, and kNotFound if the part is removed first.
   Task<Status> WaitUntilDurable(std::shared_ptr<const StoredPart> part);
 
