@@ -26,8 +26,8 @@ CASES = {
     "batch-100000": Case(400_000, "--batch-size=100000"),
     "connections": Case(1000, "--lookup-connections=15000", lookups_per_second=10_000),
     "wide-events": Case(40_000, "--extra-fields=200"),
-    "hot-shard": Case(1_000_000, "--shard=1 --clients=150 --batch-size=10000 --timeout=120"),
-    "overload": Case(4_000_000, "--clients=2000 --timeout=120"),
+    "hot-shard": Case(1_000_000, "--shard=1 --clients=150 --batch-size=10000 --timeout=60"),
+    "overload": Case(4_000_000, "--clients=2000 --timeout=60"),
 }
 
 COLUMN_NAMES = (

@@ -41,14 +41,14 @@ class BatchParser {
 
   StatusOr<ParsedBatch> ParseEvents() && {
     if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
-    batch_.rows.reserve(remaining_.size());
+    batch_.rows.reserve(std::min(remaining_.size(), options_.max_row_count * kKiB));
     RETURN_IF_ERROR(options_.format == BatchFormat::kNdjson ? ParseLines() : ParseJsonBody());
     return std::move(batch_);
   }
 
  private:
   Status ParseLines() {
-    while (SkipWhitespace()) {
+    while (!IsFull() && SkipWhitespace()) {
       RETURN_IF_ERROR(ConsumeEvent(std::min(remaining_.find('\n'), remaining_.size())));
     }
     return OkStatus();
@@ -59,7 +59,7 @@ class BatchParser {
     is_array_ = ConsumeCharacter('[');
     if (!is_array_ && !remaining_.starts_with('{')) return MakeSyntaxError("an object or an array");
     RETURN_IF_ERROR(is_array_ ? ParseArrayElements() : ConsumeJsonValue());
-    if (!SkipWhitespace()) return OkStatus();
+    if (IsFull() || !SkipWhitespace()) return OkStatus();
     return MakeSyntaxError("the end of the body (one event per line is application/x-ndjson)");
   }
 
@@ -67,6 +67,7 @@ class BatchParser {
     if (ConsumeCharacter(']')) return OkStatus();
     do {
       RETURN_IF_ERROR(ConsumeJsonValue());
+      if (IsFull()) return OkStatus();
     } while (ConsumeCharacter(','));
     return ConsumeCharacter(']') ? OkStatus() : MakeSyntaxError("a comma or a closing bracket");
   }
@@ -126,6 +127,8 @@ class BatchParser {
     batch_.rejected.push_back({index, line_, field, std::string(GetMessage(error))});
     return OkStatus();
   }
+
+  bool IsFull() const { return batch_.row_count == options_.max_row_count; }
 
   // Returns whether any text remains.
   bool SkipWhitespace() {

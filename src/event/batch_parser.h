@@ -3,6 +3,7 @@
 
 #include <absl/time/time.h>
 
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,6 +24,8 @@ struct BatchOptions {
   std::optional<absl::TimeZone> time_zone;  // For times without an offset.
   // Whether an invalid event goes to ParsedBatch::rejected instead of failing the batch.
   bool should_report_invalid = false;
+  // Parsing succeeds after this many rows, whatever follows them.
+  uint32_t max_row_count = std::numeric_limits<uint32_t>::max();
 };
 
 struct RejectedEvent {

@@ -10,6 +10,8 @@ namespace {
 // A standard batch is parsed inline, which saves two thread hand-offs. A larger body would hold
 // the event loop for too long.
 constexpr size_t kMaxInlineParseSize = 512 * kKiB;
+constexpr uint32_t kSampleRowCount = 8;
+constexpr size_t kMaxSampleSize = 64 * kKiB;
 
 StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   BatchOptions options;
@@ -18,6 +20,17 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   ASSIGN_OR_RETURN(options.should_report_invalid,
                    call.parameters.GetChoice("on_invalid", {"fail", "report"}));
   return options;
+}
+
+// Refuses most batches for a congested shard by their first events. Otherwise parsing the retries
+// would take the CPU time that the shard lacks.
+Status CheckFirstEvents(const WriteRouter& router, std::string_view body, BatchOptions options) {
+  if (body.size() <= kMaxSampleSize || !router.HasCongestedShard()) return OkStatus();
+  options.max_row_count = kSampleRowCount;
+  options.should_report_invalid = false;
+  const StatusOr<ParsedBatch> sample = ParseBatch(body.substr(0, kMaxSampleSize), options);
+  // Rows take about half the bytes of their JSON. The full parse reports any error.
+  return sample.ok() ? router.CheckSample(sample->rows, body.size() / 2) : OkStatus();
 }
 
 // Frees the body. A worker job shares reservation, since it outlives a cancelled request.
@@ -61,6 +74,7 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
 
 EndpointResult IngestEvents(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const BatchOptions options, GetBatchOptions(call));
+  CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
       co_await ParseBody(call.runtime.workers, std::move(call.request.body), options, reservation);
@@ -73,6 +87,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   }
   WriteResult result;
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
+  if (result.was_refused) co_return result.error;
   co_return MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
 }
 

@@ -26,6 +26,7 @@ class Router {
 
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows);
+  const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
   // Returns the concatenated last rows of the shipments that have one, in no particular order.

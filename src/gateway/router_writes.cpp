@@ -18,9 +18,8 @@ constexpr Duration kTopologyTimeout = 5ms;
 // How much row data the event loop handles without a break.
 constexpr size_t kMaxBytesPerEvent = kMiB;
 
-WriteResult MakeUnsavedResult(std::string_view rows, const Status& error) {
-  WriteResult result{.unsaved_indexes = std::vector<uint32_t>(SplitRows(rows).size()),
-                     .error = error};
+WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
+  WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
   std::iota(result.unsaved_indexes.begin(), result.unsaved_indexes.end(), 0);
   return result;
 }
@@ -42,6 +41,7 @@ struct WriteRouter::ShardWrite {
   std::span<const PartitionedBatch::Piece> unsent_pieces;
   TimePoint last_progress_time;
   bool has_failed = false;
+  std::optional<WriteWindow::Lease> lease;  // Absent if the batch has no row for the shard.
 };
 
 struct WriteRouter::BatchWrite {
@@ -58,17 +58,19 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   if (const Status status = CheckTopology(topology); !status.ok()) {
-    co_return MakeUnsavedResult(rows, status);
+    co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
 
   BatchWrite batch;
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), topology);
-  batch.shards.resize(topology->GetMessage().shards_size());
+  if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
+    WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
+    result.was_refused = true;
+    co_return result;
+  }
   size_t bytes_since_yield = 0;
-  for (size_t index = 0; index < batch.shards.size(); ++index) {
-    ShardWrite& shard = batch.shards[index];
-    shard = {FromProto(topology->GetMessage().shards(int(index)).hash_range()),
-             batch.rows->GetPieces(index), runtime_.clock.GetTime()};
+  for (ShardWrite& shard : batch.shards) {
+    shard.last_progress_time = runtime_.clock.GetTime();
     for (size_t count = 0; count < kMaxPiecesInFlight && !shard.unsent_pieces.empty(); ++count) {
       bytes_since_yield += shard.unsent_pieces.front().byte_count;
       batch.senders.Spawn(SendPieces(batch, shard));
@@ -82,6 +84,48 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   co_return std::move(batch.result);
 }
 
+Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count) const {
+  const Topology& topology = *topology_.GetTopology();
+  Range<size_t> shard_indexes = Range<size_t>::MakeEmpty();
+  const std::vector<RowView> rows = SplitRows(sample_rows);
+  for (const RowView row : rows) shard_indexes.Include(topology.GetShardIndex(row.GetHash()));
+  if (shard_indexes.first != shard_indexes.last) byte_count /= topology.GetMessage().shards_size();
+  for (const RowView row : rows) {
+    RETURN_IF_ERROR(CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count));
+  }
+  return OkStatus();
+}
+
+Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index,
+                                  size_t byte_count) const {
+  const auto& shards = topology.GetMessage().shards();
+  const ShardId shard_id = shards[int(shard_index)].id();
+  const auto route = routes_.find(shard_id);
+  if (route == routes_.end() ||
+      route->second.window->HasCapacity(byte_count, shards.size(), runtime_.clock.GetTime())) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kResourceExhausted,
+                   "shard {} is overloaded; no event of the batch was saved", shard_id);
+}
+
+// All shards or none: the client would send the whole batch again, and waste the others' work.
+Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
+  const auto& shards = topology.GetMessage().shards();
+  batch.shards = std::vector<ShardWrite>(shards.size());
+  const bool should_check_capacity = HasCongestedShard();
+  for (int index = 0; index < shards.size(); ++index) {
+    const size_t byte_count = batch.rows->GetByteCount(index);
+    if (byte_count == 0) continue;
+    if (should_check_capacity) RETURN_IF_ERROR(CheckCapacity(topology, index, byte_count));
+    ShardWrite& shard = batch.shards[index];
+    shard.hash_range = FromProto(shards[index].hash_range());
+    shard.unsent_pieces = batch.rows->GetPieces(index);
+    shard.lease.emplace(GetRoute(shards[index].id()).window, byte_count, shards.size());
+  }
+  return OkStatus();
+}
+
 Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
   while (!shard.unsent_pieces.empty()) {
     const PartitionedBatch::Piece& piece = shard.unsent_pieces.front();
@@ -91,6 +135,7 @@ Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
     } else {
       co_await WritePiece(batch, shard, {piece, shard.hash_range});
     }
+    shard.lease->ReleaseBytes(piece.byte_count);
   }
 }
 
@@ -130,15 +175,24 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
     for (const Recipient recipient : replicas) {
       ToProto(rows.hash_range, request_.mutable_hash_range());
       batch.CopyRows(rows.piece, rows.hash_range, *request_.mutable_rows());
+      const size_t byte_count = request_.rows().size();
+      const TimePoint send_time = clock.GetTime();
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
+      WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
-        RecordWriter(assignment->id(), response->writer_node_id());
+        GetRoute(assignment->id()).writer = response->writer_node_id();
+        const TimePoint now = clock.GetTime();
+        window.RecordAcknowledgement(byte_count, now);
+        const uint64_t latency_us = (now - send_time) / 1us;
+        if (latency_us > response->service_time_us() + WriteWindow::kTargetDelay / 1us)
+          RecordCongestion(window);
         co_return response;
       }
       last_error = response.status();
       if (IsRequestError(last_error)) co_return last_error;
       // Another replica would only forward the rows to the same overloaded writer.
       if (last_error.code() == StatusCode::kResourceExhausted) {
+        RecordCongestion(window);
         co_return MakeShardError(assignment->id(), last_error);
       }
       if (clock.GetTime() - shard.last_progress_time > kCallTimeout + kRetryWindow) break;
@@ -151,8 +205,8 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     // Rows that waited long in the queue of a replaced shard still get a round at its successor.
     const bool has_new_route = IsMisrouted(last_error) && topology_.GetTopology() != topology;
-    const Duration window = has_new_route ? kCallTimeout + kRetryWindow : kRetryWindow;
-    if (shard.has_failed || retry_time - shard.last_progress_time > window) {
+    const Duration retry_window = has_new_route ? kCallTimeout + kRetryWindow : kRetryWindow;
+    if (shard.has_failed || retry_time - shard.last_progress_time > retry_window) {
       co_return MakeShardError(assignment->id(), last_error);
     }
     co_await topology_.WaitForChange(*topology, retry_time);
@@ -162,11 +216,11 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
 RecipientList WriteRouter::OrderReplicas(const Topology& topology,
                                          const proto::Shard& shard) const {
   size_t writer_index = 0;
-  if (const auto writer = writers_.find(shard.id()); writer != writers_.end()) {
-    // The end of the list, for a writer that was released, rotates nothing.
-    writer_index =
-        std::ranges::find(shard.replicas(), writer->second, &proto::ReplicaAssignment::node_id) -
-        shard.replicas().begin();
+  if (const auto route = routes_.find(shard.id()); route != routes_.end()) {
+    // The end of the list, for a writer that is unknown or was released, rotates nothing.
+    writer_index = std::ranges::find(shard.replicas(), route->second.writer,
+                                     &proto::ReplicaAssignment::node_id) -
+                   shard.replicas().begin();
   }
   RecipientList replicas;
   for (const auto state : {proto::REPLICA_STATE_ACTIVE, proto::REPLICA_STATE_LEAVING}) {
@@ -175,12 +229,18 @@ RecipientList WriteRouter::OrderReplicas(const Topology& topology,
   return replicas;
 }
 
-void WriteRouter::RecordWriter(ShardId shard_id, NodeId node_id) {
-  writers_[shard_id] = node_id;
+WriteRouter::ShardRoute& WriteRouter::GetRoute(ShardId shard_id) {
   const Topology& topology = *topology_.GetTopology();
-  if (writers_.size() <= size_t(topology.GetMessage().shards_size())) return;
-  absl::erase_if(writers_,
-                 [&](const auto& writer) { return topology.FindShard(writer.first) == nullptr; });
+  if (routes_.size() > size_t(topology.GetMessage().shards_size())) {
+    absl::erase_if(routes_,
+                   [&](const auto& route) { return topology.FindShard(route.first) == nullptr; });
+  }
+  return routes_[shard_id];
+}
+
+void WriteRouter::RecordCongestion(WriteWindow& window) {
+  congestion_end_time_ = runtime_.clock.GetTime() + WriteWindow::kCongestionDuration;
+  window.SetCongestionEndTime(congestion_end_time_);
 }
 
 }  // namespace waybill

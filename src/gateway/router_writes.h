@@ -7,6 +7,7 @@
 
 #include "gateway/routing.h"
 #include "gateway/routing_batch.h"
+#include "gateway/write_window.h"
 
 namespace waybill {
 
@@ -17,6 +18,8 @@ struct WriteResult {
   // The rows that were not confirmed, ascending. They may or may not be stored.
   std::vector<uint32_t> unsaved_indexes;
   Status error;  // Not OK exactly when unsaved_indexes is not empty.
+  // Whether the batch was refused before any row was sent, because a shard is congested.
+  bool was_refused = false;
 };
 
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one
@@ -29,6 +32,11 @@ class WriteRouter {
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology);
 
   Task<WriteResult> WriteRows(std::string rows);
+  // Whether WriteRows may refuse a batch now.
+  bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
+  // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count
+  // bytes of rows that begins with sample_rows.
+  Status CheckSample(std::string_view sample_rows, size_t byte_count) const;
   // Sets WriteRequest::is_restore in all later requests.
   void MarkAsRestoring() { request_.set_is_restore(true); }
 
@@ -40,6 +48,13 @@ class WriteRouter {
     HashRange hash_range;
   };
 
+  struct ShardRoute {
+    NodeId writer = 0;  // 0: its first replica, which is its predecessor's writer.
+    std::shared_ptr<WriteWindow> window = std::make_shared<WriteWindow>();
+  };
+
+  Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count) const;
+  Status AdmitBatch(const Topology& topology, BatchWrite& batch);
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
   // Adds the outcome of each of the rows to the batch's result.
@@ -50,13 +65,14 @@ class WriteRouter {
 
   // The last known writer and the other active replicas, then the leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;
-  void RecordWriter(ShardId shard_id, NodeId node_id);
+  ShardRoute& GetRoute(ShardId shard_id);
+  void RecordCongestion(WriteWindow& window);
 
   Runtime& runtime_;
   RpcClient& rpc_;
   TopologyWatcher& topology_;
-  // A shard without an entry starts at its first replica, which is its predecessor's writer.
-  absl::flat_hash_map<ShardId, NodeId> writers_;
+  absl::flat_hash_map<ShardId, ShardRoute> routes_;
+  TimePoint congestion_end_time_ = TimePoint::min();  // The latest of any shard.
   // Shared by all calls, since RpcClient::Call serializes it before it returns.
   proto::WriteRequest request_;
 };

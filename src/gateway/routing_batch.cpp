@@ -22,6 +22,12 @@ PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
   }
 }
 
+size_t PartitionedBatch::GetByteCount(size_t shard_index) const {
+  size_t byte_count = 0;
+  for (const Piece& piece : pieces_[shard_index]) byte_count += piece.byte_count;
+  return byte_count;
+}
+
 template <typename Visitor>
 void PartitionedBatch::VisitRowIndexes(const Piece& piece, HashRange hash_range,
                                        Visitor visitor) const {

@@ -33,6 +33,9 @@ class PartitionedBatch {
   // shard_index is an index into the topology's shards.
   std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
 
+  size_t GetByteCount(size_t shard_index) const;
+  size_t GetRowCount() const { return rows_.size(); }
+
   // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
   bool HasRows(const Piece& piece, HashRange hash_range) const;
   // Replaces output with the rows.

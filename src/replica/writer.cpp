@@ -9,6 +9,8 @@ constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kForwardTimeout = 4s;
 constexpr Duration kConfirmTimeout = 500ms;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
+// Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
+constexpr size_t kMinBacklogBytes = 2 * kMiB;
 // Half of what the store keeps in memory, so that followers with a backlog still accept parts.
 constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
 
@@ -39,8 +41,12 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   const size_t byte_count = request.rows().size();
   CO_RETURN_IF_ERROR(CheckCapacity(byte_count));
   admitted_bytes_ += byte_count;
+  const bool has_backlog = admitted_bytes_ >= kMinBacklogBytes;
   const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
   auto response = co_await WriteRows(std::move(*request.mutable_rows()));
+  if (response.ok() && !has_backlog) {
+    response->set_service_time_us((context_.GetTime() - *admission) / 1us);
+  }
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
   co_return response;
