@@ -47,6 +47,15 @@ std::vector<std::string> MakeBatches(BatchFormat format, std::string_view extra_
   return batches;
 }
 
+// 200 numbers, with keys that are not in order.
+std::string MakeWideMembers() {
+  std::string members;
+  for (int index = 0; index < 200; ++index) {
+    members += fmt::format(R"(,"sensor_{}":{})", index * 77 % 200, index * 37.25);
+  }
+  return members;
+}
+
 void ReportTimePerEvent(benchmark::State& state) {
   state.counters["per_event"] = {
       kEventCount, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
@@ -83,6 +92,7 @@ BENCHMARK_CAPTURE(MeasureParsing, ndjson, BatchFormat::kNdjson, "");
 BENCHMARK_CAPTURE(MeasureParsing, json_array, BatchFormat::kJson, "");
 BENCHMARK_CAPTURE(MeasureParsing, extra_fields, BatchFormat::kNdjson,
                   R"(,"zone":4,"note":"door \"B\"","sensor":{"value":4.25,"unit":"CEL"})");
+BENCHMARK_CAPTURE(MeasureParsing, wide, BatchFormat::kNdjson, MakeWideMembers());
 BENCHMARK(MeasureRendering);
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "event/extra_fields.h"
 
 #include <algorithm>
-#include <span>
+#include <numeric>
 
 #include "event/event_limits.h"
 #include "event/json_number.h"
@@ -20,7 +20,7 @@ Status ExtraFieldsBuilder::AddField(std::string_view key, JsonValue& value) {
 }
 
 StatusOr<std::string_view> ExtraFieldsBuilder::FinishFields() {
-  RETURN_IF_ERROR(SortMembers(0));
+  RETURN_IF_ERROR(SortMembers(0, event_order_));
   return std::string_view(text_);
 }
 
@@ -57,7 +57,7 @@ Status ExtraFieldsBuilder::AppendObject(JsonValue& value, int depth) {
   RETURN_IF_ERROR(reader_.ReadMembers(value, [&](std::string_view key, JsonValue& member) {
     return AppendMember(key, member, depth);
   }));
-  RETURN_IF_ERROR(SortMembers(first_index));
+  RETURN_IF_ERROR(SortMembers(first_index, nested_order_));
   text_ += '}';
   return OkStatus();
 }
@@ -81,31 +81,48 @@ Status ExtraFieldsBuilder::AppendLiteral(const JsonValue& value) {
   }
   const auto number = ParseJsonNumber(value.token);
   if (!number) return MakeTypeError("a JSON value", value);
-  if (!AppendDecimal(NormalizeNumber(*number), text_)) {
+  if (IsCanonicalNumber(*number)) {
+    text_ += value.token;
+  } else if (!AppendDecimal(NormalizeNumber(*number), text_)) {
     return MakeError(StatusCode::kInvalidArgument, "the exponent of {} exceeds {} in magnitude",
                      TruncateText(value.token), kMaxDecimalExponent);
   }
   return OkStatus();
 }
 
-Status ExtraFieldsBuilder::SortMembers(size_t first_index) {
+Status ExtraFieldsBuilder::SortIndexes(std::span<const Member> members,
+                                       std::vector<uint32_t>& order) const {
+  const auto get_key = [&](uint32_t index) {
+    return std::string_view(text_.data() + members[index].offset, members[index].key_size);
+  };
+  const auto find_unordered = [&] {
+    return std::ranges::adjacent_find(order, std::greater_equal(), get_key);
+  };
+  if (order.size() != members.size()) {
+    order.resize(members.size());
+    std::iota(order.begin(), order.end(), 0);
+  }
+  if (find_unordered() == order.end()) return OkStatus();
+  std::ranges::sort(order, {}, get_key);
+  const auto duplicate = find_unordered();
+  if (duplicate == order.end()) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "duplicate key {}",
+                   TruncateText(get_key(*duplicate)));
+}
+
+Status ExtraFieldsBuilder::SortMembers(size_t first_index, std::vector<uint32_t>& order) {
   const auto members = std::span(members_).subspan(first_index);
   if (members.empty()) return OkStatus();
+  RETURN_IF_ERROR(SortIndexes(members, order));
   const size_t start_offset = members.front().offset;
-  const auto get_key = [this](const Member& member) {
-    return std::string_view(text_).substr(member.offset, member.key_size);
-  };
-  std::ranges::sort(members, {}, get_key);
-  if (const auto duplicate = std::ranges::adjacent_find(members, {}, get_key);
-      duplicate != members.end()) {
-    return MakeError(StatusCode::kInvalidArgument, "duplicate key {}",
-                     TruncateText(get_key(*duplicate)));
-  }
   unsorted_text_.assign(text_, start_offset);
-  text_.resize(start_offset);
-  for (const Member& member : members) {
-    text_.append(unsorted_text_, member.offset - start_offset, member.size);
+  char* output = text_.data() + start_offset;
+  for (const uint32_t index : order) {
+    const Member& member = members[index];
+    output =
+        std::copy_n(unsorted_text_.data() + (member.offset - start_offset), member.size, output);
   }
+  text_.resize(output - text_.data());
   RemoveTrailingComma();
   members_.resize(first_index);
   return OkStatus();

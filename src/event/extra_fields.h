@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,13 +37,19 @@ class ExtraFieldsBuilder {
   Status AppendArray(JsonValue& value, int depth);
   Status AppendLiteral(const JsonValue& value);
   // Rewrites the members from first_index on in key order, and removes them from members_.
-  Status SortMembers(size_t first_index);
+  Status SortMembers(size_t first_index, std::vector<uint32_t>& order);
+  // Sorts order, the indexes of members. Fails on a duplicate key.
+  Status SortIndexes(std::span<const Member> members, std::vector<uint32_t>& order) const;
   void RemoveTrailingComma();
 
   JsonReader& reader_;
   std::string text_;
   std::string unsorted_text_;
   std::vector<Member> members_;  // Of the objects that are open, outermost first.
+  // The key orders of the last event and of the last nested object. The next one mostly has the
+  // same.
+  std::vector<uint32_t> event_order_;
+  std::vector<uint32_t> nested_order_;
 };
 
 }  // namespace waybill

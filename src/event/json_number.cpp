@@ -135,6 +135,12 @@ char* StoreJsonDouble(char* destination, double number) {
   return fmt::format_to(destination, FMT_COMPILE("{}"), number);
 }
 
+bool IsCanonicalNumber(const JsonNumber& number) {
+  return !number.exponent && number.integer_digits[0] != '0' &&
+         std::ssize(number.integer_digits) <= kMaxTrailingZeros &&
+         !number.fraction_digits.ends_with('0');
+}
+
 Decimal NormalizeNumber(const JsonNumber& number) {
   std::string digits(number.integer_digits);
   digits += number.fraction_digits;

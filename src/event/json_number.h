@@ -38,6 +38,8 @@ std::optional<double> ParseJsonDouble(std::string_view token);
 char* StoreJsonDouble(char* destination, double number);
 
 Decimal NormalizeNumber(const JsonNumber& number);
+// True only if AppendDecimal would repeat the number's token, as it does for most numbers.
+bool IsCanonicalNumber(const JsonNumber& number);
 
 // Appends the canonical spelling, which rows store and which therefore never changes between
 // versions. Returns false if the exponent exceeds kMaxDecimalExponent.

@@ -35,6 +35,31 @@ TEST(BatchParserTest, IgnoresByteOrderMarkCrlfAndBlankLines) {
   EXPECT_THAT(ListIds(ParseBatch(text + "\n\nx")), ElementsAre(StartsWith("line 6: ")));
 }
 
+TEST(BatchParserTest, IgnoresTheTextAfterMaxRowCountRows) {
+  EXPECT_THAT(
+      ListIds(ParseBatch(MakeEvent("a") + "\n" + MakeEvent("b") + "\n{", {.max_row_count = 2})),
+      ElementsAre("a", "b"));
+  EXPECT_THAT(ListIds(ParseBatch("[" + MakeEvent("a") + ",{",
+                                 {.format = BatchFormat::kJson, .max_row_count = 1})),
+              ElementsAre("a"));
+}
+
+TEST(BatchParserTest, KeyOrderOfOneEventDoesNotAffectTheNext) {
+  std::string text;
+  std::string expected_rows;
+  for (const char* members : {R"("c":1,"a":2,"b":null)", R"("c":3,"a":4,"b":5)",
+                              R"("a":1,"c":{"y":1,"x":2},"b":{"x":3,"y":4})", R"("b":1,"a":2)"}) {
+    const std::string line =
+        fmt::format(R"({{"shipment_id":1,"event_time":1772716680000,{}}})", members) + "\n";
+    text += line;
+    expected_rows += ParseBatch(line).value().rows;
+  }
+  EXPECT_EQ(ParseBatch(text).value().rows, expected_rows);
+  EXPECT_THAT(
+      ListIds(ParseBatch(text + R"({"shipment_id":1,"event_time":1772716680000,"a":1,"a":2})")),
+      ElementsAre(HasSubstr("duplicate key")));
+}
+
 TEST(BatchParserTest, AcceptsEmptyBatches) {
   EXPECT_THAT(ListIds(ParseBatch("")), ElementsAre());
   EXPECT_THAT(ListIds(ParseBatch("\n\r\n")), ElementsAre());

@@ -15,6 +15,23 @@ uint64_t ParseBitsWithStrtod(const std::string& text) {
   return std::bit_cast<uint64_t>(std::strtod(text.c_str(), nullptr));
 }
 
+TEST(JsonNumberTest, CanonicalNumbersAreSpelledAsTheirTokens) {
+  size_t canonical_count = 0;
+  for (const std::string& integer : std::vector<std::string>{
+           "0", "-0", "7", "-120", "1" + std::string(63, '0'), "1" + std::string(65, '0')}) {
+    for (const char* suffix : {"", ".0", ".5", ".50", ".000000000001", "e0", ".5E2"}) {
+      const std::string token = integer + suffix;
+      const JsonNumber number = ParseJsonNumber(token).value();
+      if (!IsCanonicalNumber(number)) continue;
+      std::string text;
+      ASSERT_TRUE(AppendDecimal(NormalizeNumber(number), text));
+      EXPECT_EQ(text, token);
+      ++canonical_count;
+    }
+  }
+  EXPECT_EQ(canonical_count, 9);
+}
+
 TEST(JsonNumberTest, ShortDecimalsFollowTheNumberGrammar) {
   constexpr std::string_view kAlphabet = "-.019x";
   std::vector<std::string> tokens = {""};
