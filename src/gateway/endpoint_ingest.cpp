@@ -34,11 +34,18 @@ Status CheckFirstEvents(const WriteRouter& router, std::string_view body, BatchO
 }
 
 // Frees the body. A worker job shares reservation, since it outlives a cancelled request.
-Task<StatusOr<ParsedBatch>> ParseBody(WorkerPool& workers, std::string body, BatchOptions options,
+Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, BatchOptions options,
                                       std::shared_ptr<Reservation> reservation) {
   if (body.size() <= kMaxInlineParseSize) co_return ParseBatch(body, options);
+  // A shard's window may have filled by the end of a queue, which would waste the parse.
+  Reservation thread;
+  if (!thread.TryGrow(call.parse_budget, 1) && call.router.GetWriteRouter().HasCongestedShard()) {
+    co_return MakeError(StatusCode::kResourceExhausted,
+                        "a shard is overloaded, and this node is parsing {} other large batches",
+                        kMaxParseCount);
+  }
   co_return co_await RunOnWorker(
-      workers, Lane::kCompute,
+      call.runtime.workers, Lane::kParse,
       [body = std::move(body), options, reservation] { return ParseBatch(body, options); });
 }
 
@@ -77,7 +84,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
-      co_await ParseBody(call.runtime.workers, std::move(call.request.body), options, reservation);
+      co_await ParseBody(call, std::move(call.request.body), options, reservation);
   if (!batch.ok()) co_return batch.status();
   // Numbers in canonical form can make the rows larger than the body.
   if (!reservation->TryGrow(batch->rows.size())) {

@@ -143,6 +143,7 @@ Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topolog
       topology_(topology),
       is_ready_(std::move(is_ready)),
       export_budget_(kMaxExportCount),
+      parse_budget_(kMaxParseCount),
       server_(
           runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options) {}
 
@@ -164,6 +165,7 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   EndpointCall call{.runtime = runtime_,
                     .router = router_,
                     .export_budget = export_budget_,
+                    .parse_budget = parse_budget_,
                     .request = request,
                     .path_argument = path_argument,
                     .parameters = Parameters(route->parameter_names)};

@@ -29,6 +29,7 @@ class Gateway {
   const SharedTopology& topology_;
   std::function<bool()> is_ready_;
   Budget export_budget_;
+  Budget parse_budget_;
   HttpServer server_;
 };
 

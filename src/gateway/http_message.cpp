@@ -56,6 +56,10 @@ int GetHttpStatusCode(const Status& error) {
   }
 }
 
+std::string FormatRetryHeader(int64_t delay_ms) {
+  return fmt::format("Retry-After: {}\r\n", (delay_ms + 999) / 1000);
+}
+
 }  // namespace
 
 std::string_view GetReasonPhrase(int status_code) {
@@ -68,19 +72,17 @@ ServerResponse MakeJsonResponse(const nlohmann::ordered_json& document) {
 
 ServerResponse MakeErrorResponse(int status_code, std::string_view message,
                                  const nlohmann::ordered_json& other_members) {
-  const bool is_retryable = status_code == 429 || status_code == 503;
+  const bool is_retryable = IsRetryableStatusCode(status_code);
   nlohmann::ordered_json document;
   document["error"] = {{"code", DescribeStatus(status_code).error_code},
                        {"message", message},
                        {"retryable", is_retryable}};
-  if (is_retryable) {
-    document["error"]["retry_after_ms"] =
-        status_code == 429 ? kOverloadRetryDelayMs : kUnavailableRetryDelayMs;
-  }
+  const int delay_ms = status_code == 429 ? kOverloadRetryDelayMs : kUnavailableRetryDelayMs;
+  if (is_retryable) document["error"]["retry_after_ms"] = delay_ms;
   document.update(other_members);
   ServerResponse response = MakeJsonResponse(document);
   response.status_code = status_code;
-  if (is_retryable) response.extra_headers = "Retry-After: 1\r\n";
+  if (is_retryable) response.extra_headers = FormatRetryHeader(delay_ms);
   return response;
 }
 
@@ -90,6 +92,16 @@ ServerResponse MakeErrorResponse(int status_code, std::string_view message) {
 
 ServerResponse MakeErrorResponse(const Status& error) {
   return MakeErrorResponse(GetHttpStatusCode(error), GetMessage(error));
+}
+
+void ExtendRetryDelay(Duration extension, ServerResponse& response) {
+  if (extension < 1ms) return;
+  auto document = nlohmann::ordered_json::parse(response.body);
+  auto& member = document["error"]["retry_after_ms"];
+  const int64_t delay_ms = member.get<int64_t>() + extension / 1ms;
+  member = delay_ms;
+  response.body = MakeJsonResponse(document).body;
+  response.extra_headers = FormatRetryHeader(delay_ms);
 }
 
 }  // namespace waybill

@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "gateway/budget.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 
 namespace waybill {
@@ -55,5 +56,11 @@ ServerResponse MakeErrorResponse(int status_code, std::string_view message);
 ServerResponse MakeErrorResponse(int status_code, std::string_view message,
                                  const nlohmann::ordered_json& other_members);
 ServerResponse MakeErrorResponse(const Status& error);
+
+constexpr bool IsRetryableStatusCode(int status_code) {
+  return status_code == 429 || status_code == 503;
+}
+// response must be a retryable result of MakeErrorResponse.
+void ExtendRetryDelay(Duration extension, ServerResponse& response);
 
 }  // namespace waybill

@@ -108,7 +108,10 @@ bool HttpRequestParser::AdmitBodyBytes(uint64_t size) {
     refusal_ = MakeErrorResponse(
         413, fmt::format("the request body exceeds the limit of {} bytes; send smaller batches",
                          options_.max_body_size));
-  } else if (!request_.body_reservation.TryGrow(body_budget_, request_.body.size() + size)) {
+    return false;
+  }
+  body_size_ = request_.body.size() + size;
+  if (!request_.body_reservation.TryGrow(body_budget_, body_size_)) {
     refusal_ = MakeErrorResponse(
         429, fmt::format("the request bodies in flight on this node would exceed {} bytes",
                          options_.request_budget_bytes));

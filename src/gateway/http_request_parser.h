@@ -26,6 +26,8 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
 
   // Returns true once if the client is waiting for "100 Continue".
   bool TakeContinueExpectation();
+  // As far as the headers have announced it, and at most the limit.
+  size_t GetBodySize() const { return body_size_; }
   bool IsHttp11() const { return is_http_11_; }
   bool ShouldKeepAlive() const { return !refusal_ && is_http_11_ && keep_alive(); }
 
@@ -55,6 +57,7 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   std::optional<ServerResponse> refusal_;
   std::string transfer_encoding_;
   size_t header_size_ = 0;
+  size_t body_size_ = 0;
   bool is_http_11_ = true;
   bool expects_continue_ = false;
 };

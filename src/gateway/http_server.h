@@ -7,6 +7,7 @@
 
 #include "gateway/http_message.h"
 #include "gateway/http_options.h"
+#include "gateway/retry_pacer.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
@@ -22,6 +23,7 @@ struct HttpServerContext {
   RequestHandler handler;
   Budget request_budget{options.request_budget_bytes};
   Budget response_budget{options.response_budget_bytes};
+  RetryPacer retry_pacer;
   std::optional<TimePoint> drain_start_time;
   Signal drain_started;
 };

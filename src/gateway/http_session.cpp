@@ -56,6 +56,7 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   state_ = State::kDiscarding;
   ReleaseRequestBody();
   connection_->SetReadingEnabled(true);
+  PaceRetry(refusal);
   QueueResponse(refusal, false);
   last_activity_time_ = clock_.GetTime();
   const TimePoint final_deadline = last_activity_time_ + kMaxLingerDuration;
@@ -124,6 +125,13 @@ void HttpSession::ReleaseRequestBody() {
   request_.body_reservation = {};
 }
 
+void HttpSession::PaceRetry(ServerResponse& response) {
+  if (!IsRetryableStatusCode(response.status_code) || !parser_ || parser_->GetBodySize() == 0)
+    return;
+  ExtendRetryDelay(context_.retry_pacer.ScheduleRetry(parser_->GetBodySize(), clock_.GetTime()),
+                   response);
+}
+
 TimePoint HttpSession::GetReadDeadline() const {
   const HttpServerOptions& options = context_.options;
   if (received_size_ == 0 && context_.drain_start_time) {
@@ -142,6 +150,7 @@ Task<> HttpSession::RunRequestLoop() {
     while (state_ != State::kResponding) co_await progress_.Wait();
     ServerResponse response = co_await context_.handler(request_);
     ReleaseRequestBody();
+    PaceRetry(response);
     // A draining server still answers the pipelined requests that it has received.
     should_keep_alive_ =
         parser_->ShouldKeepAlive() && (!context_.drain_start_time || !input_.empty());

@@ -30,6 +30,7 @@ class HttpSession final : private ConnectionHandler {
   size_t ParseInput(std::string_view bytes);
   void ParseBufferedInput();
   void ReleaseRequestBody();
+  void PaceRetry(ServerResponse& response);
   TimePoint GetReadDeadline() const;
   void SetState(State state);
 

@@ -17,6 +17,10 @@ constexpr Duration kRetryWindow = 800ms;
 constexpr Duration kTopologyTimeout = 5ms;
 // How much row data the event loop handles without a break.
 constexpr size_t kMaxBytesPerEvent = kMiB;
+// Small batches wait for the end of the interval if the previous one had enough of them.
+constexpr Duration kLingerInterval = 4ms;
+constexpr size_t kMaxLingeringRowCount = 100;
+constexpr size_t kMinLingeringBatchCount = 4;
 
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
   WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
@@ -68,6 +72,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
     result.was_refused = true;
     co_return result;
   }
+  if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
   size_t bytes_since_yield = 0;
   for (ShardWrite& shard : batch.shards) {
     shard.last_progress_time = runtime_.clock.GetTime();
@@ -82,6 +87,20 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   co_await batch.senders.WaitForAll();
   std::ranges::sort(batch.result.unsaved_indexes);
   co_return std::move(batch.result);
+}
+
+// The batches of one interval resume in the same event, so their frames for one writer share one
+// system call and one wake-up.
+Task<> WriteRouter::LingerIfBusy() {
+  const TimePoint now = runtime_.clock.GetTime();
+  if (now >= linger_end_time_) {
+    is_lingering_ =
+        small_batch_count_ >= kMinLingeringBatchCount && now < linger_end_time_ + kLingerInterval;
+    small_batch_count_ = 0;
+    linger_end_time_ = now + kLingerInterval;
+  }
+  ++small_batch_count_;
+  if (is_lingering_) co_await SleepUntil(runtime_.clock, linger_end_time_);
 }
 
 Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count) const {

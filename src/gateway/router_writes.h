@@ -55,6 +55,7 @@ class WriteRouter {
 
   Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count) const;
   Status AdmitBatch(const Topology& topology, BatchWrite& batch);
+  Task<> LingerIfBusy();
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
   // Adds the outcome of each of the rows to the batch's result.
@@ -73,6 +74,9 @@ class WriteRouter {
   TopologyWatcher& topology_;
   absl::flat_hash_map<ShardId, ShardRoute> routes_;
   TimePoint congestion_end_time_ = TimePoint::min();  // The latest of any shard.
+  TimePoint linger_end_time_ = TimePoint::min();
+  size_t small_batch_count_ = 0;  // In the interval that ends at linger_end_time_.
+  bool is_lingering_ = false;
   // Shared by all calls, since RpcClient::Call serializes it before it returns.
   proto::WriteRequest request_;
 };

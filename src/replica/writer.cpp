@@ -40,8 +40,10 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
   const size_t byte_count = request.rows().size();
   CO_RETURN_IF_ERROR(CheckCapacity(byte_count));
+  const size_t large_byte_count = byte_count > kMaxInlineBytes ? byte_count : 0;
   admitted_bytes_ += byte_count;
-  const bool has_backlog = admitted_bytes_ >= kMinBacklogBytes;
+  large_request_bytes_ += large_byte_count;
+  const bool has_backlog = GetQueuedBytes() >= kMinBacklogBytes;
   const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
   auto response = co_await WriteRows(std::move(*request.mutable_rows()));
   if (response.ok() && !has_backlog) {
@@ -49,17 +51,25 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   }
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
+  large_request_bytes_ -= large_byte_count;
   co_return response;
+}
+
+// A backfill has its own limit, so that it cannot cause the refusal of other writes.
+size_t Writer::GetQueuedBytes() const {
+  return admitted_bytes_ - std::min(admitted_bytes_, checker_.GetBackfillByteCount());
 }
 
 Status Writer::CheckCapacity(size_t byte_count) const {
   const WriteOptions& options = context_.options.write;
   const bool is_delayed = !admission_times_.empty() &&
                           context_.GetTime() - admission_times_.front() > options.max_queue_delay;
-  const size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
-  // A backfill has its own limit, so that it cannot cause the refusal of other writes.
-  const size_t queued_bytes =
-      admitted_bytes_ - std::min(admitted_bytes_, checker_.GetBackfillByteCount());
+  size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
+  // Large requests must not lock out the small shares of batches that span all shards.
+  if (byte_count <= kMaxInlineBytes) {
+    max_byte_count = std::max(max_byte_count, large_request_bytes_ + options.max_delayed_bytes);
+  }
+  const size_t queued_bytes = GetQueuedBytes();
   if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
     return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
                      state_.GetShardId(), admitted_bytes_);

@@ -22,6 +22,7 @@ class Writer {
   Task<Status> WaitUntilRowsHeld(proto::ConfirmRowsRequest request);
 
  private:
+  size_t GetQueuedBytes() const;
   Status CheckCapacity(size_t byte_count) const;
   Task<StatusOr<proto::WriteResponse>> WriteRows(std::string rows);
   Task<Status> ConfirmDuplicates(const RowBatch& batch, LogIndex version);
@@ -32,6 +33,7 @@ class Writer {
   DuplicateChecker checker_;
   GroupCommitter committer_;
   size_t admitted_bytes_ = 0;
+  size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.
   TaskScope tasks_;
 };

@@ -12,7 +12,8 @@ namespace waybill {
 // Callers bound the number of jobs that they submit. Jobs of one lane may run in any order.
 enum class Lane : uint8_t {
   kSync,        // Writes and syncs that an acknowledgement waits for.
-  kCompute,     // Parsing and encoding of large requests.
+  kCompute,     // Sorting and encoding of large writes.
+  kParse,       // Parsing of large request bodies.
   kRead,        // Lookups and duplicate checks that miss the caches.
   kBackfill,    // Duplicate checks of batches with many late or repeated events.
   kMetadata,    // Journals, deletions and directory operations.

@@ -18,7 +18,7 @@ struct WorkerOptions {
   DurationRange long_job_delay = {5ms, 500ms};
   // Added to a job's completion for each sync that it made.
   DurationRange sync_delay = {100us, 1ms};
-  // Added to both delays of each job outside Lane::kCompute. It models a slow disk.
+  // Added to both delays of each job that may use the disk. It models a slow disk.
   DurationRange disk_delay = {};
 };
 

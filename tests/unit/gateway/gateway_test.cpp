@@ -32,7 +32,7 @@ class MemoryStore {
  public:
   static constexpr size_t kPageRowCount = 4;
 
-  explicit MemoryStore(Runtime& runtime) : server_(runtime) {
+  explicit MemoryStore(Runtime& runtime) : clock_(runtime.clock), server_(runtime) {
     AddMethod(kWriteMethod);
     AddMethod(kTimelineMethod);
     AddMethod(kLatestMethod);
@@ -43,6 +43,7 @@ class MemoryStore {
 
   std::vector<std::string> rows;  // In row order.
   std::optional<HashRange> unavailable_range;
+  Duration delay{};
   proto::ReadOptions last_options;
 
  private:
@@ -58,6 +59,7 @@ class MemoryStore {
         co_return absl::UnavailableError("no quorum");
       }
     }
+    if (delay > 0s) co_await SleepFor(clock_, delay);
     Response response;
     FillResponse(request, response);
     co_return response;
@@ -133,6 +135,7 @@ class MemoryStore {
     }
   }
 
+  Clock& clock_;
   RpcServer server_;
 };
 
@@ -235,6 +238,25 @@ TEST_F(GatewayTest, CountsInsertedAndDuplicateEvents) {
                                "Content-Type: Application/JSON ; charset=utf-8\r\n"))
                 .at("inserted"),
             1);
+}
+
+TEST_F(GatewayTest, RefusesAWholeBatchWhileAShardIsCongested) {
+  store_.delay = 500ms;
+  ParseBody(IngestLines(MakeLines(10, 10)));
+  RawHttpClient holder(world_, client_process_, "gateway:80");
+  holder.SendBytes(FormatPostRequest(
+      "/v1/events", MakeLine("large", 0, std::string(700 * kKiB, 'x')), kNdjsonHeader));
+  world_.RunFor(100ms);
+  const std::string refused_line = MakeLine("large", 1, std::string(600 * kKiB, 'x'));
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line), 429),
+              HasSubstr("is overloaded"));
+  // Only a refusal by the first events does not notice the invalid line.
+  EXPECT_THAT(
+      GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line + refused_line + "{"), 429),
+      HasSubstr("is overloaded"));
+  EXPECT_EQ(ParseBody(holder.ReadResponse().value()).at("inserted"), 1);
+  EXPECT_EQ(store_.rows.size(), 11);
+  EXPECT_EQ(ParseBody(IngestLines(refused_line)).at("inserted"), 1);
 }
 
 TEST_F(GatewayTest, GivesAnEmptyBatchAValidToken) {

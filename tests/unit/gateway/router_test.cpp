@@ -93,6 +93,7 @@ class FakeReplica {
   Duration delay{};
   Status error;
   bool is_cold = false;
+  bool has_backlog = true;
   size_t request_count = 0;
   size_t pending_count = 0;
   size_t max_pending_count = 0;
@@ -136,6 +137,7 @@ class FakeReplica {
     response.set_duplicate_count(rows.size() - response.inserted_count());
     response.set_version(100 - GetShardIndex(range_.first));
     response.set_writer_node_id(writer_node_id);
+    if (!has_backlog) response.set_service_time_us(delay / 1us);
   }
 
   std::string FindRows(std::string_view shipment_id) const {
@@ -239,6 +241,18 @@ class RouterTest : public testing::Test {
     EXPECT_THAT(result.unsaved_indexes, IsEmpty());
     EXPECT_EQ(result.inserted_count + result.duplicate_count, SplitRows(rows).size());
     EXPECT_TRUE(GetStoredRows() == CollectRows(rows));
+  }
+
+  // Starts all writes in one event.
+  std::vector<std::optional<WriteResult>> WriteConcurrently(
+      const std::vector<std::string>& batches) {
+    std::vector<std::optional<WriteResult>> results(batches.size());
+    TaskScope writes;
+    for (size_t index = 0; index < batches.size(); ++index) {
+      writes.Spawn(World::StoreResult(router_.WriteRows(batches[index]), results[index]));
+    }
+    EXPECT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+    return results;
   }
 
   // For a shipment of the first shard.
@@ -378,6 +392,72 @@ TEST_F(RouterTest, OverloadAndInvalidWritesAreNotRetried) {
     EXPECT_EQ(result.error.code(), code);
     EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch_, 0));
     EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
+  }
+}
+
+TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
+  replicas_[0].delay = 300ms;
+  ExpectSaved(batch_);
+  replicas_[3].request_count = 0;
+  // The first shard's share of large_batch exceeds its minimum window of 256 KiB.
+  const std::string large_batch = MakeRows(2000, 800);
+  const std::string other_shard_row(
+      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes());
+  const auto results =
+      WriteConcurrently({batch_, large_batch, large_batch, batch_, other_shard_row});
+  std::vector<bool> refusals;
+  for (const auto& result : results) {
+    refusals.push_back(result->was_refused);
+    EXPECT_EQ(result->error.code(),
+              result->was_refused ? StatusCode::kResourceExhausted : StatusCode::kOk);
+    EXPECT_EQ(result->unsaved_indexes.size(), result->was_refused ? 2000 : 0);
+  }
+  EXPECT_EQ(std::ranges::count(refusals, true), 1);
+  EXPECT_TRUE(refusals[1] || refusals[2]);
+  EXPECT_EQ(replicas_[3].request_count, 3);
+
+  replicas_[0].delay = 0s;
+  world_.RunFor(WriteWindow::kCongestionDuration);
+  for (const auto& result : WriteConcurrently({4, large_batch}))
+    EXPECT_EQ(result->error, OkStatus());
+}
+
+TEST_F(RouterTest, SlowCommitsWithoutABacklogAreNoCongestion) {
+  replicas_[0].delay = 300ms;
+  replicas_[0].has_backlog = false;
+  ExpectSaved(batch_);
+  for (const auto& result : WriteConcurrently({4, MakeRows(2000, 800)}))
+    EXPECT_EQ(result->error, OkStatus());
+}
+
+TEST_F(RouterTest, SampleIsRefusedUntilTheWindowIsReleased) {
+  replicas_[0].delay = 300ms;
+  ExpectSaved(batch_);
+  const WriteRouter& writer = router_.GetWriteRouter();
+  const std::string_view other_shard_row =
+      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes();
+  std::optional<WriteResult> result;
+  TaskScope writes;
+  writes.Spawn(World::StoreResult(router_.WriteRows(MakeRows(2000, 800)), result));
+  world_.RunFor(100ms);
+  EXPECT_EQ(writer.CheckSample(batch_, kMiB).code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(writer.CheckSample(batch_, 200 * kKiB), OkStatus());
+  EXPECT_EQ(writer.CheckSample(other_shard_row, kMiB), OkStatus());
+  writes.CancelTasks();
+  EXPECT_EQ(writer.CheckSample(batch_, kMiB), OkStatus());
+}
+
+TEST_F(RouterTest, LingeringBatchesKeepTheirOwnCounts) {
+  for (size_t round = 1; round <= 20; ++round) {
+    std::vector<std::string> batches;
+    for (size_t index = 0; index < 10; ++index) batches.push_back(MakeRows(index + 1, round));
+    size_t inserted_count = 0;
+    const auto results = WriteConcurrently(batches);
+    for (size_t index = 0; index < results.size(); ++index) {
+      EXPECT_EQ(results[index]->inserted_count + results[index]->duplicate_count, index + 1);
+      inserted_count += results[index]->inserted_count;
+    }
+    EXPECT_EQ(inserted_count, 10);
   }
 }
 
