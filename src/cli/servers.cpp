@@ -3,10 +3,6 @@
 #include <absl/synchronization/mutex.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <absl/synchronization/mutex.h>
-#include <gperftools/malloc_extension.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -19,9 +15,7 @@
 #include "common/version.h"
 #include "coordinator/etcd_log.h"
 #include "runtime/event_loop.h"
-#include "runtime/experiment.h"
 
-extern "C" char __executable_start, etext;
 namespace waybill {
 
 Status PrepareProcess(const std::string& log_level) {
@@ -30,26 +24,6 @@ Status PrepareProcess(const std::string& log_level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("waybill"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(log_level));
-  struct HugeAllocator : SysAllocator {
-    SysAllocator* base = MallocExtension::instance()->GetSystemAllocator();
-    void* Alloc(size_t size, size_t* actual_size, size_t alignment) override {
-      size += -size % (2 << 20);
-      void* memory = base->Alloc(size, actual_size, std::max<size_t>(alignment, 2 << 20));
-      madvise(memory, size, MADV_HUGEPAGE);
-      return memory;
-    }
-  };
-  if (WAYBILL_SWITCH(WB_TCHUGE)) MallocExtension::instance()->SetSystemAllocator(new HugeAllocator);
-  if (WAYBILL_SWITCH(WB_NODEADLOCK)) absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  if (const uint64_t slice_us = WAYBILL_SWITCH(WB_SLICE)) {
-    uint64_t attributes[6] = {48, 0, 0, slice_us * 1000};
-    WAYBILL_CHECK(syscall(SYS_sched_setattr, 0, attributes, 0) == 0);
-  }
-  if (WAYBILL_SWITCH(WB_HUGETEXT)) {
-    const size_t size = (&etext - &__executable_start) & ~size_t(4095);
-    madvise(&__executable_start, size, MADV_HUGEPAGE);
-    spdlog::info("COLLAPSE {} {}", madvise(&__executable_start, size, 25), errno);
-  }
   return RaiseDescriptorLimit();
 }
 

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 
@@ -103,7 +102,6 @@ Status RaiseDescriptorLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("read", "RLIMIT_NOFILE");
   limit.rlim_cur = limit.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeSystemError("raise", "RLIMIT_NOFILE");
-  if (WAYBILL_SWITCH(WB_NOTABLE)) return OkStatus();
   // Once a process has threads, each doubling of its descriptor table waits for an RCU grace
   // period.
   constexpr rlim_t kReservedDescriptorCount = 8192;

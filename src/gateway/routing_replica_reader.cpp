@@ -1,7 +1,6 @@
 #include "gateway/routing_replica_reader.h"
 
 #include <algorithm>
-#include "runtime/experiment.h"
 
 namespace waybill {
 
@@ -10,7 +9,7 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
   AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, replicas);
   if (!replicas.empty()) {
     // Rotating after the unreachable replicas are removed spreads their load evenly.
-    std::ranges::rotate(replicas, replicas.begin() + (WAYBILL_SWITCH(WB_FIXED) == 2 ? 0 : WAYBILL_SWITCH(WB_FIXED) == 3 && replicas.size() == 3 ? 1 + local_node_id_ % 2 : WAYBILL_SWITCH(WB_FIXED) ? local_node_id_ + shard.id() : runtime_.random()) % replicas.size());
+    std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
     auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
     if (local != replicas.end()) std::swap(*local, replicas.front());
   }

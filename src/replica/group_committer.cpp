@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/backoff.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 namespace {
@@ -66,7 +65,6 @@ Task<> GroupCommitter::RunCommitChain() {
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
     if (queue_.empty()) next_start_time += context_.options.write.group_interval;
-    if (WAYBILL_SWITCH(WB_DEFER)) DeferInputUntil(next_start_time);
     co_await CommitGroup();
     peers_.EndCommit();
     commit_ended_.NotifyAll();

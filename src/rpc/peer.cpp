@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "runtime/experiment.h"
-
 namespace waybill::internal {
 namespace {
 
@@ -61,7 +59,6 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                      "the send queue for {} is full: {} bytes, {} pending calls", address_,
                      connection.GetQueuedByteCount(), calls_.size());
   }
-  if (WAYBILL_SWITCH(WB_GDEFER) && method_id == 100 && last_call_id_ == 5 && !is_writer_process) connection.SetDeferrable();
   FrameHeader header = MakeHeader(FrameKind::kRequest);
   header.method_id = method_id;
   header.call_id = ++last_call_id_;

@@ -1,7 +1,6 @@
 #include "rpc/rpc_client.h"
 
 #include <algorithm>
-#include "runtime/experiment.h"
 
 namespace waybill {
 namespace {
@@ -27,7 +26,7 @@ void RpcClient::SetCluster(ClusterId cluster_id, ClusterVersion cluster_version)
 }
 
 bool RpcClient::IsReachable(std::string_view address) const {
-  if (context_.unreachable_count == 0 && !WAYBILL_SWITCH(WB_SCANALL)) return true;
+  if (context_.unreachable_count == 0) return true;
   const auto entry = peers_by_address_.find(address);
   if (entry == peers_by_address_.end() || entry->second->IsReachable()) return true;
   entry->second->RecordInterest();
@@ -60,11 +59,6 @@ void RpcClient::HandleTimeouts() {
   timer_ = {};
   const TimePoint now = context_.runtime.clock.GetTime();
   TimePoint next_time = TimePoint::max();
-  if (WAYBILL_SWITCH(WB_SCANALL)) {
-    for (const auto& peer : peers_) {
-      if (!peer->IsExpired(now) && !peer->is_linked()) peer->HandleTimeouts(now);
-    }
-  }
   for (auto next = context_.active_peers.begin(); next != context_.active_peers.end();) {
     internal::Peer& peer = *next++;
     if (peer.IsExpired(now)) {

@@ -12,7 +12,6 @@
 #include "rpc/methods.h"
 #include "rpc/peer.h"
 #include "runtime/runtime.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 
@@ -46,7 +45,7 @@ class RpcClient {
                                 const Request& request, Duration timeout) {
     auto call = std::make_unique<TypedCall<Response>>();
     call->response = &call->message;
-    call->status = GetOrAddPeer(WAYBILL_SWITCH(WB_SPLIT) && method.id == kWriteMethod.id ? std::string_view("127.0.0.1:0" + std::string(recipient.address.substr(10))) : recipient.address)
+    call->status = GetOrAddPeer(recipient.address)
                        .StartCall(*call, method.id, recipient.node_id, request, timeout);
     return WaitForReply(std::move(call));
   }

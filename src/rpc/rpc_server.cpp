@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "common/version.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 namespace {
@@ -79,7 +78,6 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     if (header.kind != FrameKind::kRequest && header.kind != FrameKind::kProbe) {
       return MakeError(StatusCode::kDataLoss, "unexpected frame kind {}", int(header.kind));
     }
-    if (WAYBILL_SWITCH(WB_DEFER) && header.method_id == kWriteMethod.id) connection_->SetDeferrable();
     const Status status = header.kind == FrameKind::kRequest
                               ? server_.StartCall({weak_from_this(), header}, payload)
                               : AnswerProbe(header);

@@ -1,1 +1,1 @@
-waybill_add_layer(runtime waybill_common Threads::Threads liburing.a)
+waybill_add_layer(runtime waybill_common Threads::Threads)

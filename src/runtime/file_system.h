@@ -40,7 +40,6 @@ class File {
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status SyncData() = 0;
   virtual StatusOr<uint64_t> GetSize() const = 0;
-  virtual int GetDescriptor() const { return -1; }
 };
 
 struct DirectoryEntry {

@@ -38,7 +38,6 @@ class Connection {
   virtual size_t GetQueuedByteCount() const = 0;
   // While disabled, neither HandleData nor an end of stream is delivered.
   virtual void SetReadingEnabled(bool is_enabled) = 0;
-  virtual void SetDeferrable() {}
 };
 
 // Destruction stops accepting.

@@ -8,7 +8,6 @@
 
 #include "common/status.h"
 #include "runtime/signal.h"
-#include "runtime/experiment.h"
 
 namespace waybill::internal {
 namespace {
@@ -37,27 +36,9 @@ int EventSource::SetInterest(uint32_t events) {
   if (interest_ == 0) operation = EPOLL_CTL_ADD;
   if (events == 0) operation = EPOLL_CTL_DEL;
   epoll_event event{.events = events, .data = {.ptr = this}};
-  if (epoll_ctl((is_deferrable_ ? reactor_.deferrable_epoll_ : reactor_.epoll_).descriptor, operation, descriptor_, &event) != 0) return errno;
+  if (epoll_ctl(reactor_.epoll_.descriptor, operation, descriptor_, &event) != 0) return errno;
   interest_ = events;
   return 0;
-}
-
-void EventSource::MoveToDeferrableSet() {
-  if (is_deferrable_) return;
-  const uint32_t interest = interest_;
-  SetInterest(0);
-  is_deferrable_ = true;
-  SetInterest(interest);
-}
-
-void Reactor::ReadDeferrableSet() {
-  epoll_event events[64];
-  const int count = epoll_wait(deferrable_epoll_.descriptor, events, 64, 0);
-  if (count > 0 && !is_writer_process) defer_end_ = clock_.GetTime() + WAYBILL_SWITCH(WB_GDEFER) * 1us;
-  for (int index = 0; index < count; ++index) {
-    static_cast<EventSource*>(events[index].data.ptr)->HandleEvents(events[index].events);
-  }
-  FinishEvent();
 }
 
 void EventSource::DeferWork() {
@@ -94,11 +75,7 @@ Reactor::EpollInstance::EpollInstance() : descriptor(epoll_create1(EPOLL_CLOEXEC
 
 Reactor::EpollInstance::~EpollInstance() { close(descriptor); }
 
-Reactor::Reactor() : stop_notifier_(*this, [] {}), wake_up_timer_(*this) {
-  current_reactor = this;
-  epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
-  epoll_ctl(epoll_.descriptor, EPOLL_CTL_ADD, deferrable_epoll_.descriptor, &event);
-}
+Reactor::Reactor() : stop_notifier_(*this, [] {}), wake_up_timer_(*this) {}
 
 void Reactor::Run() {
   FinishEvent();
@@ -108,14 +85,9 @@ void Reactor::Run() {
       const epoll_event event = undelivered_events_.front();
       undelivered_events_ = undelivered_events_.subspan(1);
       if (event.data.ptr == nullptr) continue;
-      if (event.data.ptr == this) {
-        ReadDeferrableSet();
-        continue;
-      }
       static_cast<EventSource*>(event.data.ptr)->HandleEvents(event.events);
       FinishEvent();
     }
-    if (is_deferring_ && clock_.GetTime() >= defer_end_) ReadDeferrableSet();
     // After the sockets, so that a reply that arrived during a pause precedes its timeout.
     clock_.RunDueTimers();
     FinishEvent();
@@ -130,13 +102,7 @@ void Reactor::RequestStop() {
 
 void Reactor::WaitForEvents() {
   const TimePoint now = clock_.GetTime();
-  if (is_deferring_ != (now < defer_end_)) {
-    is_deferring_ = now < defer_end_;
-    epoll_event event{.events = is_deferring_ ? 0U : EPOLLIN, .data = {.ptr = this}};
-    epoll_ctl(epoll_.descriptor, EPOLL_CTL_MOD, deferrable_epoll_.descriptor, &event);
-  }
-  TimePoint deadline = clock_.GetNextDeadline();
-  if (is_deferring_) deadline = std::min(deadline, defer_end_);
+  const TimePoint deadline = clock_.GetNextDeadline();
   const bool should_block = deadline > now;
   if (should_block) wake_up_timer_.SetDeadline(deadline, now);
   const int count = TEMP_FAILURE_RETRY(
@@ -156,5 +122,3 @@ void Reactor::FinishEvent() {
 }
 
 }  // namespace waybill::internal
-
-void waybill::DeferInputUntil(TimePoint deadline) { is_writer_process = true; internal::current_reactor->defer_end_ = deadline; }

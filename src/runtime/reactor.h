@@ -13,7 +13,6 @@
 namespace waybill::internal {
 
 class Reactor;
-inline thread_local Reactor* current_reactor;
 
 // Owns a non-blocking descriptor and its epoll registration. A callback may destroy the source.
 class EventSource : public AutoUnlinkHook {
@@ -36,13 +35,11 @@ class EventSource : public AutoUnlinkHook {
   int SetInterest(uint32_t events);
   // Calls HandleDeferredWork once, at the end of the current event.
   void DeferWork();
-  void MoveToDeferrableSet();
 
  private:
   Reactor& reactor_;
   int descriptor_ = -1;
   uint32_t interest_ = 0;
-  bool is_deferrable_ = false;
 };
 
 // Wakes the event loop, and runs callback there at least once after each call of Notify.
@@ -83,7 +80,6 @@ class Reactor {
   Clock& GetClock() { return clock_; }
 
   void Run();
-  TimePoint defer_end_;
   // Thread-safe.
   void RequestStop();
 
@@ -99,10 +95,7 @@ class Reactor {
   void WaitForEvents();
   void FinishEvent();
 
-  void ReadDeferrableSet();
   const EpollInstance epoll_;
-  const EpollInstance deferrable_epoll_;
-  bool is_deferring_ = false;
   SystemClock clock_;
   boost::intrusive::list<EventSource, boost::intrusive::constant_time_size<false>> deferred_;
   std::span<epoll_event> undelivered_events_;

@@ -8,7 +8,6 @@
 #include <system_error>
 
 #include "common/bytes.h"
-#include "runtime/experiment.h"
 
 namespace waybill::internal {
 namespace {
@@ -33,7 +32,6 @@ int OpenSocket(const SocketAddress& address) {
   constexpr int kEnabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &kEnabled, sizeof kEnabled);
   setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
-  if (WAYBILL_SWITCH(WB_RENO)) setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   return descriptor;
 }
 

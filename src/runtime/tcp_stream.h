@@ -38,7 +38,6 @@ class TcpStream final : public Connection, private EventSource {
   void SendBytes(std::string_view bytes) override;
   size_t GetQueuedByteCount() const override { return send_queue_.size() - sent_byte_count_; }
   void SetReadingEnabled(bool is_enabled) override;
-  void SetDeferrable() override { MoveToDeferrableSet(); }
 
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };

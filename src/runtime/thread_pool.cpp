@@ -1,7 +1,6 @@
 #include "runtime/thread_pool.h"
 
 #include <pthread.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,8 +8,6 @@
 #include <deque>
 #include <thread>
 #include <tuple>
-#include "common/status.h"
-#include "runtime/experiment.h"
 
 namespace waybill::internal {
 namespace {
@@ -62,10 +59,6 @@ class ThreadPool::LaneThreads {
   void RunJobs() {
     pthread_setname_np(pthread_self(), settings_.thread_name);
     std::ignore = nice(settings_.nice_increment);  // On Linux it affects only this thread.
-    if (settings_.nice_increment > 0) {
-      uint64_t attributes[6] = {48 | uint64_t(WAYBILL_SWITCH(WB_POLICY)) << 32, 0, uint64_t(settings_.nice_increment), 0};
-      WAYBILL_CHECK(syscall(SYS_sched_setattr, 0, attributes, 0) == 0);
-    }
     while (std::unique_ptr<Job> job = TakeJob()) {
       job->work();
       --unfinished_job_count_;

@@ -2,7 +2,6 @@
 
 #include "storage/file_operations.h"
 #include "storage/layout.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 
@@ -48,18 +47,6 @@ Status SegmentFile::WriteRecords(uint64_t offset,
   if (!is_created_) RETURN_IF_ERROR(SyncDirectory());
   is_created_ = true;
   return OkStatus();
-}
-
-Task<Status> SegmentFile::WriteRecordsAsync(uint64_t offset, std::vector<std::shared_ptr<const Part>> parts) {
-  std::string bytes;
-  for (const auto& part : parts) {
-    AppendSegmentRecord(identity_, part->GetInfo().id, part->GetMemoryBytes(), offset, bytes);
-  }
-  const Future<int> result;
-  SubmitDurableWrite(file_->GetDescriptor(), offset, bytes, [result](int value) { result.SetValue(value); });
-  const int value = co_await result.TakeValue();
-  WAYBILL_CHECK(value == (WAYBILL_SWITCH(WB_URING) == 1 ? int(bytes.size()) : 0));
-  co_return OkStatus();
 }
 
 Status SegmentFile::ChangeGeneration(uint64_t generation) {

@@ -6,7 +6,6 @@
 
 #include "common/bytes.h"
 #include "part/part.h"
-#include "runtime/signal.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
@@ -30,8 +29,6 @@ class SegmentFile {
   // Durable. A missing file is not an error.
   Status RemoveFile();
 
-  bool IsCreated() const { return is_created_; }
-  Task<Status> WriteRecordsAsync(uint64_t offset, std::vector<std::shared_ptr<const Part>> parts);
   uint64_t GetGeneration() const { return identity_.generation; }
 
  private:

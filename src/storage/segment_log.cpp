@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "storage/layout.h"
-#include "runtime/experiment.h"
 
 namespace waybill {
 namespace {
@@ -192,18 +191,10 @@ Task<> SegmentLog::WriteBatch() {
   }
   const size_t part_count = parts.size();
   if (spares_.empty()) bytes_since_zero_fill_ += end_offset - active_->end_offset;
-  const TimePoint start_time = runtime_.clock.GetTime();
-  const Status status = WAYBILL_SWITCH(WB_URING) && active_->file->IsCreated() ? co_await active_->file->WriteRecordsAsync(active_->end_offset, std::move(parts)) : co_await jobs_.RunJob(
+  const Status status = co_await jobs_.RunJob(
       Lane::kSync, [file = active_->file, offset = active_->end_offset, parts = std::move(parts)] {
         return file->WriteRecords(offset, parts);
       });
-  static std::vector<Duration> durations;
-  durations.push_back(runtime_.clock.GetTime() - start_time);
-  if (durations.size() == 500) {
-    std::ranges::sort(durations);
-    spdlog::info("SYNC {} {}", durations[250] / 1us, durations[495] / 1us);
-    durations.clear();
-  }
 
   if (GetZeroFillTime() == TimePoint::min()) maintenance_needed_.NotifyAll();
   for (size_t index = 0; index < part_count; ++index, queue_.pop_front()) {
