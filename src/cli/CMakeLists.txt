@@ -4,4 +4,5 @@ add_executable(waybill main.cpp)
 target_link_libraries(waybill PRIVATE waybill_cli)
 if(NOT WAYBILL_SANITIZERS) # A sanitizer brings its own allocator.
   target_link_libraries(waybill PRIVATE ${TCMALLOC_LIBRARY})
+  target_compile_definitions(waybill PRIVATE WAYBILL_USE_TCMALLOC)
 endif()

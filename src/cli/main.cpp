@@ -1,3 +1,34 @@
 #include "cli/flags/command_line.h"
 
-int main(int argc, char** argv) { return waybill::RunCommandLine(argc, argv); }
+#ifdef WAYBILL_USE_TCMALLOC
+#include <gperftools/malloc_extension.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace {
+
+// Grows the heap by transparent huge pages, which shorten the page table walks after a wake-up.
+class HugePageAllocator final : public SysAllocator {
+ public:
+  void* Alloc(size_t size, size_t* actual_size, size_t alignment) override {
+    constexpr size_t kHugePageSize = size_t{2} << 20;
+    size += -size % kHugePageSize;
+    void* const memory = base_->Alloc(size, actual_size, std::max(alignment, kHugePageSize));
+    if (memory != nullptr) madvise(memory, size, MADV_HUGEPAGE);
+    return memory;
+  }
+
+ private:
+  SysAllocator* const base_ = MallocExtension::instance()->GetSystemAllocator();
+};
+
+}  // namespace
+#endif
+
+int main(int argc, char** argv) {
+#ifdef WAYBILL_USE_TCMALLOC
+  MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator);
+#endif
+  return waybill::RunCommandLine(argc, argv);
+}
