@@ -24,6 +24,7 @@ endfunction()
 
 waybill_add_mutation(no_segment_sync storage segment_file.cpp
   "RETURN_IF_ERROR(MarkSyncResult(segment_file.SyncData()));" "")
+waybill_add_mutation(no_uring_sync runtime uring_writer.cpp "entry->rw_flags = RWF_DSYNC;" "")
 waybill_add_mutation(no_merge_output_sync part part_merger.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
 waybill_add_mutation(no_fetched_part_sync storage staged_download.cpp

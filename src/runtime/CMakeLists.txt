@@ -1,1 +1,1 @@
-waybill_add_layer(runtime waybill_common Threads::Threads)
+waybill_add_layer(runtime waybill_common Threads::Threads PkgConfig::uring)

@@ -80,6 +80,8 @@ class BufferedFile : public File {
     return OkStatus();
   }
 
+  int GetDescriptor() const override { return descriptor_.GetNumber(); }
+
   Status SyncData() override {
     if (fdatasync(descriptor_.GetNumber()) != 0) return MakeSystemError("sync", path_);
     return OkStatus();

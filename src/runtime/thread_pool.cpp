@@ -9,6 +9,8 @@
 #include <thread>
 #include <tuple>
 
+#include "runtime/uring_writer.h"
+
 namespace waybill::internal {
 namespace {
 
@@ -87,7 +89,7 @@ class ThreadPool::LaneThreads {
 };
 
 ThreadPool::ThreadPool(Reactor& reactor)
-    : completion_notifier_(reactor, [this] { RunCompletions(); }) {
+    : reactor_(reactor), completion_notifier_(reactor, [this] { RunCompletions(); }) {
   for (const LaneSettings& settings : kLaneSettings) {
     lanes_.push_back(std::make_unique<LaneThreads>(*this, settings));
   }
@@ -104,6 +106,12 @@ ThreadPool::~ThreadPool() {
 void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {
   if (lanes_.empty()) return;
   lanes_[size_t(lane)]->SubmitJob(std::make_unique<Job>(std::move(work), std::move(on_done)));
+}
+
+Task<bool> ThreadPool::TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
+                                       std::string_view bytes) {
+  if (uring_writer_ == nullptr) uring_writer_ = std::make_unique<UringWriter>(reactor_);
+  return uring_writer_->TryWriteDurably(file, offset, bytes);
 }
 
 void ThreadPool::QueueCompletion(std::unique_ptr<Job> job) {

@@ -10,6 +10,8 @@
 
 namespace waybill::internal {
 
+class UringWriter;
+
 // Destruction waits for the running jobs, discards the queued ones and runs no completion.
 class ThreadPool final : public WorkerPool {
  public:
@@ -17,6 +19,8 @@ class ThreadPool final : public WorkerPool {
   ~ThreadPool() override;
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
+  Task<bool> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
+                             std::string_view bytes) override;
 
  private:
   struct Job {
@@ -29,6 +33,8 @@ class ThreadPool final : public WorkerPool {
   void QueueCompletion(std::unique_ptr<Job> job);
   void RunCompletions();
 
+  Reactor& reactor_;
+  std::unique_ptr<UringWriter> uring_writer_;  // Created on first use.
   Notifier completion_notifier_;
   std::mutex completion_mutex_;
   std::vector<std::unique_ptr<Job>> completed_jobs_;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <type_traits>
 
+#include "runtime/file_system.h"
 #include "runtime/signal.h"
 
 namespace waybill {
@@ -22,6 +23,8 @@ enum class Lane : uint8_t {
   kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
 };
 
+inline Task<bool> DeclineWrite() { co_return false; }
+
 class WorkerPool {
  public:
   virtual ~WorkerPool() = default;
@@ -29,6 +32,14 @@ class WorkerPool {
   // Runs work on a thread of lane, then on_done on the event loop. Both are destroyed on the event
   // loop. Only the event loop thread may call it.
   virtual void SubmitJob(Lane lane, Callback work, Callback on_done) = 0;
+
+  // A cheaper way than a job to overwrite whole blocks of a kWriteDirect file and sync them. After
+  // false, the blocks are undefined, and only WriteAt and SyncData in a job can tell the cause.
+  // Copies bytes before it returns. The write outlives a cancelled task.
+  virtual Task<bool> TryWriteDurably(const std::shared_ptr<File>& /*file*/, uint64_t /*offset*/,
+                                     std::string_view /*bytes*/) {
+    return DeclineWrite();
+  }
 };
 
 // Submits work at once and returns a task for its result, which must not be void. The job outlives

@@ -33,12 +33,7 @@ Status SegmentFile::WriteRecords(uint64_t offset,
     bytes = EncodeSegmentHeader(identity_);
     offset = 0;
   }
-  size_t size = bytes.size();
-  for (const auto& part : parts) size += GetSegmentRecordSize(part->GetMemoryBytes().size());
-  bytes.reserve(size);
-  for (const auto& part : parts) {
-    AppendSegmentRecord(identity_, part->GetInfo().id, part->GetMemoryBytes(), offset, bytes);
-  }
+  AppendRecords(offset, parts, bytes);
 
   File& segment_file = *file_;
   RETURN_IF_ERROR(segment_file.WriteAt(offset, bytes));
@@ -47,6 +42,13 @@ Status SegmentFile::WriteRecords(uint64_t offset,
   if (!is_created_) RETURN_IF_ERROR(SyncDirectory());
   is_created_ = true;
   return OkStatus();
+}
+
+Task<bool> SegmentFile::TryWriteRecords(WorkerPool& workers, uint64_t offset,
+                                        std::span<const std::shared_ptr<const Part>> parts) const {
+  std::string bytes;
+  AppendRecords(offset, parts, bytes);
+  return workers.TryWriteDurably(file_, offset, bytes);
 }
 
 Status SegmentFile::ChangeGeneration(uint64_t generation) {
@@ -62,6 +64,16 @@ Status SegmentFile::RemoveFile() {
   preallocated_size_ = 0;
   RETURN_IF_ERROR(RemoveFileIfPresent(file_system_, GetPath(identity_.generation)));
   return SyncDirectory();
+}
+
+void SegmentFile::AppendRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts,
+                                std::string& bytes) const {
+  size_t size = bytes.size();
+  for (const auto& part : parts) size += GetSegmentRecordSize(part->GetMemoryBytes().size());
+  bytes.reserve(size);
+  for (const auto& part : parts) {
+    AppendSegmentRecord(identity_, part->GetInfo().id, part->GetMemoryBytes(), offset, bytes);
+  }
 }
 
 std::string SegmentFile::GetPath(uint64_t generation) const {

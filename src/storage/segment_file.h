@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "part/part.h"
+#include "runtime/worker_pool.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
@@ -13,7 +14,7 @@ namespace waybill {
 // Small enough that an append to the same disk never queues behind much of it.
 inline constexpr size_t kZeroFillChunkBytes = 256 * kKiB;
 
-// The I/O of one segment. All methods block, and only one may run at a time.
+// The I/O of one segment. All methods but TryWriteRecords block, and only one may run at a time.
 class SegmentFile {
  public:
   // Performs no I/O.
@@ -24,6 +25,10 @@ class SegmentFile {
   StatusOr<bool> PreallocateChunk(uint64_t size);
   // Durably writes the records at offset. Creates the file if it is not preallocated.
   Status WriteRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts);
+  // As WriteRecords within a preallocated file, but from the event loop. After false, the caller
+  // must use WriteRecords.
+  Task<bool> TryWriteRecords(WorkerPool& workers, uint64_t offset,
+                             std::span<const std::shared_ptr<const Part>> parts) const;
   // Durably invalidates all records.
   Status ChangeGeneration(uint64_t generation);
   // Durable. A missing file is not an error.
@@ -32,6 +37,9 @@ class SegmentFile {
   uint64_t GetGeneration() const { return identity_.generation; }
 
  private:
+  // bytes is to be written at offset.
+  void AppendRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts,
+                     std::string& bytes) const;
   std::string GetPath(uint64_t generation) const;
   Status OpenFile();
   Status SyncDirectory();
@@ -39,7 +47,7 @@ class SegmentFile {
   FileSystem& file_system_;
   const std::string directory_;
   SegmentIdentity identity_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
   uint64_t preallocated_size_ = 0;
   bool is_created_ = false;  // The header block and the directory entry are durable.
 };

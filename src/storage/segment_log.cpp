@@ -16,6 +16,8 @@ constexpr size_t kIdleSpareCount = 2;
 // A spare is zero-filled at twice the rate of the appends, and by at least a chunk in this time.
 // At full speed, nodes that start together would saturate a disk that they share.
 constexpr Duration kMaxZeroFillPause = 50ms;
+// Larger batches are encoded on a worker.
+constexpr uint64_t kMaxInlineBatchBytes = 256 * kKiB;
 
 uint64_t GetRecordSize(const Part& part) {
   return GetSegmentRecordSize(part.GetMemoryBytes().size());
@@ -181,6 +183,21 @@ void SegmentLog::SealActiveSegment() {
   active_pin_.reset();
 }
 
+Task<Status> SegmentLog::WriteRecords(std::vector<std::shared_ptr<const Part>> parts,
+                                      uint64_t end_offset) {
+  const uint64_t offset = active_->end_offset;
+  const bool is_small_overwrite = active_->is_preallocated && end_offset <= segment_bytes_ &&
+                                  end_offset - offset <= kMaxInlineBatchBytes;
+  if (is_small_overwrite &&
+      co_await active_->file->TryWriteRecords(runtime_.workers, offset, parts)) {
+    co_return OkStatus();
+  }
+  co_return co_await jobs_.RunJob(Lane::kSync,
+                                  [file = active_->file, offset, parts = std::move(parts)] {
+                                    return file->WriteRecords(offset, parts);
+                                  });
+}
+
 Task<> SegmentLog::WriteBatch() {
   std::vector<std::shared_ptr<const Part>> parts;
   uint64_t end_offset = active_->end_offset;
@@ -191,10 +208,7 @@ Task<> SegmentLog::WriteBatch() {
   }
   const size_t part_count = parts.size();
   if (spares_.empty()) bytes_since_zero_fill_ += end_offset - active_->end_offset;
-  const Status status = co_await jobs_.RunJob(
-      Lane::kSync, [file = active_->file, offset = active_->end_offset, parts = std::move(parts)] {
-        return file->WriteRecords(offset, parts);
-      });
+  const Status status = co_await WriteRecords(std::move(parts), end_offset);
 
   if (GetZeroFillTime() == TimePoint::min()) maintenance_needed_.NotifyAll();
   for (size_t index = 0; index < part_count; ++index, queue_.pop_front()) {

@@ -77,6 +77,8 @@ class SegmentLog {
   void SelectActiveSegment();
   void SealActiveSegment();
   Task<> WriteBatch();
+  // Appends to the active segment, up to end_offset.
+  Task<Status> WriteRecords(std::vector<std::shared_ptr<const Part>> parts, uint64_t end_offset);
 
   Task<> RunMaintenanceLoop();
   Task<> WaitForMaintenance();

@@ -11,5 +11,5 @@ function(waybill_add_variant name)
   set_target_properties(waybill_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 endfunction()
 
-waybill_add_variant(no_segment_sync no_segment_sync)
+waybill_add_variant(no_segment_sync no_uring_sync no_segment_sync)
 waybill_add_variant(no_part_sync no_merge_output_sync no_fetched_part_sync)
