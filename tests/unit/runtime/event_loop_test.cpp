@@ -46,6 +46,19 @@ Task<> SleepInThePast(Clock& clock) {
   while (true) co_await SleepUntil(clock, TimePoint());
 }
 
+TEST_F(EventLoopTest, WakesForATimerThatFollowsACancelledOne) {
+  for (const Duration cancelled_delay : {2ms, 20ms}) {
+    const TimerId cancelled = clock_.StartTimer(clock_.GetTime() + cancelled_delay, [] {});
+    // The job makes the loop wait once, which arms the kernel timer.
+    loop_.RunTask(RunOnWorker(workers_, Lane::kCompute, [] { return 0; }));
+    clock_.CancelTimer(cancelled);
+    const TimePoint deadline = clock_.GetTime() + 30ms;
+    clock_.StartTimer(deadline, [&] { loop_.RequestStop(); });
+    loop_.Run();
+    EXPECT_GE(clock_.GetTime(), deadline);
+  }
+}
+
 TEST_F(EventLoopTest, OverdueTimersDoNotStarveOtherEvents) {
   TaskScope scope;
   scope.Spawn(SleepInThePast(clock_));

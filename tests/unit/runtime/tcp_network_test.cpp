@@ -130,6 +130,40 @@ TEST_F(TcpNetworkTest, HandlerMayDestroyItsConnection) {
   EXPECT_LT(server.received.size(), kMiB);
 }
 
+TEST_F(TcpNetworkTest, DiscardsTheReadyEventOfADestroyedConnection) {
+  Endpoint& first_client = Connect(port_.GetAddress());
+  Endpoint& second_client = Connect(port_.GetAddress());
+  ASSERT_TRUE(RunUntil([&] { return servers_.size() == 2; }));
+  // Both servers become readable before the next wait.
+  for (Endpoint* client : {&first_client, &second_client}) client->connection->SendBytes("x");
+  const auto count_bytes = [&] {
+    return servers_[0].received.size() + servers_[1].received.size();
+  };
+  ASSERT_TRUE(RunUntil([&] {
+    if (count_bytes() == 0) return false;
+    for (Endpoint& server : servers_) server.connection.reset();
+    return true;
+  }));
+  ASSERT_TRUE(RunUntil([&] { return first_client.close_cause && second_client.close_cause; }));
+  EXPECT_EQ(count_bytes(), 1);
+}
+
+TEST_F(TcpNetworkTest, AcceptCallbackMayDestroyItsListener) {
+  listener_.reset();
+  int accept_count = 0;
+  listener_ = network_
+                  .Listen(port_.GetAddress(),
+                          [&](std::unique_ptr<Connection> /*connection*/) {
+                            listener_.reset();
+                            ++accept_count;
+                          })
+                  .value();
+  Endpoint& first_client = Connect(port_.GetAddress());
+  Endpoint& second_client = Connect(port_.GetAddress());
+  ASSERT_TRUE(RunUntil([&] { return first_client.close_cause && second_client.close_cause; }));
+  EXPECT_EQ(accept_count, 1);
+}
+
 TEST_F(TcpNetworkTest, ReportsConnectFailuresAsynchronously) {
   listener_.reset();
   Endpoint& refused = Connect(port_.GetAddress());
