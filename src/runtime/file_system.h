@@ -40,6 +40,8 @@ class File {
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status SyncData() = 0;
   virtual StatusOr<uint64_t> GetSize() const = 0;
+  // Waits until every other handle that took this lock is closed and its writes have ended.
+  virtual Status LockExclusively() { return OkStatus(); }
   // For WorkerPool::TryWriteDurably. -1 if the file is not one of the operating system.
   virtual int GetDescriptor() const { return -1; }
 };

@@ -80,6 +80,11 @@ class BufferedFile : public File {
     return OkStatus();
   }
 
+  Status LockExclusively() override {
+    if (TEMP_FAILURE_RETRY(flock(descriptor_.GetNumber(), LOCK_EX)) == 0) return OkStatus();
+    return MakeSystemError("lock", path_);
+  }
+
   int GetDescriptor() const override { return descriptor_.GetNumber(); }
 
   Status SyncData() override {

@@ -83,7 +83,8 @@ std::string SegmentFile::GetPath(uint64_t generation) const {
 Status SegmentFile::OpenFile() {
   ASSIGN_OR_RETURN(file_,
                    file_system_.OpenFile(GetPath(identity_.generation), OpenMode::kWriteDirect));
-  return OkStatus();
+  // An asynchronous write can outlive a killed process, and must not land on a newer record.
+  return file_->LockExclusively();
 }
 
 Status SegmentFile::SyncDirectory() {

@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "common/bytes.h"
 #include "support/temporary_directory.h"
 
@@ -57,6 +59,17 @@ TEST_F(PosixFileSystemTest, ReadPastTheEndIsDataLoss) {
     EXPECT_EQ(ReadBytes(*OpenFile(mode), 1, 4).status().code(), StatusCode::kDataLoss);
     EXPECT_EQ(ReadBytes(*OpenFile(mode), 9000, 1).status().code(), StatusCode::kDataLoss);
   }
+}
+
+TEST_F(PosixFileSystemTest, ExclusiveLockWaitsUntilTheOtherHandleIsClosed) {
+  auto holder = OpenFile(OpenMode::kWriteDirect);
+  ASSERT_TRUE(holder->LockExclusively().ok());
+  auto result = std::async(std::launch::async, [file = OpenFile(OpenMode::kWriteDirect)] {
+    return file->LockExclusively();
+  });
+  EXPECT_EQ(result.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  holder.reset();
+  EXPECT_TRUE(result.get().ok());
 }
 
 TEST_F(PosixFileSystemTest, DirectFileAcceptsUnalignedMemoryAndReads) {
