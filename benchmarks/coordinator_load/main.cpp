@@ -7,6 +7,7 @@
 #include "cli/system.h"
 #include "coordinator_load/simulated_shard.h"
 #include "runtime/event_loop.h"
+#include "runtime/task_group.h"
 #include "unit/manifest/request_factory.h"
 
 namespace waybill {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kStartTimeout = 30s;
+constexpr int kConcurrentRegistrationCount = 24;
 
 struct LoadOptions {
   ShardLoadOptions shard;
@@ -46,22 +48,38 @@ Task<Response> CallUntilAnswered(Clock& clock, CoordinatorClient& client,
   }
 }
 
+// Registers the nodes that are left in names, and keeps the newest topology.
+Task<> RegisterNodes(Clock& clock, CoordinatorClient& client, const Topology& initial_topology,
+                     std::vector<std::string>& names, proto::Topology& topology) {
+  while (!names.empty()) {
+    const std::string name = std::move(names.back());
+    names.pop_back();
+    proto::RegisterRequest request = MakeRegisterRequest(initial_topology, name);
+    request.mutable_process()->set_http_url(fmt::format("http://{}.invalid:7400", name));
+    request.mutable_process()->set_rpc_address(name + ".invalid:7401");
+    auto response = co_await CallUntilAnswered(clock, client, kRegisterMethod, request);
+    WAYBILL_CHECK(response.is_registered());
+    if (response.topology().version() > topology.version()) {
+      topology = std::move(*response.mutable_topology());
+    }
+  }
+}
+
 Task<SharedTopology> CreateCluster(Runtime& runtime, const LoadOptions& options) {
   RpcClient rpc(runtime);
   CoordinatorClient client(runtime, rpc, options.shard.coordinator_addresses);
   const proto::InitRequest request = MakeInitRequest(options.shard_count, 3 * options.shard_count);
   const Topology initial_topology(
       (co_await CallUntilAnswered(runtime.clock, client, kInitMethod, request)).topology());
-  proto::RegisterResponse response;
-  for (const proto::Process& node : request.nodes()) {
-    proto::RegisterRequest registration = MakeRegisterRequest(initial_topology, node.name());
-    registration.mutable_process()->set_http_url(
-        fmt::format("http://{}.invalid:7400", node.name()));
-    registration.mutable_process()->set_rpc_address(node.name() + ".invalid:7401");
-    response = co_await CallUntilAnswered(runtime.clock, client, kRegisterMethod, registration);
-    WAYBILL_CHECK(response.is_registered());
+  std::vector<std::string> names;
+  for (const proto::Process& node : request.nodes()) names.push_back(node.name());
+  proto::Topology topology;
+  TaskGroup registrations;
+  for (int count = 0; count < kConcurrentRegistrationCount; ++count) {
+    registrations.Spawn(RegisterNodes(runtime.clock, client, initial_topology, names, topology));
   }
-  co_return std::make_shared<Topology>(response.topology());
+  co_await registrations.WaitForAll();
+  co_return std::make_shared<Topology>(std::move(topology));
 }
 
 Task<> WaitForFlag(Clock& clock, const std::atomic<bool>& flag) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -132,7 +133,7 @@ class ClusterState {
   LogIndex operations_page_index_ = 0;
   LogIndex topology_base_version_ = 0;  // No later record has a change that a delta would omit.
   SharedTopology topology_;             // Its processes are in ascending order of id.
-  std::map<ShardId, ShardMetadata> shards_;
+  absl::node_hash_map<ShardId, ShardMetadata> shards_;
   std::deque<ReplacedShard> replaced_shards_;  // In the order of their cutovers.
   size_t released_shard_count_ = 0;            // The first ones, which keep only their last edits.
   OperationTable operations_;

@@ -81,7 +81,7 @@ Status ClusterState::FinishRestore() {
     }
   }
   // The others were replaced before the checkpoint, and their pages have yet to be deleted.
-  std::erase_if(shards_, [&](const auto& shard) {
+  absl::erase_if(shards_, [&](const auto& shard) {
     if (topology_->FindShard(shard.first) != nullptr) return false;
     MarkShardForDeletion(shard.first);
     return true;

@@ -51,7 +51,7 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
     const ManifestEntry entry = FromProto(added);
     const uint32_t number = ChoosePageNumber(entry, effect.header_level_limit());
     TrackEntry(entry, number);
-    mark_page(number);
+    if (number != kHeaderPageNumber) mark_page(number);
   }
   manifest_.ReplayEdit(edit);
 
