@@ -137,7 +137,7 @@ Task<Status> Appender::AppendBatch() {
     CompleteWaiters(batch_, absl::UnavailableError("the cluster is not initialized"));
     co_return OkStatus();
   }
-  proto::LogRecord record = builder.FinishRecord(history_id_, runtime_.random(), address_);
+  proto::LogRecord& record = builder.FinishRecord(history_id_, runtime_.random(), address_);
   LogAppend append = checkpoint_writer_.MakeAppend(state, record);
   const uint64_t checksum = ComputeChecksum(append.record);
   const bool was_active = IsActive();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/arena_message.h"
+
 namespace waybill {
 namespace {
 
@@ -49,11 +51,10 @@ CheckpointPage EncodePage(const proto::StatePage& page) {
   return encoded;
 }
 
-StatusOr<proto::StatePage> DecodePage(const CheckpointPage& encoded) {
+Status DecodePage(const CheckpointPage& encoded, proto::StatePage& page) {
   ByteReader reader(encoded.value);
   const std::string_view bytes = reader.ReadBytes(encoded.value.size() - sizeof(uint64_t));
   const auto checksum = reader.ReadValue<uint64_t>();
-  proto::StatePage page;
   if (reader.HasFailed() || checksum != ComputeChecksum(bytes) ||
       !page.ParseFromArray(bytes.data(), int(bytes.size()))) {
     return MakeError(StatusCode::kDataLoss, "checkpoint page {:?} is corrupt", encoded.key);
@@ -63,7 +64,7 @@ StatusOr<proto::StatePage> DecodePage(const CheckpointPage& encoded) {
     return MakeError(StatusCode::kDataLoss, "checkpoint page {:?} is stored under key {:?}",
                      MakePageKey(page), encoded.key);
   }
-  return page;
+  return OkStatus();
 }
 
 // The records of the last round are kept, so that a follower or a restore has a round of slack.
@@ -81,8 +82,9 @@ bool HasRootPage(const Checkpoint& checkpoint) {
 
 Status AddPages(std::span<const CheckpointPage> pages, ClusterStateLoader& loader) {
   for (const CheckpointPage& encoded : pages) {
-    ASSIGN_OR_RETURN(const proto::StatePage page, DecodePage(encoded));
-    RETURN_IF_ERROR(loader.AddPage(page));
+    const ArenaMessage<proto::StatePage> page;
+    RETURN_IF_ERROR(DecodePage(encoded, *page));
+    RETURN_IF_ERROR(loader.AddPage(*page));
   }
   return OkStatus();
 }
@@ -157,8 +159,9 @@ void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& rec
         byte_count >= budget_count * kTargetPageBytesPerAppend) {
       return;
     }
-    CheckpointPage page =
-        EncodePage(state.MakePage(round_pages_[written_page_count_ + unconfirmed_page_count_]));
+    const ArenaMessage<proto::StatePage> contents;
+    state.FillPage(round_pages_[written_page_count_ + unconfirmed_page_count_], *contents);
+    CheckpointPage page = EncodePage(*contents);
     byte_count += page.key.size() + page.value.size();
     if (byte_count > byte_limit) return;
     // It may delete hundreds of pages.
@@ -169,7 +172,8 @@ void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& rec
 
   round_.set_previous_index(state.GetCheckpoint().index());
   *record.mutable_completed_checkpoint() = round_;
-  proto::StatePage root = state.MakePage({proto::PAGE_KIND_ROOT});
+  proto::StatePage root;
+  state.FillPage({proto::PAGE_KIND_ROOT}, root);
   *root.mutable_root() = round_;
   append.pages.push_back(EncodePage(root));
 }

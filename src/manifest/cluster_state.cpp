@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "manifest/arena_message.h"
 #include "manifest/topology_effects.h"
 
 namespace waybill {
 
 Status ClusterState::ApplyRecord(std::string_view bytes) {
-  ASSIGN_OR_RETURN(const proto::LogRecord record, DecodeRecord(bytes));
-  return ApplyRecord(record, ComputeChecksum(bytes));
+  const ArenaMessage<proto::LogRecord> record;
+  RETURN_IF_ERROR(DecodeRecord(bytes, *record));
+  return ApplyRecord(*record, ComputeChecksum(bytes));
 }
 
 Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checksum) {

@@ -75,7 +75,8 @@ class ClusterState {
   Status CheckCursor(const proto::ShardCursor& cursor) const;
 
   // Brings cursor, which has passed CheckCursor, up to the last record. A replaced shard is
-  // brought up to its cutover by edits, and gets version 0 if they are not retained.
+  // brought up to its cutover by edits, and gets version 0 if they are not retained. update is
+  // only for sending; see ShardMetadata::FillUpdate.
   Status FillUpdate(const proto::ShardCursor& cursor, proto::ManifestUpdate* update) const;
   // The number of edits or snapshot entries that FillUpdate would produce.
   size_t GetUpdateSize(const proto::ShardCursor& cursor) const;
@@ -85,7 +86,7 @@ class ClusterState {
   // The pages that have changed after GetCheckpoint().index().
   std::vector<PageId> ListChangedPages() const;
   // id is the root, whose contents the caller sets, or comes from ListChangedPages.
-  proto::StatePage MakePage(PageId id) const;
+  void FillPage(PageId id, proto::StatePage& page) const;
 
  private:
   friend class ClusterStateLoader;
@@ -115,7 +116,7 @@ class ClusterState {
   const ReplacedShard* FindReplacedShard(ShardId id) const;
   // Null if no update can be made for cursor.
   const ShardMetadata* FindUpdateSource(const proto::ShardCursor& cursor) const;
-  proto::ManifestSnapshot MakeShardPage(PageId id) const;
+  void FillShardPage(PageId id, proto::ManifestSnapshot* page) const;
   void MarkShardForDeletion(ShardId id) { MarkPage({proto::PAGE_KIND_SHARD, id, kAllPagesNumber}); }
   void MarkPage(PageId id) { page_change_indexes_[id] = index_; }
 

@@ -23,8 +23,7 @@ std::vector<PageId> ClusterState::ListChangedPages() const {
   return ids;
 }
 
-proto::StatePage ClusterState::MakePage(PageId id) const {
-  proto::StatePage page;
+void ClusterState::FillPage(PageId id, proto::StatePage& page) const {
   page.set_format_version(topology_->GetFormats().log_record);
   page.set_cluster_id(topology_->GetClusterId());
   page.set_index(index_);
@@ -50,7 +49,7 @@ proto::StatePage ClusterState::MakePage(PageId id) const {
       }
       break;
     case proto::PAGE_KIND_SHARD:
-      *page.mutable_manifest() = MakeShardPage(id);
+      FillShardPage(id, page.mutable_manifest());
       break;
     case proto::PAGE_KIND_OPERATIONS:
       operations_.FillPage(&page);
@@ -58,14 +57,13 @@ proto::StatePage ClusterState::MakePage(PageId id) const {
     default:
       break;
   }
-  return page;
 }
 
-proto::ManifestSnapshot ClusterState::MakeShardPage(PageId id) const {
-  if (const ShardMetadata* shard = FindShard(id.shard_id)) return shard->MakePage(id.number);
+// An empty page deletes the stored one.
+void ClusterState::FillShardPage(PageId id, proto::ManifestSnapshot* page) const {
+  if (const ShardMetadata* shard = FindShard(id.shard_id)) return shard->FillPage(id.number, page);
   const ReplacedShard* replaced = FindReplacedShard(id.shard_id);
-  if (replaced != nullptr && replaced->has_pages) return replaced->metadata.MakePage(id.number);
-  return {};  // Deletes the page.
+  if (replaced != nullptr && replaced->has_pages) replaced->metadata.FillPage(id.number, page);
 }
 
 // Only now do the topology, the processes and the shards reflect the same record.

@@ -6,11 +6,15 @@ namespace waybill {
 
 StatusOr<proto::LogRecord> DecodeRecord(std::string_view bytes) {
   proto::LogRecord record;
+  RETURN_IF_ERROR(DecodeRecord(bytes, record));
+  return record;
+}
+
+Status DecodeRecord(std::string_view bytes, proto::LogRecord& record) {
   if (!record.ParseFromArray(bytes.data(), int(bytes.size()))) {
     return MakeError(StatusCode::kDataLoss, "a log record of {} bytes is malformed", bytes.size());
   }
-  RETURN_IF_ERROR(CheckLogFormat(record.format_version()));
-  return record;
+  return CheckLogFormat(record.format_version());
 }
 
 std::string MakeFreezeReason(const Status& cause) {

@@ -31,6 +31,7 @@ inline uint64_t HashPartId(PartId id) { return ComputeChecksum(GetValueBytes(id)
 
 // Fails with kDataLoss or kUnimplemented.
 StatusOr<proto::LogRecord> DecodeRecord(std::string_view bytes);
+Status DecodeRecord(std::string_view bytes, proto::LogRecord& record);
 
 // The LogRecord::freeze_reason for cause, the proof of a fork or a regression.
 std::string MakeFreezeReason(const Status& cause);

@@ -61,7 +61,7 @@ RecordBuilder::RecordBuilder(const ClusterState& state)
 
 void RecordBuilder::AddInitialTopology(const proto::Topology& topology) {
   if (CanFinish()) return;
-  *record_.mutable_initial_topology() = topology;
+  *record_->mutable_initial_topology() = topology;
   for (const proto::Shard& shard : topology.shards()) {
     ToProto(MakeInitialHead(index_, shard.id()), GetEdit(shard.id(), 0).mutable_head());
   }
@@ -78,7 +78,7 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
     }
     RETURN_IF_ERROR(CheckShardChange(request.last_shard_change(), process.id()));
   }
-  if (registered_names_.contains(process.name()) || record_.has_topology()) return std::nullopt;
+  if (registered_names_.contains(process.name()) || record_->has_topology()) return std::nullopt;
   // After the cursors: a replica that the log does not know may be due to a regression.
   RETURN_IF_ERROR(CheckReplicaAssignments(topology, request));
   RETURN_IF_ERROR(CheckProcessIdentity(topology, process));
@@ -96,7 +96,7 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
   if (!ReserveBytes(kMaxProcessSize)) return std::nullopt;
   if (found == nullptr) ++joined_process_count_;
 
-  proto::Process& registered = *record_.add_processes();
+  proto::Process& registered = *record_->add_processes();
   registered = process;
   registered.DiscardUnknownFields();
   registered.set_id(found != nullptr ? logged.id() : last_id + 1);
@@ -123,7 +123,7 @@ Decision<bool> RecordBuilder::AddCoordinatorRemoval(
 
 // The new incarnation supersedes the running process, which therefore exits.
 void RecordBuilder::AddTombstone(const proto::Process& process) {
-  proto::Process& tombstone = *record_.add_processes();
+  proto::Process& tombstone = *record_->add_processes();
   tombstone.set_id(process.id());
   tombstone.set_name(process.name());
   tombstone.set_role(proto::ROLE_REMOVED);
@@ -132,7 +132,7 @@ void RecordBuilder::AddTombstone(const proto::Process& process) {
 }
 
 Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyCommand& command) {
-  if (record_.has_topology() || record_.has_operation()) return std::nullopt;
+  if (record_->has_topology() || record_->has_operation()) return std::nullopt;
   proto::Operation operation;
   if (command.has_operation()) {
     const OperationTable& table = state_.GetOperationTable();
@@ -144,19 +144,19 @@ Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyComman
 
   const size_t effect_size = effect.ByteSizeLong();
   std::vector<ShardId> shard_ids = ListOutdatedShards(effect, index_);
-  if ((effect_size > 0 && !record_.processes().empty()) ||
+  if ((effect_size > 0 && !record_->processes().empty()) ||
       std::ranges::any_of(shard_ids, [&](ShardId id) { return edits_.contains(id); }) ||
       !ReserveBytes(effect_size + operation.ByteSizeLong() + kMaxProcessSize +
                     shard_ids.size() * kMaxEditHeaderSize)) {
     return std::nullopt;
   }
   changed_shard_ids_ = std::move(shard_ids);
-  if (effect_size > 0) *record_.mutable_topology() = effect;
+  if (effect_size > 0) *record_->mutable_topology() = effect;
   if (IsCutover(effect, index_)) AddCutover(effect);
   if (effect.forgotten_node_id() != 0) {
     AddTombstone(*state_.GetTopology()->FindProcess(effect.forgotten_node_id()));
   }
-  if (command.has_operation()) *record_.mutable_operation() = operation;
+  if (command.has_operation()) *record_->mutable_operation() = operation;
   return operation.id();
 }
 
@@ -237,7 +237,7 @@ void RecordBuilder::AddSync(const proto::SyncRequest& request) {
     // A report that does not fit is repeated with the next sync.
     if (replica != nullptr && IsRestoringReplica(*shard, replica->replica_id()) &&
         IsCurrent(sender.node_id(), sender.incarnation()) && ReserveBytes(kMaxReplicaIdSize)) {
-      record_.add_restored_replica_ids(replica->replica_id());
+      record_->add_restored_replica_ids(replica->replica_id());
     }
   }
 }
@@ -296,16 +296,17 @@ bool RecordBuilder::OverlapsPendingEdit(ShardId shard_id, const Commit& commit) 
   const auto is_edited = [&](const ManifestEntry& entry) {
     return edited_part_ids_.contains(entry.part.id);
   };
-  return (commit.IsInsert() && edit->second.has_head()) ||
+  return (commit.IsInsert() && edit->second->has_head()) ||
          std::ranges::any_of(commit.added, is_edited) ||
          std::ranges::any_of(commit.inputs, is_edited);
 }
 
 proto::ShardEdit& RecordBuilder::GetEdit(ShardId shard_id, LogIndex previous_version) {
-  proto::ShardEdit& edit = edits_[shard_id];
-  edit.set_version(index_);
-  edit.set_previous_version(previous_version);
-  return edit;
+  proto::ShardEdit*& edit = edits_[shard_id];
+  if (edit == nullptr) edit = record_.CreateField<proto::ShardEdit>();
+  edit->set_version(index_);
+  edit->set_previous_version(previous_version);
+  return *edit;
 }
 
 void RecordBuilder::AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit) {
@@ -323,36 +324,36 @@ void RecordBuilder::AddEffects(ShardId shard_id, const Manifest& manifest, const
   }
 }
 
-proto::LogRecord RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonce,
-                                             const std::string& appender_address) {
+proto::LogRecord& RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonce,
+                                              const std::string& appender_address) {
   if (!history_mismatch_.ok()) {
-    record_.Clear();
+    record_->Clear();
     edits_.clear();
     entry_digest_change_ = 0;
-    record_.set_freeze_reason(MakeFreezeReason(history_mismatch_));
+    record_->set_freeze_reason(MakeFreezeReason(history_mismatch_));
   }
   const proto::Topology& topology =
-      state_.IsInitialized() ? state_.GetTopology()->GetMessage() : record_.initial_topology();
-  record_.set_format_version(GetFormatVersions(topology.cluster_version()).log_record);
-  record_.set_cluster_id(topology.cluster_id());
-  record_.set_index(index_);
-  record_.set_history_id(history_id);
-  record_.set_nonce(nonce);
-  record_.set_previous_checksum(state_.GetRecordChecksum());
-  record_.set_appender_address(appender_address);
-  record_.set_entry_digest(state_.GetEntryDigest() + entry_digest_change_);
-  record_.set_first_retained_index(state_.IsInitialized() ? state_.GetFirstRetainedIndex()
-                                                          : index_);
+      state_.IsInitialized() ? state_.GetTopology()->GetMessage() : record_->initial_topology();
+  record_->set_format_version(GetFormatVersions(topology.cluster_version()).log_record);
+  record_->set_cluster_id(topology.cluster_id());
+  record_->set_index(index_);
+  record_->set_history_id(history_id);
+  record_->set_nonce(nonce);
+  record_->set_previous_checksum(state_.GetRecordChecksum());
+  record_->set_appender_address(appender_address);
+  record_->set_entry_digest(state_.GetEntryDigest() + entry_digest_change_);
+  record_->set_first_retained_index(state_.IsInitialized() ? state_.GetFirstRetainedIndex()
+                                                           : index_);
   for (auto& [shard_id, edit] : edits_) {
-    proto::ShardEffect& effect = *record_.add_shards();
+    proto::ShardEffect& effect = *record_->add_shards();
     effect.set_shard_id(shard_id);
-    if (!edit.added().empty()) {
+    if (!edit->added().empty()) {
       effect.set_header_level_limit(
-          state_.FindShard(shard_id)->ChooseHeaderLevelLimit(edit.added_size()));
+          state_.FindShard(shard_id)->ChooseHeaderLevelLimit(edit->added_size()));
     }
-    *effect.mutable_edit() = std::move(edit);
+    effect.set_allocated_edit(edit);
   }
-  return std::move(record_);
+  return *record_;
 }
 
 }  // namespace waybill

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "manifest/arena_message.h"
 #include "manifest/cluster_state.h"
 #include "manifest/commit_rules.h"
 
@@ -48,9 +49,10 @@ class RecordBuilder {
   const Status& GetHistoryMismatch() const { return history_mismatch_; }
 
   // False if there is no cluster that the record could belong to.
-  bool CanFinish() const { return state_.IsInitialized() || record_.has_initial_topology(); }
-  proto::LogRecord FinishRecord(uint64_t history_id, uint64_t nonce,
-                                const std::string& appender_address);
+  bool CanFinish() const { return state_.IsInitialized() || record_->has_initial_topology(); }
+  // The builder owns the result.
+  proto::LogRecord& FinishRecord(uint64_t history_id, uint64_t nonce,
+                                 const std::string& appender_address);
 
  private:
   // Checks cursor against the state's history, and remembers the first mismatch.
@@ -71,8 +73,8 @@ class RecordBuilder {
 
   const ClusterState& state_;
   const LogIndex index_;
-  proto::LogRecord record_;
-  absl::btree_map<ShardId, proto::ShardEdit> edits_;
+  ArenaMessage<proto::LogRecord> record_;
+  absl::btree_map<ShardId, proto::ShardEdit*> edits_;  // On the arena of record_.
   absl::flat_hash_set<PartId> edited_part_ids_;
   absl::flat_hash_set<NodeId> registered_ids_;
   absl::flat_hash_set<std::string> registered_names_;

@@ -129,7 +129,8 @@ void ShardMetadata::FillUpdate(LogIndex version, proto::ManifestUpdate* update) 
     return;
   }
   for (size_t index = recent_edits_.size() - *edit_count; index < recent_edits_.size(); ++index) {
-    WAYBILL_CHECK(update->add_edits()->ParseFromString(recent_edits_[index].bytes));
+    proto::ManifestUpdate::GetReflection()->MutableUnknownFields(update)->AddLengthDelimited(
+        proto::ManifestUpdate::kEditsFieldNumber, recent_edits_[index].bytes);
   }
 }
 
@@ -147,17 +148,16 @@ std::vector<uint32_t> ShardMetadata::ListPageNumbers() const {
   return numbers;
 }
 
-proto::ManifestSnapshot ShardMetadata::MakePage(uint32_t number) const {
-  proto::ManifestSnapshot page;
+void ShardMetadata::FillPage(uint32_t number, proto::ManifestSnapshot* page) const {
   if (number == kHeaderPageNumber) {
-    page.set_version(manifest_.GetVersion());
-    ToProto(manifest_.GetHead(), page.mutable_head());
-    page.set_head_version(manifest_.GetHeadVersion());
+    page->set_version(manifest_.GetVersion());
+    ToProto(manifest_.GetHead(), page->mutable_head());
+    page->set_head_version(manifest_.GetHeadVersion());
   }
-  if (number >= ids_by_page_.size()) return page;
-  for (const PartId id : ids_by_page_[number])
-    ToProto(*manifest_.FindEntry(id), page.add_entries());
-  return page;
+  if (number >= ids_by_page_.size()) return;
+  for (const PartId id : ids_by_page_[number]) {
+    ToProto(*manifest_.FindEntry(id), page->add_entries());
+  }
 }
 
 void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& page,

@@ -42,7 +42,8 @@ class ShardMetadata {
   void ReleaseEntries(size_t edit_count);
 
   bool HasEditsAfter(LogIndex version) const { return CountEditsAfter(version).has_value(); }
-  // Fills in the edits after version if they are retained, and otherwise a snapshot.
+  // Fills in the edits after version if they are retained, and otherwise a snapshot. The edits stay
+  // encoded, so they appear only once update has been serialized and parsed.
   void FillUpdate(LogIndex version, proto::ManifestUpdate* update) const;
   // The number of entries that FillUpdate would produce, in edits or in a snapshot.
   size_t GetUpdateSize(LogIndex version) const;
@@ -51,7 +52,7 @@ class ShardMetadata {
   uint32_t ChooseHeaderLevelLimit(size_t added_count) const;
   // The header page and the hashed pages that have entries.
   std::vector<uint32_t> ListPageNumbers() const;
-  proto::ManifestSnapshot MakePage(uint32_t number) const;
+  void FillPage(uint32_t number, proto::ManifestSnapshot* page) const;
   // number is at most kHashedPageCount. Appends the page's entries to entries, which the caller
   // passes to LoadEntries.
   void LoadPage(uint32_t number, const proto::ManifestSnapshot& page,

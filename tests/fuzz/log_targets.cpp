@@ -13,7 +13,10 @@ constexpr uint64_t kCheckpointInterval = 3;
 
 // Does what a coordinator does with a state that it has accepted.
 void UseState(const ClusterState& state) {
-  for (const PageId id : state.ListChangedPages()) state.MakePage(id);
+  for (const PageId id : state.ListChangedPages()) {
+    proto::StatePage page;
+    state.FillPage(id, page);
+  }
   WAYBILL_CHECK(state.CheckPosition(state.GetPosition()).ok());
   for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
     proto::ShardCursor cursor;

@@ -25,10 +25,14 @@ std::string DescribeState(const ClusterState& state) {
   for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
     const ShardMetadata& metadata = *state.FindShard(shard.id());
     text += metadata.GetManifest().MakeSnapshot().SerializeAsString();
-    text += metadata.MakePage(ShardMetadata::kHeaderPageNumber).SerializeAsString();
+    proto::ManifestSnapshot header_page;
+    metadata.FillPage(ShardMetadata::kHeaderPageNumber, &header_page);
+    text += header_page.SerializeAsString();
     text += fmt::format("{} {}", metadata.GetTotals().row_count, metadata.GetTotals().byte_count);
   }
-  return text + state.MakePage({proto::PAGE_KIND_OPERATIONS}).SerializeAsString();
+  proto::StatePage operations_page;
+  state.FillPage({proto::PAGE_KIND_OPERATIONS}, operations_page);
+  return text + operations_page.SerializeAsString();
 }
 
 // A cluster whose appends go through a CheckpointWriter into an in-memory store.
@@ -355,7 +359,7 @@ TEST(CheckpointTest, ReplayRefillsTheRecentEdits) {
   cluster.AddParts(1, 2);
   proto::ManifestUpdate update;
   ASSERT_TRUE(cluster.RestoreState()->FillUpdate(cursor, &update).ok());
-  EXPECT_EQ(update.edits_size(), 3);
+  EXPECT_EQ(ReceiveUpdate(update).edits_size(), 3);
 }
 
 TEST(CheckpointTest, RoundSkipsTheShardsThatWereReplacedBeforeIt) {

@@ -14,6 +14,7 @@ class ClusterStateTest : public testing::Test, public TestCluster {
     cursor.set_version(version);
     proto::ManifestUpdate update;
     EXPECT_TRUE(GetState().FillUpdate(cursor, &update).ok());
+    update = ReceiveUpdate(update);
     EXPECT_EQ(GetState().GetUpdateSize(cursor),
               update.edits_size() + update.snapshot().entries_size());
     return update;

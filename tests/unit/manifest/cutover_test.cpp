@@ -32,7 +32,7 @@ class CutoverTest : public TopologyFixture {
     EXPECT_EQ(GetState().CheckCursor(cursor), OkStatus());
     proto::ManifestUpdate update;
     EXPECT_EQ(GetState().FillUpdate(cursor, &update), OkStatus());
-    return update;
+    return ReceiveUpdate(update);
   }
 };
 

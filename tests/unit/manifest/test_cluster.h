@@ -9,6 +9,13 @@
 
 namespace waybill {
 
+// What the recipient of a ClusterState::FillUpdate sees.
+inline proto::ManifestUpdate ReceiveUpdate(const proto::ManifestUpdate& sent) {
+  proto::ManifestUpdate received;
+  WAYBILL_CHECK(received.ParseFromString(sent.SerializeAsString()));
+  return received;
+}
+
 // An initialized ClusterState whose nodes have registered, and the record being built on it.
 class TestCluster {
  public:
