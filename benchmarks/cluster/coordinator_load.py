@@ -59,7 +59,11 @@ class CoordinatorHosts:
             name,
             *("coordinator", "--name", name, "--rack", f"rack-{index}"),
             *("--listen", self.rpc_addresses[index], "--etcd", ",".join(endpoints)),
-            *(("--network-threads", self.network_thread_count) if self.network_thread_count else ()),
+            *(
+                ("--network-threads", self.network_thread_count)
+                if self.network_thread_count
+                else ()
+            ),
         )
 
     def get_log_path(self, name: str) -> Path:

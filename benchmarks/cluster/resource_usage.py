@@ -12,6 +12,7 @@ from harness.cluster import Cluster
 MIB = 1 << 20
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PEAK_RSS_PATTERN = re.compile(r"^VmHWM:\s*(\d+) kB", re.MULTILINE)
+WRITTEN_BYTES_PATTERN = re.compile(r"^write_bytes: (\d+)", re.MULTILINE)
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -23,6 +24,11 @@ def read_cpu_seconds(pid: int) -> float:
 def read_peak_rss_mib(pid: int) -> float:
     match = PEAK_RSS_PATTERN.search(Path(f"/proc/{pid}/status").read_text())
     return int(match[1]) / 1024 if match else 0  # A zombie has no VmHWM.
+
+
+def read_written_bytes(pid: int) -> int:
+    [byte_count] = WRITTEN_BYTES_PATTERN.findall(Path(f"/proc/{pid}/io").read_text())
+    return int(byte_count)
 
 
 def evict_file_pages(data_directory: Path) -> None:
@@ -42,8 +48,10 @@ class ResourceSampler:
         self.cpu_seconds_by_role: dict[str, float] = collections.defaultdict(float)
         self.peak_rss_mib_by_role: dict[str, float] = collections.defaultdict(float)
         self.peak_etcd_database_mib = 0.0
+        self.written_bytes_by_pid: dict[int, int] = {}
         self.take_sample()
         self.cpu_seconds_by_role.clear()
+        self.initial_written_bytes = sum(self.written_bytes_by_pid.values())
         self.first_sample_time: float = self.last_sample_time
 
     def take_sample(self) -> None:
@@ -60,6 +68,7 @@ class ResourceSampler:
         cpu_seconds = read_cpu_seconds(pid)
         self.cpu_seconds_by_role[role] += cpu_seconds - self.cpu_seconds_by_pid.get(pid, 0)
         self.cpu_seconds_by_pid[pid] = cpu_seconds
+        self.written_bytes_by_pid[pid] = read_written_bytes(pid)
         self.peak_rss_mib_by_role[role] = max(
             self.peak_rss_mib_by_role[role], read_peak_rss_mib(pid)
         )
@@ -71,8 +80,10 @@ class ResourceSampler:
         elapsed_seconds = self.last_sample_time - self.first_sample_time
         cores = {role: cpu / elapsed_seconds for role, cpu in self.cpu_seconds_by_role.items()}
         cores["total"] = sum(cores.values())
+        written_bytes = sum(self.written_bytes_by_pid.values()) - self.initial_written_bytes
         return {
             "cores": {role: round(value, 2) for role, value in cores.items()},
             "peak_rss_mib": {role: round(rss) for role, rss in self.peak_rss_mib_by_role.items()},
+            "written_mb_per_second": round(written_bytes / elapsed_seconds / 1e6, 1),
             "etcd_database_mib": round(self.peak_etcd_database_mib, 1),
         }

@@ -5,8 +5,11 @@ from scenario import create_parser, open_scenario
 
 
 def run_scenario() -> None:
-    with open_scenario(create_parser(__doc__, shard_count=48).parse_args()) as scenario:
-        scenario.start_cluster()
+    parser = create_parser(__doc__, shard_count=48)
+    parser.add_argument("--node-setting", action="append", default=[], help="a line of node.toml")
+    arguments = parser.parse_args()
+    with open_scenario(arguments) as scenario:
+        scenario.start_cluster(node_settings="\n".join(arguments.node_setting))
         scenario.report_result("steady load", scenario.run_load())
 
 

@@ -56,7 +56,7 @@ void AddNodeCommand(CommandSet& commands) {
   AddDurationFlag(command, "--insert-merge-delay-ms", merge.busy_insert_merge_delay, 1ms, 1,
                   "Typical age at which the insert parts of a busy shard are merged");
   command.add_option("--merge-fan-in", merge.fan_in, "Parts of one size that are merged together")
-      ->check(CLI::Range(2, 64))
+      ->check(CLI::Range(2, 16))
       ->capture_default_str();
   AddMibFlag(command, "--cache-mib", options.store.cache.byte_count, 1,
              "Memory for part indexes and filters");
