@@ -14,8 +14,8 @@ ARCHIVE_TO_TIME = format_event_time(ARCHIVE_OFFSET_SECONDS + SECONDS_PER_DAY)
 # In the size tier that starts at 4,096 rows, which the background writers fill only slowly.
 LARGE_PART_ROW_COUNT = 4400
 INCOMPRESSIBLE_BYTES = 4 << 20
-# Every node keeps its current segment file and a spare one.
-PREALLOCATED_SEGMENT_COUNT = 2
+# An idle node keeps its current segment file and up to two spares.
+PREALLOCATED_SEGMENT_COUNT = 3
 
 
 def get_serial(event):
