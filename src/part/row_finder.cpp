@@ -49,8 +49,8 @@ class RowFinder {
   // block of a shipment's rows of one time.
   template <typename Entry>
   Status BisectEntries(std::span<const Entry> entries, Candidates candidates) {
-    if (candidates.empty()) return OkStatus();
-    if (entries.size() <= 1) return SearchEachEntry(entries, candidates);
+    if (candidates.empty() || entries.empty()) return OkStatus();
+    if (entries.size() == 1) return SearchWithinBounds(entries.front(), candidates);
     const size_t middle = entries.size() / 2;
     const RowBounds& bounds = entries[middle].bounds;
     const uint64_t hash = bounds.hash_range.first;
@@ -71,17 +71,13 @@ class RowFinder {
   }
 
   template <typename Entry>
-  Status SearchEachEntry(std::span<const Entry> entries, Candidates candidates) {
-    for (const Entry& entry : entries) {
-      const Candidates selected = SelectCandidates(candidates, entry.bounds.hash_range);
-      const auto is_in_time_range = [&](const Candidate& candidate) {
-        return entry.bounds.time_range.Contains(candidate.time_us);
-      };
-      if (std::ranges::any_of(selected, is_in_time_range)) {
-        RETURN_IF_ERROR(SearchEntry(entry, selected));
-      }
-    }
-    return OkStatus();
+  Status SearchWithinBounds(const Entry& entry, Candidates candidates) {
+    const Candidates selected = SelectCandidates(candidates, entry.bounds.hash_range);
+    const auto is_in_time_range = [&](const Candidate& candidate) {
+      return entry.bounds.time_range.Contains(candidate.time_us);
+    };
+    return std::ranges::any_of(selected, is_in_time_range) ? SearchEntry(entry, selected)
+                                                           : OkStatus();
   }
 
   Status SearchEntry(const Directory& directory, Candidates candidates) {

@@ -41,6 +41,9 @@ class ProbeBatch {
     probes_.push_back({.hash = hash, .digest = digest});
   }
 
+  // One element for each probe.
+  const PartList& GetParts() const { return parts_; }
+
   // Calls visit(part, probe) for each probe whose part is missing or not excluded.
   template <typename Visitor>
   void VisitMatches(Visitor visit) {
@@ -88,13 +91,18 @@ class SearchIndex::RowSearch {
       SearchInsert(entry);
     }
     if (index_.last_merged_version_ > checked_version_) SearchMergedParts();
+    // Once the budget has run out, the caller probes many keys anyway, and can do so on a worker.
+    if (max_unprobed_count_ > 0) {
+      for (const LivePart* part : probes_.GetParts()) AppendDistinct(parts_, *part);
+      return {std::move(parts_), max_unprobed_count_};
+    }
     probes_.VisitMatches([this](const LivePart& part, const PartProbe& probe) {
       AddMatch(part, probe.digest.value_or(0));
     });
     std::ranges::sort(matched_digests_);
     const size_t matched_count =
         std::ranges::unique(matched_digests_).begin() - matched_digests_.begin();
-    return {std::move(parts_), std::max(matched_count, max_unprobed_count_)};
+    return {std::move(parts_), matched_count};
   }
 
  private:

@@ -1,0 +1,152 @@
+#include "replica/duplicate_checker.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "simulation/world/world.h"
+#include "unit/replica/test_rows.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr int kStoredRowCount = 1000;
+constexpr size_t kRowPaddingSize = 10 * kKiB;
+
+SharedTopology MakeTopology() {
+  proto::Topology message;
+  message.set_cluster_id(kTestClusterId);
+  message.set_cluster_version(kMinClusterVersion);
+  message.add_processes()->set_id(1);
+  proto::Shard& shard = *message.add_shards();
+  shard.set_id(1);
+  ToProto(HashRange(), shard.mutable_hash_range());
+  proto::ReplicaAssignment& replica = *shard.add_replicas();
+  replica.set_node_id(1);
+  replica.set_replica_id(1);
+  replica.set_state(proto::REPLICA_STATE_ACTIVE);
+  return std::make_shared<const Topology>(message);
+}
+
+// The shard holds the rows with the numbers below kStoredRowCount.
+std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count) {
+  const std::string padding(kRowPaddingSize, 'x');
+  std::string rows;
+  for (int number = first_number; number < first_number + row_count; ++number) {
+    AppendRow({.shipment_id = std::to_string(number),
+               .time_us = number,
+               .presence_mask = GetStringFieldBit(0),
+               .strings = {padding}},
+              rows);
+  }
+  return RowBatch::Parse(std::move(rows), {}).value();
+}
+
+// A replica with one part file. Jobs of the backfill lane start only when the test releases them.
+class DuplicateCheckerTest : public testing::Test, private WorkerPool {
+ protected:
+  struct Check {
+    std::shared_ptr<RowBatch> batch;
+    LogIndex checked_version = 0;
+    std::optional<Status> result;
+  };
+
+  DuplicateCheckerTest() {
+    const PartId id = PartId::Make(1, 1, 1, PartOrigin::kMerge);
+    const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount)}).part;
+    const auto file = store_->GetStagingArea().CreateFile(id).value();
+    EXPECT_TRUE(file->WriteAt(0, part->GetMemoryBytes()).ok());
+    EXPECT_TRUE(world_.RunTask(store_->PublishParts({part->GetInfo()})).ok());
+    proto::ManifestUpdate update;
+    update.set_version(1);
+    update.mutable_snapshot()->set_version(1);
+    ToProto(ManifestEntry{.part = part->GetInfo(), .level = 1, .insert_versions = {1, 1}},
+            update.mutable_snapshot()->add_entries());
+    state_.ApplyUpdate(update);
+    job_lanes_.clear();
+  }
+
+  Check& StartCheck(int first_number, int row_count) {
+    Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count));
+    tasks_.Spawn(
+        World::StoreResult(checker_.CheckBatch(check.batch, check.checked_version), check.result));
+    world_.RunFor(5ms);
+    return check;
+  }
+
+  void ReleaseBackfillJobs() {
+    while (!held_jobs_.empty()) {
+      for (auto& [work, on_done] : std::exchange(held_jobs_, {})) {
+        base_.workers.SubmitJob(Lane::kBackfill, std::move(work), std::move(on_done));
+      }
+      world_.RunFor(5ms);
+    }
+  }
+
+  World world_;
+  Runtime& base_ = world_.AddProcess("node").GetRuntime();
+  Runtime runtime_{base_.clock, base_.network, base_.file_system, *this, base_.random};
+  std::vector<Lane> job_lanes_;
+  std::vector<std::pair<Callback, Callback>> held_jobs_;
+  std::unique_ptr<PartStore> store_ =
+      world_
+          .RunTask(
+              PartStore::Open(base_, "/data", kTestClusterId, kMaxReadableFormats, {}, nullptr))
+          .value();
+  SharedTopology topology_ = MakeTopology();
+  ReplicaOptions options_;
+  RpcClient rpc_{runtime_};
+  CoordinatorClient coordinators_{runtime_, rpc_, {"coordinator:1"}};
+  NodeContext context_{runtime_, rpc_, *store_, topology_, options_, "/data", 1, 1};
+  CoordinatorSession session_{context_, coordinators_, {}};
+  ShardState state_{context_, topology_->GetMessage().shards(0), 1, std::nullopt};
+  PeerGroup peers_{context_, state_, session_};
+  PartFetcher fetcher_{context_, state_, peers_};
+  Reconciler reconciler_{context_, state_, peers_, fetcher_};
+  DuplicateChecker checker_{context_, state_, peers_, reconciler_};
+  std::deque<Check> checks_;
+  TaskScope tasks_;
+
+ private:
+  void SubmitJob(Lane lane, Callback work, Callback on_done) override {
+    job_lanes_.push_back(lane);
+    if (lane == Lane::kBackfill) {
+      held_jobs_.emplace_back(std::move(work), std::move(on_done));
+    } else {
+      base_.workers.SubmitJob(lane, std::move(work), std::move(on_done));
+    }
+  }
+};
+
+TEST_F(DuplicateCheckerTest, NewRowsNeedNoJob) {
+  const Check& check = StartCheck(kStoredRowCount, 100);
+  EXPECT_EQ(check.result, OkStatus());
+  EXPECT_THAT(check.batch->GetRows(), SizeIs(100));
+  EXPECT_THAT(job_lanes_, IsEmpty());
+}
+
+TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
+  // Each is just over 1 MiB, so two run and eight wait.
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(StartCheck(0, 103).result, std::nullopt);
+  EXPECT_EQ(StartCheck(0, 103).result.value_or(OkStatus()).code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(checker_.GetBackfillByteCount(), 10 * checks_.front().batch->GetByteCount());
+
+  const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
+  EXPECT_EQ(live_check.result, OkStatus());
+  EXPECT_THAT(live_check.batch->GetRows(), SizeIs(20));
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kBackfill, Lane::kBackfill, Lane::kRead));
+
+  ReleaseBackfillJobs();
+  for (size_t index = 0; index < 10; ++index) {
+    EXPECT_EQ(checks_[index].result, OkStatus());
+    EXPECT_THAT(checks_[index].batch->GetRows(), IsEmpty());
+  }
+  EXPECT_EQ(checker_.GetBackfillByteCount(), 0);
+}
+
+}  // namespace
+}  // namespace waybill
