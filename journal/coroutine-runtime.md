@@ -2,6 +2,7 @@
 
 Protocol code has to run unchanged on real sockets and in a single-threaded simulator that crashes a
 process at any suspension point. Nothing in this entry was measured unless it gives a figure.
+The event loop has since moved from Asio to epoll; see [transport](transport.md).
 
 ## An own `Task` instead of `asio::awaitable`
 

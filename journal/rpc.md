@@ -29,7 +29,7 @@ So the remaining gain is in fewer messages, or more of them per `send`, and not 
 **Readiness instead of buffered reads.** `async_read_some` needs a buffer for each waiting
 connection. `async_wait` lets all connections share one of 256 KiB, from which whole frames are
 parsed in place. Asio re-arms each wait with `epoll_ctl`. Calling epoll directly would save those 4%
-and was not built.
+and was built later; see [transport](transport.md).
 
 **Large messages are limited by the allocator.** With glibc's `MALLOC_TRIM_THRESHOLD_` at 16 MB and
 `MALLOC_MMAP_THRESHOLD_` at 4 MB, the 1 MiB call took 0.58 ms (one run). Those settings apply to the

@@ -25,8 +25,8 @@ We chose `O_DIRECT` + `fdatasync`. Buffered writes cost 44% more CPU for the sam
 within what one run can resolve, and a separate sync call keeps a failed write (recoverable) apart
 from a failed sync (fatal), and can be removed by a mutation test. io_uring was the best at 144
 writers, by 1.2 ms at p99 and, by multiplication, about 1.1 cores, and the worst at 12. It needs an
-asynchronous file interface in the runtime and the simulator, and has not been built. It is the
-first thing to try when the sync is the bottleneck.
+asynchronous file interface in the runtime and the simulator, and was built later; see
+[sync submission](sync-submission.md).
 
 ## Preallocation
 
