@@ -231,12 +231,23 @@ ran to its timeout of 150 ms. That is not fixed.
   replicas of a move, or if a move was cancelled while its source was down and its target not ready.
   Any other fourth replica is a violation.
 - The evacuation of a node that is down may exceed `max_concurrent_seeds` by the stalled seeds.
-- An operation fails without any fault if another one drains its target.
+- An operation fails without any fault if another one drains its target. Another one may also undo
+  its result before it is marked done, so the result is checked from its last step on.
 - A node whose last replica is released does not examine its parts any more, so a stray file stays
   until its next start. With operations, a stray part may be `unknown` or `foreign`.
 - A replica that skips edits quarantines its newest part. Runs with operations and no faults keep the
   production number of edits, instead of 2 or 16.
 - The exemption for a damaged copy ended at the release of its replica, but a new replica on that node
   adopted the damaged file; a disk rollback also brought one back. It now lasts while that file exists.
+- A node recycled a released segment record of a part that it had fetched for one child of a split.
+  Its later replica of the other child had been promoted without the unavailable merge output.
 - Two were older. A delayed purge arrived after a disk rollback had cleared its exemption. A quarantine
   entry's durable bytes changed to those that the node had seen in the page cache.
+
+### Result
+
+Seeds 1 to 20,000 ran with "Excuse a damaged file that a new replica adopts or a rollback restores",
+and reached every required counter. Two failed, both false alarms from the list above. They pass with
+the corrected checkers, which draw no random numbers; the other seeds were not run again. The run took
+99 core-minutes at a load average of up to 105, and an earlier one 74 at about 45, against 66 without
+operations. 500 seeds had no report from AddressSanitizer or UndefinedBehaviorSanitizer.

@@ -48,6 +48,9 @@ void OperationChecker::ApplyRecord(const proto::LogRecord& record, const std::ve
     OperationModel& model = operations_.at(operation.id());
     RecordRollbacks(model.message, operation);
     const proto::OperationState previous_state = std::exchange(model.message, operation).state();
+    if (std::ranges::all_of(operation.steps(), &proto::OperationStep::is_done)) {
+      model.has_reached_result |= HasRequestedResult(model);
+    }
     if (operation.state() != previous_state) ChangeState(model, previous_state);
   }
 }
@@ -155,7 +158,7 @@ void OperationChecker::ChangeState(OperationModel& model, proto::OperationState 
     verdict_.ReportSafetyViolation("operation", "operation {} went from {} to {}", operation.id(),
                                    proto::OperationState_Name(previous_state),
                                    proto::OperationState_Name(state));
-  } else if (state == proto::OPERATION_STATE_DONE && !HasRequestedResult(model)) {
+  } else if (state == proto::OPERATION_STATE_DONE && !model.has_reached_result) {
     verdict_.ReportSafetyViolation("operation", "operation {{{}}} is done without its result",
                                    operation.ShortDebugString());
   } else if (state == proto::OPERATION_STATE_FAILED && !scenario_.HasFaults() &&

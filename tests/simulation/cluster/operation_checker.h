@@ -38,6 +38,8 @@ class OperationChecker {
     HashRange hash_range;
     // Another operation, which may have made it infeasible, ran at the same time.
     bool has_overlapped = false;
+    // As of its last step. A later operation may undo the result before this one is marked done.
+    bool has_reached_result = false;
   };
 
   void StartEpoch(const proto::Topology& topology);

@@ -27,10 +27,11 @@ class ReplicaChecker {
   struct Observation {
     uint64_t restore_count = 0;
     LogIndex log_index = 0;
-    std::vector<bool> is_held;  // By ModelEvent::index.
+    std::vector<LogIndex> held_versions;
   };
 
-  std::vector<bool> FindHeldEvents(const DurableParts& parts);
+  // By ModelEvent::index: the version of the newest of parts that has the event, or 0.
+  std::vector<LogIndex> FindHeldEvents(const DurableParts& parts);
 
   SimulatedCluster& cluster_;
   const ManifestChecker& manifest_checker_;
