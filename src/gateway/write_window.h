@@ -11,7 +11,7 @@ namespace waybill {
 // settles near kTargetDelay at any throughput. See journal/ingest.md.
 class WriteWindow {
  public:
-  static constexpr Duration kTargetDelay = 100ms;
+  static constexpr Duration kTargetDelay = 200ms;
   // How long one sign of congestion keeps the limit in force.
   static constexpr Duration kCongestionDuration = 1s;
 

@@ -13,7 +13,7 @@ struct WriteOptions {
   // A commit is logged, with its stages, if its oldest request took this long.
   Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.
-  size_t max_group_bytes = 4 * kMiB;
+  size_t max_group_bytes = 8 * kMiB;
   // Requests beyond this many waiting bytes are refused.
   size_t max_queued_bytes = 32 * kMiB;
   // The limit instead while a request has waited for max_queue_delay. A longer queue would only

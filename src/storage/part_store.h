@@ -19,8 +19,10 @@ namespace waybill {
 
 struct PartStoreOptions {
   size_t segment_bytes = 4 * kMiB;
-  // A larger part gets a file of its own.
-  size_t max_segment_part_bytes = 1 * kMiB;
+  // A larger part gets a file of its own. One that exceeds segment_bytes extends its segment. The
+  // limit covers a full group, since files cost a busy shard a third of its rate
+  // (journal/ingest.md).
+  size_t max_segment_part_bytes = 10 * kMiB;
   // A part that stays in a segment for this long is moved to a file, to free the segment. So a
   // spare segment that stays unused for this long is surplus.
   Duration spill_delay = 10s;

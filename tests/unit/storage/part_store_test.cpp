@@ -59,6 +59,22 @@ TEST_F(PartStoreTest, LargePartGetsOwnFile) {
   EXPECT_EQ(ReadFile(stored->path), large->GetMemoryBytes());
 }
 
+TEST_F(PartStoreTest, PartsLargerThanASegmentSurviveRecyclingAndPowerLoss) {
+  options.max_segment_part_bytes = 3 * options.segment_bytes;
+  RestartAfterPowerLoss();
+  std::vector<PartPointer> parts;
+  for (uint64_t sequence = 1; sequence <= 20; ++sequence) {
+    const size_t size = sequence % 3 == 0 ? kKiB : 2 * options.segment_bytes - sequence * kKiB;
+    ASSERT_OK(AddDurably(parts.emplace_back(MakeTestPart(sequence, size))));
+    if (sequence <= 15) store->DeletePart(parts.back()->GetInfo().id);
+    world.RunFor(100ms);
+  }
+  EXPECT_THAT(ListFiles("parts"), testing::IsEmpty());
+  RestartAfterPowerLoss();
+  for (const PartPointer& part : std::span(parts).last(5)) EXPECT_TRUE(HasIntactPart(part));
+  EXPECT_THAT(ListQuarantine(), testing::IsEmpty());
+}
+
 TEST_F(PartStoreTest, DeletionBeforeDurabilityIsNotFound) {
   const auto stored = store->AddPart(part).value();
   store->DeletePart(id);
