@@ -3,25 +3,16 @@
 #include <algorithm>
 #include <bit>
 
+#include "part/payload_reader.h"
+
 namespace waybill {
 namespace {
 
-// One column per optional field, in the order of the presence mask's bits and of a row's bytes. A
-// cell has the same bytes as the field has in a row, so transposing is only copying.
-constexpr size_t kColumnCount = std::bit_width(kExtraFieldsBit);
-
-constexpr bool IsNumberColumn(size_t column) {
-  return column >= kStringFieldNames.size() && column + 1 < kColumnCount;
-}
-
-// u32 run bytes, u32 payload size, u8 time width, u8 compression.
+// u32 run bytes, u32 payload size, u8 time width, u8 compression and layout.
 constexpr size_t kBlockHeaderSize = 10;
-constexpr size_t kColumnSizesSize = kColumnCount * sizeof(uint32_t);
+constexpr int kLayoutShift = 7;
 // A larger payload is stored uncompressed, which bounds what a decoder allocates.
 constexpr size_t kMaxCompressedPayloadSize = 16 * kMiB;
-// A cell of at most this size is copied with this constant size, which needs no call or branch.
-// Buffers have this much padding.
-constexpr size_t kShortCellSize = 48;
 
 // cell is a string in a well-formed row, with kShortCellSize readable bytes after it.
 size_t CopyStringCell(const char* cell, char* output) {
@@ -35,90 +26,6 @@ size_t CopyStringCell(const char* cell, char* output) {
   return size;
 }
 
-// Reads the columns of a payload row by row. A failure is sticky.
-class ColumnReader {
- public:
-  ColumnReader(std::string_view payload, size_t row_count)
-      : payload_end_(payload.data() + payload.size()) {
-    ByteReader reader(payload);
-    ByteReader size_reader(reader.ReadBytes(kColumnSizesSize));
-    masks_ = reader.ReadBytes(row_count * sizeof(uint16_t)).data();
-    for (size_t column = 0; column < kColumnCount; ++column) {
-      const std::string_view cells = reader.ReadBytes(size_reader.ReadValue<uint32_t>());
-      cursors_[column] = cells.data();
-      ends_[column] = cells.data() + cells.size();
-    }
-    has_failed_ = reader.HasFailed() || !reader.IsAtEnd();
-  }
-
-  bool HasFailed() const { return has_failed_; }
-  bool IsAtEnd() const { return cursors_ == ends_; }
-
-  uint16_t ReadPresenceMask(size_t row_index) {
-    const auto mask = LoadValue<uint16_t>(masks_ + row_index * sizeof(uint16_t));
-    has_failed_ |= mask >> kColumnCount != 0;
-    return mask;
-  }
-
-  void SkipCells(uint16_t presence_mask) {
-#pragma unroll
-    for (size_t column = 0; column < kColumnCount; ++column) {
-      if (presence_mask >> column & 1) cursors_[column] += MeasureCell(column);
-    }
-  }
-
-  // Returns the address after the copied cells, and may overwrite kShortCellSize bytes there.
-  char* CopyCells(uint16_t presence_mask, char* output) {
-#pragma unroll
-    for (size_t column = 0; column < kColumnCount; ++column) {
-      if ((presence_mask >> column & 1) == 0) continue;
-      const char* cell = cursors_[column];
-      const size_t size = MeasureCell(column);
-      const size_t copy_size = IsNumberColumn(column) ? sizeof(double) : kShortCellSize;
-      if (size <= copy_size && size_t(payload_end_ - cell) >= copy_size) [[likely]] {
-        std::memcpy(output, cell, copy_size);
-      } else {
-        std::memcpy(output, cell, size);
-      }
-      cursors_[column] = cell + size;
-      output += size;
-    }
-    return output;
-  }
-
- private:
-  // Returns zero after a failure.
-  size_t MeasureCell(size_t column) {
-    const size_t available_size = ends_[column] - cursors_[column];
-    if (IsNumberColumn(column)) {
-      if (available_size >= sizeof(double)) return sizeof(double);
-    } else if (available_size > 0) {
-      const size_t length = uint8_t(*cursors_[column]);
-      if (length < 0x80 && length < available_size) return length + 1;
-    }
-    return MeasureLongCell(column);
-  }
-
-  [[gnu::cold, gnu::noinline]] size_t MeasureLongCell(size_t column) {
-    ByteReader reader({cursors_[column], ends_[column]});
-    const size_t length = reader.ReadLengthPrefixed().size();
-    const size_t size = GetVarintSize(length) + length;
-    // The last condition rejects a padded varint, which would give a non-canonical row.
-    if (!IsNumberColumn(column) && !reader.HasFailed() &&
-        cursors_[column] + size == reader.GetRemaining().data()) {
-      return size;
-    }
-    has_failed_ = true;
-    return 0;
-  }
-
-  const char* payload_end_;
-  const char* masks_;
-  std::array<const char*, kColumnCount> cursors_;
-  std::array<const char*, kColumnCount> ends_;
-  bool has_failed_;
-};
-
 Status MakeMalformedPayloadError(size_t payload_size) {
   return MakeCorruptionError("block payload of {} bytes is malformed", payload_size);
 }
@@ -126,7 +33,9 @@ Status MakeMalformedPayloadError(size_t payload_size) {
 }  // namespace
 
 std::string_view BlockEncoder::FinishBlock(Compression compression) {
-  // A row's header is larger than its time, mask and run length, so columns never exceed rows.
+  const auto layout =
+      compression == Compression::kNone ? PayloadLayout::kRows : PayloadLayout::kColumns;
+  // A row's header is larger than its time, offset, mask and run length.
   const size_t max_size = kBlockHeaderSize + kColumnSizesSize + rows_.size() + kShortCellSize;
   if (max_size > kMaxCompressedPayloadSize) compression = Compression::kNone;
   LocateRows();
@@ -138,7 +47,9 @@ std::string_view BlockEncoder::FinishBlock(Compression compression) {
   char* const stored_payload = StoreTimes(times, time_width);
   char* const payload =
       compression == Compression::kNone ? stored_payload : payload_.Reserve(max_size);
-  const size_t payload_size = StorePayload(payload) - payload;
+  const size_t payload_size =
+      (layout == PayloadLayout::kRows ? StoreRowPayload(payload) : StoreColumnPayload(payload)) -
+      payload;
 
   size_t stored_size = payload_size;
   if (compression != Compression::kNone) {
@@ -154,7 +65,7 @@ std::string_view BlockEncoder::FinishBlock(Compression compression) {
   char* header = StoreValue(block, uint32_t(times - block - kBlockHeaderSize));
   header = StoreValue(header, uint32_t(payload_size));
   header = StoreValue(header, uint8_t(time_width));
-  StoreValue(header, compression);
+  StoreValue(header, uint8_t(uint8_t(compression) | uint8_t(layout) << kLayoutShift));
   rows_.clear();
   bounds_ = {};
   return {block, stored_payload + stored_size};
@@ -196,7 +107,22 @@ char* BlockEncoder::StoreTimes(char* output, size_t time_width) const {
   return output;
 }
 
-char* BlockEncoder::StorePayload(char* output) {
+char* BlockEncoder::StoreRowPayload(char* output) const {
+  char* end_offsets = output;
+  output += pending_rows_.size() * sizeof(uint32_t);
+  const char* const records = output;
+  for (const PendingRow& pending : pending_rows_) {
+    const std::string_view row = pending.row.GetBytes();
+    const size_t size = row.data() + row.size() - pending.next_field;
+    output = StoreValue(output, pending.presence_mask);
+    std::memcpy(output, pending.next_field, size);
+    output += size;
+    end_offsets = StoreValue(end_offsets, uint32_t(output - records));
+  }
+  return output;
+}
+
+char* BlockEncoder::StoreColumnPayload(char* output) {
   char* column_sizes = output;
   output += kColumnSizesSize;
   for (const PendingRow& pending : pending_rows_)
@@ -229,7 +155,9 @@ Status BlockDecoder::OpenBlock(std::string_view block, const RowBounds& bounds) 
   const auto run_byte_count = reader.ReadValue<uint32_t>();
   payload_size_ = reader.ReadValue<uint32_t>();
   time_width_ = reader.ReadValue<uint8_t>();
-  compression_ = reader.ReadValue<Compression>();
+  const auto encoding = reader.ReadValue<uint8_t>();
+  compression_ = Compression(encoding & ~(1 << kLayoutShift));
+  layout_ = PayloadLayout(encoding >> kLayoutShift);
   const std::string_view run_bytes = reader.ReadBytes(run_byte_count);
   times_ = reader.ReadBytes(row_count_ * time_width_).data();
   stored_payload_ = reader.GetRemaining();
@@ -271,9 +199,17 @@ StatusOr<std::string_view> BlockDecoder::LoadPayload() {
 
 Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
   ASSIGN_OR_RETURN(const std::string_view payload, LoadPayload());
-  ColumnReader columns(payload, row_count_);
-  if (columns.HasFailed()) return MakeMalformedPayloadError(payload.size());
-  for (size_t index = 0; index < begin; ++index) columns.SkipCells(columns.ReadPresenceMask(index));
+  return layout_ == PayloadLayout::kRows
+             ? DecodePayload<RowPayloadReader>(payload, begin, end, output)
+             : DecodePayload<ColumnPayloadReader>(payload, begin, end, output);
+}
+
+template <typename PayloadReader>
+Status BlockDecoder::DecodePayload(std::string_view payload, size_t begin, size_t end,
+                                   DecodedRows& output) {
+  PayloadReader reader(payload, row_count_);
+  if (reader.HasFailed()) return MakeMalformedPayloadError(payload.size());
+  reader.SkipRows(begin);
 
   const size_t max_key_size = RowView::kHeaderSize + kMaxVarintSize + max_shipment_id_size_;
   char* row = output.bytes.Reserve((end - begin) * max_key_size + payload.size() + kShortCellSize);
@@ -284,19 +220,19 @@ Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
     const std::string_view shipment_id = run->shipment_id;
     const uint64_t hash = HashShipmentId(shipment_id);
     for (const size_t run_end = std::min<size_t>(run->end, end); index < run_end; ++index) {
-      const uint16_t presence_mask = columns.ReadPresenceMask(index);
+      const uint16_t presence_mask = reader.ReadPresenceMask(index);
       StoreValue(row + RowView::kHashOffset, hash);
       StoreValue(row + RowView::kTimeOffset, GetTime(index));
       StoreValue(row + RowView::kPresenceMaskOffset, presence_mask);
       char* row_end = StoreVarint(row + RowView::kHeaderSize, shipment_id.size());
       std::memcpy(row_end, shipment_id.data(), shipment_id.size());
-      row_end = columns.CopyCells(presence_mask, row_end + shipment_id.size());
+      row_end = reader.CopyCells(presence_mask, row_end + shipment_id.size());
       StoreValue(row, uint32_t(row_end - row));
       output.rows[index - begin] = RowView(row);
       row = row_end;
     }
   }
-  if (columns.HasFailed() || (end == row_count_ && !columns.IsAtEnd())) {
+  if (reader.HasFailed() || (end == row_count_ && !reader.IsAtEnd())) {
     return MakeMalformedPayloadError(payload.size());
   }
   return OkStatus();

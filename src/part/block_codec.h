@@ -1,4 +1,4 @@
-// Converts between rows and columnar blocks. No other file knows the layout of a block.
+// Converts between rows and blocks. No other file knows the layout of a block.
 #pragma once
 
 #include <array>
@@ -14,6 +14,9 @@
 
 namespace waybill {
 
+// The order of the cells in a block's payload. The values are stored in blocks.
+enum class PayloadLayout : uint8_t { kColumns = 0, kRows = 1 };
+
 class BlockEncoder {
  public:
   // Copies row. Rows must arrive in row order.
@@ -24,7 +27,9 @@ class BlockEncoder {
   const RowBounds& GetBounds() const { return bounds_; }
   size_t GetRowByteCount() const { return rows_.size(); }
 
-  // Encodes and forgets the added rows. The result is valid until the next call.
+  // Encodes and forgets the added rows. The result is valid until the next call. A block that is
+  // not to be compressed is short-lived and serves mostly lookups, so it gets the row layout
+  // (journal/block-layout.md).
   std::string_view FinishBlock(Compression compression);
 
  private:
@@ -37,7 +42,8 @@ class BlockEncoder {
   void LocateRows();
   char* StoreRuns(char* output) const;
   char* StoreTimes(char* output, size_t time_width) const;
-  char* StorePayload(char* output);
+  char* StoreColumnPayload(char* output);
+  char* StoreRowPayload(char* output) const;
 
   std::string rows_;
   RowBounds bounds_;
@@ -82,6 +88,8 @@ class BlockDecoder {
  private:
   bool ParseRuns(std::string_view bytes);
   StatusOr<std::string_view> LoadPayload();
+  template <typename PayloadReader>
+  Status DecodePayload(std::string_view payload, size_t begin, size_t end, DecodedRows& output);
 
   size_t row_count_ = 0;
   std::vector<ShipmentRun> runs_;
@@ -90,6 +98,7 @@ class BlockDecoder {
   size_t time_width_ = 0;
   int64_t base_time_us_ = 0;
   Compression compression_ = Compression::kNone;
+  PayloadLayout layout_ = PayloadLayout::kColumns;
   size_t payload_size_ = 0;
   std::string_view stored_payload_;
   ScratchBuffer payload_buffer_;

@@ -32,7 +32,30 @@ TEST(PartTest, EncodedPartDescribesItself) {
 
 // The root checksum covers every byte. If it changes, stored parts may have become unreadable.
 TEST(PartTest, FormatOneIsStable) {
-  EXPECT_EQ(OpenMemoryPart(MakeShipmentRows(5000))->GetInfo().checksum, 0x9c69aa6342e4fcd7);
+  EXPECT_EQ(OpenMemoryPart(MakeShipmentRows(5000))->GetInfo().checksum, 0x7dc1a6761c304204);
+}
+
+// Compressed bytes depend on the compressor's version, so this compares the decompressed payload.
+TEST(PartTest, ColumnLayoutIsStable) {
+  BlockEncoder encoder;
+  const RowList rows = SortRows({MakeRow("a", 1, std::string(100, 'x')), MakeRow("a", 2, "y")});
+  for (const RowView row : GetViews(rows)) encoder.AddRow(row);
+  ByteReader block(encoder.FinishBlock(Compression::kLz4));
+  const auto run_byte_count = block.ReadValue<uint32_t>();
+  std::string payload(block.ReadValue<uint32_t>(), '\0');
+  const auto time_width = block.ReadValue<uint8_t>();
+  ASSERT_EQ(block.ReadValue<Compression>(), Compression::kLz4);
+  block.ReadBytes(run_byte_count + rows.size() * time_width);
+  ASSERT_TRUE(DecompressBytes(Compression::kLz4, block.GetRemaining(), payload).ok());
+
+  constexpr size_t kDescriptionIndex = 7;
+  std::string expected;
+  for (size_t column = 0; column < 12; ++column) {
+    AppendValue(expected, uint32_t(column == kDescriptionIndex ? 103 : 0));
+  }
+  AppendValue(expected, GetStringFieldBit(kDescriptionIndex));
+  AppendValue(expected, GetStringFieldBit(kDescriptionIndex));
+  EXPECT_EQ(payload, expected + char{100} + std::string(100, 'x') + char{1} + "y");
 }
 
 TEST(PartTest, ReadEncodedBytesStopsAtEnd) {

@@ -1,0 +1,172 @@
+// Reads the two layouts of a block's payload, for BlockDecoder. Both readers have one interface:
+// after SkipRows, a call of ReadPresenceMask and one of CopyCells read each row. A failure is
+// sticky.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <string_view>
+
+#include "event/row.h"
+
+namespace waybill {
+
+// One column per optional field, in the order of the presence mask's bits and of a row's bytes. A
+// cell has the same bytes as the field has in a row, so transposing is only copying.
+inline constexpr size_t kColumnCount = std::bit_width(kExtraFieldsBit);
+inline constexpr size_t kColumnSizesSize = kColumnCount * sizeof(uint32_t);
+// A cell of at most this size is copied with this constant size, which needs no call or branch.
+// Buffers have this much padding.
+inline constexpr size_t kShortCellSize = 48;
+
+constexpr bool IsNumberColumn(size_t column) {
+  return column >= kStringFieldNames.size() && column + 1 < kColumnCount;
+}
+
+[[gnu::cold, gnu::noinline]] inline size_t MeasureLongString(const char* cell, const char* end) {
+  ByteReader reader({cell, end});
+  const size_t length = reader.ReadLengthPrefixed().size();
+  const size_t size = GetVarintSize(length) + length;
+  // The last condition rejects a padded varint, which would give a non-canonical row.
+  return !reader.HasFailed() && cell + size == reader.GetRemaining().data() ? size : 0;
+}
+
+// Returns zero if the cell is malformed or extends past end.
+inline size_t MeasureCell(size_t column, const char* cell, const char* end) {
+  const size_t available_size = end - cell;
+  if (IsNumberColumn(column)) return available_size >= sizeof(double) ? sizeof(double) : 0;
+  if (available_size > 0) {
+    const size_t length = uint8_t(*cell);
+    if (length < 0x80 && length < available_size) return length + 1;
+  }
+  return MeasureLongString(cell, end);
+}
+
+class ColumnPayloadReader {
+ public:
+  ColumnPayloadReader(std::string_view payload, size_t row_count)
+      : payload_end_(payload.data() + payload.size()) {
+    ByteReader reader(payload);
+    ByteReader size_reader(reader.ReadBytes(kColumnSizesSize));
+    masks_ = reader.ReadBytes(row_count * sizeof(uint16_t)).data();
+    for (size_t column = 0; column < kColumnCount; ++column) {
+      const std::string_view cells = reader.ReadBytes(size_reader.ReadValue<uint32_t>());
+      cursors_[column] = cells.data();
+      ends_[column] = cells.data() + cells.size();
+    }
+    has_failed_ = reader.HasFailed() || !reader.IsAtEnd();
+  }
+
+  bool HasFailed() const { return has_failed_; }
+  bool IsAtEnd() const { return cursors_ == ends_; }
+
+  void SkipRows(size_t row_count) {
+    for (size_t row_index = 0; row_index < row_count; ++row_index) {
+      const uint16_t presence_mask = ReadPresenceMask(row_index);
+#pragma unroll
+      for (size_t column = 0; column < kColumnCount; ++column) {
+        if (presence_mask >> column & 1) cursors_[column] += MeasureNextCell(column);
+      }
+    }
+  }
+
+  uint16_t ReadPresenceMask(size_t row_index) {
+    const auto mask = LoadValue<uint16_t>(masks_ + row_index * sizeof(uint16_t));
+    has_failed_ |= mask >> kColumnCount != 0;
+    return mask;
+  }
+
+  // Returns the address after the copied cells, and may overwrite kShortCellSize bytes there.
+  char* CopyCells(uint16_t presence_mask, char* output) {
+#pragma unroll
+    for (size_t column = 0; column < kColumnCount; ++column) {
+      if ((presence_mask >> column & 1) == 0) continue;
+      const char* cell = cursors_[column];
+      const size_t size = MeasureNextCell(column);
+      const size_t copy_size = IsNumberColumn(column) ? sizeof(double) : kShortCellSize;
+      if (size <= copy_size && size_t(payload_end_ - cell) >= copy_size) [[likely]] {
+        std::memcpy(output, cell, copy_size);
+      } else {
+        std::memcpy(output, cell, size);
+      }
+      cursors_[column] = cell + size;
+      output += size;
+    }
+    return output;
+  }
+
+ private:
+  size_t MeasureNextCell(size_t column) {
+    const size_t size = MeasureCell(column, cursors_[column], ends_[column]);
+    if (size == 0) [[unlikely]]
+      has_failed_ = true;
+    return size;
+  }
+
+  const char* payload_end_;
+  const char* masks_;
+  std::array<const char*, kColumnCount> cursors_;
+  std::array<const char*, kColumnCount> ends_;
+  bool has_failed_;
+};
+
+class RowPayloadReader {
+ public:
+  RowPayloadReader(std::string_view payload, size_t row_count) {
+    ByteReader reader(payload);
+    end_offsets_ = reader.ReadBytes(row_count * sizeof(uint32_t));
+    records_ = reader.GetRemaining();
+    has_failed_ = reader.HasFailed();
+  }
+
+  bool HasFailed() const { return has_failed_; }
+  bool IsAtEnd() const { return offset_ == records_.size(); }
+
+  void SkipRows(size_t row_count) {
+    if (row_count > 0) offset_ = GetEndOffset(row_count - 1);
+  }
+
+  uint16_t ReadPresenceMask(size_t row_index) {
+    const size_t end_offset = GetEndOffset(row_index);
+    if (end_offset > records_.size() || end_offset < offset_ + sizeof(uint16_t)) {
+      has_failed_ = true;
+      cells_ = records_.substr(0, 0);
+      return 0;
+    }
+    const auto mask = LoadValue<uint16_t>(records_.data() + offset_);
+    has_failed_ |= mask >> kColumnCount != 0;
+    cells_ = {records_.data() + offset_ + sizeof mask, records_.data() + end_offset};
+    offset_ = end_offset;
+    return mask;
+  }
+
+  // Returns the address after the copied cells.
+  char* CopyCells(uint16_t presence_mask, char* output) {
+    const char* cell = cells_.data();
+    const char* const end = cell + cells_.size();
+    bool is_malformed = false;
+#pragma unroll
+    for (size_t column = 0; column < kColumnCount; ++column) {
+      if ((presence_mask >> column & 1) == 0) continue;
+      const size_t size = MeasureCell(column, cell, end);
+      is_malformed |= size == 0;
+      cell += size;
+    }
+    has_failed_ |= is_malformed || cell != end;
+    std::memcpy(output, cells_.data(), cells_.size());
+    return output + cells_.size();
+  }
+
+ private:
+  size_t GetEndOffset(size_t row_index) const {
+    return LoadValue<uint32_t>(end_offsets_.data() + row_index * sizeof(uint32_t));
+  }
+
+  std::string_view end_offsets_;
+  std::string_view records_;
+  size_t offset_ = 0;       // Of the next record.
+  std::string_view cells_;  // Of the current record.
+  bool has_failed_;
+};
+
+}  // namespace waybill
