@@ -38,6 +38,7 @@ above 50, so the figures are noisy.
 The last case misses the goal. `ShipmentScan` seeks by time only, so equal-time rows before the cursor
 are decoded and skipped. Memory stays bounded and the work runs on a worker. The fix belongs in the
 part reader: a start key with the tie breaker, and a binary search over the blocks of that time.
+`data-cliffs.md` has the result.
 
 ## Export windows (reasoning, not measured)
 

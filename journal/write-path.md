@@ -28,7 +28,7 @@ on a follower do too.
 the duplicate check. A Bloom filter on the row digest in each young part needs no rebuild after a
 takeover or restart, no eviction rule, and no second code path for the recheck, which is the same
 function with a version bound. A new row costs 37 ns in each part that overlaps its time, against
-1.1 us without the filter (`part-format.md`). The index was not built, so the two were not compared.
+1.1 us without the filter (`part-format.md`). `lookup-index.md` compares the two.
 
 **The check runs at arrival.** It overlaps the commit in flight. The commit chain only rechecks
 against the one or two parts that committed since, and hands a batch back if that would touch the

@@ -10,6 +10,7 @@ import argparse
 import concurrent.futures
 import contextlib
 import dataclasses
+import functools
 import itertools
 import random
 import threading
@@ -89,7 +90,7 @@ class Client:
     def send_batch(self, numbers: range) -> int:
         body = self.case.encode_batch(numbers)
         api = random.choice(self.apis)
-        retry_request(lambda: api.post_body(body)).parse_json()
+        retry_request(functools.partial(api.post_body, body)).parse_json()
         return len(numbers)
 
     def send_new_batch(self) -> int:
@@ -114,12 +115,12 @@ class Client:
             event_count += send()
         return event_count
 
-    def measure_page_ms(self) -> float:
+    def measure_page_ms(self) -> float | None:
         """Return the median time for a page of 100 events from the middle of the long timeline."""
         if self.case.shipment_count > 1:
-            return float("nan")
+            return None
         api = self.apis[0]
-        cursor = {}
+        cursor: dict[str, str] = {}
         for _ in range(self.stored_event_count // 20_000):
             cursor["cursor"] = api.get_timeline(LONG_SHIPMENT_ID, limit=10_000, **cursor)[
                 "next_cursor"
@@ -184,7 +185,7 @@ def run_case(arguments: argparse.Namespace, name: str) -> str:
     cells = (
         name,
         f"{sent_count / send_seconds:.0f}",
-        f"{page_ms:.1f} ms",
+        "-" if page_ms is None else f"{page_ms:.1f} ms",
         f"{result['writes']['p99_ms']:.0f} ms",
         f"{result['lookups']['p99_ms']:.1f} ms",
         result["writes"]["retries"] + result["lookups"]["retries"],

@@ -98,7 +98,9 @@ class Api:
         body, headers = json.dumps(query), {"Content-Type": "application/json"}
         return retry_request(lambda: self.send_request("POST", path, body, headers, **parameters))
 
-    def get_timeline(self, shipment_id, consistency="strong", **parameters):
+    def get_timeline(
+        self, shipment_id: str, consistency: str = "strong", **parameters: object
+    ) -> Any:
         path = build_timeline_path(shipment_id)
         return self.get_response(path, consistency=consistency, **parameters).parse_json()
 
