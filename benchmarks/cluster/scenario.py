@@ -75,6 +75,7 @@ def create_parser(
     add_flag("--load-factor", type=float, default=1, help="multiple of the standard load")
     add_flag("--preload-seconds", type=float, default=preload_seconds, help="of the same load")
     add_flag("--verify", action=argparse.BooleanOptionalAction, default=True, help="by an export")
+    add_flag("--node-setting", action="append", default=[], help="a line of node.toml")
     add_flag("--temp-dir", type=Path, default=tempfile.gettempdir(), help="parent of the data")
     add_flag("--log-dir", type=Path, help="directory that receives a copy of every log")
     return parser
@@ -128,6 +129,7 @@ class Scenario:
     def start_cluster(self, *up_flags: object, node_settings: str = "") -> None:
         """node_settings is the content of node.toml."""
         self.cluster.directory.mkdir(exist_ok=True)
+        node_settings = "\n".join([node_settings, *self.arguments.node_setting]).strip()
         if node_settings:
             (self.cluster.directory / "node.toml").write_text(node_settings)
         print_progress(f"starting {self.arguments.shards} shards in {self.cluster.directory}")
