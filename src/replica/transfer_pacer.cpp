@@ -26,7 +26,8 @@ constexpr Duration kAdjustmentInterval = 250ms;
 constexpr Duration kIdleDelay = 1s;
 // The event loop handles the chunks of a burst in a row.
 constexpr Seconds kBurstDuration = 2ms;
-constexpr double kInitialRate = 100 * kMiB;
+// Low, because a short transfer ends before the first sign that its rate is too high.
+constexpr double kInitialRate = 16 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
 constexpr double kRateDecreaseFactor = 0.7;
