@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/stored_topology.h"
@@ -11,7 +13,22 @@ namespace {
 
 // While a cluster starts, each registration adds an address.
 constexpr Duration kMinWriteInterval = 200ms;
+// Otherwise each step of an operation would make every node replace the file at the same moment.
+constexpr Duration kMeanRemoteChangeDelay = 2s;
 constexpr Duration kJournalPollInterval = 20ms;
+
+// All of topology that does not change with the shards of other nodes.
+std::string SerializeLocalView(proto::Topology topology, NodeId node_id) {
+  auto& shards = *topology.mutable_shards();
+  shards.erase(
+      std::remove_if(shards.begin(), shards.end(),
+                     [&](const proto::Shard& shard) { return !FindAssignment(shard, node_id); }),
+      shards.end());
+  topology.set_version(GetEpoch(topology.version()));
+  topology.clear_last_shard_id();
+  topology.clear_last_replica_id();
+  return topology.SerializeAsString();
+}
 
 bool HasBecomeIntact(const ShardState& shard) {
   // It has never been a holder, so it has lost nothing even if some parts are unavailable.
@@ -71,8 +88,10 @@ void TopologyKeeper::SetTopology(proto::Topology topology) {
   }
   *latest_.mutable_intact_ranges() =
       HashRangeSet(latest_.intact_ranges()).Intersect(ListRetainedRanges(topology)).MakeMessages();
+  const bool is_local = SerializeLocalView(topology, latest_.node_id()) !=
+                        SerializeLocalView(latest_.topology(), latest_.node_id());
   *latest_.mutable_topology() = std::move(topology);
-  RecordChange();
+  RecordChange(is_local);
 }
 
 // A node can miss its release and the addition of its next replica, but never that one's seeding.
@@ -93,8 +112,9 @@ HashRangeSet TopologyKeeper::ListRetainedRanges(const proto::Topology& topology)
   return ranges;
 }
 
-void TopologyKeeper::RecordChange() {
+void TopologyKeeper::RecordChange(bool is_local) {
   ++latest_revision_;
+  if (is_local) local_revision_ = latest_revision_;
   changed_.NotifyAll();
 }
 
@@ -120,7 +140,7 @@ Task<> TopologyKeeper::MarkWhenIntact(ShardState& shard) {
     HashRangeSet ranges(latest_.intact_ranges());
     ranges.InsertRange(shard.GetHashRange());
     *latest_.mutable_intact_ranges() = ranges.MakeMessages();
-    RecordChange();
+    RecordChange(/*is_local=*/true);
   }
   if (!HashRangeSet(stored_.intact_ranges()).Contains(shard.GetHashRange()) || shard.IsSeeding()) {
     co_await WaitUntilStored();
@@ -160,6 +180,10 @@ Task<> TopologyKeeper::RunWriteLoop() {
   if (!removal.ok()) spdlog::warn("a temporary file remains until the next start: {}", removal);
   while (true) {
     while (stored_revision_ == latest_revision_) co_await changed_.Wait();
+    const Duration delay(runtime_.random() % (2 * kMeanRemoteChangeDelay.count()));
+    co_await changed_.WaitUntil(clock, clock.GetTime() + delay, [this] {
+      return std::max(local_revision_, awaited_revision_) > stored_revision_;
+    });
     if (const Status status = co_await WriteFile(); !status.ok()) {
       spdlog::warn("storing the topology failed and will be retried: {}", status);
       co_await SleepFor(clock, kStorageRetryDelay);

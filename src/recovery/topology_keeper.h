@@ -39,7 +39,8 @@ class TopologyKeeper {
 
  private:
   HashRangeSet ListRetainedRanges(const proto::Topology& topology) const;
-  void RecordChange();
+  // A change is local unless it only concerns the shards of other nodes.
+  void RecordChange(bool is_local);
   Task<Status> WriteFile();
   Task<> RunWriteLoop();
 
@@ -51,6 +52,7 @@ class TopologyKeeper {
   // Each counts the changes of latest_.
   uint64_t latest_revision_ = 0;
   uint64_t stored_revision_ = 0;
+  uint64_t local_revision_ = 0;
   uint64_t awaited_revision_ = 0;
   Signal changed_;
   TaskScope tasks_;
