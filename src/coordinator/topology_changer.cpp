@@ -56,8 +56,10 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
   const bool is_cutover = change.kind() == proto::SHARD_CHANGE_KIND_SPLIT ||
                           change.kind() == proto::SHARD_CHANGE_KIND_MERGE;
   // A command that will be refused must not pause the shard.
-  if (is_cutover && RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok()) {
-    co_await PauseCommits(change);
+  const bool should_pause =
+      is_cutover && RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok();
+  if (should_pause) {
+    co_await PauseCommits(change, /*should_resume=*/false);
     CO_RETURN_IF_ERROR(CheckIsAppender());
   }
 
@@ -70,6 +72,7 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
   if (status.code() == StatusCode::kAborted) co_return absl::UnavailableError(status.message());
   CO_RETURN_IF_ERROR(status);
   if (decision->ok()) AnnounceTopology(node_ids);
+  if (!decision->ok() && should_pause) co_await PauseCommits(change, /*should_resume=*/true);
   co_return *decision;
 }
 
@@ -78,11 +81,12 @@ Status TopologyChanger::CheckIsAppender() const {
   return absl::UnavailableError("this coordinator is not the appender");
 }
 
-Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change) {
+Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change, bool should_resume) {
   std::vector<Task<>> calls;
   for (const proto::Shard* shard : ListShards(*state_.GetTopology(), change)) {
     proto::PauseCommitsRequest request;
     request.set_shard_id(shard->id());
+    request.set_should_resume(should_resume);
     for (const proto::ReplicaAssignment& replica : shard->replicas()) {
       auto call = CallNode(rpc_, *state_.GetTopology(), replica.node_id(), kPauseCommitsMethod,
                            request, kPauseTimeout);

@@ -22,7 +22,7 @@ class TopologyChanger {
 
  private:
   Status CheckIsAppender() const;
-  Task<> PauseCommits(const proto::ShardChange& change);
+  Task<> PauseCommits(const proto::ShardChange& change, bool should_resume);
   void AnnounceTopology(const std::vector<NodeId>& node_ids);
 
   const ClusterState& state_;

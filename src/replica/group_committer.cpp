@@ -54,8 +54,7 @@ Task<> GroupCommitter::RunCommitChain() {
       continue;
     }
     if (context_.GetTime() < pause_end_) {
-      co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, pause_end_,
-                                                  [this] { return state_.IsRetired(); });
+      co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, pause_end_);
       continue;
     }
     TakeGroup();
@@ -69,6 +68,11 @@ Task<> GroupCommitter::RunCommitChain() {
     peers_.EndCommit();
     commit_ended_.NotifyAll();
   }
+}
+
+void GroupCommitter::PauseCommits(TimePoint end_time) {
+  pause_end_ = end_time;
+  state_.GetChangeSignal().NotifyAll();
 }
 
 Task<> GroupCommitter::WaitForCommit(TimePoint deadline) {

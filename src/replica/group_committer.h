@@ -24,7 +24,7 @@ class GroupCommitter {
                                        TimePoint arrival_time, TimePoint deadline);
 
   // Starts no part before end_time, unless the replica is retired meanwhile.
-  void PauseCommits(TimePoint end_time) { pause_end_ = end_time; }
+  void PauseCommits(TimePoint end_time);
   // Returns when no part is in flight, or at deadline.
   Task<> WaitForCommit(TimePoint deadline);
 

@@ -49,8 +49,8 @@ void Replica::SucceedReplicas(std::span<Replica* const> predecessors, const prot
   peers_.InheritPeers(predecessors.front()->peers_);
 }
 
-Task<> Replica::PauseCommits() {
-  const TimePoint end_time = context_.GetTime() + kPauseDuration;
+Task<> Replica::PauseCommits(bool should_resume) {
+  const TimePoint end_time = context_.GetTime() + (should_resume ? Duration() : kPauseDuration);
   writer_.GetCommitter().PauseCommits(end_time);
   return writer_.GetCommitter().WaitForCommit(end_time);
 }

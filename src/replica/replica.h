@@ -20,7 +20,7 @@ class Replica {
   void SucceedReplicas(std::span<Replica* const> predecessors, const proto::Shard& shard);
 
   // As proto::PauseCommitsRequest describes.
-  Task<> PauseCommits();
+  Task<> PauseCommits(bool should_resume);
   // Returns once the peers know that they should take the writer and merger roles.
   Task<> HandOverRoles();
 

@@ -37,7 +37,7 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   server.AddMethod(kNodeStatusMethod,
                    [this](proto::NodeStatusRequest) { return HandleNodeStatus(); });
   server.AddMethod(kPauseCommitsMethod, [this](const proto::PauseCommitsRequest& request) {
-    return HandlePauseCommits(request.shard_id());
+    return HandlePauseCommits(request);
   });
   server.AddMethod(kAnnounceTopologyMethod, [this](const proto::AnnounceTopologyRequest& request) {
     return HandleAnnouncement(request.topology_version());
@@ -195,9 +195,10 @@ Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
   co_return replica->ListParts();
 }
 
-Task<StatusOr<proto::PauseCommitsResponse>> ReplicaSet::HandlePauseCommits(ShardId shard_id) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(shard_id));
-  co_await replica->PauseCommits();
+Task<StatusOr<proto::PauseCommitsResponse>> ReplicaSet::HandlePauseCommits(
+    proto::PauseCommitsRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(request.shard_id()));
+  co_await replica->PauseCommits(request.should_resume());
   co_return proto::PauseCommitsResponse();
 }
 

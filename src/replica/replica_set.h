@@ -58,7 +58,8 @@ class ReplicaSet : public SnapshotProvider {
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
   Task<StatusOr<proto::NodeStatusResponse>> HandleNodeStatus() const;
-  Task<StatusOr<proto::PauseCommitsResponse>> HandlePauseCommits(ShardId shard_id);
+  Task<StatusOr<proto::PauseCommitsResponse>> HandlePauseCommits(
+      proto::PauseCommitsRequest request);
   Task<StatusOr<proto::AnnounceTopologyResponse>> HandleAnnouncement(LogIndex version);
   template <typename Response, typename Request>
   Task<StatusOr<Response>> HandlePeerRequest(Request request);
