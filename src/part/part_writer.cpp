@@ -7,8 +7,7 @@ namespace waybill {
 std::string EncodePart(const PartIdentity& identity, std::span<const RowView> rows) {
   size_t row_byte_count = 0;
   for (const RowView row : rows) row_byte_count += row.GetBytes().size();
-  const Compression compression = row_byte_count > kMiB ? Compression::kLz4 : Compression::kNone;
-  PartBuilder builder(identity, PartEncoding{.compression = compression});
+  PartBuilder builder(identity, PartEncoding{});
   builder.GetOutput().reserve(row_byte_count + kKiB);
   for (const RowView row : rows) builder.AddRow(row);
   builder.FinishPart();
