@@ -16,6 +16,7 @@ struct LivePart {
   bool is_unavailable = false;               // No reachable replica could supply it.
   // While a merge output is being fetched: retired parts, all stored, that include all of its rows.
   std::vector<LivePart> merge_inputs;
+  TimePoint attach_time;  // When stored was set.
 
   VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
 };

@@ -73,8 +73,9 @@ FetchPlan Reconciler::Reconcile() {
 void Reconciler::CheckForOverdueParts() {
   const TimePoint now = context_.GetTime();
   for (const auto& [key, part] : state_.GetIncompletePartsByVersion()) {
-    const Duration max_delay = part->stored ? kMaxSyncLag : kMaxFetchDelay;
-    if (part->is_unavailable || now - part->listed_time <= max_delay) continue;
+    const TimePoint deadline =
+        part->stored ? part->attach_time + kMaxSyncLag : part->listed_time + kMaxFetchDelay;
+    if (part->is_unavailable || now <= deadline) continue;
     peers_.MarkDegraded(part->stored ? "its disk is slower than those of its peers"
                                      : "the fetch of a live part is overdue");
     return;

@@ -215,6 +215,7 @@ void ShardState::AttachStoredPart(LivePart& part) {
   auto stored = context_.store.FindPart(part.entry.part);
   if (stored.ok()) {
     index_.AttachStoredPart(part, *std::move(stored));
+    part.attach_time = context_.GetTime();
     part.is_unavailable = false;
     part.merge_inputs = std::vector<LivePart>();
   } else if (stored.status().code() == StatusCode::kDataLoss) {
