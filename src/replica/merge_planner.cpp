@@ -114,7 +114,7 @@ uint64_t SumPartBytes(const PartIndex::PartList& parts) {
 
 PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIndex& index,
                                             const std::set<PartId>& busy_parts, TimePoint now) {
-  if (merge_class == MergeClass::kInsert) return PlanInsertMerge(index, now);
+  if (merge_class == MergeClass::kInsert) return PlanInsertMerge(index, busy_parts, now);
   PartIndex::PartList best_inputs;
   uint64_t best_byte_count = std::numeric_limits<uint64_t>::max();
   for (const auto& [day_key, day] : index.GetDays()) {
@@ -139,7 +139,9 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
   return best_inputs;
 }
 
-PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePoint now) const {
+PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index,
+                                                  const std::set<PartId>& busy_parts,
+                                                  TimePoint now) const {
   PartIndex::PartList inputs;
   uint64_t byte_count = 0;
   const Duration delay = GetInsertMergeDelay(index);
@@ -147,6 +149,11 @@ PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index, TimePo
                                index.GetInsertPartBytes() < policy_.max_insert_merge_bytes;
   for (const auto& [version, part] : index.GetInsertParts()) {
     if (!part->stored) continue;
+    // A second merge runs only for a backlog.
+    if (busy_parts.contains(part->entry.part.id)) {
+      if (is_below_limits) return {};
+      continue;
+    }
     // Most calls end here, without visiting hundreds of parts.
     if (inputs.empty() && is_below_limits && part->entry.IsWhollyVisible() &&
         now - part->listed_time < delay) {

@@ -9,7 +9,7 @@
 
 namespace waybill {
 
-// One merge of each class runs at a time, so that a large merge never holds up the small ones that
+// Each class has its own merge loops, so that a large merge never holds up the small ones that
 // keep the part count down.
 enum class MergeClass : uint8_t { kInsert, kSmall, kLarge };
 
@@ -38,7 +38,8 @@ class MergePlanner {
     bool operator==(const DayStamp&) const = default;
   };
 
-  PartIndex::PartList PlanInsertMerge(const PartIndex& index, TimePoint now) const;
+  PartIndex::PartList PlanInsertMerge(const PartIndex& index, const std::set<PartId>& busy_parts,
+                                      TimePoint now) const;
   std::vector<PartIndex::PartList> ListTierMerges(const PartIndex::Day& day, bool is_idle,
                                                   const std::set<PartId>& busy_parts) const;
 

@@ -37,8 +37,9 @@ Merger::Merger(NodeContext& context, ShardState& state, CoordinatorSession& sess
       planner_(context.options.merge, state.GetShardId()) {}
 
 void Merger::Start() {
+  // A merge mostly waits for its peers, so a backlog of insert parts gets a second one.
   for (const MergeClass merge_class :
-       {MergeClass::kInsert, MergeClass::kSmall, MergeClass::kLarge}) {
+       {MergeClass::kInsert, MergeClass::kInsert, MergeClass::kSmall, MergeClass::kLarge}) {
     tasks_.Spawn(RunMerges(merge_class));
   }
 }
@@ -79,7 +80,7 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
       inputs = planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, clock.GetTime());
     }
     if (inputs.empty()) {
-      // Aligned, so that the three loops share one wake-up.
+      // Aligned, so that the loops share one wake-up.
       const TimePoint now = clock.GetTime();
       const Duration phase = now.time_since_epoch() + 1ms * context_.node_id * 7;
       const Duration interval = should_merge ? kPlanInterval : kStandbyPlanInterval;

@@ -83,6 +83,14 @@ TEST_F(MergePlannerTest, MergesInsertPartsEarlyAtTheByteLimit) {
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(4));
 }
 
+TEST_F(MergePlannerTest, StartsASecondInsertMergeOnlyForABacklog) {
+  busy_parts_.insert(AddParts(3, {.level = 0}).front()->entry.part.id);
+  now_ += 2 * policy_.busy_insert_merge_delay;
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), IsEmpty());
+  AddParts(1, {.level = 0, .byte_count = policy_.max_insert_merge_bytes});
+  EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(3));
+}
+
 TEST_F(MergePlannerTest, KeepsDaysSlicesAndTiersApart) {
   const size_t count = policy_.fan_in - 1;
   AddParts(count, {});
