@@ -63,4 +63,6 @@ later command starts, such as a restarted node, is in that command's session.
 
 The spikes in seconds 1 and 3 remain (400 to 650 ms, and 320 to 620 ms). These are guesses, not
 measurements: in second 1 the nodes open 20,000 connections and grow their descriptor tables; in
-second 3 all 144 fill their first segment and zero a spare, 576 MB in all.
+second 3 all 144 fill their first segment and zero a spare, 576 MB in all. Zero-filling has since been
+paced ([disk-traffic.md](disk-traffic.md)), and a busy shard merges less often
+([merge-fan-in.md](merge-fan-in.md)).

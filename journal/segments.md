@@ -57,6 +57,9 @@ append never waits for a spare: it extends a new file, and moves to a spare as s
 - **Per-id ordering instead of one queue of file operations.** A quarantine move retries while the
   disk is full. In one queue it would block the deletions that free the space.
 
+The spare count and the removal of recovered segments have since changed; see
+[disk-traffic.md](disk-traffic.md).
+
 ## What was wrong at first
 
 Recovery first only synced each segment. The simulated disk, like Linux's page cache, marks data
