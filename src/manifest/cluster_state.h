@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -140,7 +140,7 @@ class ClusterState {
   OperationTable operations_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;
-  absl::btree_map<PageId, LogIndex> page_change_indexes_;
+  absl::flat_hash_map<PageId, LogIndex> page_change_indexes_;
 };
 
 // Assembles a ClusterState from the pages of a checkpoint, given in any order.

@@ -1,4 +1,6 @@
 // Conversion between a ClusterState and checkpoint pages.
+#include <algorithm>
+
 #include "manifest/cluster_state.h"
 
 namespace waybill {
@@ -20,6 +22,7 @@ std::vector<PageId> ClusterState::ListChangedPages() const {
   std::vector<PageId> ids;
   ids.reserve(page_change_indexes_.size());
   for (const auto& [id, change_index] : page_change_indexes_) ids.push_back(id);
+  std::ranges::sort(ids);
   return ids;
 }
 

@@ -63,9 +63,9 @@ Status ClusterState::ApplyCutover(const proto::TopologyEffect& effect) {
     }
     entry_digest_ -= node.mapped().GetTotals().entry_digest;
     // No round that starts from now on needs these pages.
-    page_change_indexes_.erase(
-        page_change_indexes_.lower_bound({proto::PAGE_KIND_SHARD, id, 0}),
-        page_change_indexes_.lower_bound({proto::PAGE_KIND_SHARD, id, kAllPagesNumber}));
+    for (uint32_t number = 0; number < kAllPagesNumber; ++number) {
+      page_change_indexes_.erase(PageId{proto::PAGE_KIND_SHARD, id, number});
+    }
     replaced_shards_.push_back({id, std::move(node.mapped())});
     predecessors.push_back(&replaced_shards_.back().metadata.GetManifest());
   }

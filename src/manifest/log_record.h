@@ -19,6 +19,11 @@ struct PageId {
   uint32_t number = 0;
 
   auto operator<=>(const PageId&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const PageId& id) {
+    return State::combine(std::move(state), id.kind, id.shard_id, id.number);
+  }
 };
 
 // The head that the first record of an epoch, at index, gives to a shard.

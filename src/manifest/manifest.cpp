@@ -75,6 +75,7 @@ void Manifest::AddEntries(std::span<const ManifestEntry> entries) {
   order.reserve(entries.size());
   for (const ManifestEntry& entry : entries) order.emplace_back(entry.part.id, order.size());
   std::ranges::sort(order);
+  gap_.Clear();
   for (const auto& [id, index] : order) entries_.emplace_hint(entries_.end(), id, entries[index]);
 }
 
@@ -107,15 +108,24 @@ Status Manifest::ApplyEdit(const proto::ShardEdit& edit) {
 }
 
 void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
+  if (!edit.removed().empty()) gap_.Clear();
   for (const proto::PartId& id : edit.removed()) entries_.erase(FromProto(id));
-  for (const proto::ManifestEntry& entry : edit.added()) {
-    entries_.insert_or_assign(FromProto(entry.id()), FromProto(entry));
-  }
+  for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
   version_ = edit.version();
   if (edit.has_head()) {
     head_ = FromProto(edit.head());
     head_version_ = edit.version();
   }
+}
+
+void Manifest::SetEntry(const ManifestEntry& entry) {
+  const PartId id = entry.part.id;
+  const auto position = gap_.Contains(id) ? entries_.emplace_hint(gap_.upper_entry, id, entry)
+                                          : entries_.insert_or_assign(id, entry).first;
+  gap_.lower_id = id;
+  gap_.upper_entry = std::next(position);
+  gap_.upper_id =
+      gap_.upper_entry == entries_.end() ? PartId{UINT64_MAX, UINT64_MAX} : gap_.upper_entry->first;
 }
 
 proto::ManifestSnapshot Manifest::MakeSnapshot() const {
@@ -129,6 +139,7 @@ proto::ManifestSnapshot Manifest::MakeSnapshot() const {
 }
 
 const ManifestEntry* Manifest::FindEntry(PartId id) const {
+  if (gap_.Contains(id)) return nullptr;
   const auto found = entries_.find(id);
   return found == entries_.end() ? nullptr : &found->second;
 }

@@ -64,10 +64,32 @@ class Manifest {
   const ManifestEntry* FindEntry(PartId id) const;
 
  private:
+  // The ids between the entry that was set last and the next one. A writer's ids ascend, so its
+  // next part is in this gap, and needs no search of the tree. A copy starts without a gap, since
+  // it cannot share the iterator.
+  struct IdGap {
+    IdGap() = default;
+    IdGap(const IdGap& /*other*/) {}
+    IdGap& operator=(const IdGap& /*other*/) {
+      Clear();
+      return *this;
+    }
+
+    void Clear() { lower_id = upper_id = {}; }
+    bool Contains(PartId id) const { return lower_id < id && id < upper_id; }
+
+    PartId lower_id;
+    PartId upper_id;
+    EntryMap::iterator upper_entry;
+  };
+
+  void SetEntry(const ManifestEntry& entry);
+
   LogIndex version_ = 0;
   PartId head_;
   LogIndex head_version_ = 0;
   EntryMap entries_;
+  IdGap gap_;  // Cleared by any other change of entries_.
 };
 
 }  // namespace waybill

@@ -1,7 +1,10 @@
 #include "manifest/manifest.h"
 
 #include <gtest/gtest.h>
+
 #include <rapidcheck/gtest.h>
+#include <random>
+#include <set>
 
 namespace waybill {
 namespace {
@@ -87,6 +90,31 @@ RC_GTEST_PROP(ManifestTest, SnapshotAndLaterEditsEqualAllEdits,
   RC_ASSERT(copy.GetEntries() == manifest.GetEntries());
   RC_ASSERT(copy.GetHead() == manifest.GetHead());
   RC_ASSERT(copy.GetHeadVersion() == manifest.GetHeadVersion());
+}
+
+TEST(ManifestLookupTest, AgreesWithAnOrderedSetAcrossEditsAndCopies) {
+  std::mt19937_64 random(1);
+  Manifest manifest;
+  std::set<PartId> expected_ids;
+  PartId id{1, 0};
+  for (int step = 0; step < 5000; ++step) {
+    // Runs of ascending ids, which may reach entries that are present.
+    id = random() % 8 == 0 ? PartId{1 + random() % 3, random() % 500}
+                           : PartId{id.incarnation, id.serial + random() % 3};
+    ASSERT_EQ(manifest.FindEntry(id) != nullptr, expected_ids.contains(id));
+    proto::ShardEdit edit;
+    if (random() % 4 == 0) {
+      const PartId removed_id{id.incarnation, id.serial + random() % 5 - 2};
+      ToProto(removed_id, edit.add_removed());
+      expected_ids.erase(removed_id);
+    }
+    ToProto(ManifestEntry{.part = {.id = id}}, edit.add_added());
+    expected_ids.insert(id);
+    manifest.ReplayEdit(edit);
+    if (random() % 16 == 0) manifest = Manifest(manifest);
+  }
+  EXPECT_TRUE(std::ranges::equal(manifest.GetEntries(), expected_ids, {},
+                                 &Manifest::EntryMap::value_type::first));
 }
 
 }  // namespace
