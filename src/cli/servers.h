@@ -21,8 +21,8 @@ struct CoordinatorConfig {
   // An empty advertised_address is derived from the listen address.
   CoordinatorOptions options{.listen_address = "127.0.0.1:7402"};
   std::vector<std::string> etcd_endpoints;
-  // Takes the sockets' system calls off the event loop, which they saturate at 480 shards. It is 0
-  // because a thread switch each way costs a smaller cluster CPU time and latency. Set it to 4
+  // Takes the sockets' system calls off the event loop, which doubles the commit rate at 480
+  // shards. It is 0 because at 48 shards the thread switches cost a third of a core. Set it to 4
   // above 100 shards; see journal/coordinator-performance.md.
   size_t network_thread_count = 0;
   std::string log_level = "info";

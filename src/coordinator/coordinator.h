@@ -18,7 +18,7 @@ struct CoordinatorOptions {
   ProbeOptions probe;
   // The least time between the starts of two appends. Each append costs etcd the same CPU time,
   // however many commands it carries.
-  Duration min_append_interval = 4ms;
+  Duration min_append_interval = 5ms;
   // A checkpoint round starts after this many records.
   uint64_t checkpoint_interval_records = 2000;
   // A replica that is further behind than this receives a snapshot.

@@ -1,6 +1,7 @@
 #include "cli/etcd/launcher.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <set>
@@ -17,6 +18,7 @@
 namespace waybill {
 namespace {
 
+constexpr Duration kEtcdTimerSlack = 1ms;
 constexpr std::string_view kSummaryTarget = "/waybill/v1/directory";
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
@@ -229,6 +231,8 @@ Status RunEtcdLauncher(EtcdConfig config) {
   spdlog::info("launching etcd member {}: pid={} peer={} data_dir={}", config.name, getpid(),
                config.peer_advertised_address, config.data_directory);
   ASSIGN_OR_RETURN(const EtcdInitialCluster initial_cluster, RunTask(PrepareStart, config));
+  // Go's monitor thread polls with sleeps of 20 us while etcd works. exec keeps the setting.
+  prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
   return ReplaceProcess(etcd_path, BuildEtcdArguments(config, initial_cluster),
                         BuildEtcdEnvironment(GetEnvironment()));
 }
