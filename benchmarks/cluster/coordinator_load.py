@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Loads three coordinators and three etcd members with simulated nodes (build/coordinator_load).
 
-Prints a row for every ten seconds. The defaults are the design limit, and need 12 GB of disk.
+Prints a row for every ten seconds. The defaults are the design limit, and need 16 GB of memory.
 """
 
 import argparse

@@ -157,7 +157,7 @@ Task<> SimulatedShard::CommitInsert(uint64_t row_count) {
   return SendCommit(*nodes_[0], std::move(request), statistics_.inserts);
 }
 
-Task<> SimulatedShard::CommitMerge(EntryList inputs, size_t output_count) {
+Task<> SimulatedShard::CommitMerge(const EntryList& inputs, size_t output_count) {
   proto::CommitRequest request;
   RowSummary remaining;
   TimeRange time_range = TimeRange::MakeEmpty();

@@ -64,7 +64,7 @@ class SimulatedShard {
 
   Task<> SendSync(Node& node, proto::SyncMode mode, RequestRecorder& recorder);
   Task<> CommitInsert(uint64_t row_count);
-  Task<> CommitMerge(EntryList inputs, size_t output_count);
+  Task<> CommitMerge(const EntryList& inputs, size_t output_count);
   Task<> SendCommit(Node& node, proto::CommitRequest request, RequestRecorder& recorder);
   template <typename Request, typename Response>
   Task<Response> CallWithRetries(Node& node, Method<Request, Response> method, Request request,
