@@ -44,6 +44,8 @@ The independent driver offered 1.8 million events/s and 2,500 lookups/s.
 The rates include the time to finish the last batch. The first second of a new cluster is always
 slow, which is what the worse run never made up. With 2.2 million offered, the chosen design
 acknowledged 1.87 million, and with LZ4 1.78 million. One shard alone took 870,000.
+`peak_write_rate.py` on the final code acknowledged 1.79 of 1.8 million at 6.4 CPU seconds for a
+million, but with a p99 of 1,180 ms and 258 MiB: the rate is at the limit, not safely below it.
 
 A part in a file left memory as soon as it was synced. The next group's recheck then needed the disk,
 and was handed back for a whole commit. The disk is the limit now, so LZ4 seemed certain to win, but
@@ -69,8 +71,8 @@ its other shards, and its retry was the most expensive kind of write: all duplic
    share. The retry delay now grows so that refused bodies return at 100 MiB/s for each node.
    A client that ignores it costs more: the independent driver caused 3,000 to 5,000 retries a second.
 3. **Small batches have their own share** of the window and of the writer's queue. Beside the hot
-   shard, the standard load's retries fell from 1,944 to 162 with the window, and to 0 with the
-   writer's share on a quiet machine.
+   shard, the standard load's retries fell from 1,944 to 908 with the window, to 162 with paced
+   retries, and to 0 with the writer's share on a quiet machine.
 4. Large bodies are parsed on their own two threads, so that encoding a commit never waits for them.
    This was not measured by itself.
 
@@ -78,6 +80,10 @@ Still open: with 2,000 clients on a quiet machine, 1.4 to 1.7 million events/s f
 after three seconds and stayed there. My guess, not checked: batches that were delayed by seconds
 overlap merged parts in time, and are checked as a backfill. The independent driver, with 512
 batches in flight, stayed at 1.8 million.
+
+At 48 x 3 with 60,000 lookups/s, the processors were the limit. A million events/s had an ack p99 of
+639 ms on 22.9 cores; of two million, 1.6 million were acknowledged. Neither run had a refusal or a
+failure, since the driver's 512 batches in flight fit in the 144 minimum windows.
 
 ## Cliffs
 
