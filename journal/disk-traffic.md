@@ -82,8 +82,16 @@ These were reasoned, and are covered by tests, but were not timed.
 
 `benchmarks/cluster/large_merges.py` runs merges of 800 MB back to back on one shard.
 
-It has only been run on a busy machine, where the ack p99 was 23.6 ms with the merges and 23.8 ms
-without (one run of 15 s).
+One run of 9 s for each line, alone on the machine. One merge committed in each run with merges.
+
+| variant | ack p99, ms | longest ack | lookup p99 | longest lookup |
+|---|---|---|---|---|
+| merges, no pacing | 43.5 | 79 | 2.0 | 22 |
+| no merges, no pacing | 16.1 | 52 | 0.9 | 2 |
+| merges, paced writeback and removal | 14.6 | 31 | 1.5 | 17 |
+| no merges, paced | 13.1 | 17 | 0.9 | 3 |
+
+A merge still makes a few lookups slow. My guess, not checked, is the first reads of its outputs.
 
 ## A slow disk on one replica
 

@@ -26,8 +26,8 @@ def run_scenario() -> None:
         parser.error("--shards must be 1")
 
     def count_pending_merges(cluster: Cluster) -> int:
-        parts = cluster.list_parts(0)
-        return sum(part["rows"] == arguments.part_rows for part in parts) // FAN_IN
+        inputs = [part for part in cluster.list_parts(0) if part["rows"] == arguments.part_rows]
+        return len(inputs) // FAN_IN
 
     with open_scenario(arguments) as scenario:
         cluster = scenario.cluster

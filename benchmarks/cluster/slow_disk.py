@@ -19,7 +19,7 @@ RECOVERY_SECONDS = 5
 def find_node(cluster: Cluster, role: str) -> str:
     writer: str = cluster.get_status()["shards"][0]["writer"]
     merged_parts = [part for part in cluster.list_parts(0) if part["level"] > 0]
-    newest_id = min(merged_parts, key=lambda part: part["level"])["id"]
+    newest_id = min(merged_parts, key=lambda part: int(part["level"]))["id"]
     merger = NODE_NAMES[(int(newest_id.split("-")[1], 16) >> CREATOR_SHIFT) - 1]
     follower = next(name for name in NODE_NAMES if name not in (writer, merger))
     return {"writer": writer, "merger": merger, "follower": follower}[role]

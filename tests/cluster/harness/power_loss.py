@@ -22,7 +22,7 @@ SECTOR_BYTES = 4096
 JOURNAL_MIB = 16
 
 
-def find_skip_reason():
+def find_skip_reason() -> str | None:
     """Return why this machine cannot mount the disks, or None."""
     if os.geteuid() != 0:
         return "mounting loop devices needs root"
@@ -99,7 +99,9 @@ class DiskSet:
             # The kernel defers this until the unmount, so the device is never named again.
             run_tool("losetup", "--detach", device)
 
-    def set_delays(self, mount_point, flush_seconds=0.0, sector_seconds=0.0):
+    def set_delays(
+        self, mount_point: Path, flush_seconds: float = 0, sector_seconds: float = 0
+    ) -> None:
         """Slow down each flush and each written sector of one disk. Zero restores its speed."""
         [name] = (name for name, path in self.mount_points.items() if path == mount_point)
         for kind, seconds in (("flush", flush_seconds), ("sector", sector_seconds)):
