@@ -450,6 +450,7 @@ TEST_F(RouterTest, SampleIsRefusedUntilTheWindowIsReleased) {
 TEST_F(RouterTest, LingeringBatchesKeepTheirOwnCounts) {
   for (size_t round = 1; round <= 20; ++round) {
     std::vector<std::string> batches;
+    batches.reserve(10);
     for (size_t index = 0; index < 10; ++index) batches.push_back(MakeRows(index + 1, round));
     size_t inserted_count = 0;
     const auto results = WriteConcurrently(batches);
