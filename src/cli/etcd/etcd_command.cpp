@@ -33,11 +33,12 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       // etcd's check refuses a learner while a voter is down, and for 5 s after one has connected.
       // The launcher and `coordinator replace` check the quorum themselves.
       "--strict-reconfig-check=false",
-      // An election stalls every write. A round takes up to two timeouts, so even two split votes
-      // end within a second. Pre-vote keeps a member that was paused or partitioned from causing
-      // an election when it returns.
-      "--heartbeat-interval=15",
-      "--election-timeout=150",
+      // An election stalls every write. A round takes up to two timeouts, and on a real network
+      // a second round is common; both must fit in the 500 ms that the loss of a rack may take.
+      // Pre-vote keeps a member that was paused or partitioned from causing an election when it
+      // returns.
+      "--heartbeat-interval=10",
+      "--election-timeout=100",
       "--pre-vote=true",
       // etcd keeps the entries since its last snapshot in memory, and a WAL file has 64 MB.
       "--snapshot-count=5000",
