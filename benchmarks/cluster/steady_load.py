@@ -5,11 +5,9 @@ from scenario import create_parser, open_scenario
 
 
 def run_scenario() -> None:
-    parser = create_parser(__doc__, shard_count=48)
-    parser.add_argument("--node-setting", action="append", default=[], help="a line of node.toml")
-    arguments = parser.parse_args()
+    arguments = create_parser(__doc__, shard_count=48).parse_args()
     with open_scenario(arguments) as scenario:
-        scenario.start_cluster(node_settings="\n".join(arguments.node_setting))
+        scenario.start_cluster()
         scenario.report_result("steady load", scenario.run_load())
 
 
