@@ -187,25 +187,58 @@ TEST_F(HealingTest, SlowDisksOnAllReplicasStillAcceptWrites) {
   EXPECT_EQ(status, OkStatus());
 }
 
-TEST_F(HealingTest, DelayedWriterRefusesMoreWritesBeforeItsQueueIsFull) {
-  ASSERT_EQ(WriteRow(1, 0), OkStatus());
-  for (size_t index = 0; index < 3; ++index) {
-    GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
-  }
-  const WriteOptions& options = scenario_.node.replica.write;
-  const std::string description(options.max_delayed_bytes / 16, 'x');
-  std::vector<Task<std::optional<WriteResult>>> writes;
-  for (int64_t index = 0; index < 16; ++index) {
-    RowFields fields{.shipment_id = "large", .time_us = kSimulatedEpochUs + index};
+class DelayedWriterTest : public HealingTest {
+ protected:
+  static constexpr size_t kSmallRequestBytes = 128 * kKiB;
+  static constexpr size_t kLargeRequestBytes = 512 * kKiB;
+
+  std::string MakePaddedRow(size_t byte_count) {
+    const std::string description(byte_count, 'x');
+    RowFields fields{.shipment_id = "padded", .time_us = kSimulatedEpochUs + row_count_++};
     fields.strings[0] = description;
     fields.presence_mask = GetStringFieldBit(0);
     std::string row;
     AppendRow(fields, row);
-    writes.push_back(SimulatedCluster::CallRouter<WriteResult>(
-        GetNode(0), [row](Router& router) { return router.WriteRows(row); }));
+    return row;
   }
-  world_.RunFor(2 * options.max_queue_delay);
-  EXPECT_EQ(WriteRow(1, 1).code(), StatusCode::kResourceExhausted);
+  // Leaves max_delayed_bytes waiting for longer than max_queue_delay.
+  void DelayRequests(size_t request_bytes) {
+    ASSERT_EQ(WriteRow(1, 0), OkStatus());
+    for (size_t index = 0; index < 3; ++index) {
+      GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
+    }
+    const WriteOptions& options = scenario_.node.replica.write;
+    for (size_t index = 0; index < options.max_delayed_bytes / request_bytes; ++index) {
+      writes_.push_back(SimulatedCluster::CallRouter<WriteResult>(
+          GetNode(0),
+          [row = MakePaddedRow(request_bytes)](Router& router) { return router.WriteRows(row); }));
+    }
+    world_.RunFor(2 * options.max_queue_delay);
+  }
+  static void ExpectRefusalByWriter(const Status& status) {
+    EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
+    EXPECT_THAT(status.message(), testing::HasSubstr("bytes of writes waiting"));
+  }
+
+  int64_t row_count_ = 0;
+  std::vector<Task<std::optional<WriteResult>>> writes_;
+};
+
+TEST_F(DelayedWriterTest, RefusesSmallWritesBeforeItsQueueIsFull) {
+  DelayRequests(kSmallRequestBytes);
+  ExpectRefusalByWriter(WriteRow(1, 1));
+}
+
+TEST_F(DelayedWriterTest, RefusesLargeWritesBeforeItsQueueIsFull) {
+  DelayRequests(kLargeRequestBytes);
+  ExpectRefusalByWriter(
+      world_.RunTask(GetRouter().WriteRows(MakePaddedRow(kLargeRequestBytes))).error);
+}
+
+TEST_F(DelayedWriterTest, AdmitsSmallWritesBehindLargeOnes) {
+  DelayRequests(kLargeRequestBytes);
+  // The admitted write times out, since no disk completes a sync.
+  EXPECT_EQ(WriteRow(1, 1).code(), StatusCode::kUnavailable);
 }
 
 TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt) {
