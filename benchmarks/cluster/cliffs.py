@@ -10,7 +10,7 @@ import dataclasses
 import json
 
 from harness.commands import start_waybill
-from scenario import Result, create_parser, open_scenario
+from scenario import Result, create_parser, format_table_row, open_scenario, print_table
 
 
 @dataclasses.dataclass(frozen=True)
@@ -60,7 +60,7 @@ def format_row(name: str, main: Result, standard: Result) -> str:
         f"{main['cores']['total']:.1f}",
         f"{main['peak_rss_mib']['node']} MiB",
     )
-    return f"| {' | '.join(map(str, cells))} |"
+    return format_table_row(cells)
 
 
 def run_case(arguments: argparse.Namespace, name: str) -> str:
@@ -88,7 +88,7 @@ def run_scenario() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), help="to run")
     arguments = parser.parse_args()
     rows = [run_case(arguments, name) for name in arguments.cases]
-    print(f"| {' | '.join(COLUMN_NAMES)} |", "|---" * len(COLUMN_NAMES) + "|", *rows, sep="\n")
+    print_table(COLUMN_NAMES, rows)
 
 
 if __name__ == "__main__":

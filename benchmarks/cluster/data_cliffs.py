@@ -19,7 +19,15 @@ from collections.abc import Callable, Iterator
 
 from harness.api import Api, retry_request
 from resource_usage import evict_file_pages
-from scenario import Scenario, Step, create_parser, open_scenario
+from scenario import (
+    Scenario,
+    Step,
+    create_parser,
+    format_table_row,
+    open_scenario,
+    print_table,
+    run_in_background,
+)
 
 DAY_MS = 86_400_000
 NOW_MS = round(time.time() * 1000)
@@ -138,20 +146,14 @@ class Client:
 def evict_repeatedly(scenario: Scenario) -> Iterator[None]:
     cluster = scenario.cluster
     directories = [cluster.get_data_directory(name) for name in cluster.list_processes("node")]
-    stop_event = threading.Event()
 
-    def evict_until_stopped() -> None:
+    def evict_until_stopped(stop_event: threading.Event) -> None:
         while not stop_event.wait(EVICTION_INTERVAL_SECONDS):
             for directory in directories:
                 evict_file_pages(directory)
 
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        future = executor.submit(evict_until_stopped)
-        try:
-            yield
-        finally:
-            stop_event.set()
-        future.result()
+    with run_in_background(evict_until_stopped):
+        yield
 
 
 def run_case(arguments: argparse.Namespace, name: str) -> str:
@@ -192,7 +194,7 @@ def run_case(arguments: argparse.Namespace, name: str) -> str:
         f"{result['cores']['total']:.1f}",
         f"{result['peak_rss_mib']['node']} MiB",
     )
-    return f"| {' | '.join(map(str, cells))} |"
+    return format_table_row(cells)
 
 
 def run_scenario() -> None:
@@ -206,7 +208,7 @@ def run_scenario() -> None:
     parser.set_defaults(verify=False)
     arguments = parser.parse_args()
     rows = [run_case(arguments, name) for name in arguments.cases]
-    print(f"| {' | '.join(COLUMN_NAMES)} |", "|---" * len(COLUMN_NAMES) + "|", *rows, sep="\n")
+    print_table(COLUMN_NAMES, rows)
 
 
 if __name__ == "__main__":

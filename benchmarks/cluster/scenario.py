@@ -100,6 +100,14 @@ def format_result(name: str, result: Result) -> str:
     )
 
 
+def format_table_row(cells: Sequence[object]) -> str:
+    return f"| {' | '.join(map(str, cells))} |"
+
+
+def print_table(column_names: Sequence[str], rows: Sequence[str]) -> None:
+    print(format_table_row(column_names), "|---" * len(column_names) + "|", *rows, sep="\n")
+
+
 def parse_timeline(progress_text: str) -> list[Result]:
     return [
         {"second": int(second), "events": int(events), "ack": float(ack), "lookup": float(lookup)}
@@ -258,21 +266,28 @@ def run_step(step: Step, start_time: float, end_time: float) -> Result:
 
 
 @contextlib.contextmanager
-def sample_resources(cluster: Cluster, end_time: float) -> Iterator[ResourceSampler]:
-    sampler = ResourceSampler(cluster)
+def run_in_background(function: Callable[[threading.Event], None]) -> Iterator[None]:
+    """Run function on a thread. On exit, set its event, wait for it and raise its exception."""
     stop_event = threading.Event()
-
-    def sample_until_stopped() -> None:
-        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS) and time.monotonic() < end_time:
-            sampler.take_sample()
-
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        future = executor.submit(sample_until_stopped)
+        future = executor.submit(function, stop_event)
         try:
-            yield sampler
+            yield
         finally:
             stop_event.set()
         future.result()
+
+
+@contextlib.contextmanager
+def sample_resources(cluster: Cluster, end_time: float) -> Iterator[ResourceSampler]:
+    sampler = ResourceSampler(cluster)
+
+    def sample_until_stopped(stop_event: threading.Event) -> None:
+        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS) and time.monotonic() < end_time:
+            sampler.take_sample()
+
+    with run_in_background(sample_until_stopped):
+        yield sampler
     sampler.take_sample()
 
 

@@ -8,7 +8,6 @@ donor.
 """
 
 import argparse
-import concurrent.futures
 import contextlib
 import dataclasses
 import datetime
@@ -26,7 +25,15 @@ from pathlib import Path
 from harness.api import retry_request
 from harness.rack_restart import run_generator
 from resource_usage import evict_file_pages
-from scenario import Result, Scenario, Step, create_parser, open_scenario, print_progress
+from scenario import (
+    Result,
+    Scenario,
+    Step,
+    create_parser,
+    open_scenario,
+    print_progress,
+    run_in_background,
+)
 
 MEGABYTE = 10**6
 NEWEST_GENERATED_DAY_AGE = 5
@@ -106,9 +113,8 @@ class Seeding:
 
     @contextlib.contextmanager
     def send_late_events(self) -> Iterator[None]:
-        stop_event = threading.Event()
 
-        def send_until_stopped() -> None:
+        def send_until_stopped(stop_event: threading.Event) -> None:
             send_time = time.monotonic()
             while self.open_days and not stop_event.wait(max(0, send_time - time.monotonic())):
                 body = encode_late_batch(self.open_days.pop())
@@ -116,13 +122,8 @@ class Seeding:
                 self.history_row_count += LATE_BATCH_SIZE
                 send_time += 60 / self.arguments.merges_per_minute
 
-        with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            future = executor.submit(send_until_stopped)
-            try:
-                yield
-            finally:
-                stop_event.set()
-            future.result()
+        with run_in_background(send_until_stopped):
+            yield
 
     def evict_caches(self) -> None:
         for directory in self.directories.values():
