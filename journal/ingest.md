@@ -79,7 +79,14 @@ its other shards, and its retry was the most expensive kind of write: all duplic
 Still open: with 2,000 clients on a quiet machine, 1.4 to 1.7 million events/s fell to about 650,000
 after three seconds and stayed there. My guess, not checked: batches that were delayed by seconds
 overlap merged parts in time, and are checked as a backfill. The independent driver, with 512
-batches in flight, stayed at 1.8 million.
+batches in flight, stayed at 1.8 million. The code allows it: once the probe budget of
+`SearchIndex::SelectByRows` has run out, every key in a part's time range counts as a match, and more
+than 64 make a backfill. Whether that caused the fall was not measured.
+
+A backfill that its writer refused also marked the shard as congested, and its waiting bytes filled
+the gateway's window, so live batches of the same size class got 429. Ignoring such refusals would
+have left overload without control whenever live batches count as a backfill. So late batches have a
+window of their own. A unit test shows the isolation; its effect under load was not measured.
 
 At 48 x 3 with 60,000 lookups/s, the processors were the limit. A million events/s had an ack p99 of
 639 ms on 22.9 cores; of two million, 1.6 million were acknowledged. Neither run had a refusal or a

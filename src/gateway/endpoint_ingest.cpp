@@ -10,7 +10,6 @@ namespace {
 // A standard batch is parsed inline, which saves two thread hand-offs. A larger body would hold
 // the event loop for too long.
 constexpr size_t kMaxInlineParseSize = 512 * kKiB;
-constexpr uint32_t kSampleRowCount = 8;
 constexpr size_t kMaxSampleSize = 64 * kKiB;
 
 StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
@@ -26,7 +25,7 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
 // would take the CPU time that the shard lacks.
 Status CheckFirstEvents(const WriteRouter& router, std::string_view body, BatchOptions options) {
   if (body.size() <= kMaxSampleSize || !router.HasCongestedShard()) return OkStatus();
-  options.max_row_count = kSampleRowCount;
+  options.max_row_count = WriteRouter::kSampleRowCount;
   options.should_report_invalid = false;
   const StatusOr<ParsedBatch> sample = ParseBatch(body.substr(0, kMaxSampleSize), options);
   // Rows take about half the bytes of their JSON. The full parse reports any error.

@@ -21,6 +21,15 @@ constexpr size_t kMaxBytesPerEvent = kMiB;
 constexpr Duration kLingerInterval = 4ms;
 constexpr size_t kMaxLingeringRowCount = 100;
 constexpr size_t kMinLingeringBatchCount = 4;
+// Far above the delay of a live batch that is retried under overload.
+constexpr Duration kMinLateAge = 1min;
+
+bool IsLateBatch(std::span<const RowView> rows, const Clock& clock) {
+  const int64_t cutoff_us = clock.GetWallTimeUs() - kMinLateAge / 1us;
+  return std::ranges::all_of(
+      rows.first(std::min<size_t>(rows.size(), WriteRouter::kSampleRowCount)),
+      [&](RowView row) { return row.GetTime() < cutoff_us; });
+}
 
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
   WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
@@ -109,19 +118,21 @@ Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count)
   const std::vector<RowView> rows = SplitRows(sample_rows);
   for (const RowView row : rows) shard_indexes.Include(topology.GetShardIndex(row.GetHash()));
   if (shard_indexes.first != shard_indexes.last) byte_count /= topology.GetMessage().shards_size();
+  const bool is_late = IsLateBatch(rows, runtime_.clock);
   for (const RowView row : rows) {
-    RETURN_IF_ERROR(CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count));
+    RETURN_IF_ERROR(
+        CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count, is_late));
   }
   return OkStatus();
 }
 
-Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index,
-                                  size_t byte_count) const {
+Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
+                                  bool is_late) const {
   const auto& shards = topology.GetMessage().shards();
   const ShardId shard_id = shards[int(shard_index)].id();
   const auto route = routes_.find(shard_id);
-  if (route == routes_.end() ||
-      route->second.window->HasCapacity(byte_count, shards.size(), runtime_.clock.GetTime())) {
+  if (route == routes_.end() || route->second.GetWindow(is_late)->HasCapacity(
+                                    byte_count, shards.size(), runtime_.clock.GetTime())) {
     return OkStatus();
   }
   return MakeError(StatusCode::kResourceExhausted,
@@ -133,14 +144,15 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   const auto& shards = topology.GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
   const bool should_check_capacity = HasCongestedShard();
+  const bool is_late = IsLateBatch(batch.rows->GetRows(), runtime_.clock);
   for (int index = 0; index < shards.size(); ++index) {
     const size_t byte_count = batch.rows->GetByteCount(index);
     if (byte_count == 0) continue;
-    if (should_check_capacity) RETURN_IF_ERROR(CheckCapacity(topology, index, byte_count));
+    if (should_check_capacity) RETURN_IF_ERROR(CheckCapacity(topology, index, byte_count, is_late));
     ShardWrite& shard = batch.shards[index];
     shard.hash_range = FromProto(shards[index].hash_range());
     shard.unsent_pieces = batch.rows->GetPieces(index);
-    shard.lease.emplace(GetRoute(shards[index].id()).window, byte_count, shards.size());
+    shard.lease.emplace(GetRoute(shards[index].id()).GetWindow(is_late), byte_count, shards.size());
   }
   return OkStatus();
 }

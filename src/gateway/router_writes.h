@@ -28,6 +28,8 @@ class WriteRouter {
  public:
   // For one batch and shard. It keeps a large batch well within the writer's queue.
   static constexpr size_t kMaxPiecesInFlight = 4;
+  // A batch is classified, and may be refused, by this many first rows.
+  static constexpr uint32_t kSampleRowCount = 8;
 
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology);
 
@@ -50,10 +52,17 @@ class WriteRouter {
 
   struct ShardRoute {
     NodeId writer = 0;  // 0: its first replica, which is its predecessor's writer.
-    std::shared_ptr<WriteWindow> window = std::make_shared<WriteWindow>();
+    std::shared_ptr<WriteWindow> live_window = std::make_shared<WriteWindow>();
+    // A backfill has its own queue at the writer, and must not fill the window of live batches.
+    std::shared_ptr<WriteWindow> late_window = std::make_shared<WriteWindow>();
+
+    const std::shared_ptr<WriteWindow>& GetWindow(bool is_late) const {
+      return is_late ? late_window : live_window;
+    }
   };
 
-  Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count) const;
+  Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
+                       bool is_late) const;
   Status AdmitBatch(const Topology& topology, BatchWrite& batch);
   Task<> LingerIfBusy();
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.

@@ -35,6 +35,7 @@ class PartitionedBatch {
 
   size_t GetByteCount(size_t shard_index) const;
   size_t GetRowCount() const { return rows_.size(); }
+  std::span<const RowView> GetRows() const { return rows_; }
 
   // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
   bool HasRows(const Piece& piece, HashRange hash_range) const;

@@ -5,10 +5,10 @@
 
 #include <deque>
 #include <numeric>
-#include <set>
 
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
+#include "unit/gateway/test_rows.h"
 
 namespace waybill {
 namespace {
@@ -22,34 +22,9 @@ constexpr size_t kShardCount = 4;
 constexpr size_t kReplicaCount = 3;
 constexpr int kShardShift = 62;
 
-struct RowOrder {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return RowView(left.data()) < RowView(right.data());
-  }
-};
-using RowSet = std::set<std::string, RowOrder>;
-
 size_t GetShardIndex(uint64_t hash) { return hash >> kShardShift; }
 HashRange GetShardRange(uint64_t index) {
   return {index << kShardShift, ((index + 1) << kShardShift) - 1};
-}
-
-std::string MakeRows(size_t row_count, size_t padding_size = 0) {
-  const std::string padding(padding_size, 'x');
-  std::string rows;
-  for (size_t index = 0; index < row_count; ++index) {
-    AppendRow({.shipment_id = std::to_string(index),
-               .presence_mask = GetStringFieldBit(0),
-               .strings = {padding}},
-              rows);
-  }
-  return rows;
-}
-
-RowSet CollectRows(std::string_view rows) {
-  RowSet set;
-  for (const RowView row : SplitRows(rows)) EXPECT_TRUE(set.emplace(row.GetBytes()).second);
-  return set;
 }
 
 std::vector<uint32_t> ListRowIndexes(std::string_view rows, size_t shard_index) {
@@ -400,7 +375,7 @@ TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
   ExpectSaved(batch_);
   replicas_[3].request_count = 0;
   // The first shard's share of large_batch exceeds its minimum window of 256 KiB.
-  const std::string large_batch = MakeRows(2000, 800);
+  const std::string large_batch = MakeRows(2000, {.padding_size = 800});
   const std::string other_shard_row(
       SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes());
   const auto results =
@@ -422,11 +397,29 @@ TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
     EXPECT_EQ(result->error, OkStatus());
 }
 
+TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
+  const std::string late_batch = MakeRows(2000, {.padding_size = 800});
+  const std::string live_batch =
+      MakeRows(2000, {.padding_size = 800, .time_us = kSimulatedEpochUs});
+  replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");
+  EXPECT_FALSE(WriteRows(late_batch).error.ok());
+  replicas_[0].error = OkStatus();
+  replicas_[0].delay = 100ms;
+  TaskScope writes;
+  std::optional<WriteResult> waiting_result;
+  writes.Spawn(World::StoreResult(router_.WriteRows(late_batch), waiting_result));
+  world_.RunFor(10ms);
+
+  EXPECT_TRUE(WriteRows(late_batch).was_refused);
+  EXPECT_EQ(router_.GetWriteRouter().CheckSample(live_batch, kMiB), OkStatus());
+  EXPECT_EQ(WriteRows(live_batch).error, OkStatus());
+}
+
 TEST_F(RouterTest, SlowCommitsWithoutABacklogAreNoCongestion) {
   replicas_[0].delay = 300ms;
   replicas_[0].has_backlog = false;
   ExpectSaved(batch_);
-  for (const auto& result : WriteConcurrently({4, MakeRows(2000, 800)}))
+  for (const auto& result : WriteConcurrently({4, MakeRows(2000, {.padding_size = 800})}))
     EXPECT_EQ(result->error, OkStatus());
 }
 
@@ -438,7 +431,8 @@ TEST_F(RouterTest, SampleIsRefusedUntilTheWindowIsReleased) {
       SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes();
   std::optional<WriteResult> result;
   TaskScope writes;
-  writes.Spawn(World::StoreResult(router_.WriteRows(MakeRows(2000, 800)), result));
+  writes.Spawn(
+      World::StoreResult(router_.WriteRows(MakeRows(2000, {.padding_size = 800})), result));
   world_.RunFor(100ms);
   EXPECT_EQ(writer.CheckSample(batch_, kMiB).code(), StatusCode::kResourceExhausted);
   EXPECT_EQ(writer.CheckSample(batch_, 200 * kKiB), OkStatus());
@@ -451,7 +445,8 @@ TEST_F(RouterTest, LingeringBatchesKeepTheirOwnCounts) {
   for (size_t round = 1; round <= 20; ++round) {
     std::vector<std::string> batches;
     batches.reserve(10);
-    for (size_t index = 0; index < 10; ++index) batches.push_back(MakeRows(index + 1, round));
+    for (size_t index = 0; index < 10; ++index)
+      batches.push_back(MakeRows(index + 1, {.padding_size = round}));
     size_t inserted_count = 0;
     const auto results = WriteConcurrently(batches);
     for (size_t index = 0; index < results.size(); ++index) {
@@ -477,7 +472,7 @@ TEST_F(RouterTest, LargeBatchIsSentInBoundedPieces) {
   replicas_[0].delay = 450ms;
   gateway_.PostEvent([this] { SetErrors(absl::UnavailableError("failover")); }, 1300ms);
   gateway_.PostEvent([this] { SetErrors(OkStatus()); }, 1450ms);
-  ExpectSaved(MakeRows(6000, 10'000));
+  ExpectSaved(MakeRows(6000, {.padding_size = 10'000}));
   EXPECT_GT(elapsed_, 1450ms);
   EXPECT_EQ(replicas_[0].max_pending_count, WriteRouter::kMaxPiecesInFlight);
   EXPECT_LE(replicas_[0].max_write_size, PartitionedBatch::kMaxPieceBytes);
@@ -485,12 +480,14 @@ TEST_F(RouterTest, LargeBatchIsSentInBoundedPieces) {
 
 TEST_F(RouterTest, FailedShardOfALargeBatchReportsItsUnsentPieces) {
   replicas_[0].error = absl::ResourceExhaustedError("queue full");
-  const std::string rows = MakeRows(4000, 10'000);
+  const std::string rows = MakeRows(4000, {.padding_size = 10'000});
   EXPECT_EQ(WriteRows(rows).unsaved_indexes, ListRowIndexes(rows, 0));
   EXPECT_LE(replicas_[0].request_count, WriteRouter::kMaxPiecesInFlight);
 }
 
-TEST_F(RouterTest, RowLargerThanAPieceIsSentAlone) { ExpectSaved(MakeRows(6, 2 * kMiB)); }
+TEST_F(RouterTest, RowLargerThanAPieceIsSentAlone) {
+  ExpectSaved(MakeRows(6, {.padding_size = 2 * kMiB}));
+}
 
 TEST_F(RouterTest, EveryRequestIsRetryableBeforeTheTopologyArrives) {
   topology_ = nullptr;

@@ -8,6 +8,7 @@
 #include "gateway/router.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
+#include "unit/gateway/test_rows.h"
 
 namespace waybill {
 namespace {
@@ -19,32 +20,6 @@ constexpr NodeId kNodeCount = 6;
 constexpr uint64_t kMiddleHash = uint64_t{1} << 63;
 constexpr HashRange kLowerHalf{0, kMiddleHash - 1};
 constexpr HashRange kUpperHalf{kMiddleHash, UINT64_MAX};
-
-struct RowOrder {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return RowView(left.data()) < RowView(right.data());
-  }
-};
-using RowSet = std::set<std::string, RowOrder>;
-
-// One row for each of the shipments first_id, first_id + 1, ...
-std::string MakeRows(size_t row_count, size_t first_id = 0, size_t padding_size = 0) {
-  const std::string padding(padding_size, 'x');
-  std::string rows;
-  for (size_t id = first_id; id < first_id + row_count; ++id) {
-    AppendRow({.shipment_id = std::to_string(id),
-               .presence_mask = GetStringFieldBit(0),
-               .strings = {padding}},
-              rows);
-  }
-  return rows;
-}
-
-RowSet CollectRows(std::string_view rows) {
-  RowSet set;
-  for (const RowView row : SplitRows(rows)) EXPECT_TRUE(set.emplace(row.GetBytes()).second);
-  return set;
-}
 
 // Serves the hashes that its own topology assigns to it. All nodes share their rows.
 class FakeNode {
@@ -290,7 +265,7 @@ TEST_F(RouterTopologyTest, SuccessorWithoutRowsGetsNoWrite) {
 TEST_F(RouterTopologyTest, SplitDuringALargeBatchKeepsItsCountsExact) {
   nodes_[0].delay = 200ms;
   gateway_.PostEvent([this] { SplitShard(); }, 350ms);
-  ExpectInserted(MakeRows(120, 0, 100 * kKiB));
+  ExpectInserted(MakeRows(120, {.padding_size = 100 * kKiB}));
   EXPECT_EQ(rows_.size(), 120);
   EXPECT_EQ(topology_->GetMessage().shards_size(), 2);
 }
@@ -366,8 +341,8 @@ TEST_F(RouterTopologyTest, SeedingReplicaIsSkippedAndLeavingOneComesLast) {
 
   // The leaving replica stays last even after it has committed.
   nodes_[2].failing_range = HashRange{};
-  ExpectInserted(MakeRows(1, 1));
-  ExpectInserted(MakeRows(1, 2));
+  ExpectInserted(MakeRows(1, {.first_id = 1}));
+  ExpectInserted(MakeRows(1, {.first_id = 2}));
   ExpectTimeline();
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, 3, 3, 0, 0, 0));
 }
@@ -384,8 +359,8 @@ TEST_F(RouterTopologyTest, WriterHintsOutliveTheSplitOfAnotherShard) {
   *message_.add_shards() = upper_shard;
   UpdateNodes();
   UpdateGateway();
-  ExpectInserted(MakeRows(100, 100));
-  ExpectInserted(MakeRows(100, 200));
+  ExpectInserted(MakeRows(100, {.first_id = 100}));
+  ExpectInserted(MakeRows(100, {.first_id = 200}));
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, 0, 4, 0, 2, 0));
 }
 
@@ -429,7 +404,7 @@ class RandomTopologyTest : public RouterTopologyTest, public testing::WithParamI
 TEST_P(RandomTopologyTest, NoRowIsDroppedOrDoubled) {
   ChangeTopologyRepeatedly();
   for (size_t round = 1; round <= 10; ++round) {
-    ExpectInserted(MakeRows(20, rows_.size()));
+    ExpectInserted(MakeRows(20, {.first_id = rows_.size()}));
     ASSERT_EQ(rows_.size(), 20 * round);
     ExpectCount();
     ExpectLatest();
