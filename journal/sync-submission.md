@@ -39,8 +39,9 @@ transport experiments: deferred input, linked syncs, scheduling and a message fl
   example.
 - **The worker stays.** Container runtimes commonly forbid io_uring. One result also cannot tell a
   failed write, which closes the segment, from a failed sync, which ends the process. So after any
-  error a worker writes and syncs the same bytes again. Only overwrites of preallocated blocks take
-  the new path, so a failed attempt loses no metadata, and a successful repeat is durable.
+  error a worker writes and syncs the same bytes again. At first a successful repeat counted as
+  success, since its own bytes are durable. But the error may have been a failed flush, which puts
+  other files' cached writes at risk. So a disk error that the write does not repeat ends the process.
 - **The simulator runs only the worker.** The power-loss test covers io_uring, and its mutated
   binary omits `RWF_DSYNC` as well.
 - **Each segment is locked.** A killed process waits for its threads, but not for a write that

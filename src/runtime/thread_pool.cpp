@@ -108,8 +108,8 @@ void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {
   lanes_[size_t(lane)]->SubmitJob(std::make_unique<Job>(std::move(work), std::move(on_done)));
 }
 
-Task<bool> ThreadPool::TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
-                                       std::string_view bytes) {
+Task<DurableWriteResult> ThreadPool::TryWriteDurably(const std::shared_ptr<File>& file,
+                                                     uint64_t offset, std::string_view bytes) {
   if (uring_writer_ == nullptr) uring_writer_ = std::make_unique<UringWriter>(reactor_);
   return uring_writer_->TryWriteDurably(file, offset, bytes);
 }

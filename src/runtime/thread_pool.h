@@ -19,8 +19,8 @@ class ThreadPool final : public WorkerPool {
   ~ThreadPool() override;
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
-  Task<bool> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
-                             std::string_view bytes) override;
+  Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
+                                           std::string_view bytes) override;
 
  private:
   struct Job {

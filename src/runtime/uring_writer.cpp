@@ -20,6 +20,15 @@ void LogRefusal(int error) {
                std::generic_category().message(error));
 }
 
+DurableWriteResult ClassifyResult(int result, size_t expected_size) {
+  if (result == int(expected_size)) return DurableWriteResult::kDurable;
+  // What the block layer reports for a failed request.
+  for (const int error : {EIO, ENODATA, EREMOTEIO, ETIMEDOUT, ENOLINK, EILSEQ, EBADE}) {
+    if (result == -error) return DurableWriteResult::kDiskError;
+  }
+  return DurableWriteResult::kNotWritten;
+}
+
 }  // namespace
 
 struct UringWriter::Write {
@@ -31,7 +40,7 @@ struct UringWriter::Write {
   std::shared_ptr<File> file;  // The kernel may look its descriptor up after the submission.
   std::unique_ptr<char, decltype([](char* memory) { std::free(memory); })> buffer;
   size_t size;
-  Future<bool> is_durable;
+  Future<DurableWriteResult> result;
 };
 
 UringWriter::UringWriter(Reactor& reactor) : EventSource(reactor) {
@@ -56,8 +65,8 @@ UringWriter::~UringWriter() {
   io_uring_queue_exit(&*ring_);
 }
 
-Task<bool> UringWriter::TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
-                                        std::string_view bytes) {
+Task<DurableWriteResult> UringWriter::TryWriteDurably(const std::shared_ptr<File>& file,
+                                                      uint64_t offset, std::string_view bytes) {
   if (!is_enabled_ || pending_count_ == kMaxPendingCount) return DeclineWrite();
   auto write = std::make_unique<Write>(file, bytes);
   io_uring_sqe* const entry = io_uring_get_sqe(&*ring_);
@@ -72,7 +81,7 @@ Task<bool> UringWriter::TryWriteDurably(const std::shared_ptr<File>& file, uint6
     return DeclineWrite();
   }
   ++pending_count_;
-  return write.release()->is_durable.TakeValue();
+  return write.release()->result.TakeValue();
 }
 
 void UringWriter::HandleEvents(uint32_t /*events*/) {
@@ -82,7 +91,7 @@ void UringWriter::HandleEvents(uint32_t /*events*/) {
 
 void UringWriter::FinishWrite(io_uring_cqe* completion) {
   const std::unique_ptr<Write> write(static_cast<Write*>(io_uring_cqe_get_data(completion)));
-  write->is_durable.SetValue(completion->res == int(write->size));
+  write->result.SetValue(ClassifyResult(completion->res, write->size));
   io_uring_cqe_seen(&*ring_, completion);
   --pending_count_;
 }

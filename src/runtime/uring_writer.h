@@ -18,8 +18,8 @@ class UringWriter final : private EventSource {
   ~UringWriter() override;
 
   // Copies bytes and submits the write before it returns.
-  Task<bool> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
-                             std::string_view bytes);
+  Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
+                                           std::string_view bytes);
 
  private:
   struct Write;

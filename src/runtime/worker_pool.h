@@ -23,7 +23,13 @@ enum class Lane : uint8_t {
   kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
 };
 
-inline Task<bool> DeclineWrite() { co_return false; }
+enum class DurableWriteResult : uint8_t {
+  kDurable,
+  kNotWritten,  // Unsupported, refused or incomplete.
+  kDiskError,   // The disk failed either the write or the sync.
+};
+
+inline Task<DurableWriteResult> DeclineWrite() { co_return DurableWriteResult::kNotWritten; }
 
 class WorkerPool {
  public:
@@ -33,11 +39,12 @@ class WorkerPool {
   // loop. Only the event loop thread may call it.
   virtual void SubmitJob(Lane lane, Callback work, Callback on_done) = 0;
 
-  // A cheaper way than a job to overwrite whole blocks of a kWriteDirect file and sync them. After
-  // false, the blocks are undefined, and only WriteAt and SyncData in a job can tell the cause.
+  // A cheaper way than a job to overwrite whole blocks of a kWriteDirect file and sync them. Unless
+  // the result is kDurable, the blocks are undefined.
   // Copies bytes before it returns. The write outlives a cancelled task.
-  virtual Task<bool> TryWriteDurably(const std::shared_ptr<File>& /*file*/, uint64_t /*offset*/,
-                                     std::string_view /*bytes*/) {
+  virtual Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& /*file*/,
+                                                   uint64_t /*offset*/,
+                                                   std::string_view /*bytes*/) {
     return DeclineWrite();
   }
 };

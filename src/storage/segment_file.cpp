@@ -44,8 +44,9 @@ Status SegmentFile::WriteRecords(uint64_t offset,
   return OkStatus();
 }
 
-Task<bool> SegmentFile::TryWriteRecords(WorkerPool& workers, uint64_t offset,
-                                        std::span<const std::shared_ptr<const Part>> parts) const {
+Task<DurableWriteResult> SegmentFile::TryWriteRecords(
+    WorkerPool& workers, uint64_t offset,
+    std::span<const std::shared_ptr<const Part>> parts) const {
   std::string bytes;
   AppendRecords(offset, parts, bytes);
   return workers.TryWriteDurably(file_, offset, bytes);

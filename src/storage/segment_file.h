@@ -25,10 +25,11 @@ class SegmentFile {
   StatusOr<bool> PreallocateChunk(uint64_t size);
   // Durably writes the records at offset. Creates the file if it is not preallocated.
   Status WriteRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts);
-  // As WriteRecords within a preallocated file, but from the event loop. After false, the caller
-  // must use WriteRecords.
-  Task<bool> TryWriteRecords(WorkerPool& workers, uint64_t offset,
-                             std::span<const std::shared_ptr<const Part>> parts) const;
+  // As WriteRecords within a preallocated file, but from the event loop. Unless the result is
+  // kDurable, the caller must use WriteRecords.
+  Task<DurableWriteResult> TryWriteRecords(
+      WorkerPool& workers, uint64_t offset,
+      std::span<const std::shared_ptr<const Part>> parts) const;
   // Durably invalidates all records.
   Status ChangeGeneration(uint64_t generation);
   // Durable. A missing file is not an error.

@@ -188,14 +188,20 @@ Task<Status> SegmentLog::WriteRecords(std::vector<std::shared_ptr<const Part>> p
   const uint64_t offset = active_->end_offset;
   const bool is_small_overwrite = active_->is_preallocated && end_offset <= segment_bytes_ &&
                                   end_offset - offset <= kMaxInlineBatchBytes;
-  if (is_small_overwrite &&
-      co_await active_->file->TryWriteRecords(runtime_.workers, offset, parts)) {
-    co_return OkStatus();
+  auto result = DurableWriteResult::kNotWritten;
+  if (is_small_overwrite) {
+    result = co_await active_->file->TryWriteRecords(runtime_.workers, offset, parts);
   }
-  co_return co_await jobs_.RunJob(Lane::kSync,
-                                  [file = active_->file, offset, parts = std::move(parts)] {
-                                    return file->WriteRecords(offset, parts);
-                                  });
+  if (result == DurableWriteResult::kDurable) co_return OkStatus();
+  auto write = [file = active_->file, offset, parts = std::move(parts), result]() -> Status {
+    RETURN_IF_ERROR(file->WriteRecords(offset, parts));
+    if (result != DurableWriteResult::kDiskError) return OkStatus();
+    // The blocks are writable, so the error may have been a failed flush of the disk's cache.
+    return MarkSyncResult(MakeError(
+        StatusCode::kInternal, "the disk failed a synchronous write at offset {} of segment {}",
+        offset, FormatSegmentFileName(file->GetGeneration())));
+  };
+  co_return co_await jobs_.RunJob(Lane::kSync, std::move(write));
 }
 
 Task<> SegmentLog::WriteBatch() {

@@ -19,7 +19,7 @@ class DurableWriteTest : public testing::Test {
   std::shared_ptr<File> OpenFile(OpenMode mode) {
     return loop_.GetRuntime().file_system.OpenFile(path_, mode).value();
   }
-  Task<bool> WriteSecondBlock(EventLoop& loop, OpenMode mode) {
+  Task<DurableWriteResult> WriteSecondBlock(EventLoop& loop, OpenMode mode) {
     return loop.GetRuntime().workers.TryWriteDurably(OpenFile(mode), kDiskBlockSize, block_);
   }
   std::string ReadContents() {
@@ -36,10 +36,12 @@ class DurableWriteTest : public testing::Test {
 };
 
 TEST_F(DurableWriteTest, ReportsAFailedWriteAndThenWritesAgain) {
-  EXPECT_FALSE(loop_.RunTask(WriteSecondBlock(loop_, OpenMode::kReadDirect)));
+  EXPECT_EQ(loop_.RunTask(WriteSecondBlock(loop_, OpenMode::kReadDirect)),
+            DurableWriteResult::kNotWritten);
   EXPECT_EQ(ReadContents(), zeros_ + zeros_);
   for (int count = 0; count < 20; ++count) {
-    EXPECT_TRUE(loop_.RunTask(WriteSecondBlock(loop_, OpenMode::kWriteDirect)));
+    EXPECT_EQ(loop_.RunTask(WriteSecondBlock(loop_, OpenMode::kWriteDirect)),
+              DurableWriteResult::kDurable);
   }
   EXPECT_EQ(ReadContents(), zeros_ + block_);
 }

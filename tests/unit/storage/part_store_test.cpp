@@ -329,6 +329,48 @@ TEST_F(PartStoreTest, FullDiskFailsWritesUntilSpaceReturns) {
   EXPECT_TRUE(HasIntactPart(part));
 }
 
+// Reports a disk error for each write that bypasses the worker threads.
+class FailingDurableWriter final : public WorkerPool {
+ public:
+  explicit FailingDurableWriter(WorkerPool& workers) : workers_(workers) {}
+
+  void SubmitJob(Lane lane, Callback work, Callback on_done) override {
+    workers_.SubmitJob(lane, std::move(work), std::move(on_done));
+  }
+  Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& /*file*/,
+                                           uint64_t /*offset*/,
+                                           std::string_view /*bytes*/) override {
+    co_return DurableWriteResult::kDiskError;
+  }
+
+ private:
+  WorkerPool& workers_;
+};
+
+TEST_F(PartStoreTest, DiskErrorOfADurableWriteIsAFailedSyncIfItsRepetitionSucceeds) {
+  store.reset();
+  const Runtime& base = process.GetRuntime();
+  FailingDurableWriter workers(base.workers);
+  Runtime runtime{base.clock, base.network, base.file_system, workers, base.random};
+  const auto on_sync_failure = [this](Status status) {
+    sync_failures.push_back(std::move(status));
+  };
+  store = world
+              .RunTask(PartStore::Open(runtime, kTestDirectory, kTestClusterId, kTestFormats,
+                                       options, on_sync_failure))
+              .value();
+  store->StartMaintenance();
+  world.RunFor(1s);
+
+  disk.FailMutation(/*skipped_count=*/0, absl::InternalError("injected"));
+  EXPECT_FALSE(AddDurably(part).ok());
+  EXPECT_THAT(sync_failures, IsEmpty());
+  world.RunFor(1s);
+  EXPECT_FALSE(AddDurably(MakeTestPart(2)).ok());
+  EXPECT_THAT(sync_failures, SizeIs(1));
+  store.reset();
+}
+
 TEST_F(PartStoreTest, FailedSyncIsReportedAndStopsWrites) {
   ASSERT_OK(AddDurably(MakeTestPart(2)));
   world.RunFor(1s);
