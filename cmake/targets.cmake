@@ -17,5 +17,20 @@ endfunction()
 add_custom_target(sanitized_tests)
 function(waybill_run_with_sanitizers test executable)
   add_dependencies(sanitized_tests ${executable})
-  set_tests_properties(${test} PROPERTIES LABELS sanitized)
+  set_tests_properties(${test_names} PROPERTIES LABELS sanitized)
+endfunction()
+
+# Registers a GoogleTest executable as shard_count tests, which ctest runs in parallel, and stores
+# their names in names_variable.
+function(waybill_add_sharded_test executable shard_count names_variable)
+  set(names)
+  foreach(number RANGE 1 ${shard_count})
+    set(name ${executable}_${number}_of_${shard_count})
+    math(EXPR index "${number} - 1")
+    add_test(NAME ${name} COMMAND ${executable})
+    set_tests_properties(${name} PROPERTIES
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+    list(APPEND names ${name})
+  endforeach()
+  set(${names_variable} ${names} PARENT_SCOPE)
 endfunction()

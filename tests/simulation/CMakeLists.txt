@@ -11,14 +11,7 @@ file(GLOB recovery_test_sources CONFIGURE_DEPENDS recovery_tests/*.cpp)
 add_executable(simulated_recovery_test ${recovery_test_sources})
 target_link_libraries(simulated_recovery_test PRIVATE
   waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-# Its seeds take minutes on one core, so ctest runs it as parallel GoogleTest shards.
-set(test_shard_count 8)
-math(EXPR last_index "${test_shard_count} - 1")
-foreach(index RANGE ${last_index})
-  add_test(NAME simulated_recovery_test_${index} COMMAND simulated_recovery_test)
-  set_tests_properties(simulated_recovery_test_${index} PROPERTIES
-    ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_shard_count};GTEST_SHARD_INDEX=${index}")
-endforeach()
+waybill_add_sharded_test(simulated_recovery_test 8 test_names)
 
 set(seed_arguments --seed 1 --seeds 1000)
 add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments} --require-counters)

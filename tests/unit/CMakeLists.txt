@@ -6,9 +6,15 @@ foreach(layer common runtime event part manifest storage rpc coordinator replica
     target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${layer}_test PRIVATE
       waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck)
-    add_test(NAME ${layer}_test COMMAND ${layer}_test)
-    set_tests_properties(${layer}_test PROPERTIES TIMEOUT 900)
-    waybill_run_with_sanitizers(${layer}_test ${layer}_test)
+    set(test_names ${layer}_test)
+    if(layer STREQUAL coordinator)
+      # With sanitizers, its seeded tests take minutes on one core.
+      waybill_add_sharded_test(${layer}_test 8 test_names)
+    else()
+      add_test(NAME ${layer}_test COMMAND ${layer}_test)
+    endif()
+    set_tests_properties(${test_names} PROPERTIES TIMEOUT 900)
+    waybill_run_with_sanitizers("${test_names}" ${layer}_test)
   endif()
 endforeach()
 target_link_libraries(repair_test PRIVATE waybill_simulated_cluster)
