@@ -63,15 +63,8 @@ Task<> GroupCommitter::RunCommitChain() {
     peers_.BeginCommit(!IsLastWriter());
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
-    const WriteOptions& options = context_.options.write;
-    const TimePoint start_time = next_start_time;
-    if (queue_.empty())
-      next_start_time += std::max(
-          options.group_interval,
-          std::min<Duration>(25ms, commit_duration_ * options.adaptive_interval_percent / 100));
+    if (queue_.empty()) next_start_time += context_.options.write.group_interval;
     co_await CommitGroup();
-    commit_duration_ += (context_.GetTime() - start_time - commit_duration_) / 8;
-    while (pipeline_.size() > 1) co_await commit_ended_.Wait();
     peers_.EndCommit();
     commit_ended_.NotifyAll();
   }
@@ -130,9 +123,6 @@ void GroupCommitter::TakeGroup() {
     } else if (submission.batch->GetRows().empty()) {
       submission.result.SetValue(0);
     } else {
-      for (const auto& part : pipeline_) {
-        WAYBILL_CHECK(submission.batch->RemoveStoredRows(*part, ReadMode::kCachedOnly).ok());
-      }
       byte_count += submission.batch->GetByteCount();
       group_.push_back(queue_.front());
     }
@@ -141,8 +131,7 @@ void GroupCommitter::TakeGroup() {
 
 Task<> GroupCommitter::CommitGroup() {
   // Read before the first suspension: this is the head that TakeGroup checked against.
-  const PartId head =
-      pipeline_.empty() ? state_.GetManifest().GetHead() : pipeline_.back()->GetInfo().id;
+  const PartId head = state_.GetManifest().GetHead();
   const LogIndex head_version = state_.GetManifest().GetHeadVersion();
   const PartIdentity identity{context_.topology->GetClusterId(),
                               context_.part_ids.GenerateId(PartOrigin::kInsert),
@@ -167,9 +156,7 @@ Task<> GroupCommitter::CommitGroup() {
   WAYBILL_CHECK(built.ok());
   trace_.encoding_end_time = trace_.quorum_time = context_.GetTime();
 
-  if (context_.options.write.is_pipelined && IsLastWriter()) {
-    co_await ReplicateAhead(*built, head);
-  } else if (co_await CommitPart(built->part, head, head_version)) {
+  if (co_await CommitPart(built->part, head, head_version)) {
     slow_commits_.RecordCommit(trace_, context_.GetTime());
     for (size_t index = 0; index < group_.size(); ++index) {
       group_[index]->result.SetValue(built->inserted_counts[index]);
@@ -178,42 +165,6 @@ Task<> GroupCommitter::CommitGroup() {
     queue_.insert(queue_.begin(), group_.begin(), group_.end());
   }
   group_.clear();
-}
-
-Task<> GroupCommitter::ReplicateAhead(GroupPart built, PartId head) {
-  constexpr LogIndex kUnknownHeadVersion = std::numeric_limits<LogIndex>::max();
-  pipeline_.push_back(built.part);
-  HolderPoll poll(context_.runtime.clock, tasks_);
-  poll.AddVote(peers_.MakeOwnVote(StorePart(built.part, kUnknownHeadVersion)));
-  for (Peer* peer : peers_.GetPeers()) {
-    proto::ReplicateRequest request;
-    request.mutable_part()->assign(built.part->GetMemoryBytes());
-    request.set_expected_head_version(kUnknownHeadVersion);
-    poll.AddVote(
-        peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
-  }
-  const bool has_quorum = co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout);
-  WAYBILL_CHECK(has_quorum);
-  trace_.quorum_time = context_.GetTime();
-  proto::CommitRequest request;
-  ToProto(MakeEntry(built.part->GetInfo()), request.add_added());
-  ToProto(head, request.mutable_expected_head());
-  poll.FillHolders(request);
-  tasks_.Spawn(CommitInOrder(std::move(built), group_, std::move(request), trace_));
-}
-
-Task<> GroupCommitter::CommitInOrder(GroupPart built, SubmissionQueue group,
-                                     proto::CommitRequest request, CommitTrace trace) {
-  while (pipeline_.front() != built.part) co_await commit_ended_.Wait();
-  StatusOr<proto::CommitOutcome> outcome;
-  while (!outcome.ok()) outcome = co_await session_.SendCommit(state_, request);
-  WAYBILL_CHECK(*outcome == proto::COMMIT_OUTCOME_COMMITTED);
-  slow_commits_.RecordCommit(trace, context_.GetTime());
-  for (size_t index = 0; index < group.size(); ++index) {
-    group[index]->result.SetValue(built.inserted_counts[index]);
-  }
-  pipeline_.pop_front();
-  commit_ended_.NotifyAll();
 }
 
 // Keeps to one part until its outcome is known, so that an outage leaves one undecided part on each

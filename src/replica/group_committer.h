@@ -49,9 +49,6 @@ class GroupCommitter {
   Task<Status> TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
                          LogIndex expected_head_version);
   Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex expected_head_version);
-  Task<> ReplicateAhead(GroupPart built, PartId head);
-  Task<> CommitInOrder(GroupPart built, SubmissionQueue group, proto::CommitRequest request,
-                       CommitTrace trace);
   void FailSubmissions(const Status& error);
 
   NodeContext& context_;
@@ -64,8 +61,6 @@ class GroupCommitter {
   SubmissionQueue group_;
   CommitTrace trace_;  // Of group_.
   SlowCommitLog slow_commits_;
-  std::deque<std::shared_ptr<const Part>> pipeline_;
-  Duration commit_duration_{};
   TimePoint pause_end_ = TimePoint::min();
   Signal submitted_;
   Signal commit_ended_;

@@ -10,10 +10,6 @@ namespace waybill {
 struct WriteOptions {
   // The least time between the starts of two group commits of one shard. It caps the sync rate.
   Duration group_interval = 8ms;
-  // If not 0, the interval is at least this percentage of the recent commit duration.
-  int adaptive_interval_percent = 0;
-  // Replicates a part while the one before it commits. Aborts if a commit fails.
-  bool is_pipelined = false;
   // A commit is logged, with its stages, if its oldest request took this long.
   Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.

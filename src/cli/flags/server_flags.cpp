@@ -58,9 +58,6 @@ void AddNodeCommand(CommandSet& commands) {
   command.add_option("--merge-fan-in", merge.fan_in, "Parts of one size that are merged together")
       ->check(CLI::Range(2, 16))
       ->capture_default_str();
-  command.add_option("--adaptive-interval-percent",
-                     options.replica.write.adaptive_interval_percent);
-  command.add_option("--pipelined", options.replica.write.is_pipelined);
   AddMibFlag(command, "--cache-mib", options.store.cache.byte_count, 1,
              "Memory for part indexes and filters");
   ScrubOptions& scrub = options.replica.scrub;
@@ -79,7 +76,6 @@ void AddCoordinatorCommand(CommandSet& commands) {
   CLI::App& command = commands.AddCommand(commands.GetRoot(), "coordinator", "Run a coordinator",
                                           [&](OutputFormat) { return RunCoordinator(config); });
   commands.AddConfigFlag(command, {"--name", "--rack", "--etcd"});
-  AddDurationFlag(command, "--append-interval-ms", options.min_append_interval, 1ms, 0, "");
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
   AddListFlag(command, "--etcd", config.etcd_endpoints,
