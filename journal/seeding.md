@@ -107,7 +107,24 @@ The first row's steady values cover its whole steady run. Two runs of the first 
 
 The load average rose from about 30 in the first three rows to 70 to 110 in the current version's, so
 the rows do not rank the versions. The current version missed both the rate and the latency limit on
-that machine. It has not been measured on an idle one.
+that machine.
+
+## On an idle machine
+
+Replacing 12 nodes of 100 MB each under load raised the worst 10 s ack p99 to 2.7 times the steady
+one. The slow commits spent their time in segment and etcd syncs. Four seeds ran at once, each from
+three donors that started at 100 MiB/s, on one disk, and each ended within 0.5 s, before the pacer
+had reacted twice. Every node also replaced its topology file at each step. Transfers now start at
+16 MiB/s, and a node stores the changes of other nodes' shards after a random delay. With both, three
+runs on another idle machine gave 1.59, 1.08 and 1.16; the two changes were not measured apart.
+
+Three runs of the default shape then met every limit:
+
+| MB/s | copied / final size | old merges a minute | lookup p99, steady / seeding | limit |
+|---|---|---|---|---|
+| 424 | 0.999 | 53 | 1.77 / 2.59 | 3.21 |
+| 434 | 0.999 | 62 | 1.54 / 2.74 | 2.92 |
+| 410 | 0.999 | 52 | 1.61 / 2.89 | 3.01 |
 
 ## Wrong guesses
 
