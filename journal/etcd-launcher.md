@@ -89,6 +89,7 @@ ones are left out, because the machine then stalled both clusters in the same se
 
 One of the 142 elections of both whole runs was split. A round takes up to two timeouts, so with 250 ms a
 split can pass one second; with 150 ms, that takes four rounds. The shorter timeout caused no extra election.
+[Separate machines](separate-machines.md#the-election-timeout) later lowered it to 100 ms.
 
 `benchmarks/cluster/coordinator_faults.py`, which also replaces each host:
 
