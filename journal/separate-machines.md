@@ -138,7 +138,7 @@ Among the 45 shards without one of the three starved machines, the longest logge
 from the power loss to the partition, and 258 ms during it. With one replica down, a commit needs both
 others, so no protocol change can hide a stall of either. That explains the first two misses, but it
 does not show that the bounds hold: **a run on dedicated processors is still needed.** Two failovers in
-sequence can pass 500 ms on any hardware.
+sequence could pass 500 ms on any hardware (reasoned, not measured).
 
 A rehearsal with 340 MiB on each replica, an earlier build and an election timeout of 150 ms had a
 longest wait of 887 ms. The drivers' per-second data was lost. The longest commit, 436 ms, followed a

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 WIDTH, HEIGHT = 960, 440
-LEFT, RIGHT, TOP, BOTTOM = 60, 940, 70, 370  # The edges of the plot area, in pixels.
+LEFT, RIGHT, TOP, BOTTOM = 76, 940, 70, 370  # The edges of the plot area, in pixels.
 COLORS = ("#d55e00", "#0072b2", "#56b4e9", "#009e73", "#cc79a7", "#e69f00")
 GRID_COLOR, MARKER_COLOR = "#dddddd", "#555555"
 MAX_TIME_TICK_COUNT = 15
