@@ -30,6 +30,7 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.reports = request.reports();
   heartbeat.disk = request.disk();
   heartbeat.sent_request_count = request.sent_request_count();
+  heartbeat.topology_version = request.topology_version();
   // The refused process was not the one that has this name.
   halt_reasons_.erase(process.id());
 }
@@ -84,6 +85,7 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) 
     if (const Heartbeat* heartbeat = FindRecentHeartbeat(process)) {
       node.set_is_up(true);
       node.set_sent_request_count(heartbeat->sent_request_count);
+      node.set_topology_version(heartbeat->topology_version);
       *node.mutable_reports() = heartbeat->reports;
       *node.mutable_disk() = heartbeat->disk;
     }

@@ -18,6 +18,7 @@ class NodeTracker {
     google::protobuf::RepeatedPtrField<proto::ReplicaReport> reports;
     proto::DiskReport disk;
     uint64_t sent_request_count = 0;
+    LogIndex topology_version = 0;
   };
 
   explicit NodeTracker(Clock& clock) : clock_(clock) {}

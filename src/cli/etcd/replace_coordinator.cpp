@@ -127,17 +127,16 @@ class Replacer {
     co_return view;
   }
 
-  Task<StatusOr<proto::Topology>> FetchTopology() {
-    CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status,
-                        co_await coordinators_.Call(kClusterStatusMethod, {}));
-    coordinators_.UpdateAddresses(status.topology());
-    co_return status.topology();
+  Task<StatusOr<proto::ClusterStatusResponse>> FetchStatus() {
+    auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
+    if (status.ok()) coordinators_.UpdateAddresses(status->topology());
+    co_return status;
   }
 
   // Finds a wrong name before etcd is changed. The old coordinator may never have registered.
   Task<Status> CheckNames(const EtcdClusterView& view) {
-    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await FetchTopology());
-    const Topology topology(std::move(message));
+    CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status, co_await FetchStatus());
+    const Topology topology(status.topology());
     const proto::Process* old_process = topology.FindProcessByName(options_.old_name);
     const proto::Process* new_process = topology.FindProcessByName(options_.new_name);
     if (old_process != nullptr
@@ -156,10 +155,24 @@ class Replacer {
   }
 
   Task<Status> RemoveOldCoordinator() {
-    CO_ASSIGN_OR_RETURN(proto::Topology message, co_await FetchTopology());
-    const Topology topology(std::move(message));
-    if (topology.FindProcessByName(options_.new_name) == nullptr) {
+    CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status, co_await FetchStatus());
+    const Topology topology(status.topology());
+    const proto::Process* new_process = topology.FindProcessByName(options_.new_name);
+    if (new_process == nullptr) {
       ReportProgress(fmt::format("waiting for coordinator {:?} to register", options_.new_name));
+      co_return OkStatus();
+    }
+    // Only the appending coordinator receives heartbeats.
+    if (!status.coordinator_error().empty()) {
+      co_return absl::UnavailableError(status.coordinator_error());
+    }
+    // A node learns addresses only from a coordinator, so one with an earlier topology would stay
+    // disconnected if the other coordinators failed now.
+    if (std::ranges::any_of(status.nodes(), [&](const proto::NodeStatus& node) {
+          return node.is_up() && node.topology_version() < new_process->incarnation();
+        })) {
+      ReportProgress(
+          fmt::format("waiting for the nodes to receive the address of {:?}", options_.new_name));
       co_return OkStatus();
     }
     if (topology.FindProcessByName(options_.old_name) != nullptr) {

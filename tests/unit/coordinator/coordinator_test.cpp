@@ -218,6 +218,7 @@ TEST_F(CoordinatorTest, StatusHasLivenessTotalsAndTheHaltReason) {
   const auto status = CallHost(GetFollower(), kClusterStatusMethod, {}).value();
   ASSERT_EQ(status.nodes_size(), 3);
   EXPECT_TRUE(status.nodes(0).is_up() && status.nodes(0).reports(0).is_caught_up());
+  EXPECT_EQ(status.nodes(0).topology_version(), topology_->GetVersion());
   EXPECT_FALSE(status.nodes(1).is_up());
   EXPECT_EQ(status.nodes(1).halt_reason(), GetMessage(refusal));
   EXPECT_EQ(status.shards(0).part_count(), 3);
