@@ -71,7 +71,11 @@ class EtcdCluster {
     SendSignal(index, SIGKILL);
     waitpid(std::exchange(members_[index].process_id, 0), nullptr, 0);
   }
-  void PauseMember(size_t index) { SendSignal(index, SIGSTOP); }
+  // Waits until every thread has stopped. On a loaded machine some run on after kill returns.
+  void PauseMember(size_t index) {
+    SendSignal(index, SIGSTOP);
+    WAYBILL_CHECK(waitpid(members_[index].process_id, nullptr, WUNTRACED) > 0);
+  }
   void ResumeMember(size_t index) { SendSignal(index, SIGCONT); }
 
  private:
