@@ -15,7 +15,7 @@ endfunction()
 
 # A sanitizer build needs only the target sanitized_tests, and runs `ctest -L sanitized`.
 add_custom_target(sanitized_tests)
-function(waybill_run_with_sanitizers test executable)
+function(waybill_run_with_sanitizers test_names executable)
   add_dependencies(sanitized_tests ${executable})
   set_tests_properties(${test_names} PROPERTIES LABELS sanitized)
 endfunction()
