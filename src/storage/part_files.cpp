@@ -92,13 +92,25 @@ Task<Status> PartFiles::WriteFiles(Lane lane, std::vector<std::shared_ptr<const 
 
   auto write_files = [&file_system = runtime_.file_system, staging = staging_,
                       directory = directory_, parts = std::move(parts)] {
+    // The suffix avoids the staged file of a concurrent fetch of the same part.
+    const auto get_temporary_path = [&](const Part& part) {
+      return staging.GetPath(part.GetInfo().id).append(kTemporarySuffix);
+    };
+    // No file is renamed before all are written, so that a full disk leaves no unused part file.
+    Status status;
     for (const auto& part : parts) {
-      const PartId id = part->GetInfo().id;
-      // The suffix avoids the staged file of a concurrent fetch of the same part.
-      RETURN_IF_ERROR(WriteAndRenameFile(file_system, staging.GetPath(id).append(kTemporarySuffix),
-                                         JoinPath(directory, FormatPartFileName(id)),
-                                         part->GetMemoryBytes()));
+      if (!status.ok()) break;
+      status = WriteAndSyncFile(file_system, get_temporary_path(*part), part->GetMemoryBytes());
     }
+    for (const auto& part : parts) {
+      const std::string path = get_temporary_path(*part);
+      if (status.ok()) {
+        status = file_system.RenameFile(
+            path, JoinPath(directory, FormatPartFileName(part->GetInfo().id)));
+      }
+      if (!status.ok()) RemoveFileIfPresent(file_system, path).IgnoreError();
+    }
+    RETURN_IF_ERROR(status);
     return MarkSyncResult(file_system.SyncDirectory(directory));
   };
   co_return co_await jobs_.RunJob(lane, std::move(write_files));

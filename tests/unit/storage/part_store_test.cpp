@@ -180,6 +180,21 @@ TEST_F(PartStoreTest, SpillsOldPartAndKeepsFileForEarlierReader) {
   EXPECT_THAT(ListFiles("parts"), IsEmpty());
 }
 
+TEST_F(PartStoreTest, SpillThatFillsTheDiskLeavesNoFile) {
+  const PartPointer second_part = MakeTestPart(2);
+  ASSERT_OK(store->AddPart(part).status());
+  ASSERT_OK(AddDurably(second_part));
+  world.RunFor(options.spill_delay - 1s);
+  disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + part->GetInfo().byte_count * 3 / 2;
+  world.RunFor(3s);
+  EXPECT_THAT(ListFiles("parts"), IsEmpty());
+  EXPECT_THAT(ListFiles("staging"), IsEmpty());
+
+  disk.GetOptions() = {};
+  world.RunFor(3s);
+  EXPECT_THAT(ListFiles("parts"), SizeIs(2));
+}
+
 TEST_F(PartStoreTest, MemoryLimitRefusesPartsUntilEarlySpill) {
   options.max_memory_bytes = 200 * kKiB;
   RestartAfterPowerLoss();
