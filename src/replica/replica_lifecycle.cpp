@@ -190,6 +190,11 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
   co_await SleepFor(clock, kMinRetirementDuration);
   while (!is_serving_) co_await SleepFor(clock, kDisposalPollInterval);
   co_await hooks_.before_disposal(identity);
+  // A restart may still find a deleted part in a segment, and the edits do not explain them all.
+  if (replica->IsStarted() && !is_replaced) {
+    replica->GetState().RewriteJournal();
+    co_await replica->GetState().GetJournal()->Flush(clock.GetTime() + kStorageRetryDelay);
+  }
   while (!CanDisposeOfReplica(
       *std::ranges::find(unassigned_, replica, &std::shared_ptr<Replica>::get), retirement_time)) {
     co_await SleepFor(clock, kDisposalPollInterval);

@@ -179,9 +179,16 @@ void ShardState::StartJournal() {
 
 void ShardState::RewriteJournal() {
   std::vector<PartId> retired_parts = context_.store.ListResidualParts();
+  // A released replica never learns the outcome of its last insert part, and need not keep it.
+  const proto::Shard* shard = context_.topology->FindShard(shard_id_);
+  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, context_.node_id);
+  const bool is_released = is_retired_ && shard != nullptr &&
+                           (assignment == nullptr || assignment->replica_id() != replica_id_);
   for (const auto& [id, part] : unlisted_parts_) {
     // A restart ends this copy's vote for a pending merge, whose inputs the manifest still lists.
-    if (part.state != UnlistedPart::State::kPendingInsert) retired_parts.push_back(id);
+    if (is_released || part.state != UnlistedPart::State::kPendingInsert) {
+      retired_parts.push_back(id);
+    }
   }
   journal_->Rewrite(manifest_, position_, retired_parts);
 }
