@@ -51,3 +51,6 @@ A leaving writer likewise announces itself only between two commits.
   left its manifest while the node was down, yet may lack its rows. The simulator found that; a part
   now stays until every overlapping replica holds its rows.
 - A journal write that outlived its replica could bring the removed file back.
+- A released replica never learns whether its last insert part committed. If the node stopped while
+  that part's deleted record was still in a segment, and then got the shard again, the part went to
+  quarantine (1 of 19,000 seeds). The replica's last journal now lists it as retired.

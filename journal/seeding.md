@@ -118,7 +118,11 @@ had reacted twice. Every node also replaced its topology file at each step. Tran
 16 MiB/s, and a node stores the changes of other nodes' shards after a random delay. With both, three
 runs on another idle machine gave 1.59, 1.08 and 1.16; the two changes were not measured apart.
 
-Three runs of the default shape then met every limit:
+On a later build and a busy host (its vCPUs waited 73 to 508 s in a run, against 0.5 s), one phase in
+each of three runs exceeded the bound: draining with 3.66 and 2.18, and replacing with 4.67. The
+longest wait was 95 ms. The host is the likely cause, but the build differed too.
+
+Three runs of the default shape on the idle machine met every limit:
 
 | MB/s | copied / final size | old merges a minute | lookup p99, steady / seeding | limit |
 |---|---|---|---|---|

@@ -14,7 +14,7 @@
 
 namespace waybill {
 
-// Three etcd processes on loopback, with the production election settings.
+// Three etcd processes on loopback, with pre-vote and a short election timeout.
 class EtcdCluster {
  public:
   static constexpr size_t kMemberCount = 3;
