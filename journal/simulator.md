@@ -251,3 +251,12 @@ and reached every required counter. Two failed, both false alarms from the list 
 the corrected checkers, which draw no random numbers; the other seeds were not run again. The run took
 99 core-minutes at a load average of up to 105, and an earlier one 74 at about 45, against 66 without
 operations. 500 seeds had no report from AddressSanitizer or UndefinedBehaviorSanitizer.
+
+Two more runs of 20,000 seeds, after the storage changes for speed, found two defects of the store.
+Neither lost an acknowledged copy.
+
+- A spill that filled the disk left the files that it had already renamed. Nothing checked them, and
+  the next attempt overwrote a damaged one. A spill now renames only after it has written every file.
+- After one job's failed sync, the store failed a part that another job had just made durable, and the
+  part's segment was gone before the process had ended. I first blamed the next append, and stopping
+  only that did not help. The store now runs no job at all after a failed sync.

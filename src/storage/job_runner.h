@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <functional>
+#include <memory>
 
 #include "runtime/runtime.h"
 #include "storage/file_operations.h"
@@ -28,6 +29,7 @@ Task<std::invoke_result_t<Work&>> RunStartUpJob(Runtime& runtime, Work work) {
 }
 
 // Runs the part store's worker jobs, and reports each failed sync before the job's caller resumes.
+// After one it runs no job: the parts that then fail may be durable, and must stay on the disk.
 class JobRunner {
  public:
   JobRunner(WorkerPool& workers, std::function<void(const Status&)> on_sync_failure)
@@ -36,14 +38,22 @@ class JobRunner {
   // work returns a Status or a StatusOr, and follows the rules of RunOnWorker.
   template <typename Work>
   Task<std::invoke_result_t<Work&>> RunJob(Lane lane, Work work) const {
+    CO_RETURN_IF_ERROR(GetSyncFailure());
     auto result = co_await RunOnWorker(workers_, lane, std::move(work));
-    if (IsSyncFailure(GetStatus(result))) on_sync_failure_(GetStatus(result));
+    if (IsSyncFailure(GetStatus(result))) {
+      sync_failure_->Update(GetStatus(result));
+      on_sync_failure_(GetStatus(result));
+    }
     co_return result;
   }
+
+  // The first one of this runner and its copies, or OK.
+  const Status& GetSyncFailure() const { return *sync_failure_; }
 
  private:
   WorkerPool& workers_;
   std::function<void(const Status&)> on_sync_failure_;
+  std::shared_ptr<Status> sync_failure_ = std::make_shared<Status>();
 };
 
 }  // namespace waybill

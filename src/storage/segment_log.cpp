@@ -185,6 +185,7 @@ void SegmentLog::SealActiveSegment() {
 
 Task<Status> SegmentLog::WriteRecords(std::vector<std::shared_ptr<const Part>> parts,
                                       uint64_t end_offset) {
+  CO_RETURN_IF_ERROR(jobs_.GetSyncFailure());
   const uint64_t offset = active_->end_offset;
   const bool is_small_overwrite = active_->is_preallocated && end_offset <= segment_bytes_ &&
                                   end_offset - offset <= kMaxInlineBatchBytes;

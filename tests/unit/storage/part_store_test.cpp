@@ -386,6 +386,23 @@ TEST_F(PartStoreTest, DiskErrorOfADurableWriteIsAFailedSyncIfItsRepetitionSuccee
   store.reset();
 }
 
+TEST_F(PartStoreTest, PartQueuedBehindAFailedSyncIsNotWritten) {
+  ASSERT_OK(AddDurably(MakeTestPart(2)));
+  world.RunFor(1s);
+  disk.FailMutation(/*skipped_count=*/1, absl::InternalError("injected"));
+  ASSERT_OK(store->AddPart(part).status());
+  world.RunFor(1ns);  // The first write has started.
+  const PartPointer queued_part = MakeTestPart(3);
+  EXPECT_FALSE(AddDurably(queued_part).ok());
+  ASSERT_THAT(sync_failures, SizeIs(1));
+
+  store.reset();
+  process.Crash();
+  OpenStore();
+  EXPECT_TRUE(store->HasPart(id));
+  EXPECT_FALSE(store->HasPart(queued_part->GetInfo().id));
+}
+
 TEST_F(PartStoreTest, FailedSyncIsReportedAndStopsWrites) {
   ASSERT_OK(AddDurably(MakeTestPart(2)));
   world.RunFor(1s);
