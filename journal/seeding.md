@@ -152,5 +152,6 @@ missing part, through a map lookup. Indexing the missing parts by insert version
 from 20% of the recipient's event loop samples to about 1%. A wiped replica of 20,000 small parts caught
 up in 15 s under load, before and after.
 
-One more run of the growing scenario, on the final build beside compilers, was too disturbed to compare:
-its steady ack p99 was 55 ms, and growing reached 2.67 times that, with a longest wait of 170 ms.
+Two more runs of that later build were too disturbed to compare. Beside compilers, the steady ack p99
+was 55 ms, and growing reached 2.67 times that, with a longest wait of 170 ms. In the other, a
+simulation on 30 cores overlapped the operations: growing reached 9.9 times, and 290 ms.

@@ -260,3 +260,5 @@ Neither lost an acknowledged copy.
 - After one job's failed sync, the store failed a part that another job had just made durable, and the
   part's segment was gone before the process had ended. I first blamed the next append, and stopping
   only that did not help. The store now runs no job at all after a failed sync.
+
+With those two fixes, all 20,000 seeds pass and reach every required counter.
