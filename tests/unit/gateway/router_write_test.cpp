@@ -1,0 +1,261 @@
+#include "unit/gateway/router_fixture.h"
+
+namespace waybill {
+namespace {
+
+TEST_F(RouterTest, WritesEachShardsRowsToItsFirstReplica) {
+  WriteResult result = WriteRows(batch_);
+  EXPECT_EQ(result.inserted_count, 100);
+  EXPECT_EQ(result.token_index, 100);
+  EXPECT_EQ(GetStoredRows(), CollectRows(batch_));
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
+
+  result = WriteRows(MakeRows(130));
+  EXPECT_EQ(result.inserted_count, 30);
+  EXPECT_EQ(result.duplicate_count, 100);
+  EXPECT_EQ(WriteRows("").error, OkStatus());
+}
+
+TEST_F(RouterTest, WritesFollowTheReplicaThatCommitted) {
+  replicas_[0].writer_node_id = replicas_[2].node_id;
+  ExpectSaved(batch_);
+  ExpectSaved(batch_);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 1));
+
+  replicas_[2].error = absl::UnavailableError("no quorum");
+  ExpectSaved(batch_);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 1));
+}
+
+TEST_F(RouterTest, WriteFailsOverFromACrashedWriter) {
+  ExpectSaved(batch_);
+  replicas_[0].Crash();
+  ExpectSaved(MakeRows(200));
+  EXPECT_LT(elapsed_, 10ms);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 0));
+}
+
+TEST_F(RouterTest, WriteFailsOverFromAPausedWriter) {
+  ExpectSaved(batch_);
+  replicas_[0].process.Pause();
+  ExpectSaved(MakeRows(200));
+  EXPECT_LT(elapsed_, 300ms);
+  ExpectSaved(MakeRows(300));
+  EXPECT_LT(elapsed_, 10ms);
+}
+
+TEST_F(RouterTest, SlowWriterIsNotAbandoned) {
+  replicas_[0].delay = 2s;
+  ExpectSaved(batch_);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
+}
+
+TEST_F(RouterTest, WriteSkipsAnUnregisteredNodeAndAWrongRecipient) {
+  message_.mutable_processes(0)->clear_rpc_address();
+  PublishTopology();
+  replicas_[1].server->SetIdentity(kClusterId, 99);
+  ExpectSaved(batch_);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, 0, 1));
+
+  replicas_[2].server->SetIdentity(kClusterId + 1, 3);
+  EXPECT_EQ(WriteRows(batch_).error.code(), StatusCode::kUnavailable);
+}
+
+TEST_F(RouterTest, RetriesUseTheNewestTopology) {
+  for (int index = 0; index < 3; ++index) message_.mutable_processes(index)->clear_rpc_address();
+  PublishTopology();
+  const auto register_node = [this] {
+    message_.mutable_processes(1)->set_rpc_address(replicas_[1].GetAddress());
+    PublishTopology();
+  };
+  gateway_.PostEvent(register_node, 300ms);
+  ExpectSaved(batch_);
+}
+
+TEST_F(RouterTest, ShortOutageIsInvisible) {
+  SetErrors(absl::UnavailableError("no quorum"));
+  gateway_.PostEvent([this] { SetErrors(OkStatus()); }, 600ms);
+  ExpectSaved(batch_);
+  EXPECT_LT(elapsed_, 660ms);
+
+  SetErrors(absl::UnavailableError("catching up"));
+  gateway_.PostEvent([this] { SetErrors(OkStatus()); }, 800ms);
+  EXPECT_EQ(ReadTimeline(), OkStatus());
+}
+
+TEST_F(RouterTest, ShardWithoutQuorumFailsOnlyItsOwnRows) {
+  replicas_[0].Crash();
+  replicas_[1].Crash();
+  replicas_[2].error = absl::UnavailableError("no quorum");
+  gateway_.PostEvent([this] { EXPECT_EQ(rows_[3].size(), ListRowIndexes(batch_, 3).size()); },
+                     10ms);
+
+  const WriteResult result = WriteRows(batch_);
+  EXPECT_EQ(result.error, absl::UnavailableError("shard 1: no quorum"));
+  EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch_, 0));
+  EXPECT_EQ(result.inserted_count, 100 - result.unsaved_indexes.size());
+  EXPECT_EQ(result.token_index, 99);
+  EXPECT_GT(elapsed_, 700ms);
+  EXPECT_LT(elapsed_, 850ms);
+  EXPECT_LT(replicas_[2].request_count, 40);
+}
+
+TEST_F(RouterTest, OverloadAndInvalidWritesAreNotRetried) {
+  for (const StatusCode code : {StatusCode::kResourceExhausted, StatusCode::kInvalidArgument}) {
+    replicas_[0].error = Status(code, "refused");
+    const WriteResult result = WriteRows(batch_);
+    EXPECT_EQ(result.error.code(), code);
+    EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch_, 0));
+    EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
+  }
+}
+
+TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
+  replicas_[0].delay = 300ms;
+  ExpectSaved(batch_);
+  replicas_[3].request_count = 0;
+  // The first shard's share of large_batch exceeds its minimum window of 256 KiB.
+  const std::string large_batch = MakeRows(2000, {.padding_size = 800});
+  const std::string other_shard_row(
+      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes());
+  const auto results =
+      WriteConcurrently({batch_, large_batch, large_batch, batch_, other_shard_row});
+  std::vector<bool> refusals;
+  for (const auto& result : results) {
+    refusals.push_back(result->was_refused);
+    EXPECT_EQ(result->error.code(),
+              result->was_refused ? StatusCode::kResourceExhausted : StatusCode::kOk);
+    EXPECT_EQ(result->unsaved_indexes.size(), result->was_refused ? 2000 : 0);
+  }
+  EXPECT_EQ(std::ranges::count(refusals, true), 1);
+  EXPECT_TRUE(refusals[1] || refusals[2]);
+  EXPECT_EQ(replicas_[3].request_count, 3);
+
+  replicas_[0].delay = 0s;
+  world_.RunFor(WriteWindow::kCongestionDuration);
+  for (const auto& result : WriteConcurrently({4, large_batch}))
+    EXPECT_EQ(result->error, OkStatus());
+}
+
+TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
+  const std::string late_batch = MakeRows(2000, {.padding_size = 800});
+  const std::string live_batch =
+      MakeRows(2000, {.padding_size = 800, .time_us = kSimulatedEpochUs});
+  replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");
+  EXPECT_FALSE(WriteRows(late_batch).error.ok());
+  replicas_[0].error = OkStatus();
+  replicas_[0].delay = 100ms;
+  TaskScope writes;
+  std::optional<WriteResult> waiting_result;
+  writes.Spawn(World::StoreResult(router_.WriteRows(late_batch), waiting_result));
+  world_.RunFor(10ms);
+
+  EXPECT_TRUE(WriteRows(late_batch).was_refused);
+  EXPECT_EQ(router_.GetWriteRouter().CheckSample(live_batch, kMiB), OkStatus());
+  EXPECT_EQ(WriteRows(live_batch).error, OkStatus());
+}
+
+TEST_F(RouterTest, SlowCommitsWithoutABacklogAreNoCongestion) {
+  replicas_[0].delay = 300ms;
+  replicas_[0].has_backlog = false;
+  ExpectSaved(batch_);
+  for (const auto& result : WriteConcurrently({4, MakeRows(2000, {.padding_size = 800})}))
+    EXPECT_EQ(result->error, OkStatus());
+}
+
+TEST_F(RouterTest, SampleIsRefusedUntilTheWindowIsReleased) {
+  replicas_[0].delay = 300ms;
+  ExpectSaved(batch_);
+  const WriteRouter& writer = router_.GetWriteRouter();
+  const std::string_view other_shard_row =
+      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes();
+  std::optional<WriteResult> result;
+  TaskScope writes;
+  writes.Spawn(
+      World::StoreResult(router_.WriteRows(MakeRows(2000, {.padding_size = 800})), result));
+  world_.RunFor(100ms);
+  EXPECT_EQ(writer.CheckSample(batch_, kMiB).code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(writer.CheckSample(batch_, 200 * kKiB), OkStatus());
+  EXPECT_EQ(writer.CheckSample(other_shard_row, kMiB), OkStatus());
+  writes.CancelTasks();
+  EXPECT_EQ(writer.CheckSample(batch_, kMiB), OkStatus());
+}
+
+TEST_F(RouterTest, LingeringBatchesKeepTheirOwnCounts) {
+  for (size_t round = 1; round <= 20; ++round) {
+    std::vector<std::string> batches;
+    batches.reserve(10);
+    for (size_t index = 0; index < 10; ++index)
+      batches.push_back(MakeRows(index + 1, {.padding_size = round}));
+    size_t inserted_count = 0;
+    const auto results = WriteConcurrently(batches);
+    for (size_t index = 0; index < results.size(); ++index) {
+      EXPECT_EQ(results[index]->inserted_count + results[index]->duplicate_count, index + 1);
+      inserted_count += results[index]->inserted_count;
+    }
+    EXPECT_EQ(inserted_count, 10);
+  }
+}
+
+TEST_F(RouterTest, ReplicasThatNeverReplyGiveRetryableErrors) {
+  for (FakeReplica& replica : replicas_) replica.delay = 1h;
+  const WriteResult result = WriteRows(batch_);
+  EXPECT_TRUE(IsRetryable(result.error));
+  EXPECT_EQ(result.unsaved_indexes.size(), 100);
+  EXPECT_LT(elapsed_, 11s);
+  EXPECT_TRUE(IsRetryable(ReadTimeline()));
+  EXPECT_LT(elapsed_, 5s);
+}
+
+TEST_F(RouterTest, LargeBatchIsSentInBoundedPieces) {
+  // The batch takes longer than the retry window, which progress must therefore extend.
+  replicas_[0].delay = 450ms;
+  gateway_.PostEvent([this] { SetErrors(absl::UnavailableError("failover")); }, 1300ms);
+  gateway_.PostEvent([this] { SetErrors(OkStatus()); }, 1450ms);
+  ExpectSaved(MakeRows(6000, {.padding_size = 10'000}));
+  EXPECT_GT(elapsed_, 1450ms);
+  EXPECT_EQ(replicas_[0].max_pending_count, WriteRouter::kMaxPiecesInFlight);
+  EXPECT_LE(replicas_[0].max_write_size, PartitionedBatch::kMaxPieceBytes);
+}
+
+TEST_F(RouterTest, FailedShardOfALargeBatchReportsItsUnsentPieces) {
+  replicas_[0].error = absl::ResourceExhaustedError("queue full");
+  const std::string rows = MakeRows(4000, {.padding_size = 10'000});
+  EXPECT_EQ(WriteRows(rows).unsaved_indexes, ListRowIndexes(rows, 0));
+  EXPECT_LE(replicas_[0].request_count, WriteRouter::kMaxPiecesInFlight);
+}
+
+TEST_F(RouterTest, RowLargerThanAPieceIsSentAlone) {
+  ExpectSaved(MakeRows(6, {.padding_size = 2 * kMiB}));
+}
+
+TEST_F(RouterTest, EveryRequestIsRetryableBeforeTheTopologyArrives) {
+  topology_ = nullptr;
+  const WriteResult result = WriteRows(MakeRows(3));
+  EXPECT_THAT(result.unsaved_indexes, ElementsAre(0, 1, 2));
+  for (const Status& status :
+       {result.error, ReadTimeline(), RunTimed(router_.ReadLatestRows({})).status(),
+        RunTimed(router_.CountRows({})).status(), RunTimed(router_.ReadExportPage({})).status(),
+        RunTimed(router_.ListParts(1, "")).status()}) {
+    EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  }
+}
+
+TEST_F(RouterTest, CancelledRequestsLeaveTheRouterUsable) {
+  for (FakeReplica& replica : replicas_) replica.delay = 100ms;
+  {
+    std::optional<WriteResult> write;
+    std::optional<StatusOr<proto::TimelineResponse>> timeline;
+    std::optional<StatusOr<uint64_t>> count;
+    TaskScope scope;
+    scope.Spawn(World::StoreResult(router_.WriteRows(batch_), write));
+    scope.Spawn(World::StoreResult(router_.ReadTimeline(MakeTimelineRequest()), timeline));
+    scope.Spawn(World::StoreResult(router_.CountRows({}), count));
+    world_.RunFor(50ms);
+    EXPECT_FALSE(write || timeline || count);
+  }
+  ExpectSaved(batch_);
+}
+
+}  // namespace
+}  // namespace waybill
