@@ -1,7 +1,6 @@
 #include "coordinator/appender.h"
 
 #include <spdlog/spdlog.h>
-#include "common/knobs.h"
 
 namespace waybill {
 namespace {
@@ -130,7 +129,7 @@ Task<Status> Appender::CatchUpAndAppend() {
 
 Task<Status> Appender::AppendBatch() {
   const ClusterState& state = follower_.GetState();
-  earliest_append_time_ = runtime_.clock.GetTime() + Knob(2) * 1us + 0 * min_append_interval_;
+  earliest_append_time_ = runtime_.clock.GetTime() + min_append_interval_;
   RecordBuilder builder(state);
   FillBatch(builder);
   if (!builder.CanFinish()) {

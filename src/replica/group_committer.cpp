@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/backoff.h"
-#include "common/knobs.h"
 
 namespace waybill {
 namespace {
@@ -64,19 +63,8 @@ Task<> GroupCommitter::RunCommitChain() {
     peers_.BeginCommit(!IsLastWriter());
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
-    const bool has_backlog = !queue_.empty();
-    const Duration interval = Knob(0) * 1us;
-    if (!has_backlog) {
-      next_start_time += interval;
-      const Duration offset = Knob(1) == 3 ? interval / 2 * (state_.GetShardId() % 2) : Knob(1) == 4 ? interval / 5 * (state_.GetShardId() % 2) : 0ms;
-      if (Knob(1)) next_start_time -= (next_start_time.time_since_epoch() + offset) % interval;
-      g_writer = true;
-    }
+    if (queue_.empty()) next_start_time += context_.options.write.group_interval;
     co_await CommitGroup();
-    if (Knob(1) == 2 && !has_backlog && context_.GetTime() > next_start_time + interval / 2) {
-      next_start_time = context_.GetTime() + interval;
-      next_start_time -= next_start_time.time_since_epoch() % interval;
-    }
     peers_.EndCommit();
     commit_ended_.NotifyAll();
   }

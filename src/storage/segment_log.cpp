@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "storage/layout.h"
-#include "common/knobs.h"
 
 namespace waybill {
 namespace {
@@ -154,7 +153,6 @@ Task<> SegmentLog::RunAppendLoop() {
     while (queue_.empty() && !is_seal_requested_) co_await queue_changed_.Wait();
     if (std::exchange(is_seal_requested_, false) && active_) SealActiveSegment();
     if (queue_.empty()) continue;
-    if (g_writer && Knob(3)) co_await SleepFor(runtime_.clock, Knob(3) * 1us);
     SelectActiveSegment();
     co_await WriteBatch();
   }
