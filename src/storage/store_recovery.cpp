@@ -4,19 +4,39 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "storage/layout.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
 namespace {
 
+// Segments are read and rewritten in requests of this size, one at a time. With whole segments in
+// its queue, a disk would delay the syncs of every process that shares it.
+constexpr uint64_t kRequestBytes = 128 * kKiB;
+
+StatusOr<std::string> ReadSegmentFile(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kReadDirect));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  std::string bytes(size, '\0');
+  for (uint64_t offset = 0; offset < size; offset += kRequestBytes) {
+    const auto chunk = std::span(bytes).subspan(offset, std::min(kRequestBytes, size - offset));
+    RETURN_IF_ERROR(file->ReadAt(offset, chunk, ReadMode::kBlocking));
+  }
+  return bytes;
+}
+
 // A sync alone is not enough: after an earlier run's failed sync, a cache may return bytes that it
 // no longer considers dirty. A torn write of identical bytes changes nothing.
 Status PersistRecords(FileSystem& file_system, const std::string& path, std::string_view bytes,
                       const SegmentRecord& last_record) {
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kWrite));
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kWriteDirect));
   const size_t end_offset = last_record.payload.data() + last_record.payload.size() - bytes.data();
-  RETURN_IF_ERROR(file->WriteAt(0, bytes.substr(0, end_offset)));
+  for (uint64_t offset = 0; offset < end_offset; offset += kRequestBytes) {
+    std::string chunk(bytes.substr(offset, kRequestBytes));
+    chunk.resize(RoundUpToBlock(chunk.size()));
+    RETURN_IF_ERROR(file->WriteAt(offset, chunk));
+  }
   return file->SyncData();
 }
 
@@ -126,7 +146,7 @@ class StoreScanner {
 
   Status ReadSegment(const DirectoryEntry& entry, uint64_t generation) {
     const std::string path = JoinPath(segments_directory_, entry.name);
-    auto contents = RetryAfterIoError([&] { return ReadFileContents(file_system_, path); });
+    auto contents = RetryAfterIoError([&] { return ReadSegmentFile(file_system_, path); });
     Status io_error;
     if (absl::IsInternal(contents.status())) {
       io_error = contents.status();
