@@ -22,6 +22,7 @@ GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, Coordina
       session_(session),
       peers_(peers),
       checker_(checker),
+      schedule_(context.options.write),
       slow_commits_(state.GetShardId(), context.options.write.slow_commit_threshold) {}
 
 void GroupCommitter::Start() { tasks_.Spawn(RunCommitChain()); }
@@ -63,7 +64,10 @@ Task<> GroupCommitter::RunCommitChain() {
     peers_.BeginCommit(!IsLastWriter());
     // A full group leaves a backlog, which should not wait for the interval.
     next_start_time = context_.GetTime();
-    if (queue_.empty()) next_start_time += context_.options.write.group_interval;
+    if (queue_.empty()) {
+      next_start_time += schedule_.GetInterval(context_.topology->GetMessage().shards_size(),
+                                               context_.runtime.clock.GetWallTimeUs());
+    }
     co_await CommitGroup();
     peers_.EndCommit();
     commit_ended_.NotifyAll();
@@ -157,6 +161,7 @@ Task<> GroupCommitter::CommitGroup() {
   trace_.encoding_end_time = trace_.quorum_time = context_.GetTime();
 
   if (co_await CommitPart(built->part, head, head_version)) {
+    schedule_.RecordSync(trace_.quorum_time - trace_.encoding_end_time);
     slow_commits_.RecordCommit(trace_, context_.GetTime());
     for (size_t index = 0; index < group_.size(); ++index) {
       group_[index]->result.SetValue(built->inserted_counts[index]);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "replica/commit_schedule.h"
 #include "replica/commit_trace.h"
 #include "replica/duplicate_checker.h"
 
@@ -60,6 +61,7 @@ class GroupCommitter {
   SubmissionQueue queue_;
   SubmissionQueue group_;
   CommitTrace trace_;  // Of group_.
+  CommitSchedule schedule_;
   SlowCommitLog slow_commits_;
   TimePoint pause_end_ = TimePoint::min();
   Signal submitted_;

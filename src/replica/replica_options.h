@@ -10,6 +10,10 @@ namespace waybill {
 struct WriteOptions {
   // The least time between the starts of two group commits of one shard. It caps the sync rate.
   Duration group_interval = 8ms;
+  // Replaces a shorter group_interval while syncs are slow, in a cluster of at least
+  // min_tick_shard_count shards. See CommitSchedule.
+  Duration commit_tick = 20ms;
+  size_t min_tick_shard_count = 32;
   // A commit is logged, with its stages, if its oldest request took this long.
   Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.

@@ -50,6 +50,8 @@ void AddNodeCommand(CommandSet& commands) {
                      "HOST:PORT at which clients reach --http-listen");
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
+  AddDurationFlag(command, "--commit-tick-ms", options.replica.write.commit_tick, 1ms, 0,
+                  "Interval at which all shards of a large cluster commit while syncs are slow");
   AddDurationFlag(command, "--slow-commit-ms", options.replica.write.slow_commit_threshold, 1ms, 1,
                   "Log the stages of a commit that takes this long");
   MergePolicy& merge = options.replica.merge;
