@@ -3,6 +3,7 @@ find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
 set(Protobuf_USE_STATIC_LIBS ON) # Every message calls into it; see journal/transport.md.
 find_package(Protobuf REQUIRED)
 find_package(simdjson REQUIRED)

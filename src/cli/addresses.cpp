@@ -4,6 +4,9 @@
 
 #include <charconv>
 
+#include "common/url.h"
+#include "runtime/socket_address.h"
+
 namespace waybill {
 namespace {
 
@@ -36,14 +39,18 @@ Status ValidateAddress(std::string_view flag, std::string_view address) {
                    "{} must be HOST:PORT with a port from 1 to 65535, got '{}'", flag, address);
 }
 
-Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints) {
-  for (std::string_view endpoint : endpoints) {
-    constexpr std::string_view kScheme = "http://";
-    if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
-    RETURN_IF_ERROR(ValidateAddress("--etcd", endpoint));
+Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints, bool uses_tls) {
+  for (const std::string& endpoint : endpoints) {
+    const UrlParts url = SplitUrlScheme(endpoint);
+    RETURN_IF_ERROR(ValidateAddress("--etcd", url.address));
+    if (url.uses_tls.value_or(uses_tls) == uses_tls) continue;
+    return MakeError(StatusCode::kInvalidArgument, "--etcd must use {} {} --tls-dir, got '{}'",
+                     GetUrlPrefix(uses_tls), uses_tls ? "with" : "without", endpoint);
   }
   return OkStatus();
 }
+
+std::string GetHostName(std::string_view address) { return internal::ParseAddress(address)->host; }
 
 StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,
                                                const std::string& listen_address,

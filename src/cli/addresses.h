@@ -12,8 +12,11 @@ namespace waybill {
 // Fails unless address is "HOST:PORT" with a port from 1 to 65535. Errors name flag.
 Status ValidateAddress(std::string_view flag, std::string_view address);
 
-// Validates the values of --etcd, each "HOST:PORT" or "http://HOST:PORT".
-Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints);
+// Validates the values of --etcd, each "HOST:PORT" or a URL whose scheme agrees with uses_tls.
+Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints, bool uses_tls);
+
+// Returns the host of a valid address, without brackets.
+std::string GetHostName(std::string_view address);
 
 // Returns the address that other machines use for a listener: advertised_address, or else
 // listen_address. Fails if the result is a wildcard address.

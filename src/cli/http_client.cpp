@@ -9,6 +9,8 @@
 #include <optional>
 
 #include "common/bytes.h"
+#include "common/url.h"
+#include "runtime/tls_context.h"
 
 namespace waybill {
 namespace {
@@ -86,8 +88,8 @@ std::string FormatRequestHeader(const HttpRequest& request, std::string_view add
 // One connection, which carries one exchange at a time. Destroy it if an exchange is cancelled.
 class Session : private ConnectionHandler {
  public:
-  Session(Runtime& runtime, const std::string& address)
-      : clock_(runtime.clock), address_(address), connection_(runtime.network.Connect(address)) {
+  Session(Clock& clock, Network& network, const std::string& address)
+      : clock_(clock), address_(address), connection_(network.Connect(address)) {
     connection_->SetHandler(this);
   }
 
@@ -139,7 +141,9 @@ class Session : private ConnectionHandler {
 
   // The API always frames its responses, so a body that ends with the stream is incomplete.
   void HandleClose(const Status& cause) override {
-    FailExchange(MakeError(StatusCode::kUnavailable, "{}: {}", address_, cause));
+    const StatusCode code =
+        absl::IsFailedPrecondition(cause) ? cause.code() : StatusCode::kUnavailable;
+    FailExchange(MakeError(code, "{}: {}", address_, cause));
   }
 
   void HandleDrain() override { last_activity_time_ = clock_.GetTime(); }
@@ -160,10 +164,8 @@ class Session : private ConnectionHandler {
   Signal exchange_finished_;
 };
 
-StatusOr<std::string> ParseEndpoint(std::string_view url) {
-  constexpr std::string_view kScheme = "http://";
-  std::string_view address = url;
-  if (address.starts_with(kScheme)) address.remove_prefix(kScheme.size());
+StatusOr<std::string> ExtractAddress(std::string_view url) {
+  std::string_view address = SplitUrlScheme(url).address;
   if (address.ends_with('/')) address.remove_suffix(1);
 
   const size_t colon_index = address.rfind(':');
@@ -178,7 +180,8 @@ StatusOr<std::string> ParseEndpoint(std::string_view url) {
   if (colon_index == 0 || colon_index == std::string_view::npos || !is_port_valid ||
       !std::ranges::all_of(address, is_host_character)) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "invalid endpoint \"{}\": expected http://HOST:PORT", url);
+                     "invalid endpoint \"{}\": expected http://HOST:PORT or https://HOST:PORT",
+                     url);
   }
   return std::string(address);
 }
@@ -216,6 +219,7 @@ StatusCode GetStatusCode(unsigned http_status_code) {
 
 struct HttpClient::Endpoint {
   std::string address;
+  Network* network = nullptr;
   TimePoint skip_until = TimePoint::min();
   std::list<std::unique_ptr<Session>> idle_sessions;
 };
@@ -225,30 +229,39 @@ StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(Runtime& runtime,
   if (options.endpoints.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "no endpoint was given");
   }
-  std::vector<Endpoint> endpoints(options.endpoints.size());
-  for (size_t index = 0; index < endpoints.size(); ++index) {
-    ASSIGN_OR_RETURN(endpoints[index].address, ParseEndpoint(options.endpoints[index]));
+  std::unique_ptr<HttpClient> client(new HttpClient(runtime, std::move(options)));
+  for (const std::string& url : client->options_.endpoints) {
+    ASSIGN_OR_RETURN(client->endpoints_.emplace_back(), client->ParseEndpoint(url));
   }
-  return std::unique_ptr<HttpClient>(
-      new HttpClient(runtime, std::move(options), std::move(endpoints)));
+  if (client->options_.selection == EndpointSelection::kRoundRobin) {
+    client->next_endpoint_index_ = runtime.random() % client->endpoints_.size();
+  }
+  return client;
 }
 
-HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options, std::vector<Endpoint> endpoints)
-    : runtime_(runtime),
-      options_(std::move(options)),
-      endpoints_(std::move(endpoints)),
-      next_endpoint_index_(options_.selection == EndpointSelection::kRoundRobin
-                               ? runtime.random() % endpoints_.size()
-                               : 0) {}
+HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options)
+    : runtime_(runtime), options_(std::move(options)) {}
 
 HttpClient::~HttpClient() = default;
 
 Status HttpClient::AddEndpoint(std::string_view url) {
-  ASSIGN_OR_RETURN(std::string address, ParseEndpoint(url));
-  if (std::ranges::count(endpoints_, address, &Endpoint::address) == 0) {
-    endpoints_.push_back({.address = std::move(address)});
+  ASSIGN_OR_RETURN(Endpoint endpoint, ParseEndpoint(url));
+  if (std::ranges::count(endpoints_, endpoint.address, &Endpoint::address) == 0) {
+    endpoints_.push_back(std::move(endpoint));
   }
   return OkStatus();
+}
+
+StatusOr<HttpClient::Endpoint> HttpClient::ParseEndpoint(std::string_view url) {
+  ASSIGN_OR_RETURN(std::string address, ExtractAddress(url));
+  if (!SplitUrlScheme(url).uses_tls.value_or(options_.tls != nullptr)) {
+    return Endpoint{std::move(address), &runtime_.network};
+  }
+  if (tls_network_ == nullptr) {
+    ASSIGN_OR_RETURN(auto tls, options_.tls != nullptr ? options_.tls : TlsContext::Create({}));
+    tls_network_ = runtime_.network.CreateTlsNetwork(std::move(tls));
+  }
+  return Endpoint{std::move(address), tls_network_.get()};
 }
 
 HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
@@ -272,7 +285,9 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
     }
     endpoint.idle_sessions.pop_back();
   }
-  if (session == nullptr) session = std::make_unique<Session>(runtime_, endpoint.address);
+  if (session == nullptr) {
+    session = std::make_unique<Session>(runtime_.clock, *endpoint.network, endpoint.address);
+  }
 
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await session->RunExchange(request, options_.attempt_timeout, has_streamed);
@@ -294,13 +309,18 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
   Clock& clock = runtime_.clock;
   const TimePoint deadline = clock.GetTime() + options_.total_timeout;
   bool has_streamed = false;
+  size_t tls_failure_count = 0;
   for (Endpoint* endpoint = &SelectEndpoint(nullptr);;) {
     auto response = co_await SendAttempt(*endpoint, request, has_streamed);
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
-    if (!IsRetryable(status) && options_.selection == EndpointSelection::kUntilFailure) {
+    // Another endpoint may have a valid certificate, but waiting does not help.
+    const bool should_retry = absl::IsFailedPrecondition(response.status())
+                                  ? ++tls_failure_count < endpoints_.size()
+                                  : IsRetryable(status);
+    if (!should_retry && options_.selection == EndpointSelection::kUntilFailure) {
       next_endpoint_index_ = endpoint - endpoints_.data();
     }
-    if (!IsRetryable(status) || has_streamed) co_return response;
+    if (!should_retry || has_streamed) co_return response;
 
     endpoint = &SelectEndpoint(endpoint);
     Duration delay = 0s;

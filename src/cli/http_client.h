@@ -35,8 +35,9 @@ enum class EndpointSelection : uint8_t {
 };
 
 struct HttpClientOptions {
-  // Each is "http://HOST:PORT" or "HOST:PORT".
+  // Each is "http://HOST:PORT", "https://HOST:PORT", or "HOST:PORT", which uses TLS if tls is set.
   std::vector<std::string> endpoints;
+  std::shared_ptr<TlsContext> tls;  // Null: an https endpoint is verified by the system's CAs.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
   // An attempt fails when its connection has delivered nothing for this long.
   Duration attempt_timeout = 10s;
@@ -62,7 +63,8 @@ class HttpClient {
 
   // Retries on the next endpoint after a connection error, a timeout, a 503 or a 429, so request
   // must be idempotent. Returns the response of the last attempt, whatever its status code, or
-  // kUnavailable or kDeadlineExceeded if that attempt got none. The client must outlive the task.
+  // kUnavailable or kDeadlineExceeded if that attempt got none. Fails with kFailedPrecondition
+  // once TLS has failed as often as there are endpoints. The client must outlive the task.
   Task<StatusOr<HttpResponse>> SendRequest(HttpRequest request);
 
   // As SendRequest, but returns the body of a 200 response and ConvertToStatus of any other.
@@ -71,7 +73,9 @@ class HttpClient {
  private:
   struct Endpoint;
 
-  HttpClient(Runtime& runtime, HttpClientOptions options, std::vector<Endpoint> endpoints);
+  HttpClient(Runtime& runtime, HttpClientOptions options);
+
+  StatusOr<Endpoint> ParseEndpoint(std::string_view url);
 
   // Returns the next endpoint in rotation that is not previous and has not just failed. If there is
   // none, returns the one that failed least recently.
@@ -81,8 +85,9 @@ class HttpClient {
 
   Runtime& runtime_;
   HttpClientOptions options_;
+  std::unique_ptr<Network> tls_network_;  // Created for the first endpoint that uses TLS.
   std::vector<Endpoint> endpoints_;
-  size_t next_endpoint_index_;
+  size_t next_endpoint_index_ = 0;
 };
 
 // OK for a 200 response. Otherwise the message of the API error in its body, with the code that

@@ -6,6 +6,7 @@
 
 #include "cli/addresses.h"
 #include "cli/run_task.h"
+#include "cli/tls/tls_files.h"
 #include "coordinator/coordinator_client.h"
 
 namespace waybill {
@@ -60,7 +61,8 @@ StatusOr<proto::Topology> InitializeCluster(const InitOptions& options) {
     RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
   }
   ASSIGN_OR_RETURN(const proto::InitRequest request, BuildInitRequest(options));
-  return RunTask(SendInitRequest, options, request);
+  ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(options.tls_directory));
+  return RunTaskWithTls(tls, SendInitRequest, options, request);
 }
 
 Status RunInit(const InitOptions& options, OutputFormat format) {

@@ -18,6 +18,7 @@ struct InitOptions {
   ClusterId cluster_id = 0;
   uint32_t shard_count = 0;
   std::vector<std::string> nodes;  // Each is "NAME:RACK".
+  std::string tls_directory;       // Empty: plaintext.
   Duration timeout = 60s;
   // If set, it is called before each attempt, and an error that it returns ends the retries.
   std::function<Status()> check_progress;

@@ -5,13 +5,16 @@
 #include "cli/addresses.h"
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
+#include "cli/tls/tls_files.h"
 
 namespace waybill {
 namespace {
 
-Status AddLocalAddresses(const std::string& directory, RecoverOptions& options) {
+Status ApplyLocalCluster(RecoverConfig& config) {
+  RecoverOptions& options = config.options;
   ASSIGN_OR_RETURN(const LocalCluster cluster,
-                   LocalCluster::Open(directory, LocalCluster::Access::kRead));
+                   LocalCluster::Open(config.directory, LocalCluster::Access::kRead));
+  config.tls_directory = cluster.GetAdminTlsDirectory();
   for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kCoordinator)) {
     options.coordinator_addresses.push_back(process.GetRpcAddress());
   }
@@ -25,7 +28,7 @@ Status AddLocalAddresses(const std::string& directory, RecoverOptions& options) 
 
 Status RunRecover(RecoverConfig config, OutputFormat format) {
   RecoverOptions& options = config.options;
-  if (!config.directory.empty()) RETURN_IF_ERROR(AddLocalAddresses(config.directory, options));
+  if (!config.directory.empty()) RETURN_IF_ERROR(ApplyLocalCluster(config));
   if (options.coordinator_addresses.empty()) {
     return absl::InvalidArgumentError("no cluster is named; pass --coordinators or --dir");
   }
@@ -37,7 +40,8 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
   }
   RETURN_IF_ERROR(RaiseDescriptorLimit());
   options.on_progress = [](const std::string& line) { PrintDiagnostic(EscapeText(line)); };
-  ASSIGN_OR_RETURN(const RecoverResult result, RunTask(RecoverCluster, options));
+  ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(config.tls_directory));
+  ASSIGN_OR_RETURN(const RecoverResult result, RunTaskWithTls(tls, RecoverCluster, options));
 
   if (format == OutputFormat::kJson) {
     PrintJson({{"epoch", result.epoch},

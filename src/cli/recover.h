@@ -10,7 +10,8 @@ namespace waybill {
 
 struct RecoverConfig {
   RecoverOptions options;
-  std::string directory;  // Of a local cluster, which supplies the addresses.
+  std::string directory;      // Of a local cluster, which supplies the addresses and TLS.
+  std::string tls_directory;  // Empty: plaintext.
 };
 
 Status RunRecover(RecoverConfig config, OutputFormat format);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/event_loop.h"
+#include "runtime/tls_runtime.h"
 
 namespace waybill {
 
@@ -18,11 +19,13 @@ Task<> StoreResultAndStop(EventLoop& loop, Task<Value> task, std::optional<Value
 }  // namespace internal
 
 // Calls the coroutine function(runtime, arguments...) on a new event loop, and blocks until it
-// returns. The loop is destroyed afterwards.
+// returns. The loop is destroyed afterwards. Every connection uses tls, unless that is null.
 template <typename Value, typename... Parameters, typename... Arguments>
-Value RunTask(Task<Value> (*function)(Runtime&, Parameters...), Arguments&&... arguments) {
+Value RunTaskWithTls(const std::shared_ptr<TlsContext>& tls,
+                     Task<Value> (*function)(Runtime&, Parameters...), Arguments&&... arguments) {
   EventLoop loop;
-  Runtime& runtime = loop.GetRuntime();
+  TlsRuntime tls_runtime(loop.GetRuntime(), tls);
+  Runtime& runtime = tls_runtime.GetRuntime();
   std::optional<Value> result;
   TaskScope scope;
   runtime.clock.StartTimer(runtime.clock.GetTime(), [&] {
@@ -31,6 +34,11 @@ Value RunTask(Task<Value> (*function)(Runtime&, Parameters...), Arguments&&... a
   });
   loop.Run();
   return std::move(*result);
+}
+
+template <typename Value, typename... Parameters, typename... Arguments>
+Value RunTask(Task<Value> (*function)(Runtime&, Parameters...), Arguments&&... arguments) {
+  return RunTaskWithTls(nullptr, function, std::forward<Arguments>(arguments)...);
 }
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/tls/server_tls.h"
 #include "coordinator/coordinator.h"
 #include "node/node.h"
 
@@ -14,6 +15,10 @@ struct NodeConfig {
   NodeOptions options{.rpc_listen_address = "127.0.0.1:7401",
                       .http_listen_address = "127.0.0.1:7400"};
   std::string http_advertised_address;
+  ServerSecurity security;
+  // Empty: HTTP clients see the certificate in the TLS directory.
+  std::string http_certificate_path;
+  std::string http_key_path;  // Empty: the key is in http_certificate_path.
   std::string log_level = "info";
 };
 
@@ -21,6 +26,7 @@ struct CoordinatorConfig {
   // An empty advertised_address is derived from the listen address.
   CoordinatorOptions options{.listen_address = "127.0.0.1:7402"};
   std::vector<std::string> etcd_endpoints;
+  ServerSecurity security;
   // Takes the sockets' system calls off the event loop, which doubles the commit rate at 480
   // shards. It is 0 because at 48 shards the thread switches cost a third of a core. Set it to 4
   // above 100 shards; see journal/coordinator-performance.md.

@@ -1,6 +1,7 @@
 #include "cli/system.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -25,8 +26,8 @@ FileDescriptor::~FileDescriptor() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-StatusOr<FileDescriptor> FileDescriptor::Open(const std::string& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
+StatusOr<FileDescriptor> FileDescriptor::Open(const std::string& path, int flags, mode_t mode) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) return MakeSystemError("open", path);
   return FileDescriptor(descriptor);
 }
@@ -60,10 +61,12 @@ StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size) {
   return contents;
 }
 
-Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability) {
+Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability,
+                   mode_t mode) {
   const std::string temporary_path = path + ".tmp";
+  unlink(temporary_path.c_str());  // One that a crash has left may have another mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
-                   FileDescriptor::Open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+                   FileDescriptor::Open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   while (!contents.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(file.Get(), contents.data(), contents.size()));
     if (size < 0) return MakeSystemError("write", temporary_path);
@@ -76,6 +79,12 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   const std::string parent_path = std::filesystem::path(path).parent_path();
   ASSIGN_OR_RETURN(const FileDescriptor parent, FileDescriptor::Open(parent_path, O_RDONLY));
   return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", parent_path);
+}
+
+StatusOr<FileDescriptor> LockDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(FileDescriptor lock, FileDescriptor::Open(path, O_RDONLY | O_DIRECTORY));
+  if (TEMP_FAILURE_RETRY(flock(lock.Get(), LOCK_EX)) == 0) return lock;
+  return MakeSystemError("lock", path);
 }
 
 void ReserveStandardDescriptors() {

@@ -1,6 +1,8 @@
 // The POSIX calls that the commands share.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <string>
 #include <string_view>
@@ -24,8 +26,8 @@ class FileDescriptor {
   }
   ~FileDescriptor();
 
-  // flags are those of open(2). O_CLOEXEC is added.
-  static StatusOr<FileDescriptor> Open(const std::string& path, int flags);
+  // flags and mode are those of open(2). O_CLOEXEC is added.
+  static StatusOr<FileDescriptor> Open(const std::string& path, int flags, mode_t mode = 0666);
 
   int Get() const { return descriptor_; }
 
@@ -46,8 +48,12 @@ StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size);
 
 enum class Durability : uint8_t { kPageCache, kSynced };
 
-// Readers see either the old or the new contents.
-Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability);
+// Readers see either the old or the new contents. The umask applies to mode.
+Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability,
+                   mode_t mode = 0666);
+
+// Waits for an exclusive lock, which lasts as long as the result.
+StatusOr<FileDescriptor> LockDirectory(const std::string& path);
 
 // Occupies each closed standard descriptor, so that no data file can receive a log line.
 void ReserveStandardDescriptors();

@@ -6,9 +6,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 
 #include "common/bytes.h"
+#include "common/url.h"
 #include "proto/etcd.pb.h"
+#include "runtime/tls_context.h"
 
 namespace waybill::internal {
 namespace {
@@ -22,13 +25,19 @@ constexpr Duration kStatusTimeout = 600ms;
 constexpr size_t kMaxCachedMemberCount = 16;
 
 std::string_view ExtractAddress(std::string_view endpoint) {
-  constexpr std::string_view kScheme = "http://";
-  if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
+  endpoint = SplitUrlScheme(endpoint).address;
   if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
   return endpoint;
 }
 
-std::shared_ptr<grpc::Channel> CreateChannel(std::string_view address) {
+std::shared_ptr<grpc::ChannelCredentials> CreateChannelCredentials(const TlsSnapshot* tls) {
+  if (tls == nullptr) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials({.pem_root_certs = tls->credentials.ca_pem,
+                               .pem_private_key = tls->credentials.key_pem,
+                               .pem_cert_chain = tls->credentials.certificate_pem});
+}
+
+std::shared_ptr<grpc::Channel> CreateChannel(std::string_view address, const TlsSnapshot* tls) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxResponseSize);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -43,8 +52,8 @@ std::shared_ptr<grpc::Channel> CreateChannel(std::string_view address) {
   // Replaces a connection that a partition has stalled. etcd refuses pings more often than 5 s.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
-  return grpc::CreateCustomChannel(fmt::format("dns:///{}", address),
-                                   grpc::InsecureChannelCredentials(), arguments);
+  return grpc::CreateCustomChannel(fmt::format("dns:///{}", address), CreateChannelCredentials(tls),
+                                   arguments);
 }
 
 grpc::ByteBuffer SerializeRequest(const MessageLite& request) {
@@ -74,8 +83,17 @@ void AdaptiveTimeout::RecordLatency(Duration latency) {
 void AdaptiveTimeout::RecordTimeout() { timeout_ = std::min(2 * timeout_, maximum_); }
 
 struct EtcdClient::Member {
+  // A channel keeps its credentials, so new ones need a new channel. Running calls keep the old.
+  grpc::GenericStub& GetStub(const TlsContext* tls) {
+    const auto current = tls != nullptr ? tls->GetSnapshot() : nullptr;
+    if (!stub || current != tls_snapshot) stub.emplace(CreateChannel(endpoint, current.get()));
+    tls_snapshot = current;
+    return *stub;
+  }
+
   std::string endpoint;
-  grpc::GenericStub stub;
+  std::optional<grpc::GenericStub> stub;
+  std::shared_ptr<const TlsSnapshot> tls_snapshot;
 };
 
 // One request to one member. Its call and the completion queue share it.
@@ -143,7 +161,8 @@ class EtcdClient::HedgedCall {
     const auto& attempt = attempts_.emplace_back(std::make_shared<Attempt>());
     attempt->member = std::move(member);
     attempt->start_time = now;
-    client_.completion_queue_->StartAttempt(attempt, attempt->member->stub, method_, request_);
+    client_.completion_queue_->StartAttempt(attempt, attempt->member->GetStub(client_.tls_.get()),
+                                            method_, request_);
   }
 
   // Returns null if there is none.
@@ -164,8 +183,11 @@ class EtcdClient::HedgedCall {
   std::vector<std::shared_ptr<Attempt>> attempts_;
 };
 
-EtcdClient::EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints)
-    : runtime_(runtime), completion_queue_(std::make_shared<CompletionQueue>()) {
+EtcdClient::EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints,
+                       std::shared_ptr<TlsContext> tls)
+    : runtime_(runtime),
+      tls_(std::move(tls)),
+      completion_queue_(std::make_shared<CompletionQueue>()) {
   SetEndpoints(endpoints);
   tasks_.Spawn(ReceiveCompletions());
 }
@@ -196,8 +218,7 @@ std::shared_ptr<EtcdClient::Member> EtcdClient::GetOrAddMember(std::string_view 
   const auto cached = std::ranges::find(cached_members_, address, &Member::endpoint);
   if (cached != cached_members_.end()) return *cached;
   if (cached_members_.size() >= kMaxCachedMemberCount) cached_members_ = members_;
-  return cached_members_.emplace_back(std::make_shared<Member>(
-      Member{std::string(address), grpc::GenericStub(CreateChannel(address))}));
+  return cached_members_.emplace_back(std::make_shared<Member>(Member{std::string(address)}));
 }
 
 void EtcdClient::PreferMember(const std::shared_ptr<Member>& member) {

@@ -40,8 +40,10 @@ class AdaptiveTimeout {
 // Occupies one thread of Lane::kSync for its lifetime.
 class EtcdClient {
  public:
-  // Each endpoint is "HOST:PORT" or "http://HOST:PORT". Only CallEndpoint works without any.
-  EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints);
+  // Each endpoint is "HOST:PORT" or a URL. Only CallEndpoint works without any. tls alone decides
+  // whether the connections use TLS.
+  EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints,
+             std::shared_ptr<TlsContext> tls = nullptr);
   ~EtcdClient();
 
   // Replaces the members that later calls use, and returns whether they have changed.
@@ -82,6 +84,7 @@ class EtcdClient {
   Task<> ReceiveCompletions();
 
   Runtime& runtime_;
+  const std::shared_ptr<TlsContext> tls_;
   MemberList members_;         // The preferred one is first.
   MemberList cached_members_;  // The ones used lately, so that their connections are reused.
   std::shared_ptr<CompletionQueue> completion_queue_;

@@ -206,8 +206,10 @@ void AddRemainingRanges(etcd::RangeRequest request, const etcd::RangeResponse& r
 class EtcdLog::Implementation {
  public:
   Implementation(Runtime& runtime, const std::vector<std::string>& endpoints,
-                 EtcdLogOptions options)
-      : runtime_(runtime), client_(runtime, endpoints), maintenance_(runtime, client_, options) {}
+                 const EtcdLogOptions& options)
+      : runtime_(runtime),
+        client_(runtime, endpoints, options.tls),
+        maintenance_(runtime, client_, options) {}
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) {
     const LogHead new_head{append.index, ComputeChecksum(append.record)};
@@ -294,7 +296,7 @@ class EtcdLog::Implementation {
 };
 
 EtcdLog::EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints,
-                 EtcdLogOptions options)
+                 const EtcdLogOptions& options)
     : implementation_(std::make_unique<Implementation>(runtime, endpoints, options)) {}
 
 EtcdLog::~EtcdLog() = default;

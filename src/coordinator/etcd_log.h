@@ -15,6 +15,7 @@ struct EtcdLogOptions {
   // How long overwritten values stay readable. A ReadCheckpoint that takes longer may fail.
   // It is halved each time that etcd's quota fills up.
   Duration history_retention = 30s;
+  std::shared_ptr<TlsContext> tls;  // Null: plaintext.
 };
 
 // The production CoordinationLog, stored in an etcd cluster. docs/formats/messages.md lists the
@@ -22,10 +23,11 @@ struct EtcdLogOptions {
 // outlive its tasks.
 class EtcdLog : public CoordinationLog {
  public:
-  // endpoints holds at least one "HOST:PORT" or "http://HOST:PORT". The first one is the co-located
+  // endpoints holds at least one "HOST:PORT" or URL. The first one is the co-located
   // member. The members need not be running yet. Once one answers, etcd's member list replaces
   // endpoints.
-  EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints, EtcdLogOptions options = {});
+  EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints,
+          const EtcdLogOptions& options = {});
   ~EtcdLog() override;
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) override;

@@ -28,7 +28,8 @@ constexpr Duration kMinRecoveryInterval = 250ms;
 
 }  // namespace
 
-EtcdMaintenance::EtcdMaintenance(Runtime& runtime, EtcdClient& client, EtcdLogOptions options)
+EtcdMaintenance::EtcdMaintenance(Runtime& runtime, EtcdClient& client,
+                                 const EtcdLogOptions& options)
     : runtime_(runtime),
       client_(client),
       admin_(client),

@@ -13,7 +13,7 @@ namespace waybill::internal {
 class EtcdMaintenance {
  public:
   // client's present endpoints are the fallback for when no listed member answers.
-  EtcdMaintenance(Runtime& runtime, EtcdClient& client, EtcdLogOptions options);
+  EtcdMaintenance(Runtime& runtime, EtcdClient& client, const EtcdLogOptions& options);
 
   void RecordRevision(int64_t revision) { latest_revision_ = revision; }
   void RecordAppendResult(const Status& status);

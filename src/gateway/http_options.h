@@ -3,6 +3,7 @@
 #include "common/bytes.h"
 #include "event/event_limits.h"
 #include "runtime/clock.h"
+#include "runtime/network.h"
 
 namespace waybill {
 
@@ -23,6 +24,7 @@ struct HttpServerOptions {
   Duration stall_timeout = 30s;
   // A request may take stall_timeout plus its size divided by this rate.
   size_t min_upload_bytes_per_second = 16 * kKiB;
+  Network* network = nullptr;  // Null: that of the runtime.
 };
 
 }  // namespace waybill

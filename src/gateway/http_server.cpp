@@ -11,7 +11,7 @@ constexpr size_t kMaxRefusedConnectionCount = 64;
 }  // namespace
 
 HttpServer::HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options)
-    : network_(runtime.network),
+    : network_(options.network != nullptr ? *options.network : runtime.network),
       context_{.clock = runtime.clock, .options = options, .handler = std::move(handler)},
       served_connections_(options.max_connection_count),
       refused_connections_(kMaxRefusedConnectionCount) {}

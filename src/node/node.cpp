@@ -100,7 +100,9 @@ class Node::Implementation {
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
-      gateway_.emplace(runtime_, router_, topology_, [this] { return IsReady(); });
+      gateway_.emplace(
+          runtime_, router_, topology_, [this] { return IsReady(); },
+          HttpServerOptions{.network = options_.http_network});
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
     }
     tasks_.Spawn(RunStartUp());

@@ -19,6 +19,7 @@ struct NodeOptions {
   std::string rpc_advertised_address;
   std::string http_listen_address;  // Empty: no HTTP server.
   std::string http_url;
+  Network* http_network = nullptr;  // Null: that of the runtime.
   std::vector<std::string> coordinator_addresses;
   ProbeOptions probe;
   PartStoreOptions store;

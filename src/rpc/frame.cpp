@@ -21,6 +21,10 @@ uint32_t ComputeHeaderChecksum(const FrameHeader& header) {
 // Verifies the header at the start of bytes, and returns the size of its frame.
 StatusOr<size_t> ReadFrameSize(std::string_view bytes) {
   const auto header = LoadValue<FrameHeader>(bytes.data());
+  if (bytes.starts_with("HTTP/")) {
+    return absl::DataLossError(
+        "the peer answered in HTTP, so it needs TLS (--tls-dir) or is not an RPC port");
+  }
   if (header.magic != kFrameMagic) {
     return MakeError(StatusCode::kDataLoss, "frame magic is {:#010x}, expected {:#010x}",
                      header.magic, kFrameMagic);

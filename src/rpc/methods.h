@@ -16,10 +16,12 @@ struct Method {
   using Request = RequestMessage;
   using Response = ResponseMessage;
   uint16_t id;
+  // With TLS, a storage node's certificate may not call it.
+  bool requires_admin = false;
 };
 
 // Served by coordinators.
-inline constexpr Method<proto::InitRequest, proto::InitResponse> kInitMethod{1};
+inline constexpr Method<proto::InitRequest, proto::InitResponse> kInitMethod{1, true};
 inline constexpr Method<proto::RegisterRequest, proto::RegisterResponse> kRegisterMethod{2};
 inline constexpr Method<proto::CommitRequest, proto::CommitResponse> kCommitMethod{3};
 inline constexpr Method<proto::SyncRequest, proto::SyncResponse> kSyncMethod{4};
@@ -34,7 +36,7 @@ inline constexpr Method<proto::UpdateSettingsRequest, proto::UpdateSettingsRespo
 inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopResponse>
     kCheckSafeToStopMethod{9};
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
-    kRemoveCoordinatorMethod{400};
+    kRemoveCoordinatorMethod{400, true};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};
@@ -66,9 +68,10 @@ inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineRes
     kPurgeQuarantineMethod{303};
 
 // Served by coordinators, for a recovery.
-inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{350};
+inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{
+    350, true};
 inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecoveryRecordResponse>
-    kAppendRecoveryRecordMethod{351};
+    kAppendRecoveryRecordMethod{351, true};
 
 // Served by nodes, also before they have registered.
 inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};

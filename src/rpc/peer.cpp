@@ -118,6 +118,12 @@ void Peer::HandleClose(const Status& cause) {
   CloseConnection();
 }
 
+void Peer::HandleHandshakeProgress() {
+  last_activity_time_ = context_.runtime.clock.GetTime();
+  // The probe waits in the send queue, so its timeout starts again.
+  silent_check_count_ = std::min(silent_check_count_, 1);
+}
+
 Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   if (header.kind != FrameKind::kResponse && header.kind != FrameKind::kError &&
       header.kind != FrameKind::kProbeReply) {

@@ -85,6 +85,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
  private:
   void HandleData(std::string_view bytes) override;
   void HandleClose(const Status& cause) override;
+  void HandleHandshakeProgress() override;
   Status HandleFrame(const FrameHeader& header, std::string_view payload);
 
   void CheckReachablePeer(TimePoint now);

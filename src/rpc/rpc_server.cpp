@@ -55,6 +55,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     SendFrame(*connection_, header, GetMessage(error).substr(0, kMaxErrorMessageSize));
   }
 
+  bool HasAdminRights() const { return connection_->HasAdminRights(); }
   bool HasUnsentBytes() const { return connection_->GetQueuedByteCount() > 0; }
 
  private:
@@ -133,6 +134,16 @@ Task<> RpcServer::Drain() {
   while (running_call_count_ > 0 || std::ranges::any_of(sessions_, has_unsent_bytes)) {
     co_await SleepFor(runtime_.clock, kDrainPollInterval);
   }
+}
+
+bool RpcServer::HasAdminRights(const IncomingCall& call) {
+  return call.session.lock()->HasAdminRights();
+}
+
+void RpcServer::RefuseAdminCall(const IncomingCall& call) {
+  FinishCall(call, MakeError(StatusCode::kPermissionDenied,
+                             "method {} needs the certificate of an administrator or a coordinator",
+                             call.header.method_id));
 }
 
 Status RpcServer::CheckIdentity(const FrameHeader& header) const {

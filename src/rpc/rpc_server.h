@@ -35,8 +35,9 @@ class RpcServer {
   template <typename Request, typename Response, typename Handler>
   void AddMethod(Method<Request, Response> method, Handler handler) {
     // The handler has its own allocation, because running tasks refer to it across a rehash.
-    auto start_call = [this, handler = std::make_unique<Handler>(std::move(handler))](
+    auto start_call = [this, method, handler = std::make_unique<Handler>(std::move(handler))](
                           const IncomingCall& call, std::string_view payload) {
+      if (method.requires_admin && !HasAdminRights(call)) return RefuseAdminCall(call);
       tasks_.Spawn(ServeCall<Request, Response>(*handler, call, payload));
     };
     WAYBILL_CHECK(methods_.emplace(method.id, std::move(start_call)).second);
@@ -61,6 +62,8 @@ class RpcServer {
     response.ok() ? FinishCall(call, &*response) : FinishCall(call, response.status());
   }
 
+  static bool HasAdminRights(const IncomingCall& call);
+  void RefuseAdminCall(const IncomingCall& call);
   Status CheckIdentity(const FrameHeader& header) const;
   Status StartCall(const IncomingCall& call, std::string_view payload);
   void FinishCall(const IncomingCall& call,

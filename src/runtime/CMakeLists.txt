@@ -1,1 +1,1 @@
-waybill_add_layer(runtime waybill_common Threads::Threads PkgConfig::uring)
+waybill_add_layer(runtime waybill_common OpenSSL::SSL Threads::Threads PkgConfig::uring)

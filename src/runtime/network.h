@@ -11,6 +11,8 @@
 
 namespace waybill {
 
+class TlsContext;
+
 // Callbacks run on the event loop, never from within a Connection or Network method, and may
 // destroy the connection.
 class ConnectionHandler {
@@ -23,6 +25,8 @@ class ConnectionHandler {
   virtual void HandleClose(const Status& cause) = 0;
   // The send queue became empty after a write that the socket could not take at once.
   virtual void HandleDrain() {}
+  // A TLS handshake has advanced, so the peer has not been silent although no data has arrived.
+  virtual void HandleHandshakeProgress() {}
 };
 
 // Destruction closes the stream after one last non-blocking write, and stops the callbacks.
@@ -38,6 +42,8 @@ class Connection {
   virtual size_t GetQueuedByteCount() const = 0;
   // While disabled, neither HandleData nor an end of stream is delivered.
   virtual void SetReadingEnabled(bool is_enabled) = 0;
+  // With TLS, whether the peer's certificate has kAdminRoleName. Valid once data has arrived.
+  virtual bool HasAdminRights() const { return true; }
 };
 
 // Destruction stops accepting.
@@ -57,6 +63,10 @@ class Network {
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
   virtual StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                      AcceptCallback on_accept) = 0;
+  // Returns a network over the same sockets whose streams use tls. A simulated one returns null.
+  virtual std::unique_ptr<Network> CreateTlsNetwork(std::shared_ptr<TlsContext> /*tls*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace waybill

@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <array>
 #include <charconv>
 #include <cstring>
 
@@ -41,6 +42,20 @@ StatusOr<HostAndPort> ParseAddress(std::string_view address) {
     }
   }
   return MakeError(StatusCode::kInvalidArgument, "address \"{}\" is not HOST:PORT", address);
+}
+
+std::string FormatAddress(const SocketAddress& address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(address.GetData(), address.size, host.data(), host.size(), port.data(), port.size(),
+              NI_NUMERICHOST | NI_NUMERICSERV);
+  return address.GetFamily() == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
+                                         : fmt::format("{}:{}", host.data(), port.data());
+}
+
+bool IsLoopbackAddress(const SocketAddress& address) {
+  const std::string text = FormatAddress(address);
+  return text.starts_with("127.") || text.starts_with("[::1]:");
 }
 
 StatusOr<AddressList> ResolveAddress(const HostAndPort& target) {

@@ -26,6 +26,8 @@ struct SocketAddress {
 };
 
 StatusOr<HostAndPort> ParseAddress(std::string_view address);
+std::string FormatAddress(const SocketAddress& address);
+bool IsLoopbackAddress(const SocketAddress& address);
 
 // Returns at least one address. Blocks while it resolves a host name.
 StatusOr<std::vector<SocketAddress>> ResolveAddress(const HostAndPort& target);

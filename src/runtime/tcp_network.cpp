@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "common/bytes.h"
+#include "runtime/tls_stream.h"
 
 namespace waybill::internal {
 namespace {
@@ -81,25 +82,28 @@ class TcpListener final : public Listener, private EventSource {
 
 TcpNetwork::TcpNetwork(Reactor& reactor)
     : receive_buffer_(std::make_unique_for_overwrite<char[]>(kReceiveBufferSize)),
-      resolver_threads_(reactor),
+      helper_threads_(reactor),
       context_{.reactor = reactor,
                .clock = reactor.GetClock(),
-               .resolver_threads = resolver_threads_,
+               .helper_threads = helper_threads_,
                .receive_buffer = {receive_buffer_.get(), kReceiveBufferSize}} {}
 
-std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address) {
+std::unique_ptr<Connection> TcpNetwork::OpenConnection(const std::string& address,
+                                                       TlsContext* tls) {
+  if (tls != nullptr) return std::make_unique<TlsStream>(context_, *tls, address);
   return std::make_unique<TcpStream>(context_, address);
 }
 
-StatusOr<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
-                                                       AcceptCallback on_accept) {
-  return ListenForSockets(address,
-                          [this, on_accept = std::move(on_accept)](int descriptor) mutable {
-                            on_accept(AdoptSocket(descriptor));
-                          });
+StatusOr<std::unique_ptr<Listener>> TcpNetwork::OpenListener(const std::string& address,
+                                                             std::shared_ptr<TlsContext> tls,
+                                                             AcceptCallback on_accept) {
+  return ListenForSockets(
+      address, [this, tls = std::move(tls), on_accept = std::move(on_accept)](
+                   int descriptor) mutable { on_accept(AdoptSocket(descriptor, tls.get())); });
 }
 
-std::unique_ptr<Connection> TcpNetwork::AdoptSocket(int descriptor) {
+std::unique_ptr<Connection> TcpNetwork::AdoptSocket(int descriptor, TlsContext* tls) {
+  if (tls != nullptr) return std::make_unique<TlsStream>(context_, *tls, descriptor);
   return std::make_unique<TcpStream>(context_, descriptor);
 }
 

@@ -39,6 +39,7 @@ struct TcpStream::ConnectAttempt {
   ~ConnectAttempt() { clock.CancelTimer(failure_timer); }
 
   Clock& clock;
+  Callback on_connected;
   TimerId failure_timer;
   std::vector<SocketAddress> untried_addresses;
   TaskScope resolution;
@@ -50,11 +51,11 @@ TcpStream::TcpStream(TcpContext& context, int descriptor)
   DeferWork();
 }
 
-TcpStream::TcpStream(TcpContext& context, const std::string& address)
+TcpStream::TcpStream(TcpContext& context, const std::string& address, Callback on_connected)
     : EventSource(context.reactor),
       context_(context),
       state_(State::kConnecting),
-      attempt_(std::make_unique<ConnectAttempt>(context.clock)) {
+      attempt_(std::make_unique<ConnectAttempt>(context.clock, std::move(on_connected))) {
   if (StatusOr<HostAndPort> target = ParseAddress(address); target.ok()) {
     ScheduleConnectFailure(MakeSocketError("connect", ETIMEDOUT), kConnectTimeout);
     attempt_->resolution.Spawn(ResolveAndConnect(*std::move(target)));
@@ -69,7 +70,7 @@ TcpStream::~TcpStream() {
 }
 
 Task<> TcpStream::ResolveAndConnect(HostAndPort target) {
-  auto addresses = co_await ResolveAddressAsync(context_.resolver_threads, std::move(target));
+  auto addresses = co_await ResolveAddressAsync(context_.helper_threads, std::move(target));
   if (!addresses.ok()) co_return ScheduleConnectFailure(addresses.status());
   attempt_->untried_addresses = *std::move(addresses);
   ConnectToNextAddress(EADDRNOTAVAIL);
@@ -105,9 +106,11 @@ void TcpStream::FinishConnecting() {
   socklen_t size = sizeof error;
   if (getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
   if (error != 0) return ConnectToNextAddress(error);
+  Callback on_connected = std::move(attempt_->on_connected);
   attempt_.reset();
   state_ = State::kOpen;
   DeferWork();
+  if (on_connected) on_connected();
 }
 
 void TcpStream::SendBytes(std::string_view bytes) {
@@ -129,6 +132,14 @@ void TcpStream::SendBytes(std::string_view bytes) {
 void TcpStream::SetReadingEnabled(bool is_enabled) {
   is_reading_enabled_ = is_enabled;
   DeferWork();
+}
+
+std::string TcpStream::GetPeerAddress() const {
+  SocketAddress address{.size = sizeof address.storage};
+  const bool is_connected =
+      getpeername(GetDescriptor(), reinterpret_cast<sockaddr*>(&address.storage), &address.size) ==
+      0;
+  return is_connected ? FormatAddress(address) : "a disconnected peer";
 }
 
 void TcpStream::HandleEvents(uint32_t events) {

@@ -17,10 +17,13 @@ namespace waybill::internal {
 struct TcpContext {
   Reactor& reactor;
   Clock& clock;
-  WorkerPool& resolver_threads;
+  WorkerPool& helper_threads;
   std::span<char> receive_buffer;
   // Empty send queues. The last one was used most recently, so it is likely to be in a CPU cache.
   std::vector<std::string> spare_send_queues;
+  // For TlsStream.
+  std::vector<char> plaintext_buffer;
+  size_t tls_handshake_count = 0;
 };
 
 // Returns a non-blocking, close-on-exec socket with TCP_NODELAY and SO_REUSEADDR, or -1 and errno.
@@ -30,14 +33,17 @@ class TcpStream final : public Connection, private EventSource {
  public:
   // Takes ownership of an accepted socket.
   TcpStream(TcpContext& context, int descriptor);
-  // Starts connecting to address.
-  TcpStream(TcpContext& context, const std::string& address);
+  // Starts connecting to address. on_connected must not destroy the stream.
+  TcpStream(TcpContext& context, const std::string& address, Callback on_connected = nullptr);
   ~TcpStream() override;
 
   void SetHandler(ConnectionHandler* handler) override { handler_ = handler; }
   void SendBytes(std::string_view bytes) override;
   size_t GetQueuedByteCount() const override { return send_queue_.size() - sent_byte_count_; }
   void SetReadingEnabled(bool is_enabled) override;
+
+  // For messages.
+  std::string GetPeerAddress() const;
 
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };

@@ -37,7 +37,7 @@ class SocketEnd final : private ConnectionHandler {
  private:
   void HandleData(std::string_view bytes) override {
     channel_.WaitForCapacity(kMaxReceivedByteCount);
-    channel_.SendMessage({Kind::kData, id_}, bytes);
+    channel_.SendMessage({Kind::kData, id_, stream_->HasAdminRights()}, bytes);
   }
   void HandleClose(const Status& cause) override {
     channel_.SendMessage({Kind::kClose, id_}, GetMessage(cause));
@@ -55,10 +55,10 @@ class HandlerEnd final : public Connection {
  public:
   using Table = absl::flat_hash_map<uint64_t, HandlerEnd*>;
 
-  HandlerEnd(uint64_t id, int descriptor, MessageChannel& channel, Table& table)
+  HandlerEnd(uint64_t id, int descriptor, TlsContext* tls, MessageChannel& channel, Table& table)
       : id_(id), channel_(channel), table_(table) {
     table_.emplace(id_, this);
-    channel_.SendMessage({Kind::kOpen, id_, uint64_t(descriptor)});
+    channel_.SendMessage({Kind::kOpen, id_, uint64_t(descriptor)}, GetValueBytes(tls));
   }
   ~HandlerEnd() override {
     table_.erase(id_);
@@ -73,12 +73,14 @@ class HandlerEnd final : public Connection {
   void SetReadingEnabled(bool is_enabled) override {
     channel_.SendMessage({Kind::kReadingEnabled, id_, is_enabled});
   }
+  bool HasAdminRights() const override { return has_admin_rights_; }
 
   // The handler may destroy this.
   void HandleMessage(const ChannelMessage& message, std::string_view payload) {
     if (message.kind == Kind::kQueueSize) queue_size_ = message.value;
     if (handler_ == nullptr) return;
     if (message.kind == Kind::kData) {
+      has_admin_rights_ = message.value != 0;
       handler_->HandleData(payload);
     } else if (message.kind == Kind::kClose) {
       std::exchange(handler_, nullptr)
@@ -94,6 +96,7 @@ class HandlerEnd final : public Connection {
   Table& table_;
   ConnectionHandler* handler_ = nullptr;
   size_t queue_size_ = 0;
+  bool has_admin_rights_ = false;
 };
 
 }  // namespace
@@ -112,8 +115,8 @@ class ThreadedNetwork::NetworkThread {
   }
 
   size_t GetConnectionCount() const { return handler_ends_.size(); }
-  std::unique_ptr<Connection> AdoptSocket(int descriptor) {
-    return std::make_unique<HandlerEnd>(++last_id_, descriptor, to_sockets_, handler_ends_);
+  std::unique_ptr<Connection> AdoptSocket(int descriptor, TlsContext* tls) {
+    return std::make_unique<HandlerEnd>(++last_id_, descriptor, tls, to_sockets_, handler_ends_);
   }
 
  private:
@@ -134,8 +137,9 @@ class ThreadedNetwork::NetworkThread {
   void ServeMessage(const ChannelMessage& message, std::string_view payload) {
     const uint64_t id = message.connection_id;
     if (message.kind == Kind::kOpen) {
-      socket_ends_[id] =
-          std::make_unique<SocketEnd>(id, network_.AdoptSocket(int(message.value)), to_handlers_);
+      auto stream =
+          network_.AdoptSocket(int(message.value), LoadValue<TlsContext*>(payload.data()));
+      socket_ends_[id] = std::make_unique<SocketEnd>(id, std::move(stream), to_handlers_);
     } else if (message.kind == Kind::kClose) {
       socket_ends_.erase(id);
     } else if (message.kind == Kind::kReadingEnabled) {
@@ -178,13 +182,15 @@ ThreadedNetwork::ThreadedNetwork(Reactor& reactor, TcpNetwork& network, size_t t
 
 ThreadedNetwork::~ThreadedNetwork() = default;
 
-StatusOr<std::unique_ptr<Listener>> ThreadedNetwork::Listen(const std::string& address,
-                                                            AcceptCallback on_accept) {
+StatusOr<std::unique_ptr<Listener>> ThreadedNetwork::OpenListener(const std::string& address,
+                                                                  std::shared_ptr<TlsContext> tls,
+                                                                  AcceptCallback on_accept) {
+  tls_contexts_.push_back(tls);
   return network_.ListenForSockets(
-      address, [this, on_accept = std::move(on_accept)](int descriptor) mutable {
+      address, [this, tls, on_accept = std::move(on_accept)](int descriptor) mutable {
         const auto& thread =
             *std::ranges::min_element(threads_, {}, &NetworkThread::GetConnectionCount);
-        on_accept(thread->AdoptSocket(descriptor));
+        on_accept(thread->AdoptSocket(descriptor, tls.get()));
       });
 }
 

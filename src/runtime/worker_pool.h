@@ -17,6 +17,7 @@ enum class Lane : uint8_t {
   kParse,       // Parsing of large request bodies.
   kRead,        // Lookups and duplicate checks that miss the caches.
   kBackfill,    // Duplicate checks of batches with many late or repeated events.
+  kHandshake,   // The public-key operations of TLS handshakes.
   kMetadata,    // Journals, deletions and directory operations.
   kScan,        // Counts and exports, at a low CPU priority.
   kBackground,  // Merges, live transfers and verification, at a low CPU priority.

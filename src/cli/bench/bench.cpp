@@ -155,6 +155,7 @@ class BenchRun {
   Task<Status> DiscoverCluster(Runtime& runtime) {
     CO_ASSIGN_OR_RETURN(const auto client,
                         HttpClient::Create(runtime, {.endpoints = options_.endpoints,
+                                                     .tls = options_.tls,
                                                      .total_timeout = options_.request_timeout}));
     const StatusOr<std::string> body = co_await client->FetchBody({.target = "/v1/cluster"});
     CO_RETURN_IF_ERROR(AddContext(body.status(), "GET /v1/cluster failed"));
@@ -327,6 +328,7 @@ class BenchRun {
   Task<Status> VerifyExport(Runtime& runtime) {
     CO_ASSIGN_OR_RETURN(const auto client,
                         HttpClient::Create(runtime, {.endpoints = options_.endpoints,
+                                                     .tls = options_.tls,
                                                      .attempt_timeout = kExportAttemptTimeout,
                                                      .total_timeout = options_.request_timeout}));
     ExportChecker checker(*workload_);

@@ -12,6 +12,8 @@
 
 namespace waybill {
 
+class TlsContext;
+
 // The standard load, for each shard.
 inline constexpr double kStandardEventsPerSecond = 500'000.0 / 48;
 inline constexpr double kStandardLookupsPerSecond = 30'000.0 / 48;
@@ -19,6 +21,7 @@ inline constexpr double kStandardLookupsPerSecond = 30'000.0 / 48;
 struct BenchOptions {
   // Node URLs. Unless should_discover_endpoints is false, the load goes to every node that is up.
   std::vector<std::string> endpoints;
+  std::shared_ptr<TlsContext> tls;  // As in HttpClientOptions.
   bool should_discover_endpoints = true;
 
   Duration duration = 30s;

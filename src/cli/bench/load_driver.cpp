@@ -136,6 +136,7 @@ Task<Status> DriveLoad(Runtime& runtime, const BenchOptions& options, Schedule s
                        BenchWorkload& workload, RequestRecorder& recorder) {
   HttpClientOptions client_options{
       .endpoints = options.endpoints,
+      .tls = options.tls,
       .attempt_timeout = options.attempt_timeout,
       .total_timeout = options.request_timeout,
       .on_retry = [&recorder](const Status&) { recorder.RecordRetry(); },

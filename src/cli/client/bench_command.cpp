@@ -16,6 +16,7 @@ Status CheckBenchResult(const BenchResult& result) {
 Status RunBenchCommand(const BenchCommandOptions& options, OutputFormat format) {
   BenchOptions bench = options.bench;
   ASSIGN_OR_RETURN(bench.endpoints, ResolveEndpoints(options.connection));
+  ASSIGN_OR_RETURN(bench.tls, LoadClientTls(options.connection));
   bench.attempt_timeout = options.connection.attempt_timeout;
   bench.request_timeout = options.connection.total_timeout;
   bench.stop_flag = &InstallStopFlag();

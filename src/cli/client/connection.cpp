@@ -7,6 +7,7 @@
 
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
+#include "cli/tls/tls_files.h"
 
 namespace waybill {
 namespace {
@@ -37,10 +38,25 @@ StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& opt
       "no cluster is named; pass --endpoint URL or --dir DIR, or set WAYBILL_ENDPOINT");
 }
 
+StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& options) {
+  std::string path = options.ca_path;
+  if (path.empty() && !options.directory.empty()) {
+    ASSIGN_OR_RETURN(const LocalCluster cluster,
+                     LocalCluster::Open(options.directory, LocalCluster::Access::kRead));
+    path = cluster.GetCaPath();
+  } else if (const char* const variable = std::getenv("WAYBILL_CA_FILE");
+             path.empty() && variable != nullptr) {
+    path = variable;
+  }
+  if (path.empty()) return nullptr;
+  return LoadTlsContext({.ca_path = path});
+}
+
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
                                                    const ConnectionOptions& options,
                                                    EndpointSelection selection) {
   ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
+  ASSIGN_OR_RETURN(auto tls, LoadClientTls(options));
   auto report_retry = [&clock = runtime.clock,
                        next_time = TimePoint()](const Status& cause) mutable {
     if (clock.GetTime() < next_time) return;
@@ -48,6 +64,7 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
     PrintDiagnostic("retrying: " + EscapeText(GetMessage(cause)));
   };
   return HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
+                                      .tls = std::move(tls),
                                       .selection = selection,
                                       .attempt_timeout = options.attempt_timeout,
                                       .total_timeout = options.total_timeout,

@@ -15,6 +15,7 @@ namespace waybill {
 struct ConnectionOptions {
   std::vector<std::string> endpoints;
   std::string directory;  // Of a local cluster.
+  std::string ca_path;
   Duration attempt_timeout = 10s;
   Duration total_timeout = 30s;
 };
@@ -30,6 +31,10 @@ struct ReadParameters {
 
 // Uses options.endpoints, or else options.directory, or else WAYBILL_ENDPOINT.
 StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& options);
+
+// Trusts options.ca_path, or else the CA of options.directory, or else WAYBILL_CA_FILE. Returns
+// null if there is none.
+StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& options);
 
 // The client reports its retries on standard error, at most once a second.
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(

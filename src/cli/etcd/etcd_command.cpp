@@ -4,12 +4,35 @@
 
 #include "cli/local/process.h"
 #include "common/bytes.h"
+#include "common/url.h"
 
 namespace waybill {
+namespace {
 
-std::string MakeEtcdUrl(std::string_view address) { return fmt::format("http://{}", address); }
+// etcd reads the identity at each handshake, and the CA file only at its start.
+void AddTlsArguments(const std::string& directory, std::vector<std::string>& arguments) {
+  for (const std::string_view prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, GetIdentityPath(directory)));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, GetIdentityPath(directory)));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, GetCaPath(directory)));
+    arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
+  }
+  arguments.push_back(fmt::format("--client-cert-allowed-hostname={}", kAdminRoleName));
+  arguments.push_back(fmt::format("--peer-cert-allowed-hostname={}", kCoordinatorRoleName));
+  // The role authorizes a peer. Otherwise etcd would also look for its source address in its
+  // certificate, which fails behind NAT and on a host with several addresses.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  // The JSON gateway's own connection cannot pass the role check, and would log each retry.
+  arguments.emplace_back("--enable-grpc-gateway=false");
+}
 
-std::string EtcdConfig::GetPeerUrl() const { return MakeEtcdUrl(peer_advertised_address); }
+}  // namespace
+
+std::string EtcdConfig::MakeMemberUrl(std::string_view address) const {
+  return MakeUrl(address, security.UsesTls());
+}
+
+std::string EtcdConfig::GetPeerUrl() const { return MakeMemberUrl(peer_advertised_address); }
 
 std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
                                             const EtcdInitialCluster& initial_cluster) {
@@ -19,12 +42,12 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
     if (GetPeerUrl(member) == config.GetPeerUrl()) continue;
     members += fmt::format(",{:x}={}", member.id(), GetPeerUrl(member));
   }
-  return {
+  std::vector<std::string> arguments = {
       "--name=" + config.name,
       "--data-dir=" + config.data_directory,
-      "--listen-client-urls=" + MakeEtcdUrl(config.client_listen_address),
-      "--advertise-client-urls=" + MakeEtcdUrl(config.client_advertised_address),
-      "--listen-peer-urls=" + MakeEtcdUrl(config.peer_listen_address),
+      "--listen-client-urls=" + config.MakeMemberUrl(config.client_listen_address),
+      "--advertise-client-urls=" + config.MakeMemberUrl(config.client_advertised_address),
+      "--listen-peer-urls=" + config.MakeMemberUrl(config.peer_listen_address),
       "--initial-advertise-peer-urls=" + config.GetPeerUrl(),
       "--initial-cluster=" + members,
       fmt::format("--initial-cluster-token=waybill-{:016x}", initial_cluster.token),
@@ -48,6 +71,8 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       "--logger=zap",
       "--log-outputs=stderr",
   };
+  if (config.security.UsesTls()) AddTlsArguments(config.security.tls_directory, arguments);
+  return arguments;
 }
 
 std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/tls/server_tls.h"
 #include "coordinator/etcd_admin.h"
 
 namespace waybill {
@@ -22,7 +23,10 @@ struct EtcdConfig {
   uint64_t quota_mib = 4096;
   // Whether to start without a quorum although a member is absent.
   bool should_force_start = false;
+  ServerSecurity security;
 
+  // Returns the URL of a member's "HOST:PORT".
+  std::string MakeMemberUrl(std::string_view address) const;
   std::string GetPeerUrl() const;
 };
 
@@ -33,9 +37,6 @@ struct EtcdInitialCluster {
   // Determines the id of a new cluster.
   uint64_t token = 0;
 };
-
-// Returns the URL of a member's "HOST:PORT".
-std::string MakeEtcdUrl(std::string_view address);
 
 // The arguments that follow the program name.
 std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,

@@ -29,25 +29,28 @@ constexpr Duration kLeaderlessStatusTimeout = 100ms;
 constexpr Duration kFirstReportDelay = 1s;
 constexpr Duration kReportInterval = 10s;
 
-Task<StatusOr<std::string>> FetchFromPeer(Runtime& runtime, std::string peer_url,
-                                          std::string_view target) {
+Task<StatusOr<std::string>> FetchFromPeer(Runtime& runtime, std::shared_ptr<TlsContext> tls,
+                                          std::string peer_url, std::string_view target) {
   CO_ASSIGN_OR_RETURN(const auto client,
                       HttpClient::Create(runtime, {.endpoints = {std::move(peer_url)},
+                                                   .tls = std::move(tls),
                                                    .attempt_timeout = kProbeTimeout,
                                                    .total_timeout = 0s}));
   co_return co_await client->FetchBody({.target = std::string(target)});
 }
 
-Task<> ProbePeer(Runtime& runtime, std::string peer_url, Future<EtcdPeer> result) {
+Task<> ProbePeer(Runtime& runtime, std::shared_ptr<TlsContext> tls, std::string peer_url,
+                 Future<EtcdPeer> result) {
   EtcdPeer peer;
-  StatusOr<std::string> body = co_await FetchFromPeer(runtime, peer_url, kSummaryTarget);
+  StatusOr<std::string> body = co_await FetchFromPeer(runtime, tls, peer_url, kSummaryTarget);
   if (body.ok()) {
     if (!peer.directory.emplace().ParseFromString(*body)) peer.directory.reset();
   } else if (absl::IsNotFound(body.status())) {
-    body = co_await FetchFromPeer(runtime, peer_url, "/members");
+    body = co_await FetchFromPeer(runtime, tls, peer_url, "/members");
     if (auto members = ParseMemberList(body.value_or("")); members.ok()) {
       peer.members = *std::move(members);
-      const StatusOr<std::string> version = co_await FetchFromPeer(runtime, peer_url, "/version");
+      const StatusOr<std::string> version =
+          co_await FetchFromPeer(runtime, tls, peer_url, "/version");
       peer.is_version_undecided =
           !version.ok() || version->find("not_decided") != std::string::npos;
     }
@@ -58,15 +61,17 @@ Task<> ProbePeer(Runtime& runtime, std::string peer_url, Future<EtcdPeer> result
 
 class Launcher {
  public:
-  Launcher(Runtime& runtime, const EtcdConfig& config)
+  // The connections of runtime use tls, unless that is null.
+  Launcher(Runtime& runtime, const EtcdConfig& config, std::shared_ptr<TlsContext> tls)
       : runtime_(runtime),
         config_(config),
+        tls_(std::move(tls)),
         input_{.peer_url = config.GetPeerUrl(), .should_force_start = config.should_force_start},
-        client_(runtime, {}),
+        client_(runtime, {}, tls_),
         admin_(client_),
         server_(runtime, [this](ServerRequest& request) { return AnswerRequest(request); }) {
     for (const std::string& address : config.member_addresses) {
-      input_.configured_peer_urls.push_back(MakeEtcdUrl(address));
+      input_.configured_peer_urls.push_back(config.MakeMemberUrl(address));
     }
   }
 
@@ -117,7 +122,7 @@ class Launcher {
     urls.erase(input_.peer_url);
     std::map<std::string, Future<EtcdPeer>> results;
     TaskScope probes;
-    for (const std::string& url : urls) probes.Spawn(ProbePeer(runtime_, url, results[url]));
+    for (const std::string& url : urls) probes.Spawn(ProbePeer(runtime_, tls_, url, results[url]));
     std::erase_if(input_.peers, [&](const auto& peer) { return peer.first != input_.peer_url; });
     for (const auto& [url, result] : results) input_.peers[url] = co_await result.TakeValue();
   }
@@ -186,6 +191,7 @@ class Launcher {
 
   Runtime& runtime_;
   const EtcdConfig& config_;
+  const std::shared_ptr<TlsContext> tls_;
   LaunchInput input_;
   std::string leader_endpoint_;
   uint64_t follower_id_ = 0;
@@ -195,7 +201,15 @@ class Launcher {
 };
 
 Task<StatusOr<EtcdInitialCluster>> PrepareStart(Runtime& runtime, const EtcdConfig& config) {
-  Launcher launcher(runtime, config);
+  TlsReloader reloader(runtime);
+  TlsPolicy policy{.own_hosts = {GetHostName(config.client_advertised_address),
+                                 GetHostName(config.peer_advertised_address)},
+                   .own_role_name = kCoordinatorRoleName,
+                   .client_role_name = kCoordinatorRoleName};
+  CO_ASSIGN_OR_RETURN(const auto tls,
+                      reloader.LoadInternalContext(config.security, std::move(policy)));
+  TlsRuntime tls_runtime(runtime, tls);
+  Launcher launcher(tls_runtime.GetRuntime(), config, tls);
   co_return co_await launcher.PrepareStart();
 }
 
@@ -206,6 +220,8 @@ Status ResolveAddresses(EtcdConfig& config) {
   ASSIGN_OR_RETURN(config.peer_advertised_address,
                    ResolveAdvertisedAddress("--peer-listen", config.peer_listen_address,
                                             "--peer-advertise", config.peer_advertised_address));
+  RETURN_IF_ERROR(config.security.CheckListener("--listen", config.client_listen_address));
+  RETURN_IF_ERROR(config.security.CheckListener("--peer-listen", config.peer_listen_address));
   for (const std::string& address : config.member_addresses) {
     RETURN_IF_ERROR(ValidateAddress("--members", address));
   }

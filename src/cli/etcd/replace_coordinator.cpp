@@ -4,11 +4,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/addresses.h"
-#include "cli/etcd/etcd_command.h"
 #include "cli/etcd/replacement_plan.h"
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
 #include "cli/session.h"
+#include "cli/tls/tls_files.h"
+#include "common/url.h"
 #include "coordinator/coordinator_client.h"
 #include "manifest/topology.h"
 
@@ -30,12 +31,13 @@ struct HostReplacement {
 
 class Replacer {
  public:
-  Replacer(Runtime& runtime, const HostReplacement& replacement)
+  Replacer(Runtime& runtime, const HostReplacement& replacement,
+           const std::shared_ptr<TlsContext>& tls)
       : clock_(runtime.clock),
         replacement_(replacement),
         options_(replacement.options),
-        members_{replacement.old_member_name, MakeEtcdUrl(options_.new_peer_address)},
-        client_(runtime, options_.etcd_endpoints),
+        members_{replacement.old_member_name, MakeUrl(options_.new_peer_address, tls != nullptr)},
+        client_(runtime, options_.etcd_endpoints, tls),
         admin_(client_),
         rpc_(runtime),
         coordinators_(runtime, rpc_, options_.coordinator_addresses) {}
@@ -208,7 +210,9 @@ class Replacer {
 };
 
 Task<Status> ReplaceHost(Runtime& runtime, const HostReplacement& replacement) {
-  Replacer replacer(runtime, replacement);
+  CO_ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(replacement.options.tls_directory));
+  TlsRuntime tls_runtime(runtime, tls);
+  Replacer replacer(tls_runtime.GetRuntime(), replacement, tls);
   co_return co_await replacer.ReplaceHost();
 }
 
@@ -223,6 +227,7 @@ Status ReplaceLocalHost(const ReplaceOptions& options) {
   }
   HostReplacement replacement{.options = options, .old_member_name = GetEtcdName(options.old_name)};
   replacement.options.new_peer_address = new_host.back().GetRpcAddress();
+  replacement.options.tls_directory = cluster.GetAdminTlsDirectory();
   for (const LocalProcess& process : cluster.GetLayout().processes) {
     if (process.role == ProcessRole::kCoordinator) {
       replacement.options.coordinator_addresses.push_back(process.GetRpcAddress());
@@ -254,7 +259,7 @@ Status ReplaceRemoteHost(const ReplaceOptions& options) {
   for (const std::string& address : options.coordinator_addresses) {
     RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
   }
-  RETURN_IF_ERROR(ValidateEtcdEndpoints(options.etcd_endpoints));
+  RETURN_IF_ERROR(ValidateEtcdEndpoints(options.etcd_endpoints, !options.tls_directory.empty()));
   RETURN_IF_ERROR(ValidateAddress("--peer", options.new_peer_address));
   return RunTask(ReplaceHost, HostReplacement{options, options.old_name});
 }

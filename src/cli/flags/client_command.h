@@ -19,6 +19,8 @@ CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
                                             "Node URLs; by default, those in WAYBILL_ENDPOINT");
   command.add_option("--dir", connection.directory, "Directory of a local cluster")
       ->excludes(endpoint);
+  command.add_option("--ca-file", connection.ca_path,
+                     "CAs to trust; by default, those of --dir, WAYBILL_CA_FILE or the system");
   AddDurationFlag(command, "--timeout", connection.total_timeout, 1s, 0,
                   "Seconds to keep retrying a request");
   AddDurationFlag(command, "--attempt-timeout-ms", connection.attempt_timeout, 1ms, 1,

@@ -128,6 +128,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddClientCommands(commands);
   AddServerCommands(commands);
   AddEtcdCommands(commands);
+  AddCertsCommands(commands);
   AddOperationCommands(commands);
   return commands.Run(argument_count, arguments);
 }

@@ -71,6 +71,7 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
 void AddServerCommands(CommandSet& commands);
 void AddEtcdCommands(CommandSet& commands);       // After AddServerCommands.
 void AddOperationCommands(CommandSet& commands);  // After AddServerCommands.
+void AddCertsCommands(CommandSet& commands);
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);
 

@@ -9,7 +9,7 @@
 namespace waybill {
 namespace {
 
-// Returns false if node is neither a string nor a number.
+// Returns false if node is not a string, a number or a boolean.
 bool AppendScalar(const toml::node& node, std::vector<std::string>& values) {
   if (const auto* text = node.as_string()) {
     values.push_back(text->get());
@@ -17,6 +17,8 @@ bool AppendScalar(const toml::node& node, std::vector<std::string>& values) {
     values.push_back(fmt::to_string(integer->get()));
   } else if (const auto* number = node.as_floating_point()) {
     values.push_back(fmt::to_string(number->get()));
+  } else if (const auto* flag = node.as_boolean()) {
+    values.push_back(fmt::to_string(flag->get()));
   } else {
     return false;
   }
@@ -46,9 +48,10 @@ StatusOr<std::vector<ConfigEntry>> ReadConfigFile(const std::string& path) {
     ConfigEntry& entry = entries.emplace_back(
         ConfigEntry{.key = std::string(key.str()), .line_number = node.source().begin.line});
     if (!AppendValues(node, entry.values)) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{}:{}: key '{}' must hold a string, a number or an array of them", path,
-                       entry.line_number, entry.key);
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "{}:{}: key '{}' must hold a string, a number, a boolean or an array of them", path,
+          entry.line_number, entry.key);
     }
   }
   return entries;

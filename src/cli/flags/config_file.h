@@ -14,7 +14,7 @@ struct ConfigEntry {
   uint32_t line_number = 0;
 };
 
-// Reads a TOML file whose values are strings, numbers, or arrays of them.
+// Reads a TOML file whose values are strings, numbers, booleans, or arrays of them.
 StatusOr<std::vector<ConfigEntry>> ReadConfigFile(const std::string& path);
 
 }  // namespace waybill

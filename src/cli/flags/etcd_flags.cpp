@@ -1,7 +1,7 @@
 // The flags of etcd and coordinator replace.
 #include "cli/etcd/launcher.h"
 #include "cli/etcd/replace_coordinator.h"
-#include "cli/flags/command_set.h"
+#include "cli/flags/tls_flags.h"
 
 namespace waybill {
 namespace {
@@ -27,6 +27,7 @@ void AddLauncherCommand(CommandSet& commands) {
       ->capture_default_str();
   command.add_option("--peer-advertise", config.peer_advertised_address,
                      "HOST:PORT at which the other members reach --peer-listen");
+  AddServerSecurityFlags(command, config.security);
   command.add_option("--quota-mib", config.quota_mib, "Largest size of etcd's database")
       ->check(MakeRangeValidator(1, kMaxQuotaMib))
       ->capture_default_str();
@@ -55,6 +56,7 @@ void AddReplaceCommand(CommandSet& commands) {
       ->excludes(directory);
   command.add_option("--peer", options.new_peer_address, "Peer HOST:PORT of the new etcd member")
       ->excludes(directory);
+  AddAdminTlsFlag(command, options.tls_directory)->excludes(directory);
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to wait for the new host");
 }
 

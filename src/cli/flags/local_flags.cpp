@@ -41,6 +41,7 @@ void AddUpCommand(CommandSet& commands, CLI::App& local) {
   command.add_option("--base-port", shape.base_port, "First of at most 4000 consecutive ports")
       ->check(MakeRangeValidator(1, kMaxPort))
       ->default_str(fmt::to_string(kDefaultBasePort));
+  command.add_flag("--secure", shape.is_secure, "Create certificates, and use TLS on every port");
   AddBinaryFlag(command, options.binary_path);
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to wait for readiness");
 }

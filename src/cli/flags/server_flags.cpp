@@ -1,5 +1,6 @@
 // The flags of node, coordinator, init and recover.
 #include "cli/flags/command_set.h"
+#include "cli/flags/tls_flags.h"
 #include "cli/init.h"
 #include "cli/recover.h"
 #include "cli/servers.h"
@@ -48,6 +49,11 @@ void AddNodeCommand(CommandSet& commands) {
       ->capture_default_str();
   command.add_option("--http-advertise", config.http_advertised_address,
                      "HOST:PORT at which clients reach --http-listen");
+  AddServerSecurityFlags(command, config.security);
+  command.add_option("--http-cert", config.http_certificate_path,
+                     "PEM certificate chain for the HTTP API, instead of that in --tls-dir");
+  command.add_option("--http-key", config.http_key_path,
+                     "PEM private key of --http-cert, if it is in another file");
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
   AddDurationFlag(command, "--commit-tick-ms", options.replica.write.commit_tick, 1ms, 0,
@@ -86,6 +92,7 @@ void AddCoordinatorCommand(CommandSet& commands) {
       ->capture_default_str();
   command.add_option("--advertise", options.advertised_address,
                      "HOST:PORT at which peers reach --listen");
+  AddServerSecurityFlags(command, config.security);
   command
       .add_option("--network-threads", config.network_thread_count,
                   "Threads that read and write the nodes' connections; use 4 above 100 shards")
@@ -105,6 +112,7 @@ void AddInitCommand(CommandSet& commands) {
   command.add_option("--shards", options.shard_count, "Number of shards")
       ->check(MakeRangeValidator(1, kMaxShardCount));
   AddListFlag(command, "--nodes", options.nodes, "NAME:RACK of each node that receives replicas");
+  AddAdminTlsFlag(command, options.tls_directory);
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to keep retrying");
 }
 
@@ -119,6 +127,7 @@ void AddRecoverCommand(CommandSet& commands) {
               "HOST:PORT of each coordinator");
   AddListFlag(command, "--seed", options.seed_addresses,
               "HOST:PORT at which any one node listens for internal traffic");
+  AddAdminTlsFlag(command, config.tls_directory)->excludes("--dir");
   command.add_flag("--force", options.should_force,
                    "Freeze and rebuild the log even if no node contradicts it");
   command.add_flag("--allow-data-loss", options.allows_data_loss,

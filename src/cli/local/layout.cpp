@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/system.h"
+#include "common/url.h"
 #include "manifest/registration.h"
 
 namespace waybill {
@@ -16,9 +17,11 @@ namespace waybill {
 NLOHMANN_JSON_SERIALIZE_ENUM(ProcessRole, {{ProcessRole::kNode, "node"},
                                            {ProcessRole::kCoordinator, "coordinator"},
                                            {ProcessRole::kEtcd, "etcd"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalProcess, name, role, rack, http_port, rpc_port, binary_path)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalProcess, name, role, rack, http_port, rpc_port, binary_path,
+                                   uses_tls)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, shard_count, rack_count,
-                                   spare_node_count, base_port, is_initialized, processes)
+                                   spare_node_count, base_port, is_secure, is_initialized,
+                                   processes)
 // NOLINTEND
 
 namespace {
@@ -48,7 +51,8 @@ void AddProcesses(ClusterLayout& layout, ProcessRole role, uint64_t count) {
                                 .role = role,
                                 .rack = FormatRackName(index % layout.rack_count),
                                 .http_port = uint16_t(port),
-                                .rpc_port = uint16_t(port + 1)});
+                                .rpc_port = uint16_t(port + 1),
+                                .uses_tls = layout.is_secure});
   }
 }
 
@@ -80,6 +84,8 @@ std::string_view GetRoleName(ProcessRole role) {
 
 std::string LocalProcess::GetHttpAddress() const { return fmt::format("127.0.0.1:{}", http_port); }
 
+std::string LocalProcess::GetHttpUrl() const { return MakeUrl(GetHttpAddress(), uses_tls); }
+
 std::string LocalProcess::GetRpcAddress() const { return fmt::format("127.0.0.1:{}", rpc_port); }
 
 const LocalProcess* ClusterLayout::FindProcess(std::string_view name) const {
@@ -102,7 +108,8 @@ StatusOr<ClusterLayout> PlanLayout(const ClusterShape& shape, ClusterId cluster_
                        .shard_count = shape.shard_count.value_or(0),
                        .rack_count = shape.rack_count.value_or(kDefaultRackCount),
                        .spare_node_count = shape.spare_node_count.value_or(0),
-                       .base_port = shape.base_port.value_or(kDefaultBasePort)};
+                       .base_port = shape.base_port.value_or(kDefaultBasePort),
+                       .is_secure = shape.is_secure};
   if (layout.shard_count == 0 || layout.rack_count == 0 || layout.base_port == 0) {
     return MakeError(StatusCode::kInvalidArgument,
                      "a new cluster needs --shards, and --shards, --racks and --base-port must be "
@@ -155,7 +162,8 @@ StatusOr<std::vector<LocalProcess>> PlanCoordinatorHost(const ClusterLayout& lay
                      GetEtcdName(new_name));
   }
   ASSIGN_OR_RETURN(const uint16_t port, FindUnusedPorts(layout, 2));
-  std::vector<LocalProcess> host = {*old_coordinator, {.role = ProcessRole::kEtcd}};
+  std::vector<LocalProcess> host = {*old_coordinator,
+                                    {.role = ProcessRole::kEtcd, .uses_tls = layout.is_secure}};
   for (size_t index = 0; index < host.size(); ++index) {
     host[index].name = index == 0 ? new_name : GetEtcdName(new_name);
     host[index].rack = old_coordinator->rack;
@@ -179,7 +187,8 @@ StatusOr<LocalProcess> PlanNode(const ClusterLayout& layout, const std::string& 
   return LocalProcess{.name = fmt::format("node-{}", index),
                       .rack = rack,
                       .http_port = port,
-                      .rpc_port = uint16_t(port + 1)};
+                      .rpc_port = uint16_t(port + 1),
+                      .uses_tls = layout.is_secure};
 }
 
 std::string SelectEmptiestRack(const ClusterLayout& layout, std::span<const LocalProcess> nodes) {
@@ -194,6 +203,10 @@ std::string SelectEmptiestRack(const ClusterLayout& layout, std::span<const Loca
 }
 
 Status CheckShapeMatches(const ClusterLayout& layout, const ClusterShape& shape) {
+  if (shape.is_secure && !layout.is_secure) {
+    return absl::InvalidArgumentError(
+        "--secure contradicts the existing cluster, which was created without it");
+  }
   RETURN_IF_ERROR(CheckFlagMatches("--shards", shape.shard_count, layout.shard_count));
   RETURN_IF_ERROR(CheckFlagMatches("--racks", shape.rack_count, layout.rack_count));
   RETURN_IF_ERROR(CheckFlagMatches("--base-port", shape.base_port, layout.base_port));

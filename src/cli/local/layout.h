@@ -28,9 +28,10 @@ struct LocalProcess {
   uint16_t rpc_port = 0;   // For etcd, the peer port.
   // The executable of the last start that named one. Empty: the executable of the current command.
   std::string binary_path;
+  bool uses_tls = false;
 
   std::string GetHttpAddress() const;
-  std::string GetHttpUrl() const { return "http://" + GetHttpAddress(); }
+  std::string GetHttpUrl() const;
   std::string GetRpcAddress() const;
 };
 
@@ -40,6 +41,7 @@ struct ClusterShape {
   std::optional<uint32_t> rack_count;
   std::optional<uint32_t> spare_node_count;
   std::optional<uint32_t> base_port;
+  bool is_secure = false;  // false also matches an existing secured cluster.
 };
 
 struct ClusterLayout {
@@ -48,6 +50,7 @@ struct ClusterLayout {
   uint32_t rack_count = 0;
   uint32_t spare_node_count = 0;
   uint32_t base_port = 0;
+  bool is_secure = false;
   bool is_initialized = false;
   std::vector<LocalProcess> processes;
 

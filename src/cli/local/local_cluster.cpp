@@ -1,8 +1,6 @@
 #include "cli/local/local_cluster.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +9,7 @@
 
 #include "cli/etcd/etcd_command.h"
 #include "cli/init.h"
+#include "cli/local/local_tls.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
 #include "node/node.h"
@@ -108,6 +107,7 @@ Status LocalCluster::WaitUntilReady(const UpOptions& options) {
   ProcessList processes = layout_.processes;
   std::erase_if(processes, [](const auto& process) { return process.role == ProcessRole::kNode; });
   ReadinessOptions readiness{options.timeout, MakeProgressCheck(processes, options.stop_flag)};
+  ASSIGN_OR_RETURN(readiness.tls, LoadAdminTls(GetAdminTlsDirectory()));
   ReleaseLock();
   ASSIGN_OR_RETURN(const ProcessList forgotten_nodes, WaitForCoordinators(layout_, readiness));
   RETURN_IF_ERROR(StopProcesses(forgotten_nodes));
@@ -142,6 +142,14 @@ std::string LocalCluster::GetLayoutPath() const { return directory_ + "/cluster.
 
 ProcessHandle LocalCluster::GetHandle(const LocalProcess& process) const {
   return ReadPidFile(GetPidPath(process));
+}
+
+std::string LocalCluster::GetCaPath() const {
+  return layout_.is_secure ? waybill::GetCaPath(GetLocalAuthorityDirectory(directory_)) : "";
+}
+
+std::string LocalCluster::GetAdminTlsDirectory() const {
+  return layout_.is_secure ? GetLocalTlsDirectory(directory_, ProcessRole::kCoordinator) : "";
 }
 
 LocalCluster::ProcessList LocalCluster::SelectByRole(ProcessRole role) const {
@@ -240,9 +248,8 @@ Status LocalCluster::RemoveProcesses(const std::vector<std::string>& names) {
 }
 
 Status LocalCluster::AcquireLock() {
-  ASSIGN_OR_RETURN(lock_, FileDescriptor::Open(directory_, O_RDONLY | O_DIRECTORY));
-  if (TEMP_FAILURE_RETRY(flock(lock_.Get(), LOCK_EX)) == 0) return OkStatus();
-  return MakeSystemError("lock", directory_);
+  ASSIGN_OR_RETURN(lock_, LockDirectory(directory_));
+  return OkStatus();
 }
 
 Status LocalCluster::LoadLayout() {
@@ -265,6 +272,7 @@ Status LocalCluster::LoadOrCreateLayout(const ClusterShape& shape) {
   if (const Status port_status = CheckPortsAreFree(layout_.processes); !port_status.ok()) {
     return MakeError(port_status.code(), "{}; choose another --base-port", port_status);
   }
+  if (layout_.is_secure) RETURN_IF_ERROR(CreateLocalCertificates(directory_));
   return SaveLayout();
 }
 
@@ -277,6 +285,7 @@ Status LocalCluster::Initialize(const UpOptions& options) {
                                  .cluster_id = layout_.cluster_id,
                                  .shard_count = layout_.shard_count,
                                  .nodes = layout_.ListInitialNodes(),
+                                 .tls_directory = GetAdminTlsDirectory(),
                                  .timeout = options.timeout,
                                  .check_progress = MakeProgressCheck(processes, options.stop_flag)};
   RETURN_IF_ERROR(InitializeCluster(init_options).status());
@@ -327,6 +336,9 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
       urls[index] = etcd_members[(first_index + index) % urls.size()].GetHttpUrl();
     }
     arguments.push_back(fmt::format("--etcd={}", fmt::join(urls, ",")));
+  }
+  if (process.uses_tls) {
+    arguments.push_back("--tls-dir=" + GetLocalTlsDirectory(directory_, process.role));
   }
   const std::string config_path = fmt::format("{}/{}.toml", directory_, role);
   if (access(config_path.c_str(), F_OK) == 0) arguments.push_back("--config=" + config_path);

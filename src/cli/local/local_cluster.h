@@ -49,6 +49,9 @@ class LocalCluster {
   std::string GetDataDirectory(const LocalProcess& process) const;
   std::string GetLogPath(const LocalProcess& process) const;
   ProcessHandle GetHandle(const LocalProcess& process) const;
+  // Each is empty unless the cluster is secured.
+  std::string GetCaPath() const;
+  std::string GetAdminTlsDirectory() const;
 
   ProcessList SelectByRole(ProcessRole role) const;
   // Omits those that are paused.

@@ -4,6 +4,7 @@
 
 #include "cli/local/readiness.h"
 #include "cli/session.h"
+#include "cli/tls/tls_files.h"
 
 namespace waybill {
 namespace {
@@ -67,7 +68,8 @@ Status RunLocalAddNode(const AddNodeOptions& options, OutputFormat format) {
     status.Update(cluster.RemoveProcesses({node.name}));
     return status;
   }
-  const ReadinessOptions readiness{options.timeout, cluster.MakeProgressCheck({node}, nullptr)};
+  ReadinessOptions readiness{options.timeout, cluster.MakeProgressCheck({node}, nullptr)};
+  ASSIGN_OR_RETURN(readiness.tls, LoadAdminTls(cluster.GetAdminTlsDirectory()));
   cluster.ReleaseLock();
   RETURN_IF_ERROR(WaitForNodes({&node, 1}, readiness));
   format == OutputFormat::kJson ? PrintJson(DescribeProcess(cluster, node))
@@ -79,11 +81,14 @@ Status RunLocalUp(const UpOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::BringUp(options));
   ASSIGN_OR_RETURN(const std::vector<std::string> endpoints, cluster.ListEndpoints());
-  return PrintResult(
-      cluster, format,
-      fmt::format("The cluster in {} is ready, with {} nodes.\n"
-                  "Endpoint: {}\n",
-                  EscapeText(cluster.GetDirectory()), endpoints.size(), endpoints.front()));
+  const std::string ca_line = cluster.GetLayout().is_secure
+                                  ? fmt::format("CA file: {}\n", EscapeText(cluster.GetCaPath()))
+                                  : "";
+  return PrintResult(cluster, format,
+                     fmt::format("The cluster in {} is ready, with {} nodes.\n"
+                                 "Endpoint: {}\n{}",
+                                 EscapeText(cluster.GetDirectory()), endpoints.size(),
+                                 endpoints.front(), ca_line));
 }
 
 Status RunLocalDown(const std::string& directory, OutputFormat format) {

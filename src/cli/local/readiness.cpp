@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client/job_polling.h"
-#include "cli/etcd/etcd_command.h"
 #include "cli/etcd/member_directory.h"
 #include "cli/run_task.h"
+#include "common/url.h"
 #include "coordinator/coordinator_client.h"
 #include "coordinator/etcd_log.h"
 #include "manifest/topology.h"
@@ -59,8 +59,9 @@ Status CheckShardsAreReady(const std::string& body) {
 }
 
 // The cluster was initialized, so an empty log means that every etcd member has lost its data.
-Task<Status> CheckLogExists(Runtime& runtime, std::vector<std::string> endpoints) {
-  EtcdLog log(runtime, endpoints);
+Task<Status> CheckLogExists(Runtime& runtime, std::vector<std::string> endpoints,
+                            std::shared_ptr<TlsContext> tls) {
+  EtcdLog log(runtime, endpoints, {.tls = std::move(tls)});
   const StatusOr<std::vector<StoredRecord>> records = co_await log.ReadRecords(0);
   if (!records.ok() || !records->empty()) co_return OkStatus();
   co_return absl::DataLossError(
@@ -82,6 +83,7 @@ class Poller {
                        BodyCheck check_body = nullptr) {
     CO_ASSIGN_OR_RETURN(const auto client,
                         HttpClient::Create(runtime_, {.endpoints = {url},
+                                                      .tls = options_.tls,
                                                       .attempt_timeout = kAttemptTimeout,
                                                       .total_timeout = 0s}));
     while (true) {
@@ -129,12 +131,13 @@ Task<StatusOr<proto::Topology>> PollCoordinators(Runtime& runtime, const Cluster
       coordinator_addresses.push_back(process.GetRpcAddress());
     } else if (process.role == ProcessRole::kEtcd) {
       etcd_urls.push_back(process.GetHttpUrl());
-      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, MakeEtcdUrl(process.GetRpcAddress()),
+      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name,
+                                                 MakeUrl(process.GetRpcAddress(), process.uses_tls),
                                                  "/members", CheckVoterCount));
       CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, process.GetHttpUrl(), "/health"));
     }
   }
-  CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls));
+  CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls, options.tls));
   co_return co_await poller.PollTopology(coordinator_addresses);
 }
 
@@ -161,7 +164,8 @@ Task<Status> PollShards(Runtime& runtime, const LocalProcess& node,
 
 StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& layout,
                                                         const ReadinessOptions& options) {
-  ASSIGN_OR_RETURN(proto::Topology message, RunTask(PollCoordinators, layout, options));
+  ASSIGN_OR_RETURN(proto::Topology message,
+                   RunTaskWithTls(options.tls, PollCoordinators, layout, options));
   const Topology topology(std::move(message));
   std::vector<LocalProcess> forgotten_nodes;
   for (const LocalProcess& process : layout.processes) {

@@ -6,12 +6,14 @@
 
 #include "cli/local/layout.h"
 #include "runtime/clock.h"
+#include "runtime/tls_context.h"
 
 namespace waybill {
 
 struct ReadinessOptions {
   Duration timeout;
   std::function<Status()> check_progress;
+  std::shared_ptr<TlsContext> tls;  // Of a coordinator. Null: plaintext.
 };
 
 // Waits until every etcd member is a healthy voter and a coordinator answers. Returns the nodes of

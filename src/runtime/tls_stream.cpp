@@ -1,0 +1,246 @@
+#include "runtime/tls_stream.h"
+
+#include <atomic>
+#include <optional>
+
+#include "runtime/tls_session.h"
+
+namespace waybill::internal {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kRefusalTimeout = 2s;
+// Of one event loop. A peer that has not authenticated holds no more memory than these.
+constexpr size_t kMaxHandshakeCount = 4096;
+constexpr size_t kMinQueueCapacity = 2 * kKiB;
+constexpr char kHandshakeRecordType = 22;
+
+std::string FormatPlaintextRefusal() {
+  constexpr std::string_view kBody =
+      R"({"error":{"code":"tls_required","message":"this port uses TLS; )"
+      R"(use https:// instead of http://","retryable":false}})";
+  return fmt::format(
+      "HTTP/1.1 400 Bad Request\r\nContent-Type: application/json\r\nConnection: close\r\n"
+      "Content-Length: {}\r\n\r\n{}",
+      kBody.size(), kBody);
+}
+
+}  // namespace
+
+// While a step runs, its worker owns session, input, output and result.
+struct TlsStream::Handshake {
+  void RunStep() {
+    if (is_ended) return;
+    if (session == nullptr) session = std::make_unique<TlsSession>(*tls, server_host);
+    std::string_view remaining = input;
+    result = session->AdvanceHandshake(remaining, [this](auto bytes) { output.append(bytes); });
+    input.erase(0, input.size() - remaining.size());
+  }
+
+  std::shared_ptr<TlsContext> tls;
+  std::string server_host;  // Empty in a server.
+  TimerId failure_timer;
+  bool has_started = false;
+  bool is_step_running = false;
+  std::atomic<bool> is_ended = false;  // The stream may have been destroyed.
+
+  std::unique_ptr<TlsSession> session;
+  std::string input;
+  std::string output;
+  StatusOr<bool> result;
+};
+
+TlsStream::TlsStream(TcpContext& context, TlsContext& tls, int descriptor)
+    : EventSource(context.reactor), context_(context), socket_(context, descriptor) {
+  BeginHandshake(tls, "");
+  if (context_.tls_handshake_count <= kMaxHandshakeCount) return;
+  state_ = State::kRefusing;
+  ScheduleFailure(absl::UnavailableError("too many TLS handshakes are in progress"), 0s);
+}
+
+// The handshake waits for the socket, so that probes of a stopped process cost no key generation.
+TlsStream::TlsStream(TcpContext& context, TlsContext& tls, const std::string& address)
+    : EventSource(context.reactor),
+      context_(context),
+      socket_(context, address, [this] { StartHandshakeStep({}); }) {
+  // The socket reports a malformed address.
+  BeginHandshake(tls, ParseAddress(address).value_or(HostAndPort{}).host);
+}
+
+TlsStream::~TlsStream() {
+  EndHandshake();
+  EncryptQueue();
+  if (state_ == State::kOpen) session_->SendClose([this](auto bytes) { socket_.SendBytes(bytes); });
+}
+
+void TlsStream::SendBytes(std::string_view bytes) {
+  if (state_ == State::kFailed || state_ == State::kRefusing) return;
+  constexpr size_t kRecordSize = TlsSession::kMaxRecordSize;
+  if (state_ == State::kOpen && plaintext_queue_.size() + bytes.size() >= kRecordSize) {
+    // Whole records are encrypted without a copy to the queue.
+    const size_t head_size = std::min(bytes.size(), -plaintext_queue_.size() % kRecordSize);
+    plaintext_queue_.append(bytes.substr(0, head_size));
+    EncryptQueue();
+    bytes.remove_prefix(head_size);
+    const size_t whole_size = bytes.size() - bytes.size() % kRecordSize;
+    EncryptBytes(bytes.substr(0, whole_size));
+    bytes.remove_prefix(whole_size);
+  }
+  if (bytes.empty()) return;
+  if (plaintext_queue_.empty()) plaintext_queue_.reserve(std::max(kMinQueueCapacity, bytes.size()));
+  plaintext_queue_.append(bytes);
+  DeferWork();
+}
+
+void TlsStream::SetReadingEnabled(bool is_enabled) {
+  is_reading_enabled_ = is_enabled;
+  UpdateSocketReading();
+  DeferWork();
+}
+
+void TlsStream::HandleData(std::string_view bytes) {
+  if (state_ == State::kOpen) return DeliverPlaintext(bytes);
+  if (state_ != State::kHandshaking) return;
+  if (!handshake_->has_started && bytes.front() != kHandshakeRecordType) {
+    socket_.SendBytes(FormatPlaintextRefusal());
+    return FailHandshake(absl::FailedPreconditionError("TLS: the peer does not use TLS"));
+  }
+  StartHandshakeStep(bytes);
+  if (handler_ != nullptr) handler_->HandleHandshakeProgress();
+}
+
+void TlsStream::HandleClose(const Status& cause) {
+  if (state_ == State::kHandshaking && handshake_->has_started) {
+    return Fail(AddContext(cause, "the TLS handshake is incomplete"));
+  }
+  if (state_ != State::kOpen) return Fail(cause);
+  // The peer may have closed only its own direction, so writing continues.
+  if (handler_ != nullptr) std::exchange(handler_, nullptr)->HandleClose(cause);
+}
+
+void TlsStream::HandleDrain() {
+  if (handler_ != nullptr && plaintext_queue_.empty()) handler_->HandleDrain();
+}
+
+void TlsStream::HandleDeferredWork() {
+  EncryptQueue();
+  if (handler_ == nullptr || (!is_reading_enabled_ && state_ == State::kOpen)) return;
+  if (!close_cause_.ok()) {
+    std::exchange(handler_, nullptr)->HandleClose(Status(close_cause_));
+  } else if (std::exchange(has_early_input_, false)) {
+    UpdateSocketReading();
+    DeliverPlaintext(std::exchange(early_input_, {}));
+  }
+}
+
+void TlsStream::BeginHandshake(TlsContext& tls, std::string server_host) {
+  ++context_.tls_handshake_count;
+  handshake_ = std::make_shared<Handshake>();
+  handshake_->tls = tls.shared_from_this();
+  handshake_->server_host = std::move(server_host);
+  socket_.SetHandler(this);
+  ScheduleFailure(absl::UnavailableError("the TLS handshake timed out"), kHandshakeTimeout);
+}
+
+void TlsStream::ScheduleFailure(Status cause, Duration delay) {
+  Clock& clock = context_.clock;
+  clock.CancelTimer(handshake_->failure_timer);
+  handshake_->failure_timer =
+      clock.StartTimer(clock.GetTime() + delay, [this, cause = std::move(cause)] { Fail(cause); });
+}
+
+void TlsStream::StartHandshakeStep(std::string_view input) {
+  if (state_ != State::kHandshaking) return;
+  handshake_->input = input;
+  handshake_->has_started = handshake_->is_step_running = true;
+  UpdateSocketReading();
+  context_.helper_threads.SubmitJob(
+      Lane::kHandshake, [handshake = handshake_] { handshake->RunStep(); },
+      [this, handshake = handshake_] {
+        if (!handshake->is_ended) FinishHandshakeStep();
+      });
+}
+
+void TlsStream::FinishHandshakeStep() {
+  Handshake& handshake = *handshake_;
+  handshake.is_step_running = false;
+  socket_.SendBytes(std::exchange(handshake.output, {}));
+  if (!handshake.result.ok()) return FailHandshake(handshake.result.status());
+  if (*handshake.result) {
+    session_ = std::move(handshake.session);
+    has_admin_rights_ = session_->HasPeerRole(kAdminRoleName);
+    early_input_ = std::move(handshake.input);
+    has_early_input_ = true;
+    state_ = State::kOpen;
+    EndHandshake();
+    DeferWork();
+  }
+  UpdateSocketReading();
+  if (handler_ != nullptr) handler_->HandleHandshakeProgress();
+}
+
+// Closing a socket with unread input resets the stream, which can destroy the server's refusal.
+void TlsStream::FailHandshake(const Status& cause) {
+  const bool is_server = handshake_->server_host.empty();
+  handshake_->tls->RecordHandshakeFailure(
+      AddContext(cause, fmt::format("a connection {} {} failed", is_server ? "from" : "to",
+                                    socket_.GetPeerAddress())));
+  state_ = State::kRefusing;
+  UpdateSocketReading();
+  ScheduleFailure(cause, is_server ? kRefusalTimeout : 0s);
+  if (!is_server) socket_.SetReadingEnabled(false);  // The server's close must not hide cause.
+}
+
+void TlsStream::EndHandshake() {
+  if (handshake_ == nullptr) return;
+  --context_.tls_handshake_count;
+  context_.clock.CancelTimer(handshake_->failure_timer);
+  std::exchange(handshake_, nullptr)->is_ended = true;
+}
+
+void TlsStream::EncryptBytes(std::string_view plaintext) {
+  if (state_ != State::kOpen || plaintext.empty()) return;
+  Status status = session_->Encrypt(plaintext, [this](auto bytes) { socket_.SendBytes(bytes); });
+  if (status.ok()) return;
+  state_ = State::kFailed;
+  close_cause_ = std::move(status);
+  DeferWork();
+}
+
+void TlsStream::EncryptQueue() {
+  if (state_ == State::kHandshaking) return;
+  EncryptBytes(plaintext_queue_);
+  std::string().swap(plaintext_queue_);
+}
+
+void TlsStream::DeliverPlaintext(std::string_view ciphertext) {
+  std::vector<char>& buffer = context_.plaintext_buffer;
+  if (buffer.empty()) {
+    buffer.resize(context_.receive_buffer.size() + 3 * TlsSession::kMaxRecordSize);
+  }
+  auto [size, status] =
+      session_->Decrypt(ciphertext, buffer, [this](auto bytes) { socket_.SendBytes(bytes); });
+  if (!status.ok()) {
+    if (!absl::IsUnavailable(status)) state_ = State::kFailed;
+    close_cause_ = std::move(status);
+    UpdateSocketReading();
+    DeferWork();
+  }
+  if (size > 0 && handler_ != nullptr) handler_->HandleData({buffer.data(), size});
+}
+
+void TlsStream::UpdateSocketReading() {
+  socket_.SetReadingEnabled(handshake_ != nullptr ? !handshake_->is_step_running
+                                                  : state_ == State::kOpen && is_reading_enabled_ &&
+                                                        !has_early_input_ && close_cause_.ok());
+}
+
+void TlsStream::Fail(const Status& cause) {
+  state_ = State::kFailed;
+  EndHandshake();
+  EncryptQueue();
+  UpdateSocketReading();
+  if (handler_ != nullptr) std::exchange(handler_, nullptr)->HandleClose(cause);
+}
+
+}  // namespace waybill::internal
