@@ -9,7 +9,6 @@ import argparse
 import dataclasses
 import json
 
-from harness.commands import start_waybill
 from scenario import Result, create_parser, format_table_row, open_scenario, print_table
 
 
@@ -72,7 +71,7 @@ def run_case(arguments: argparse.Namespace, name: str) -> str:
             *scenario.build_bench_arguments(excluded_nodes=()),
             f"--duration={arguments.duration}",
         ]
-        with start_waybill(scenario.directory / "bench-standard", *standard_arguments) as bench:
+        with scenario.start_bench("standard", *standard_arguments) as bench:
             main = scenario.run_load(
                 bench_flags=case.bench_flags.split(),
                 events_per_second=case.events_per_second,

@@ -31,6 +31,7 @@ from typing import Any
 
 from harness.cluster import Cluster
 from harness.commands import BackgroundCommand, start_waybill
+from harness.credentials import get_credentials
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 from resource_usage import ResourceSampler
@@ -75,6 +76,7 @@ def create_parser(
     add_flag("--load-factor", type=float, default=1, help="multiple of the standard load")
     add_flag("--preload-seconds", type=float, default=preload_seconds, help="of the same load")
     add_flag("--verify", action=argparse.BooleanOptionalAction, default=True, help="by an export")
+    add_flag("--secure", action="store_true", help="with TLS on every port, and API keys")
     add_flag("--node-setting", action="append", default=[], help="a line of node.toml")
     add_flag("--temp-dir", type=Path, default=tempfile.gettempdir(), help="parent of the data")
     add_flag("--log-dir", type=Path, help="directory that receives a copy of every log")
@@ -141,7 +143,14 @@ class Scenario:
         if node_settings:
             (self.cluster.directory / "node.toml").write_text(node_settings)
         print_progress(f"starting {self.arguments.shards} shards in {self.cluster.directory}")
-        self.cluster.bring_up("--shards", self.arguments.shards, *up_flags)
+        security_flags = ["--secure"] if self.arguments.secure else []
+        self.cluster.bring_up("--shards", self.arguments.shards, *security_flags, *up_flags)
+
+    def start_bench(
+        self, name: str, *arguments: object
+    ) -> contextlib.AbstractContextManager[BackgroundCommand]:
+        environment = get_credentials(self.cluster.get_api().url).build_environment()
+        return start_waybill(self.directory / f"bench-{name}", *arguments, environment=environment)
 
     def build_bench_arguments(
         self,
@@ -186,7 +195,7 @@ class Scenario:
             f"--duration={duration}",
             *bench_flags,
         ]
-        with start_waybill(self.directory / f"bench-{self.run_count}", *arguments) as bench:
+        with self.start_bench(str(self.run_count), *arguments) as bench:
             start_time = wait_for_timed_phase(bench)
             end_time = start_time + duration
             with sample_resources(self.cluster, end_time) as sampler:

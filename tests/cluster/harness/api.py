@@ -3,10 +3,12 @@
 import dataclasses
 import http.client
 import json
+import ssl
 import urllib.parse
 from collections.abc import Callable
 from typing import Any
 
+from harness.credentials import get_credentials
 from harness.events import decode_ndjson, encode_ndjson
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -55,9 +57,14 @@ class Api:
     def __init__(self, url: str) -> None:
         self.url = url
 
-    def open_connection(self):
+    def open_connection(
+        self, timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> http.client.HTTPConnection:
         address = urllib.parse.urlsplit(self.url).netloc
-        return http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+        if self.url.startswith("https://"):
+            context = get_credentials(self.url).create_tls_context()
+            return http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)
+        return http.client.HTTPConnection(address, timeout=timeout_seconds)
 
     def send_request(self, method, path, body=None, headers=None, **parameters):
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
@@ -85,7 +92,7 @@ class Api:
     def is_ready(self) -> bool:
         try:
             return self.send_request("GET", "/readyz").status_code == 200
-        except ConnectionError:
+        except (ConnectionError, ssl.SSLEOFError):
             return False
 
     def save_events(self, events: list[dict[str, Any]], **parameters: object) -> Any:

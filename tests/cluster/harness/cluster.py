@@ -10,6 +10,7 @@ from typing import Any
 
 from harness.api import Api
 from harness.commands import run_waybill, run_waybill_json
+from harness.credentials import CREDENTIALS_BY_URL, Credentials
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
@@ -37,7 +38,17 @@ class Cluster:
     def list_processes(self, role: str | None = None) -> dict[str, Any]:
         """Return the entries of `local list` by name."""
         processes = self.run_json_command("local", "list")["processes"]
+        for entry in processes:
+            if entry["http_url"] and entry["http_url"].startswith("https://"):
+                CREDENTIALS_BY_URL[entry["http_url"]] = self.get_credentials(entry["role"])
         return {entry["name"]: entry for entry in processes if role in (None, entry["role"])}
+
+    def get_credentials(self, server_role: str) -> Credentials:
+        """Return what a client of the nodes or of etcd needs if the cluster is secured."""
+        identity_path = self.directory / "tls/hosts/coordinator/identity.pem"
+        return Credentials(
+            self.directory / "tls/ca.pem", identity_path if server_role == "etcd" else None
+        )
 
     def get_pids(self) -> dict[str, int]:
         """Return the pid of each running process by name."""

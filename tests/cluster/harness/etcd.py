@@ -9,6 +9,7 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+from harness.api import Api
 from harness.cluster import Cluster
 from harness.waiting import wait_until
 
@@ -23,9 +24,7 @@ def encode_bytes(text: str) -> str:
 
 def send_request(url: str, path: str, **fields: object) -> Any:
     """Return the response of the member with the client URL url, or None after an error."""
-    connection = http.client.HTTPConnection(
-        url.removeprefix("http://"), timeout=REQUEST_TIMEOUT_SECONDS
-    )
+    connection = Api(url).open_connection(REQUEST_TIMEOUT_SECONDS)
     try:
         connection.request("POST", f"/v3/{path}", json.dumps(fields))
         response = connection.getresponse()

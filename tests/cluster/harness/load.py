@@ -8,6 +8,7 @@ import re
 import threading
 
 from harness.commands import start_waybill
+from harness.credentials import get_credentials
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 # The standard load of two shards from 16 cores up, and proportionally less on a smaller machine.
@@ -41,6 +42,7 @@ class Load:
                 f"--lookups-per-second={LOOKUPS_PER_SECOND}",
                 f"--batch-size={BATCH_SIZE}",
                 f"--timeout={TIMEOUT_SECONDS}",
+                environment=get_credentials(self.endpoints[0]).build_environment(),
             ) as run:
                 self.runs.append(run)
                 run.wait_for_exit()

@@ -5,7 +5,7 @@ import json
 import time
 import urllib.parse
 
-from harness.api import NDJSON_CONTENT_TYPE, build_timeline_path
+from harness.api import NDJSON_CONTENT_TYPE, Api, build_timeline_path
 from harness.history import Event, Exchange, Write
 
 ATTEMPT_TIMEOUT_SECONDS = 6  # Above the 5 s for which a router waits for a slow replica.
@@ -43,10 +43,8 @@ class RecordingClient:
 
     def send_request(self, node_name, target, body=None, headers=None, timeout_seconds=None):
         """Return an Exchange, and as much of the response body as arrived."""
-        connection = http.client.HTTPConnection(
-            urllib.parse.urlsplit(self.urls_by_node[node_name]).netloc,
-            timeout=timeout_seconds or ATTEMPT_TIMEOUT_SECONDS,
-        )
+        api = Api(self.urls_by_node[node_name])
+        connection = api.open_connection(timeout_seconds or ATTEMPT_TIMEOUT_SECONDS)
         exchange = Exchange(node_name, start_time=time.monotonic(), end_time=0)
         chunks = []
         self.open_requests[connection] = node_name
