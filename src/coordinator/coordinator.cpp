@@ -34,7 +34,7 @@ class Coordinator::Implementation {
         operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
         handler_(runtime, follower_, dispatcher_, node_tracker_, operation_driver_),
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
-                           operation_driver_),
+                           operation_driver_, node_tracker_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 

@@ -73,6 +73,19 @@ Task<> NodeTracker::WaitForNewHeartbeats(TimePoint start_time) const {
   }
 }
 
+std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology,
+                                                        LogIndex version) const {
+  std::vector<std::string> names;
+  for (const proto::Process& process : topology.GetMessage().processes()) {
+    if (process.role() != proto::ROLE_NODE || process.rpc_address().empty()) continue;
+    const Heartbeat* const heartbeat = FindRecentHeartbeat(process);
+    if ((heartbeat != nullptr ? heartbeat->topology_version : 0) < version) {
+      names.push_back(process.name());
+    }
+  }
+  return names;
+}
+
 proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {
   const proto::Topology& topology = state.GetTopology()->GetMessage();
   proto::ClusterStatusResponse response;

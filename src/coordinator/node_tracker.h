@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <string>
+#include <vector>
 
 #include "manifest/cluster_state.h"
 #include "runtime/signal.h"
@@ -33,6 +34,8 @@ class NodeTracker {
   Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
   // Returns once every running node has sent a heartbeat since start_time.
   Task<> WaitForNewHeartbeats(TimePoint start_time) const;
+  // The names of the registered nodes that have not recently reported version or a later one.
+  std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
 
  private:

@@ -50,5 +50,8 @@ EndpointResult CancelOperation(EndpointCall& call);
 EndpointResult DescribeSettings(EndpointCall& call);
 EndpointResult UpdateSettings(EndpointCall& call);
 EndpointResult CheckSafeToStop(EndpointCall& call);
+EndpointResult ListKeys(EndpointCall& call);
+EndpointResult CreateKey(EndpointCall& call);
+EndpointResult RevokeKey(EndpointCall& call);
 
 }  // namespace waybill

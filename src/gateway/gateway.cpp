@@ -1,99 +1,20 @@
 #include "gateway/gateway.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/beast/core/string.hpp>
 
 #include "event/json_text.h"
-#include "gateway/endpoints.h"
-#include "gateway/settings_json.h"
+#include "gateway/routes.h"
 
 namespace waybill {
 namespace {
 
 using boost::beast::iequals;
-using NameList = std::span<const std::string_view>;
-
-constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid"};
-constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
-                                                    "to",    "order", "cursor",      "timezone"};
-constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};
-constexpr std::string_view kQueryParameters[] = {"token", "consistency", "from", "to", "timezone"};
-constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
-                                                  "to",    "cursor",      "timezone"};
-constexpr std::string_view kPartsParameters[] = {"shard", "node"};
-constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
-constexpr std::string_view kQuarantineParameters[] = {"node"};
-constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
-constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
-constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
-constexpr std::string_view kOperationParameters[] = {"kind",        "shards",  "node",
-                                                     "target_node", "dry_run", "request_id"};
-
-constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
-constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
-
-struct Route {
-  std::string_view method;
-  std::string_view path;
-  // If path ends with a slash, an argument lies between it and path_suffix.
-  std::string_view path_suffix;
-  EndpointResult (*handler)(EndpointCall&);  // Null for a probe, which needs no topology.
-  NameList parameter_names;
-  NameList media_types;  // Of the request body.
-
-  bool HasArgument() const { return path.ends_with('/'); }
-  bool AcceptsMethod(std::string_view name) const {
-    return name == method || (method == "GET" && name == "HEAD");
-  }
-};
-
-// The routes of one path are adjacent. The first path that matches is used.
-constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/shipments/", "/events", ReadShipmentEvents, kTimelineParameters, {}},
-    {"POST", "/v1/events", "", IngestEvents, kIngestParameters, kBatchMediaTypes},
-    {"POST", "/v1/shipments/latest", "", ReadLatestEvents, kLatestParameters, kJsonMediaTypes},
-    {"POST", "/v1/query", "", QueryEvents, kQueryParameters, kJsonMediaTypes},
-    {"GET", "/v1/export", "", ExportEvents, kExportParameters, {}},
-    {"GET", "/v1/cluster", "", DescribeCluster, {}, {}},
-    {"GET", "/v1/parts", "", DescribeParts, kPartsParameters, {}},
-    {"POST", "/v1/verify", "", VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
-    {"GET", "/v1/quarantine", "", ListQuarantine, kQuarantineParameters, {}},
-    {"POST", "/v1/quarantine/inspect", "", InspectQuarantineEntry, kInspectParameters,
-     kJsonMediaTypes},
-    {"POST", "/v1/quarantine/restore", "", RestoreQuarantinedRows, kRestoreParameters,
-     kJsonMediaTypes},
-    {"POST", "/v1/quarantine/purge", "", PurgeQuarantine, kPurgeParameters, kJsonMediaTypes},
-    {"GET", "/v1/operations", "", ListOperations, {}, {}},
-    {"POST", "/v1/operations", "", SubmitOperation, kOperationParameters, kJsonMediaTypes},
-    {"POST", "/v1/operations/", "/cancel", CancelOperation, {}, {}},
-    {"GET", "/v1/operations/", "", DescribeOperation, {}, {}},
-    {"GET", "/v1/settings", "", DescribeSettings, {}, {}},
-    {"POST", "/v1/settings", "", UpdateSettings, kSettingNames, kJsonMediaTypes},
-    {"GET", "/v1/nodes/", "/safe-to-stop", CheckSafeToStop, {}, {}},
-    {"GET", "/healthz", "", nullptr, {}, {}},
-    {"GET", "/readyz", "", nullptr, {}, {}},
-});
-
-// Returns a route for each method of path.
-std::span<const Route> FindRoutes(std::string_view path, std::string_view& argument) {
-  for (const Route& route : kRoutes) {
-    if (!path.starts_with(route.path)) continue;
-    argument = path.substr(route.path.size());
-    if (route.HasArgument() ? argument.ends_with(route.path_suffix) : argument.empty()) {
-      argument.remove_suffix(route.path_suffix.size());
-      return {&route, std::find_if(&route, kRoutes.end(), [&](const Route& other) {
-                return other.path != route.path || other.path_suffix != route.path_suffix;
-              })};
-    }
-  }
-  return {};
-}
 
 ServerResponse MakeNotFoundResponse(std::string_view path) {
   std::string message = fmt::format("unknown path {}; the endpoints are", QuoteText(path));
-  for (const Route& route : kRoutes) {
-    message += fmt::format("{} {} {}{}{}", &route == kRoutes.data() ? "" : ",", route.method,
+  for (const Route& route : GetRoutes()) {
+    message += fmt::format("{} {} {}{}{}", &route == GetRoutes().data() ? "" : ",", route.method,
                            route.path, route.HasArgument() ? "{id}" : "", route.path_suffix);
   }
   return MakeErrorResponse(404, message);
@@ -134,33 +55,66 @@ std::optional<ServerResponse> CheckBodyFormat(const Route& route, const ServerRe
   return std::nullopt;
 }
 
+// Ends a response body once the request's key is revoked.
+class AuthorizedStream final : public BodyStream {
+ public:
+  AuthorizedStream(std::unique_ptr<BodyStream> stream, std::function<bool()> is_authorized)
+      : stream_(std::move(stream)), is_authorized_(std::move(is_authorized)) {}
+
+  Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    if (!is_authorized_())
+      co_return absl::UnauthenticatedError("the request's API key is no longer valid");
+    co_return co_await stream_->ReadChunk();
+  }
+
+ private:
+  std::unique_ptr<BodyStream> stream_;
+  std::function<bool()> is_authorized_;
+};
+
 }  // namespace
 
 Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topology,
-                 std::function<bool()> is_ready, const HttpServerOptions& options)
+                 std::function<bool()> is_ready, AccessPolicy access,
+                 const HttpServerOptions& options)
     : runtime_(runtime),
       router_(router),
       topology_(topology),
       is_ready_(std::move(is_ready)),
+      access_(std::move(access)),
       export_budget_(kMaxExportCount),
       parse_budget_(kMaxParseCount),
       server_(
-          runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options) {}
+          runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options,
+          std::bind_front(&Gateway::CheckHeader, this)) {}
 
 Gateway::~Gateway() = default;
 
 Status Gateway::Listen(const std::string& address) { return server_.Listen(address); }
 
+std::optional<ServerResponse> Gateway::CheckHeader(const ServerRequest& request,
+                                                   bool has_body) const {
+  const Route* const route = MatchRoute(request).route;
+  proto::KeyRole role = route != nullptr ? route->required_role : proto::KEY_ROLE_NONE;
+  if (auto refusal = access_.CheckOrigin(request, role)) return refusal;
+  // A client without a key must not occupy the budget for request bodies.
+  if (has_body) role = std::max(role, proto::KEY_ROLE_READ);
+  return CheckKey(request, role);
+}
+
+std::optional<ServerResponse> Gateway::CheckKey(const ServerRequest& request,
+                                                proto::KeyRole required_role) const {
+  return access_.CheckKey(request, required_role, router_.GetLastKnownTopology());
+}
+
 Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
-  const std::string_view target = request.target;
-  const std::string_view path = target.substr(0, target.find('?'));
-  const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
-  std::string_view path_argument;
-  const std::span<const Route> routes = FindRoutes(path, path_argument);
-  if (routes.empty()) co_return MakeNotFoundResponse(path);
-  const auto route = std::ranges::find_if(
-      routes, [&](const Route& candidate) { return candidate.AcceptsMethod(request.method); });
-  if (route == routes.end()) co_return MakeMethodRefusal(routes, request.method);
+  const auto [path, query, path_argument, path_routes, route] = MatchRoute(request);
+  if (path_routes.empty()) co_return MakeNotFoundResponse(path);
+  if (route == nullptr) co_return MakeMethodRefusal(path_routes, request.method);
+  // An upload can outlast its key.
+  if (!request.body.empty()) {
+    if (auto refusal = CheckKey(request, route->required_role)) co_return std::move(*refusal);
+  }
 
   EndpointCall call{.runtime = runtime_,
                     .router = router_,
@@ -184,7 +138,13 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
     call.cluster_id = topology_->GetClusterId();
   }
   StatusOr<ServerResponse> response = co_await route->handler(call);
-  co_return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+  if (!response.ok()) co_return MakeErrorResponse(response.status());
+  if (response->stream) {
+    response->stream = std::make_unique<AuthorizedStream>(
+        std::move(response->stream),
+        [this, &request, role = route->required_role] { return !CheckKey(request, role); });
+  }
+  co_return *std::move(response);
 }
 
 ServerResponse Gateway::AnswerProbe(std::string_view path) const {

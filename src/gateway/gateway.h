@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "gateway/access_policy.h"
 #include "gateway/http_server.h"
 #include "gateway/router.h"
 
@@ -13,7 +14,8 @@ class Gateway {
  public:
   // is_ready answers /readyz. topology is the node's current pointer, and must outlive the gateway.
   Gateway(Runtime& runtime, Router& router, const SharedTopology& topology,
-          std::function<bool()> is_ready, const HttpServerOptions& options = {});
+          std::function<bool()> is_ready, AccessPolicy access = {},
+          const HttpServerOptions& options = {});
   ~Gateway();
 
   Status Listen(const std::string& address);
@@ -21,6 +23,9 @@ class Gateway {
   Task<> Drain() { return server_.Drain(); }
 
  private:
+  std::optional<ServerResponse> CheckHeader(const ServerRequest& request, bool has_body) const;
+  std::optional<ServerResponse> CheckKey(const ServerRequest& request,
+                                         proto::KeyRole required_role) const;
   Task<ServerResponse> HandleRequest(ServerRequest& request);
   ServerResponse AnswerProbe(std::string_view path) const;
 
@@ -28,6 +33,7 @@ class Gateway {
   Router& router_;
   const SharedTopology& topology_;
   std::function<bool()> is_ready_;
+  const AccessPolicy access_;
   Budget export_budget_;
   Budget parse_budget_;
   HttpServer server_;

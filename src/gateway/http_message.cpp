@@ -19,6 +19,8 @@ struct StatusDescription {
 constexpr auto kStatusDescriptions = std::to_array<StatusDescription>({
     {200, "OK", ""},
     {400, "Bad Request", "invalid_argument"},
+    {401, "Unauthorized", "unauthenticated"},
+    {403, "Forbidden", "permission_denied"},
     {404, "Not Found", "not_found"},
     {405, "Method Not Allowed", "method_not_allowed"},
     {408, "Request Timeout", "request_timeout"},

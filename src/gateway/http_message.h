@@ -1,6 +1,7 @@
 // What the HTTP server and its handler exchange.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -25,6 +26,11 @@ struct ServerRequest {
   std::string content_type;
   std::string content_encoding;
   std::string token;  // The Waybill-Token header.
+  std::string authorization;
+  std::string host;
+  std::string origin;
+  std::string fetch_site;         // The Sec-Fetch-Site header.
+  std::string fetch_destination;  // The Sec-Fetch-Dest header.
   std::string body;
   Reservation body_reservation;
 };
@@ -45,6 +51,11 @@ struct ServerResponse {
   std::string body;
   std::unique_ptr<BodyStream> stream;  // If set, it replaces body.
 };
+
+// Sees each request once its header is complete, before any of its body is read or invited with
+// "100 Continue". A response that it returns refuses the request, and ends the connection.
+using HeaderCheck =
+    std::function<std::optional<ServerResponse>(const ServerRequest&, bool has_body)>;
 
 std::string_view GetReasonPhrase(int status_code);
 

@@ -19,10 +19,12 @@ void AppendHeaderValue(std::string_view value, std::string& values) {
 }  // namespace
 
 HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Budget& body_budget,
-                                     ServerRequest& request)
-    : options_(options), body_budget_(body_budget), request_(request) {
-  for (std::string* const text : {&request.method, &request.target, &request.content_type,
-                                  &request.content_encoding, &request.token, &request.body}) {
+                                     ServerRequest& request, const HeaderCheck* check_header)
+    : options_(options), body_budget_(body_budget), request_(request), check_header_(check_header) {
+  for (std::string* const text :
+       {&request.method, &request.target, &request.content_type, &request.content_encoding,
+        &request.token, &request.authorization, &request.host, &request.origin, &request.fetch_site,
+        &request.fetch_destination, &request.body}) {
     text->clear();
   }
   header_limit(uint32_t(options.max_header_size));
@@ -74,8 +76,18 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     AppendHeaderValue(value, transfer_encoding_);
   } else if (field == http::field::expect) {
     expects_continue_ = is_http_11_ && iequals(value, "100-continue");
+  } else if (field == http::field::authorization) {
+    AppendHeaderValue(value, request_.authorization);
+  } else if (field == http::field::host) {
+    AppendHeaderValue(value, request_.host);
+  } else if (field == http::field::origin) {
+    AppendHeaderValue(value, request_.origin);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
+  } else if (iequals(name, "Sec-Fetch-Site")) {
+    AppendHeaderValue(value, request_.fetch_site);
+  } else if (iequals(name, "Sec-Fetch-Dest")) {
+    AppendHeaderValue(value, request_.fetch_destination);
   }
 }
 
@@ -87,7 +99,8 @@ void HttpRequestParser::on_header_impl(ErrorCode&) {
     return;
   }
   const uint64_t size = content_length().value_or(0);
-  if (size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);
+  if (check_header_ != nullptr) refusal_ = (*check_header_)(request_, size > 0 || chunked());
+  if (!refusal_ && size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);
 }
 
 void HttpRequestParser::on_chunk_header_impl(uint64_t size, StringView, ErrorCode&) {

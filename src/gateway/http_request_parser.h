@@ -14,7 +14,7 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
  public:
   // Clears request. The arguments must outlive the parser.
   HttpRequestParser(const HttpServerOptions& options, const Budget& body_budget,
-                    ServerRequest& request);
+                    ServerRequest& request, const HeaderCheck* check_header = nullptr);
 
   // Returns how many bytes it consumed. The next call must start with the others.
   size_t ParseBytes(std::string_view bytes);
@@ -54,6 +54,7 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   const HttpServerOptions& options_;
   const Budget& body_budget_;
   ServerRequest& request_;
+  const HeaderCheck* check_header_;
   std::optional<ServerResponse> refusal_;
   std::string transfer_encoding_;
   size_t header_size_ = 0;

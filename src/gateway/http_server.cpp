@@ -10,9 +10,13 @@ constexpr size_t kMaxRefusedConnectionCount = 64;
 
 }  // namespace
 
-HttpServer::HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options)
+HttpServer::HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options,
+                       HeaderCheck check_header)
     : network_(options.network != nullptr ? *options.network : runtime.network),
-      context_{.clock = runtime.clock, .options = options, .handler = std::move(handler)},
+      context_{.clock = runtime.clock,
+               .options = options,
+               .handler = std::move(handler),
+               .check_header = std::move(check_header)},
       served_connections_(options.max_connection_count),
       refused_connections_(kMaxRefusedConnectionCount) {}
 

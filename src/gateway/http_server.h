@@ -21,6 +21,7 @@ struct HttpServerContext {
   Clock& clock;
   HttpServerOptions options;
   RequestHandler handler;
+  HeaderCheck check_header;  // May be empty.
   Budget request_budget{options.request_budget_bytes};
   Budget response_budget{options.response_budget_bytes};
   RetryPacer retry_pacer;
@@ -32,7 +33,8 @@ struct HttpServerContext {
 // HEAD request loses its body.
 class HttpServer {
  public:
-  HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options = {});
+  HttpServer(Runtime& runtime, RequestHandler handler, const HttpServerOptions& options = {},
+             HeaderCheck check_header = nullptr);
 
   Status Listen(const std::string& address);
 

@@ -94,7 +94,8 @@ void HttpSession::SetState(State state) {
 }
 
 void HttpSession::StartRequest() {
-  parser_.emplace(context_.options, context_.request_budget, request_);
+  parser_.emplace(context_.options, context_.request_budget, request_,
+                  context_.check_header ? &context_.check_header : nullptr);
   state_ = State::kReading;
   received_size_ = 0;
   last_activity_time_ = clock_.GetTime();

@@ -56,7 +56,7 @@ Router::~Router() = default;
 void Router::SetLocalNodeId(NodeId node_id) { reader_.SetLocalNodeId(node_id); }
 
 void Router::SetStoredTopology(const proto::Topology& topology) {
-  stored_topology_ = std::make_shared<const Topology>(topology);
+  if (!topology.shards().empty()) stored_topology_ = std::make_shared<const Topology>(topology);
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows) { return writer_.WriteRows(std::move(rows)); }

@@ -42,6 +42,10 @@ class Router {
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
   const SharedTopology& GetTopology() const { return topology_; }
+  // Before the node has registered it is the stored topology, or null if there is none.
+  const Topology* GetLastKnownTopology() const {
+    return (topology_ ? topology_ : stored_topology_).get();
+  }
   // Calls one node, without failover. As RpcClient::Call, it sends request before it returns.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/version.h"
+#include "manifest/api_keys.h"
 #include "manifest/log_record.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
@@ -115,6 +116,11 @@ StatusOr<proto::Topology> PlanTopology(const proto::InitRequest& request) {
   topology.set_cluster_id(request.cluster_id());
   topology.set_cluster_version(kMaxClusterVersion);
   topology.set_version(kFirstLogIndex);
+  if (request.has_admin_key()) {
+    proto::KeyChange change;
+    *change.mutable_added() = request.admin_key();
+    ASSIGN_OR_RETURN(*topology.mutable_api_keys(), ApplyKeyChange({}, change, kFirstLogIndex));
+  }
 
   std::map<std::string_view, RackLoad> racks;
   std::vector<NodeLoad> nodes;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/api_keys.h"
 #include "manifest/quorum.h"
 #include "manifest/registration.h"
 #include "manifest/topology_effects.h"
@@ -76,7 +77,10 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
     for (const proto::ShardCursor& cursor : request.cursors()) {
       RETURN_IF_ERROR(CheckCursor(cursor, process.id()));
     }
-    RETURN_IF_ERROR(CheckShardChange(request.last_shard_change(), process.id()));
+    RETURN_IF_ERROR(CheckLastChange("a shard", request.last_shard_change(),
+                                    FindLastShardChange(topology.GetMessage()), process.id()));
+    RETURN_IF_ERROR(CheckLastChange("the API keys", request.key_set_version(),
+                                    FindLastKeyChange(topology.GetMessage()), process.id()));
   }
   if (registered_names_.contains(process.name()) || record_->has_topology()) return std::nullopt;
   // After the cursors: a replica that the log does not know may be due to a regression.
@@ -250,12 +254,12 @@ Status RecordBuilder::CheckCursor(const proto::ShardCursor& cursor, NodeId sende
   return status;
 }
 
-Status RecordBuilder::CheckShardChange(LogIndex seen_index, NodeId sender_id) {
-  const LogIndex last_index = FindLastShardChange(state_.GetTopology()->GetMessage());
+Status RecordBuilder::CheckLastChange(std::string_view subject, LogIndex seen_index,
+                                      LogIndex last_index, NodeId sender_id) {
   if (seen_index <= last_index) return OkStatus();
   Status status = MakeError(StatusCode::kFailedPrecondition,
-                            "record {} changed a shard, but the log's last such record is {}",
-                            seen_index, last_index);
+                            "record {} changed {}, but the log's last such record is {}",
+                            seen_index, subject, last_index);
   AddHistoryMismatch(status, sender_id);
   return status;
 }

@@ -57,7 +57,8 @@ class RecordBuilder {
  private:
   // Checks cursor against the state's history, and remembers the first mismatch.
   Status CheckCursor(const proto::ShardCursor& cursor, NodeId sender_id);
-  Status CheckShardChange(LogIndex seen_index, NodeId sender_id);
+  Status CheckLastChange(std::string_view subject, LogIndex seen_index, LogIndex last_index,
+                         NodeId sender_id);
   void AddHistoryMismatch(const Status& mismatch, NodeId sender_id);
   void AddTombstone(const proto::Process& process);
   // Adds the final edits of the predecessors.

@@ -15,6 +15,7 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
   delta.set_last_replica_id(topology.last_replica_id());
   if (topology.has_settings()) *delta.mutable_settings() = topology.settings();
   *delta.mutable_drained_node_ids() = topology.drained_node_ids();
+  if (topology.api_keys().version() > base_version) *delta.mutable_api_keys() = topology.api_keys();
   for (const proto::Process& process : topology.processes()) {
     if (process.incarnation() > base_version) *delta.add_processes() = process;
   }
@@ -26,6 +27,8 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
 
 proto::Topology ApplyTopologyDelta(const proto::Topology& base, proto::Topology delta) {
   proto::Topology topology = std::move(delta);
+  if (!topology.has_api_keys() && base.has_api_keys())
+    *topology.mutable_api_keys() = base.api_keys();
   const auto changed_processes = std::exchange(*topology.mutable_processes(), base.processes());
   for (const proto::Process& process : changed_processes) SetProcess(process, topology);
   const auto changed_shards = std::exchange(*topology.mutable_shards(), base.shards());

@@ -76,6 +76,7 @@ void MarkReplicaRestored(ReplicaId replica_id, proto::Topology& topology) {
 Status ApplyTopologyEffect(const proto::TopologyEffect& effect, LogIndex record_index,
                            proto::Topology& topology) {
   if (effect.has_settings()) *topology.mutable_settings() = effect.settings();
+  if (effect.has_api_keys()) *topology.mutable_api_keys() = effect.api_keys();
   if (effect.drained_node_id() != 0) topology.add_drained_node_ids(effect.drained_node_id());
   EraseValue(*topology.mutable_drained_node_ids(), effect.undrained_node_id());
   EraseValue(*topology.mutable_drained_node_ids(), effect.forgotten_node_id());

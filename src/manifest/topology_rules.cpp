@@ -1,4 +1,5 @@
 #include "manifest/topology_rules.h"
+#include "manifest/api_keys.h"
 
 #include <algorithm>
 
@@ -321,6 +322,14 @@ Status PlanSettings(const Topology& topology, const proto::Settings& changes,
   return OkStatus();
 }
 
+Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
+                proto::TopologyEffect& effect) {
+  const proto::KeySet& logged = state.GetTopology()->GetMessage().api_keys();
+  ASSIGN_OR_RETURN(proto::KeySet keys, ApplyKeyChange(logged, change, state.GetNextIndex()));
+  if (keys.version() != logged.version()) *effect.mutable_api_keys() = std::move(keys);
+  return OkStatus();
+}
+
 Status PlanDrains(const Topology& topology, const proto::TopologyCommand& command,
                   proto::TopologyEffect& effect) {
   if (const NodeId id = command.drained_node_id(); id != 0) {
@@ -367,6 +376,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
   }
   proto::TopologyEffect effect;
   if (command.has_settings()) RETURN_IF_ERROR(PlanSettings(topology, command.settings(), effect));
+  if (command.has_key_change()) RETURN_IF_ERROR(PlanKeys(state, command.key_change(), effect));
   RETURN_IF_ERROR(PlanDrains(topology, command, effect));
   if (command.has_shard_change()) {
     const proto::ShardChange& change = command.shard_change();

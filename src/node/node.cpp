@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/gateway.h"
+#include "manifest/api_keys.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
@@ -56,6 +57,7 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
   process.set_id(identity->node_id);
   request.set_cluster_id(identity->cluster_id);
   request.set_last_shard_change(FindLastShardChange(stored_topology));
+  request.set_key_set_version(stored_topology.api_keys().version());
   for (const RecoveredJournal& journal : recovered.journals) {
     proto::ReplicaIdentity& replica = *request.add_replicas();
     replica.set_cluster_id(journal.identity.cluster_id);
@@ -102,6 +104,7 @@ class Node::Implementation {
     if (!options_.http_listen_address.empty()) {
       gateway_.emplace(
           runtime_, router_, topology_, [this] { return IsReady(); },
+          AccessPolicy(options_.access, [this] { return CheckKeysAreCurrent(); }),
           HttpServerOptions{.network = options_.http_network});
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
     }
@@ -208,7 +211,6 @@ class Node::Implementation {
 
   // Returns a topology in which this run is the registered one.
   Task<StatusOr<proto::Topology>> RegisterProcess(proto::RegisterRequest request) {
-    Status last_error;
     for (Backoff backoff = kRegistrationBackoff;;) {
       auto response = co_await coordinators_.Call(kRegisterMethod, request);
       if (response.ok()) {
@@ -225,7 +227,7 @@ class Node::Implementation {
         }
       } else if (!IsRetryable(response.status())) {
         co_return response.status();
-      } else if (std::exchange(last_error, response.status()) != response.status()) {
+      } else if (std::exchange(registration_error_, response.status()) != response.status()) {
         spdlog::info("waiting to register: {}", response.status());
       }
       co_await SleepFor(runtime_.clock, backoff.GetNextDelay(runtime_.random, kRegistrationJitter));
@@ -255,6 +257,16 @@ class Node::Implementation {
     topology_changed_.NotifyAll();
   }
 
+  Status CheckKeysAreCurrent() const {
+    if (topology_ == nullptr) {
+      return MakeError(StatusCode::kUnavailable, "this node has not registered: {}",
+                       registration_error_);
+    }
+    if (replicas_.GetCurrentTime() >= runtime_.clock.GetTime() - kKeyPropagationTimeout)
+      return OkStatus();
+    return absl::UnavailableError("this node has no recent answer from a coordinator");
+  }
+
   void ReportFatalError(const Status& error) {
     if (const auto callback = std::exchange(on_fatal_error_, nullptr)) callback(error);
   }
@@ -264,6 +276,7 @@ class Node::Implementation {
   std::function<void(Status)> on_fatal_error_;
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
+  Status registration_error_ = absl::UnavailableError("it is starting");
   SharedTopology topology_;
   Signal topology_changed_;
 

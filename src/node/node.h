@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/access_options.h"
 #include "gateway/router.h"
 #include "replica/replica_options.h"
 #include "storage/part_store.h"
@@ -20,6 +21,7 @@ struct NodeOptions {
   std::string http_listen_address;  // Empty: no HTTP server.
   std::string http_url;
   Network* http_network = nullptr;  // Null: that of the runtime.
+  AccessOptions access;
   std::vector<std::string> coordinator_addresses;
   ProbeOptions probe;
   PartStoreOptions store;

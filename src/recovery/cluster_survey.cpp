@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 
+#include "manifest/api_keys.h"
 #include "manifest/log_record.h"
 #include "recovery/hash_range_set.h"
 
@@ -75,6 +76,7 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   proto::Topology other = topology;
   if (RankTopology(other) > RankTopology(topology_)) topology_.Swap(&other);
   AddUnknownIds(other, topology_);
+  if (other.has_api_keys()) MergeKeySets(other.api_keys(), *topology_.mutable_api_keys());
   return OkStatus();
 }
 
@@ -182,6 +184,7 @@ proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
   const Topology surveyed(topology_);
   proto::Topology topology = topology_;
   topology.set_version(GetFirstIndex(epoch));
+  if (topology.has_api_keys()) topology.mutable_api_keys()->set_version(topology.version());
   for (proto::Process& process : *topology.mutable_processes()) {
     process.clear_incarnation();
     process.clear_registration_nonce();

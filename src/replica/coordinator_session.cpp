@@ -130,6 +130,7 @@ void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint 
     callbacks_.on_topology(std::move(topology));
   }
   if (response.is_current()) {
+    current_time_ = std::max(current_time_, send_time);
     for (ShardState* shard : updated_shards) shard->MarkCurrent(send_time);
   }
   synced_.NotifyAll();

@@ -41,6 +41,8 @@ class CoordinatorSession {
 
   // Why the last request failed at every coordinator, or OK if it did not.
   const Status& GetLastError() const { return last_error_; }
+  // The topology reflects every record that was appended before this time.
+  TimePoint GetCurrentTime() const { return current_time_; }
   void FillDiskReport(proto::DiskReport* report) const;
 
  private:
@@ -59,6 +61,7 @@ class CoordinatorSession {
   Callbacks callbacks_;
 
   TimePoint requested_time_ = TimePoint::min();
+  TimePoint current_time_ = TimePoint::min();
   LogIndex requested_index_ = 0;
   bool is_topology_requested_ = false;
   Status last_error_;

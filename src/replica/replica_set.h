@@ -38,6 +38,10 @@ class ReplicaSet : public SnapshotProvider {
   std::vector<ShardState*> ListStates() const;
   // Why the last request to the coordinators failed, or OK.
   Status GetCoordinatorError() const { return session_ ? session_->GetLastError() : OkStatus(); }
+  // See CoordinatorSession::GetCurrentTime.
+  TimePoint GetCurrentTime() const {
+    return session_ ? session_->GetCurrentTime() : TimePoint::min();
+  }
 
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override;
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,

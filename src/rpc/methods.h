@@ -37,6 +37,7 @@ inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopRes
     kCheckSafeToStopMethod{9};
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
     kRemoveCoordinatorMethod{400, true};
+inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUpdateKeysMethod{410};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};

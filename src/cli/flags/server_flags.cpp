@@ -54,6 +54,8 @@ void AddNodeCommand(CommandSet& commands) {
                      "PEM certificate chain for the HTTP API, instead of that in --tls-dir");
   command.add_option("--http-key", config.http_key_path,
                      "PEM private key of --http-cert, if it is in another file");
+  AddListFlag(command, "--http-allowed-hosts", options.access.allowed_hosts,
+              "Further DNS names by which clients reach --http-listen without TLS");
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
   AddDurationFlag(command, "--commit-tick-ms", options.replica.write.commit_tick, 1ms, 0,

@@ -5,24 +5,28 @@
 
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/operation_queries.h"
+#include "manifest/api_keys.h"
 
 namespace waybill {
 namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kSubmissionQueueTimeout = 500ms;
+constexpr Duration kKeyConfirmationInterval = 20ms;
 
 }  // namespace
 
 OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
                                    Dispatcher& dispatcher, const RequestHandler& request_handler,
-                                   TopologyChanger& topology_changer, OperationDriver& driver)
+                                   TopologyChanger& topology_changer, OperationDriver& driver,
+                                   const NodeTracker& node_tracker)
     : runtime_(runtime),
       state_(state),
       dispatcher_(dispatcher),
       request_handler_(request_handler),
       topology_changer_(topology_changer),
-      driver_(driver) {}
+      driver_(driver),
+      node_tracker_(node_tracker) {}
 
 template <typename Request, typename Response>
 Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Response> method,
@@ -57,6 +61,7 @@ void OperationHandler::AddMethods(RpcServer& server) {
   };
   add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
+  add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
   add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
   add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
 }
@@ -108,6 +113,32 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
   proto::UpdateSettingsResponse response;
   ToProto(FromProto(state_.GetTopology()->GetMessage().settings()), response.mutable_settings());
   co_return response;
+}
+
+Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
+    const proto::UpdateKeysRequest& request) {
+  Clock& clock = runtime_.clock;
+  if (request.has_change()) {
+    proto::TopologyCommand command;
+    *command.mutable_key_change() = request.change();
+    if (request.change().has_added()) {
+      command.mutable_key_change()->mutable_added()->set_creation_time_us(clock.GetWallTimeUs());
+    }
+    CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
+    spdlog::info("{}", DescribeKeyChange(request.change()));
+  }
+  proto::UpdateKeysResponse response;
+  *response.mutable_keys() = state_.GetTopology()->GetMessage().api_keys();
+  const TimePoint deadline = clock.GetTime() + kKeyPropagationTimeout;
+  while (true) {
+    const std::vector<std::string> names =
+        node_tracker_.ListOutdatedNodes(*state_.GetTopology(), response.keys().version());
+    if (names.empty() || !request.has_change() || clock.GetTime() >= deadline) {
+      response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
+      co_return response;
+    }
+    co_await SleepFor(clock, kKeyConfirmationInterval);
+  }
 }
 
 Task<StatusOr<proto::CheckSafeToStopResponse>> OperationHandler::CheckSafeToStop(

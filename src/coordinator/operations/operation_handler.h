@@ -7,12 +7,12 @@
 
 namespace waybill {
 
-// Serves an operator's requests about operations, settings and stopping a node.
+// Serves an operator's requests about operations, settings, API keys and stopping a node.
 class OperationHandler {
  public:
   OperationHandler(Runtime& runtime, const ClusterState& state, Dispatcher& dispatcher,
                    const RequestHandler& request_handler, TopologyChanger& topology_changer,
-                   OperationDriver& driver);
+                   OperationDriver& driver, const NodeTracker& node_tracker);
 
   void AddMethods(RpcServer& server);
 
@@ -32,6 +32,7 @@ class OperationHandler {
       const proto::CancelOperationRequest& request);
   Task<StatusOr<proto::UpdateSettingsResponse>> UpdateSettings(
       const proto::UpdateSettingsRequest& request);
+  Task<StatusOr<proto::UpdateKeysResponse>> UpdateKeys(const proto::UpdateKeysRequest& request);
   Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
       const proto::CheckSafeToStopRequest& request);
 
@@ -45,6 +46,7 @@ class OperationHandler {
   const RequestHandler& request_handler_;
   TopologyChanger& topology_changer_;
   OperationDriver& driver_;
+  const NodeTracker& node_tracker_;
   // Submissions take turns, so that each is checked against all earlier ones.
   bool is_submitting_ = false;
   Signal submission_ended_;

@@ -1,0 +1,38 @@
+// Decides from its header whether a request is served. See docs/security.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "gateway/access_options.h"
+#include "gateway/http_message.h"
+#include "manifest/topology.h"
+
+namespace waybill {
+
+// Each check returns the refusal, if there is one. An accepted request allocates nothing.
+class AccessPolicy {
+ public:
+  // check_keys_are_current fails, with the reason, while the node may lack a recent key.
+  AccessPolicy(AccessOptions options = {},
+               std::function<Status()> check_keys_are_current = OkStatus)
+      : options_(std::move(options)), check_keys_are_current_(std::move(check_keys_are_current)) {}
+
+  // Refuses a request that a web page of another origin has caused, except for a link to a route
+  // that needs no key.
+  std::optional<ServerResponse> CheckOrigin(const ServerRequest& request,
+                                            proto::KeyRole required_role) const;
+
+  // topology has the keys. If it is null, the node does not know whether the cluster has any.
+  std::optional<ServerResponse> CheckKey(const ServerRequest& request, proto::KeyRole required_role,
+                                         const Topology* topology) const;
+
+ private:
+  bool IsAllowedHost(std::string_view host) const;
+  ServerResponse RefuseUnknownKey(std::string_view key_text, const proto::KeySet& keys) const;
+
+  AccessOptions options_;
+  std::function<Status()> check_keys_are_current_;
+};
+
+}  // namespace waybill

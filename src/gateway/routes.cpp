@@ -1,0 +1,99 @@
+#include "gateway/routes.h"
+
+#include <algorithm>
+#include <array>
+
+#include "gateway/settings_json.h"
+
+namespace waybill {
+namespace {
+
+constexpr proto::KeyRole kNoKey = proto::KEY_ROLE_NONE;
+constexpr proto::KeyRole kRead = proto::KEY_ROLE_READ;
+constexpr proto::KeyRole kWrite = proto::KEY_ROLE_WRITE;
+constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
+
+constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid"};
+constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
+                                                    "to",    "order", "cursor",      "timezone"};
+constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};
+constexpr std::string_view kQueryParameters[] = {"token", "consistency", "from", "to", "timezone"};
+constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
+                                                  "to",    "cursor",      "timezone"};
+constexpr std::string_view kPartsParameters[] = {"shard", "node"};
+constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
+constexpr std::string_view kQuarantineParameters[] = {"node"};
+constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
+constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
+constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
+constexpr std::string_view kOperationParameters[] = {"kind",        "shards",  "node",
+                                                     "target_node", "dry_run", "request_id"};
+constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
+constexpr std::string_view kRevokeKeyParameters[] = {"force"};
+
+constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
+constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
+
+// The routes of one path are adjacent. The first path that matches is used.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/shipments/", "/events", kRead, ReadShipmentEvents, kTimelineParameters, {}},
+    {"POST", "/v1/events", "", kWrite, IngestEvents, kIngestParameters, kBatchMediaTypes},
+    {"POST", "/v1/shipments/latest", "", kRead, ReadLatestEvents, kLatestParameters,
+     kJsonMediaTypes},
+    {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
+    {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
+    {"GET", "/v1/cluster", "", kRead, DescribeCluster, {}, {}},
+    {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
+    {"POST", "/v1/verify", "", kAdmin, VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
+    {"GET", "/v1/quarantine", "", kAdmin, ListQuarantine, kQuarantineParameters, {}},
+    {"POST", "/v1/quarantine/inspect", "", kAdmin, InspectQuarantineEntry, kInspectParameters,
+     kJsonMediaTypes},
+    {"POST", "/v1/quarantine/restore", "", kAdmin, RestoreQuarantinedRows, kRestoreParameters,
+     kJsonMediaTypes},
+    {"POST", "/v1/quarantine/purge", "", kAdmin, PurgeQuarantine, kPurgeParameters,
+     kJsonMediaTypes},
+    {"GET", "/v1/operations", "", kAdmin, ListOperations, {}, {}},
+    {"POST", "/v1/operations", "", kAdmin, SubmitOperation, kOperationParameters, kJsonMediaTypes},
+    {"POST", "/v1/operations/", "/cancel", kAdmin, CancelOperation, {}, {}},
+    {"GET", "/v1/operations/", "", kAdmin, DescribeOperation, {}, {}},
+    {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},
+    {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
+    {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckSafeToStop, {}, {}},
+    {"GET", "/v1/keys", "", kAdmin, ListKeys, {}, {}},
+    {"POST", "/v1/keys", "", kAdmin, CreateKey, kCreateKeyParameters, kJsonMediaTypes},
+    {"POST", "/v1/keys/", "/revoke", kAdmin, RevokeKey, kRevokeKeyParameters, {}},
+    {"GET", "/healthz", "", kNoKey, nullptr, {}, {}},
+    {"GET", "/readyz", "", kNoKey, nullptr, {}, {}},
+});
+
+// Returns a route for each method of path.
+std::span<const Route> FindRoutes(std::string_view path, std::string_view& argument) {
+  for (const Route& route : kRoutes) {
+    if (!path.starts_with(route.path)) continue;
+    argument = path.substr(route.path.size());
+    if (route.HasArgument() ? argument.ends_with(route.path_suffix) : argument.empty()) {
+      argument.remove_suffix(route.path_suffix.size());
+      return {&route, std::find_if(&route, kRoutes.end(), [&](const Route& other) {
+                return other.path != route.path || other.path_suffix != route.path_suffix;
+              })};
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::span<const Route> GetRoutes() { return kRoutes; }
+
+RouteMatch MatchRoute(const ServerRequest& request) {
+  const std::string_view target = request.target;
+  RouteMatch match{.path = target.substr(0, target.find('?'))};
+  match.query = target.substr(std::min(match.path.size() + 1, target.size()));
+  match.path_routes = FindRoutes(match.path, match.path_argument);
+  for (const Route& route : match.path_routes) {
+    if (route.AcceptsMethod(request.method)) match.route = &route;
+  }
+  return match;
+}
+
+}  // namespace waybill
