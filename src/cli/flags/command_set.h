@@ -72,6 +72,7 @@ void AddServerCommands(CommandSet& commands);
 void AddEtcdCommands(CommandSet& commands);       // After AddServerCommands.
 void AddOperationCommands(CommandSet& commands);  // After AddServerCommands.
 void AddCertsCommands(CommandSet& commands);
+void AddCompletionCommand(CommandSet& commands);
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);
 
