@@ -39,6 +39,9 @@ using TimeRange = Range<int64_t>;  // Microseconds since the Unix epoch.
 
 inline constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 
+// The events with a time below a retention cutoff have expired. None is below this one.
+inline constexpr int64_t kNoCutoff = TimeRange().first;
+
 // Returns the UTC day number of time_us, rounding toward negative infinity.
 constexpr int64_t GetDay(int64_t time_us) {
   return time_us / kMicrosecondsPerDay - (time_us % kMicrosecondsPerDay < 0 ? 1 : 0);

@@ -32,9 +32,10 @@ class Coordinator::Implementation {
         topology_changer_(follower_.GetState(), appender_, rpc_),
         node_tracker_(runtime.clock),
         operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
+        retention_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
         handler_(runtime, follower_, dispatcher_, node_tracker_, operation_driver_),
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
-                           operation_driver_, node_tracker_),
+                           operation_driver_, node_tracker_, retention_driver_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         server_(runtime) {}
 
@@ -60,6 +61,7 @@ class Coordinator::Implementation {
     appender_.Start();
     dispatcher_.Start();
     operation_driver_.Start();
+    retention_driver_.Start();
     tasks_.Spawn(RunRegistration(std::move(process)));
     return OkStatus();
   }
@@ -91,6 +93,7 @@ class Coordinator::Implementation {
     const proto::Topology& topology = GetTopology()->GetMessage();
     server_.SetIdentity(topology.cluster_id(), 0);
     rpc_.SetCluster(topology.cluster_id(), topology.cluster_version());
+    retention_driver_.ObserveCutoff();
     topology_changed_.NotifyAll();
   }
 
@@ -154,6 +157,7 @@ class Coordinator::Implementation {
   TopologyChanger topology_changer_;
   NodeTracker node_tracker_;
   OperationDriver operation_driver_;
+  RetentionDriver retention_driver_;
   RequestHandler handler_;
   OperationHandler operation_handler_;
   RecoveryHandler recovery_handler_;

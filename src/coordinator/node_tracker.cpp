@@ -31,6 +31,8 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.disk = request.disk();
   heartbeat.sent_request_count = request.sent_request_count();
   heartbeat.topology_version = request.topology_version();
+  heartbeat.wall_time_us =
+      request.has_wall_time_us() ? std::optional(request.wall_time_us()) : std::nullopt;
   // The refused process was not the one that has this name.
   halt_reasons_.erase(process.id());
 }
@@ -86,11 +88,25 @@ std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology
   return names;
 }
 
+// The heartbeats' ages are not added: they only make the estimate earlier, by at most 2 s.
+StatusOr<int64_t> NodeTracker::EstimateWallTimeUs(const Topology& topology) const {
+  std::vector<int64_t> times;
+  for (const proto::Process& process : topology.GetMessage().processes()) {
+    const Heartbeat* heartbeat = FindRecentHeartbeat(process);
+    if (heartbeat != nullptr && heartbeat->wall_time_us) times.push_back(*heartbeat->wall_time_us);
+  }
+  if (times.empty()) return absl::UnavailableError("no running node has reported its wall clock");
+  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, median);
+  return std::max<int64_t>(std::min(*median, clock_.GetWallTimeUs()), 0);
+}
+
 proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {
   const proto::Topology& topology = state.GetTopology()->GetMessage();
   proto::ClusterStatusResponse response;
   *response.mutable_topology() = topology;
   response.set_log_index(state.GetIndex());
+  response.set_cutoff_us(state.FindLowestCutoff());
   for (const proto::Process& process : topology.processes()) {
     if (process.role() != proto::ROLE_NODE) continue;
     proto::NodeStatus& node = *response.add_nodes();

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class NodeTracker {
     proto::DiskReport disk;
     uint64_t sent_request_count = 0;
     LogIndex topology_version = 0;
+    std::optional<int64_t> wall_time_us;  // Of the node, at about time.
   };
 
   explicit NodeTracker(Clock& clock) : clock_(clock) {}
@@ -37,6 +39,9 @@ class NodeTracker {
   // The names of the registered nodes that have not recently reported version or a later one.
   std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
+  // The lower of this process's wall time and the median of the running nodes', so that neither a
+  // coordinator's clock nor half of the nodes' can move it ahead. Fails if no node has reported.
+  StatusOr<int64_t> EstimateWallTimeUs(const Topology& topology) const;
 
  private:
   struct HaltReason {

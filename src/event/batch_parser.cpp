@@ -37,7 +37,7 @@ std::optional<size_t> MeasureJsonValue(std::string_view text) {
 class BatchParser {
  public:
   BatchParser(std::string_view text, const BatchOptions& options)
-      : options_(options), remaining_(text), event_parser_(options.time_zone) {}
+      : options_(options), remaining_(text), event_parser_(options.time_zone, options.cutoff_us) {}
 
   StatusOr<ParsedBatch> ParseEvents() && {
     if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());

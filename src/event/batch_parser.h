@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/range.h"
 #include "common/status.h"
 #include "event/event_limits.h"
 
@@ -22,6 +23,7 @@ enum class BatchFormat : uint8_t {
 struct BatchOptions {
   BatchFormat format = BatchFormat::kNdjson;
   std::optional<absl::TimeZone> time_zone;  // For times without an offset.
+  int64_t cutoff_us = kNoCutoff;            // An event with an earlier time is invalid.
   // Whether an invalid event goes to ParsedBatch::rejected instead of failing the batch.
   bool should_report_invalid = false;
   // Parsing succeeds after this many rows, whatever follows them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "event/event_limits.h"
+#include "event/expiry.h"
 #include "event/json_number.h"
 
 namespace waybill {
@@ -137,6 +138,10 @@ Status EventParser::FinishRow(std::string& rows) {
     const size_t index = fields_.shipment_id.empty() ? kShipmentIdIndex : kEventTimeIndex;
     return AttributeError(kFieldNames[index],
                           absl::InvalidArgumentError("required, but missing or null"));
+  }
+  if (fields_.time_us < cutoff_us_) [[unlikely]] {
+    return AttributeError(kFieldNames[kEventTimeIndex],
+                          CheckNotExpired(fields_.time_us, cutoff_us_));
   }
   ASSIGN_OR_RETURN(fields_.extra_fields, extra_fields_.FinishFields());
   if (!fields_.extra_fields.empty()) fields_.presence_mask |= kExtraFieldsBit;

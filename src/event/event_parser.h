@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/range.h"
 #include "event/extra_fields.h"
 #include "event/json_reader.h"
 #include "event/row.h"
@@ -19,9 +20,10 @@ Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& sh
 // Converts JSON objects to rows. Reuse one for many events, on one thread at a time.
 class EventParser {
  public:
-  // time_zone applies to times without an offset.
-  explicit EventParser(std::optional<absl::TimeZone> time_zone = std::nullopt)
-      : time_zone_(time_zone) {}
+  // time_zone applies to times without an offset. An event below cutoff_us is invalid.
+  explicit EventParser(std::optional<absl::TimeZone> time_zone = std::nullopt,
+                       int64_t cutoff_us = kNoCutoff)
+      : time_zone_(time_zone), cutoff_us_(cutoff_us) {}
   EventParser(const EventParser&) = delete;
   EventParser& operator=(const EventParser&) = delete;
 
@@ -40,6 +42,7 @@ class EventParser {
   Status AttributeError(std::string_view key, const Status& status);
 
   std::optional<absl::TimeZone> time_zone_;
+  int64_t cutoff_us_;
   JsonReader reader_;
   ExtraFieldsBuilder extra_fields_{reader_};
   std::optional<std::string> invalid_field_;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/operation_json.h"
+#include "gateway/retention_json.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
 #include "manifest/settings.h"
@@ -188,6 +189,7 @@ Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},
           {"coordinator_error", MakeOptionalText(status.coordinator_error())},
           {"maintenance_mode", FromProto(status.topology().settings()).is_maintenance_mode},
+          {"retention", RenderRetention(status.topology().retention(), ReadCutoff(status))},
           {"rebuild_suspension_reason", MakeOptionalText(status.rebuild_suspension_reason())},
           {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
           {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},

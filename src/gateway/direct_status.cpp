@@ -20,6 +20,7 @@ Task<proto::ClusterStatusResponse> CollectStatusFromNodes(RpcClient& rpc, Shared
   }
   proto::ClusterStatusResponse status;
   *status.mutable_topology() = topology->GetMessage();
+  WriteCutoff(topology->GetCutoff(), status);
   status.mutable_coordinator_error()->assign(GetMessage(coordinator_error));
   std::map<ShardId, proto::ShardStatus> shards;
   for (auto& [node_id, call] : calls) {

@@ -14,6 +14,7 @@ constexpr size_t kMaxSampleSize = 64 * kKiB;
 
 StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   BatchOptions options;
+  options.cutoff_us = call.router.GetTopology()->GetCutoff();
   options.format = call.media_type == kJsonMediaType ? BatchFormat::kJson : BatchFormat::kNdjson;
   ASSIGN_OR_RETURN(options.time_zone, call.parameters.GetTimeZone());
   ASSIGN_OR_RETURN(options.should_report_invalid,

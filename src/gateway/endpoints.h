@@ -49,6 +49,8 @@ EndpointResult DescribeOperation(EndpointCall& call);
 EndpointResult CancelOperation(EndpointCall& call);
 EndpointResult DescribeSettings(EndpointCall& call);
 EndpointResult UpdateSettings(EndpointCall& call);
+EndpointResult DescribeRetention(EndpointCall& call);
+EndpointResult UpdateRetention(EndpointCall& call);
 EndpointResult CheckSafeToStop(EndpointCall& call);
 EndpointResult ListKeys(EndpointCall& call);
 EndpointResult CreateKey(EndpointCall& call);

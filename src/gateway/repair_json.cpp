@@ -86,6 +86,7 @@ Json RenderSalvageProgress(const proto::SalvageRequest& request,
   if (request.should_insert()) {
     document["inserted"] = progress.inserted_count();
     document["duplicates"] = progress.duplicate_count();
+    document["expired"] = progress.expired_count();
   } else {
     document["readable"] = progress.inserted_count();
   }

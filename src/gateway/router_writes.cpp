@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "event/expiry.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -221,6 +222,10 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       }
       last_error = response.status();
       if (IsRequestError(last_error)) co_return last_error;
+      if (IsOutdatedCutoffError(last_error)) {
+        topology_.RequestRefresh(*topology);
+        co_return last_error;
+      }
       // Another replica would only forward the rows to the same overloaded writer.
       if (last_error.code() == StatusCode::kResourceExhausted) {
         RecordCongestion(window);

@@ -30,6 +30,7 @@ constexpr std::string_view kOperationParameters[] = {"kind",        "shards",  "
                                                      "target_node", "dry_run", "request_id"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
+constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};
 
 constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
 constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
@@ -58,6 +59,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/operations/", "", kAdmin, DescribeOperation, {}, {}},
     {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},
     {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
+    {"GET", "/v1/retention", "", kRead, DescribeRetention, {}, {}},
+    {"POST", "/v1/retention", "", kAdmin, UpdateRetention, kRetentionParameters, kJsonMediaTypes},
     {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckSafeToStop, {}, {}},
     {"GET", "/v1/keys", "", kAdmin, ListKeys, {}, {}},
     {"POST", "/v1/keys", "", kAdmin, CreateKey, kCreateKeyParameters, kJsonMediaTypes},

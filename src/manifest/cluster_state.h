@@ -62,6 +62,8 @@ class ClusterState {
   bool IsReplaced(ShardId id) const;
   // The entries of replaced shards that are still in memory for the checkpoint.
   size_t CountReplacedEntries() const;
+  // The lowest of the shards' cutoffs.
+  int64_t FindLowestCutoff() const;
 
   // The unfinished operations and the most recently finished ones, by id.
   const std::map<uint64_t, proto::Operation>& GetOperations() const {

@@ -31,6 +31,14 @@ size_t ClusterState::CountReplacedEntries() const {
   return count;
 }
 
+int64_t ClusterState::FindLowestCutoff() const {
+  int64_t cutoff_us = topology_->GetCutoff();
+  for (const auto& [id, shard] : shards_) {
+    cutoff_us = std::min(cutoff_us, shard.GetManifest().GetCutoff());
+  }
+  return cutoff_us;
+}
+
 Status ClusterState::ApplyShardEffect(const proto::ShardEffect& effect, bool is_replay) {
   const auto found = shards_.find(effect.shard_id());
   if (found == shards_.end() || effect.edit().version() != index_) {

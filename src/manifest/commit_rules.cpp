@@ -18,7 +18,7 @@ struct EntrySummary {
   uint64_t min_visible_row_count = 0;
 };
 
-EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries) {
+EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries, int64_t cutoff_us) {
   EntrySummary summary;
   for (const ManifestEntry& entry : entries) {
     summary.rows += {entry.part.row_count, entry.part.row_digest};
@@ -26,8 +26,8 @@ EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries) {
     summary.time_range.Include(entry.part.time_range);
     summary.insert_versions.Include(entry.insert_versions);
     summary.max_level = std::max(summary.max_level, entry.level);
-    summary.is_wholly_visible &= entry.IsWhollyVisible();
-    if (entry.IsWhollyVisible()) summary.min_visible_row_count += entry.part.row_count;
+    summary.is_wholly_visible &= entry.KeepsAllRows(cutoff_us);
+    if (entry.KeepsAllRows(cutoff_us)) summary.min_visible_row_count += entry.part.row_count;
   }
   return summary;
 }
@@ -98,7 +98,7 @@ Status CheckMergeOutputs(const EntrySummary& inputs, const EntrySummary& outputs
     return absl::InvalidArgumentError(
         "the hash_range or time_range of a merge output exceeds the ranges of the inputs");
   }
-  // The totals of a partly visible input include rows that the merge drops.
+  // The totals of a partly visible or partly expired input include rows that the merge drops.
   if (inputs.is_wholly_visible ? outputs.rows != inputs.rows
                                : outputs.rows.row_count > inputs.rows.row_count ||
                                      outputs.rows.row_count < inputs.min_visible_row_count) {
@@ -131,8 +131,8 @@ StatusOr<Commit> ParseCommit(const proto::CommitRequest& request, const proto::S
   }
 
   RETURN_IF_ERROR(CheckDistinctIds(commit));
-  const EntrySummary inputs = SummarizeEntries(commit.inputs);
-  RETURN_IF_ERROR(CheckMergeOutputs(inputs, SummarizeEntries(commit.added)));
+  const EntrySummary inputs = SummarizeEntries(commit.inputs, ReadCutoff(request));
+  RETURN_IF_ERROR(CheckMergeOutputs(inputs, SummarizeEntries(commit.added, kNoCutoff)));
   for (ManifestEntry& output : commit.added) {
     output.level = inputs.max_level + 1;
     output.insert_versions = inputs.insert_versions;

@@ -47,9 +47,7 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
 }
 
 Manifest::Manifest(const proto::ManifestSnapshot& snapshot) {
-  for (const proto::ManifestEntry& entry : snapshot.entries()) {
-    entries_.emplace_hint(entries_.end(), FromProto(entry.id()), FromProto(entry));
-  }
+  for (const proto::ManifestEntry& entry : snapshot.entries()) AppendEntry(FromProto(entry));
   if (snapshot.version() != 0) SetHeader(snapshot);
 }
 
@@ -58,12 +56,13 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
   Manifest successor;
   successor.version_ = successor.head_version_ = shard.creation_version();
   successor.head_ = MakeInitialHead(shard.creation_version(), shard.id());
+  successor.cutoff_us_ = predecessors.front()->cutoff_us_;
   const HashRange hash_range = FromProto(shard.hash_range());
   for (const Manifest* predecessor : predecessors) {
     for (auto [id, entry] : predecessor->entries_) {
       if (!entry.visible_range.Overlaps(hash_range)) continue;
       entry.visible_range = entry.visible_range.Intersect(hash_range);
-      successor.entries_.emplace_hint(successor.entries_.end(), id, entry);
+      successor.AppendEntry(entry);
     }
   }
   return successor;
@@ -76,13 +75,26 @@ void Manifest::AddEntries(std::span<const ManifestEntry> entries) {
   for (const ManifestEntry& entry : entries) order.emplace_back(entry.part.id, order.size());
   std::ranges::sort(order);
   gap_.Clear();
-  for (const auto& [id, index] : order) entries_.emplace_hint(entries_.end(), id, entries[index]);
+  for (const auto& [id, index] : order) AppendEntry(entries[index]);
+}
+
+void Manifest::AppendEntry(const ManifestEntry& entry) {
+  entries_.emplace_hint(entries_.end(), entry.part.id, entry);
+  min_last_time_us_ = std::min(min_last_time_us_, entry.part.time_range.last);
 }
 
 void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   version_ = snapshot.version();
   head_ = FromProto(snapshot.head());
   head_version_ = snapshot.head_version();
+  cutoff_us_ = ReadCutoff(snapshot);
+}
+
+void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
+  snapshot.set_version(version_);
+  ToProto(head_, snapshot.mutable_head());
+  snapshot.set_head_version(head_version_);
+  WriteCutoff(cutoff_us_, snapshot);
 }
 
 Status Manifest::CheckEdit(const proto::ShardEdit& edit) const {
@@ -98,6 +110,12 @@ Status Manifest::CheckEdit(const proto::ShardEdit& edit) const {
                        FromProto(id), version_);
     }
   }
+  if (edit.has_cutoff_us() &&
+      (edit.cutoff_us() < cutoff_us_ || !edit.added().empty() || !edit.removed().empty())) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "edit {} has cutoff_us {}, so it must not name parts or be below {}",
+                     edit.version(), edit.cutoff_us(), cutoff_us_);
+  }
   return OkStatus();
 }
 
@@ -111,6 +129,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   if (!edit.removed().empty()) gap_.Clear();
   for (const proto::PartId& id : edit.removed()) entries_.erase(FromProto(id));
   for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
+  if (edit.has_cutoff_us()) SetCutoff(edit.cutoff_us());
   version_ = edit.version();
   if (edit.has_head()) {
     head_ = FromProto(edit.head());
@@ -119,6 +138,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
 }
 
 void Manifest::SetEntry(const ManifestEntry& entry) {
+  min_last_time_us_ = std::min(min_last_time_us_, entry.part.time_range.last);
   const PartId id = entry.part.id;
   const auto position = gap_.Contains(id) ? entries_.emplace_hint(gap_.upper_entry, id, entry)
                                           : entries_.insert_or_assign(id, entry).first;
@@ -128,11 +148,31 @@ void Manifest::SetEntry(const ManifestEntry& entry) {
       gap_.upper_entry == entries_.end() ? PartId{UINT64_MAX, UINT64_MAX} : gap_.upper_entry->first;
 }
 
+void Manifest::SetCutoff(int64_t cutoff_us) {
+  cutoff_us_ = cutoff_us;
+  if (!MayHaveExpiredEntries(cutoff_us)) return;
+  gap_.Clear();
+  min_last_time_us_ = TimeRange().last;
+  absl::erase_if(entries_, [this](const EntryMap::value_type& element) {
+    const PartInfo& part = element.second.part;
+    if (part.IsExpired(cutoff_us_)) return true;
+    min_last_time_us_ = std::min(min_last_time_us_, part.time_range.last);
+    return false;
+  });
+}
+
+std::vector<PartId> Manifest::ListExpiredParts(int64_t cutoff_us) const {
+  std::vector<PartId> ids;
+  if (!MayHaveExpiredEntries(cutoff_us)) return ids;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.part.IsExpired(cutoff_us)) ids.push_back(id);
+  }
+  return ids;
+}
+
 proto::ManifestSnapshot Manifest::MakeSnapshot() const {
   proto::ManifestSnapshot snapshot;
-  snapshot.set_version(version_);
-  ToProto(head_, snapshot.mutable_head());
-  snapshot.set_head_version(head_version_);
+  FillHeader(snapshot);
   snapshot.mutable_entries()->Reserve(int(entries_.size()));
   for (const auto& [id, entry] : entries_) ToProto(entry, snapshot.add_entries());
   return snapshot;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <span>
+#include <vector>
 
 #include "common/status.h"
 #include "manifest/proto_conversion.h"
@@ -19,6 +20,10 @@ struct ManifestEntry {
   VersionRange insert_versions{0, 0};
 
   bool IsWhollyVisible() const { return visible_range == part.hash_range; }
+  // Whether a merge under cutoff_us keeps every row of the part.
+  bool KeepsAllRows(int64_t cutoff_us) const {
+    return IsWhollyVisible() && part.time_range.first >= cutoff_us;
+  }
 
   bool operator==(const ManifestEntry&) const = default;
 };
@@ -39,21 +44,24 @@ class Manifest {
   explicit Manifest(const proto::ManifestSnapshot& snapshot);
 
   // The first version of shard, from the final versions of its predecessors: the entries that are
-  // visible within its range, narrowed to that range, and a new head.
+  // visible within its range, narrowed to that range, and a new head. They have one cutoff.
   static Manifest MakeSuccessor(std::span<const Manifest* const> predecessors,
                                 const proto::Shard& shard);
 
-  // Changes nothing and fails unless edit follows this version and its removed parts are live.
+  // Changes nothing and fails unless edit follows this version, its removed parts are live, and it
+  // does not lower the cutoff.
   Status ApplyEdit(const proto::ShardEdit& edit);
   // Returns the error that ApplyEdit would return.
   Status CheckEdit(const proto::ShardEdit& edit) const;
   // Sets and deletes by key, without checks: the manifest may already reflect edit or later edits.
   void ReplayEdit(const proto::ShardEdit& edit);
-  // Takes the version and the head of snapshot.
+  // Takes the version, the head and the cutoff of snapshot.
   void SetHeader(const proto::ManifestSnapshot& snapshot);
   // entries may be in any order. Skips those whose id is present.
   void AddEntries(std::span<const ManifestEntry> entries);
   proto::ManifestSnapshot MakeSnapshot() const;
+  // Sets the fields other than entries.
+  void FillHeader(proto::ManifestSnapshot& snapshot) const;
 
   LogIndex GetVersion() const { return version_; }
   // The id of the last inserted part, whose creator is the shard's current writer. Never reused.
@@ -62,6 +70,12 @@ class Manifest {
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
   const ManifestEntry* FindEntry(PartId id) const;
+
+  int64_t GetCutoff() const { return cutoff_us_; }
+  // If false, an edit to cutoff_us takes constant time. Otherwise it visits every entry.
+  bool MayHaveExpiredEntries(int64_t cutoff_us) const { return min_last_time_us_ < cutoff_us; }
+  // The parts that an edit to cutoff_us drops.
+  std::vector<PartId> ListExpiredParts(int64_t cutoff_us) const;
 
  private:
   // The ids between the entry that was set last and the next one. A writer's ids ascend, so its
@@ -84,10 +98,17 @@ class Manifest {
   };
 
   void SetEntry(const ManifestEntry& entry);
+  // Fastest if entry has the highest id. Has no effect if its id is present.
+  void AppendEntry(const ManifestEntry& entry);
+  void SetCutoff(int64_t cutoff_us);
 
   LogIndex version_ = 0;
   PartId head_;
   LogIndex head_version_ = 0;
+  int64_t cutoff_us_ = kNoCutoff;
+  // At most the last event time of each entry. A day's parts all end near its end, so the entries
+  // are rarely scanned, and need no index by time.
+  int64_t min_last_time_us_ = TimeRange().last;
   EntryMap entries_;
   IdGap gap_;  // Cleared by any other change of entries_.
 };

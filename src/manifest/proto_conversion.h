@@ -24,4 +24,15 @@ inline void ToProto(TimeRange range, proto::TimeRange* output) {
   output->set_last(range.last);
 }
 
+// For any message with an optional cutoff_us.
+template <typename Message>
+int64_t ReadCutoff(const Message& message) {
+  return message.has_cutoff_us() ? message.cutoff_us() : kNoCutoff;
+}
+
+template <typename Message>
+void WriteCutoff(int64_t cutoff_us, Message& message) {
+  if (cutoff_us != kNoCutoff) message.set_cutoff_us(cutoff_us);
+}
+
 }  // namespace waybill

@@ -17,6 +17,8 @@ constexpr size_t kMaxEntrySize = 176;
 constexpr size_t kMaxPartIdSize = 24;
 constexpr size_t kMaxReplicaIdSize = 16;
 constexpr size_t kMaxProcessSize = 5 * kMaxProcessTextSize + 80;
+// Bounds the time for which expiries delay the commits of a record (journal/retention.md).
+constexpr size_t kMaxExpiryScanCount = 16'384;
 
 constexpr size_t GetMaxCommitSize(size_t added_count, size_t input_count) {
   return kMaxEditHeaderSize + added_count * kMaxEntrySize + input_count * kMaxPartIdSize;
@@ -213,6 +215,11 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (commit.IsInsert() ? has_head_moved : HasRetiredInput(manifest, commit)) {
     return proto::COMMIT_OUTCOME_CONFLICT;
   }
+  if (ReadCutoff(request) > manifest.GetCutoff()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the merge has cutoff_us {}, above the manifest's {}", request.cutoff_us(),
+                     manifest.GetCutoff());
+  }
   RETURN_IF_ERROR(CheckAdditions(manifest, commit));
   if (!HasWriteQuorum(CountHolders(request, shard))) return proto::COMMIT_OUTCOME_NO_QUORUM;
   if (!ReserveBytes(GetMaxCommitSize(commit.added.size(), commit.inputs.size()))) {
@@ -220,6 +227,27 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   }
   AddEffects(shard.id(), manifest, commit);
   return proto::COMMIT_OUTCOME_COMMITTED;
+}
+
+void RecordBuilder::AddExpiries(int64_t cutoff_us) {
+  const Topology& topology = *state_.GetTopology();
+  cutoff_us = std::min(cutoff_us, topology.GetCutoff());
+  size_t scanned_count = 0;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
+    if (manifest.GetCutoff() >= cutoff_us || edits_.contains(shard.id()) ||
+        std::ranges::count(changed_shard_ids_, shard.id()) > 0) {
+      continue;
+    }
+    if (scanned_count >= kMaxExpiryScanCount || !ReserveBytes(kMaxEditHeaderSize)) return;
+    if (manifest.MayHaveExpiredEntries(cutoff_us)) scanned_count += manifest.GetEntries().size();
+    uint64_t digest = 0;
+    for (const PartId id : manifest.ListExpiredParts(cutoff_us)) digest += HashPartId(id);
+    proto::ShardEdit& edit = GetEdit(shard.id(), manifest.GetVersion());
+    edit.set_cutoff_us(cutoff_us);
+    edit.set_expired_entry_digest(digest);
+    entry_digest_change_ -= digest;
+  }
 }
 
 void RecordBuilder::AddSync(const proto::SyncRequest& request) {
@@ -300,7 +328,7 @@ bool RecordBuilder::OverlapsPendingEdit(ShardId shard_id, const Commit& commit) 
   const auto is_edited = [&](const ManifestEntry& entry) {
     return edited_part_ids_.contains(entry.part.id);
   };
-  return (commit.IsInsert() && edit->second->has_head()) ||
+  return edit->second->has_cutoff_us() || (commit.IsInsert() && edit->second->has_head()) ||
          std::ranges::any_of(commit.added, is_edited) ||
          std::ranges::any_of(commit.inputs, is_edited);
 }
@@ -317,8 +345,10 @@ void RecordBuilder::AddEffects(ShardId shard_id, const Manifest& manifest, const
   proto::ShardEdit& edit = GetEdit(shard_id, manifest.GetVersion());
   if (commit.IsInsert()) ToProto(commit.added.front().part.id, edit.mutable_head());
   for (const ManifestEntry& added : commit.added) {
-    ToProto(added, edit.add_added());
     edited_part_ids_.insert(added.part.id);
+    // The part has expired since it was written. Its writer learns the cutoff from the reply.
+    if (added.part.IsExpired(manifest.GetCutoff())) continue;
+    ToProto(added, edit.add_added());
     entry_digest_change_ += HashPartId(added.part.id);
   }
   for (const ManifestEntry& input : commit.inputs) {

@@ -21,14 +21,13 @@ uint32_t ChoosePageNumber(const ManifestEntry& entry, uint32_t header_level_limi
                                           : GetHashedPageNumber(entry.part.id);
 }
 
-// Hashes are uniform, so this estimates how much of count belongs to the visible rows.
+}  // namespace
+
 uint64_t GetVisibleShare(const ManifestEntry& entry, uint64_t count) {
   if (entry.IsWhollyVisible()) return count;
   const auto get_width = [](HashRange range) { return __uint128_t{range.last - range.first} + 1; };
   return uint64_t(count * get_width(entry.visible_range) / get_width(entry.part.hash_range));
 }
-
-}  // namespace
 
 ShardMetadata::ShardMetadata(size_t retained_edit_count, Manifest manifest)
     : retained_edit_count_(retained_edit_count), manifest_(std::move(manifest)) {
@@ -41,12 +40,13 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
                                 absl::FunctionRef<void(uint32_t)> mark_page) {
   const proto::ShardEdit& edit = effect.edit();
   mark_page(kHeaderPageNumber);
-  const auto remove_entry = [&](const proto::PartId& id) {
-    const std::optional<uint32_t> number = UntrackEntry(FromProto(id));
+  const auto remove_entry = [&](PartId id) {
+    const std::optional<uint32_t> number = UntrackEntry(id);
     if (number && *number != kHeaderPageNumber) mark_page(*number);
   };
-  for (const proto::PartId& id : edit.removed()) remove_entry(id);
-  for (const proto::ManifestEntry& entry : edit.added()) remove_entry(entry.id());
+  for (const proto::PartId& id : edit.removed()) remove_entry(FromProto(id));
+  for (const PartId id : manifest_.ListExpiredParts(ReadCutoff(edit))) remove_entry(id);
+  for (const proto::ManifestEntry& entry : edit.added()) remove_entry(FromProto(entry.id()));
   for (const proto::ManifestEntry& added : edit.added()) {
     const ManifestEntry entry = FromProto(added);
     const uint32_t number = ChoosePageNumber(entry, effect.header_level_limit());
@@ -149,11 +149,7 @@ std::vector<uint32_t> ShardMetadata::ListPageNumbers() const {
 }
 
 void ShardMetadata::FillPage(uint32_t number, proto::ManifestSnapshot* page) const {
-  if (number == kHeaderPageNumber) {
-    page->set_version(manifest_.GetVersion());
-    ToProto(manifest_.GetHead(), page->mutable_head());
-    page->set_head_version(manifest_.GetHeadVersion());
-  }
+  if (number == kHeaderPageNumber) manifest_.FillHeader(*page);
   if (number >= ids_by_page_.size()) return;
   for (const PartId id : ids_by_page_[number]) {
     ToProto(*manifest_.FindEntry(id), page->add_entries());

@@ -11,6 +11,9 @@
 
 namespace waybill {
 
+// Hashes are uniform, so this estimates how much of count belongs to the visible rows.
+uint64_t GetVisibleShare(const ManifestEntry& entry, uint64_t count);
+
 // A partly visible entry adds rows and bytes in proportion to its visible share of hashes.
 struct ShardTotals {
   uint64_t row_count = 0;

@@ -22,6 +22,8 @@ class Topology {
   ClusterId GetClusterId() const { return message_.cluster_id(); }
   LogIndex GetVersion() const { return message_.version(); }
   FormatVersions GetFormats() const { return GetFormatVersions(message_.cluster_version()); }
+  // Events below it are invalid. No shard's cutoff is higher.
+  int64_t GetCutoff() const { return ReadCutoff(message_.retention()); }
 
   const proto::Process* FindProcess(NodeId id) const;
   const proto::Process* FindProcessByName(std::string_view name) const;

@@ -14,6 +14,7 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
   delta.set_last_shard_id(topology.last_shard_id());
   delta.set_last_replica_id(topology.last_replica_id());
   if (topology.has_settings()) *delta.mutable_settings() = topology.settings();
+  if (topology.has_retention()) *delta.mutable_retention() = topology.retention();
   *delta.mutable_drained_node_ids() = topology.drained_node_ids();
   if (topology.api_keys().version() > base_version) *delta.mutable_api_keys() = topology.api_keys();
   for (const proto::Process& process : topology.processes()) {

@@ -77,6 +77,7 @@ Status ApplyTopologyEffect(const proto::TopologyEffect& effect, LogIndex record_
                            proto::Topology& topology) {
   if (effect.has_settings()) *topology.mutable_settings() = effect.settings();
   if (effect.has_api_keys()) *topology.mutable_api_keys() = effect.api_keys();
+  if (effect.has_retention()) *topology.mutable_retention() = effect.retention();
   if (effect.drained_node_id() != 0) topology.add_drained_node_ids(effect.drained_node_id());
   EraseValue(*topology.mutable_drained_node_ids(), effect.undrained_node_id());
   EraseValue(*topology.mutable_drained_node_ids(), effect.forgotten_node_id());

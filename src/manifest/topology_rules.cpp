@@ -6,6 +6,7 @@
 #include "manifest/placement.h"
 #include "manifest/quorum.h"
 #include "manifest/record_builder.h"
+#include "manifest/retention.h"
 #include "manifest/settings.h"
 
 namespace waybill {
@@ -162,6 +163,11 @@ class ShardChangePlanner {
                          metadata.GetTotals().partly_visible_count);
       }
       entry_count += metadata.GetManifest().GetEntries().size();
+    }
+    if (state_.FindShard(shard_.id())->GetManifest().GetCutoff() !=
+        state_.FindShard(next.id())->GetManifest().GetCutoff()) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "shards {} and {} have yet to reach one cutoff", shard_.id(), next.id());
     }
     const auto get_node_id = &proto::ReplicaAssignment::node_id;
     if (!std::ranges::is_permutation(shard_.replicas(), next.replicas(), {}, get_node_id,
@@ -368,7 +374,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
                                                    const proto::TopologyCommand& command) {
   const Topology& topology = *state.GetTopology();
   const LogIndex expected_version = command.expected_topology_version();
-  if ((expected_version != 0 || command.has_shard_change()) &&
+  if ((expected_version != 0 || command.has_shard_change() || command.has_retention()) &&
       expected_version != topology.GetVersion()) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "the command expects topology version {}, but the topology has version {}",
@@ -377,6 +383,11 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
   proto::TopologyEffect effect;
   if (command.has_settings()) RETURN_IF_ERROR(PlanSettings(topology, command.settings(), effect));
   if (command.has_key_change()) RETURN_IF_ERROR(PlanKeys(state, command.key_change(), effect));
+  if (command.has_retention()) {
+    RETURN_IF_ERROR(CheckRetentionDuration(command.retention().duration_us()));
+    *effect.mutable_retention() = command.retention();
+    RaiseCutoff(topology.GetCutoff(), *effect.mutable_retention());
+  }
   RETURN_IF_ERROR(PlanDrains(topology, command, effect));
   if (command.has_shard_change()) {
     const proto::ShardChange& change = command.shard_change();

@@ -8,6 +8,7 @@
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
 #include "repair/repair_service.h"
+#include "replica/expiry_cleanup.h"
 #include "replica/replica_set.h"
 #include "runtime/backoff.h"
 #include "runtime/task_group.h"
@@ -191,6 +192,7 @@ class Node::Implementation {
         {[this](ShardState& shard) { StartShardTasks(shard); },
          [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
         std::move(recovered.journals));
+    tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }
 

@@ -107,16 +107,20 @@ StatusOr<uint64_t> Part::CountRows(HashRange hash_range, TimeRange time_range) c
   return counter.GetRowCount();
 }
 
-StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range) const {
+StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range, int64_t cutoff_us) const {
   const PartInfo& info = GetInfo();
-  if (hash_range.Contains(info.hash_range)) return RowSummary{info.row_count, info.row_digest};
+  if (hash_range.Contains(info.hash_range) && info.time_range.first >= cutoff_us) {
+    return RowSummary{info.row_count, info.row_digest};
+  }
   RowSummary summary;
   if (!hash_range.Overlaps(info.hash_range)) return summary;
   for (RowCursor cursor(source_, hash_range, std::nullopt, kMaxReadAheadBytes);;) {
     const auto rows = cursor.ReadNextRows();
     if (!rows.ok()) return source_.AnnotateError(rows.status());
     if (rows->empty()) return summary;
-    for (const RowView row : *rows) summary += {1, row.ComputeDigest()};
+    for (const RowView row : *rows) {
+      if (row.GetTime() >= cutoff_us) summary += {1, row.ComputeDigest()};
+    }
   }
 }
 

@@ -81,8 +81,8 @@ class Part {
   // The remaining methods block.
 
   StatusOr<uint64_t> CountRows(HashRange hash_range, TimeRange time_range) const;
-  // Uses the stored summary if hash_range covers the part, and otherwise decodes the rows.
-  StatusOr<RowSummary> SummarizeRows(HashRange hash_range) const;
+  // Of the rows within hash_range and not below cutoff_us. Decodes them unless these are all rows.
+  StatusOr<RowSummary> SummarizeRows(HashRange hash_range, int64_t cutoff_us = kNoCutoff) const;
   // Unverified bytes for a transfer. The result is shorter than size at the end of the part.
   StatusOr<std::string> ReadEncodedBytes(uint64_t offset, size_t size,
                                          OpenMode open_mode = OpenMode::kRead) const;

@@ -18,6 +18,9 @@ struct PartInfo {
   uint64_t row_digest = 0;  // The sum of RowView::ComputeDigest over the rows.
   uint16_t format_version = 0;
 
+  // Whether every event is below cutoff_us.
+  bool IsExpired(int64_t cutoff_us) const { return time_range.last < cutoff_us; }
+
   bool operator==(const PartInfo&) const = default;
 };
 

@@ -125,6 +125,7 @@ StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
   MergeWriter writer(plan, options);
   Status write_status;
   const auto add_row = [&](RowView row) {
+    if (row.GetTime() < options.cutoff_us) return true;
     Status status = writer.AddRow(row);
     if (status.ok()) return true;
     write_status = std::move(status);

@@ -32,6 +32,7 @@ struct MergeOptions {
   // Only the kMaxSeparatedDays largest days qualify. The counts come from the inputs' day
   // histograms, and are estimates for an input that is only partly visible.
   uint64_t min_day_row_count = 4096;
+  int64_t cutoff_us = kNoCutoff;  // The rows below it are not visible.
   // Creates an empty file for the next output.
   std::function<StatusOr<MergeOutputFile>()> create_output;
 };

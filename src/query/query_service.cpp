@@ -152,7 +152,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, time_range));
+  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {

@@ -6,6 +6,7 @@
 
 #include "manifest/api_keys.h"
 #include "manifest/log_record.h"
+#include "manifest/retention.h"
 #include "recovery/hash_range_set.h"
 
 namespace waybill {
@@ -38,6 +39,16 @@ void AddUnknownIds(const proto::Topology& source, proto::Topology& target) {
   }
   std::sort(processes.pointer_begin(), processes.pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });
+}
+
+// A regressed log may have an older duration, which would expire events that the operator has since
+// chosen to keep.
+void MergeRetention(const proto::Retention& source, proto::Retention& target) {
+  if (source.revision() > target.revision()) {
+    target.set_revision(source.revision());
+    target.set_duration_us(source.duration_us());
+  }
+  RaiseCutoff(ReadCutoff(source), target);
 }
 
 Status CheckAssignments(const proto::Topology& topology) {
@@ -77,6 +88,7 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   if (RankTopology(other) > RankTopology(topology_)) topology_.Swap(&other);
   AddUnknownIds(other, topology_);
   if (other.has_api_keys()) MergeKeySets(other.api_keys(), *topology_.mutable_api_keys());
+  if (other.has_retention()) MergeRetention(other.retention(), *topology_.mutable_retention());
   return OkStatus();
 }
 

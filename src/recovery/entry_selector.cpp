@@ -71,6 +71,7 @@ std::map<ShardId, std::vector<ManifestEntry>> EntrySelector::MakeManifests(
   for (const auto& [id, candidate] : candidates_) {
     const HashRange range = candidate.entry.part.hash_range;
     if (candidate.selected_hash_count != CountHashes(range)) continue;
+    if (candidate.entry.part.IsExpired(topology.GetCutoff())) continue;
     const size_t last_index = topology.GetShardIndex(range.last);
     for (size_t index = topology.GetShardIndex(range.first); index <= last_index; ++index) {
       const proto::Shard& shard = topology.GetMessage().shards(int(index));

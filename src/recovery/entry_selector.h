@@ -21,7 +21,7 @@ class EntrySelector {
  public:
   // Call it once for each shard, with the answers of the replicas that will restore the shard.
   void AddShard(HashRange shard_range, std::span<const proto::SurveyReplicaResponse> replicas);
-  // Each entry is narrowed to its shard. Omits the shards without entries.
+  // Each entry is narrowed to its shard. Omits expired parts, and the shards without entries.
   std::map<ShardId, std::vector<ManifestEntry>> MakeManifests(const Topology& topology) const;
 
  private:

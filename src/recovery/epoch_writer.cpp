@@ -23,7 +23,9 @@ std::string EpochWriter::MakeFirstRecord() {
   *record.mutable_initial_topology() = topology_;
   for (const proto::Shard& shard : topology_.shards()) shard_versions_[shard.id()] = 0;
   for (const auto& [shard_id, version] : shard_versions_) {
-    ToProto(MakeInitialHead(GetNextIndex(), shard_id), AddEdit(record, shard_id).mutable_head());
+    proto::ShardEdit& edit = AddEdit(record, shard_id);
+    ToProto(MakeInitialHead(GetNextIndex(), shard_id), edit.mutable_head());
+    WriteCutoff(ReadCutoff(topology_.retention()), edit);
   }
   return FinishRecord(std::move(record), false);
 }

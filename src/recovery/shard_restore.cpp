@@ -60,7 +60,9 @@ class ShardRestore {
       entries_.pop_back();
       const StatusOr<RestoreCounts> counts = co_await RestoreQuarantineEntry(
           context_.runtime, entry,
-          {.cluster_id = context_.topology->GetClusterId(), .hash_range = shard_.GetHashRange()},
+          {.cluster_id = context_.topology->GetClusterId(),
+           .hash_range = shard_.GetHashRange(),
+           .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
           [this](std::string rows) { return WriteRows(std::move(rows)); });
       // kFailedPrecondition: nothing proves that the rows are this cluster's.
       if (counts.ok() || absl::IsFailedPrecondition(counts.status()) ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/retention.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -83,6 +84,12 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   if (journals_ != nullptr) {
     for (const RecoveredJournal& journal : *journals_) {
       highest_index = std::max(highest_index, journal.manifest.GetVersion());
+      // A peer can pass on a cutoff that the node has not stored with its topology.
+      if (journal.identity.cluster_id == response.cluster_id() &&
+          journal.manifest.GetCutoff() != kNoCutoff) {
+        RaiseCutoff(journal.manifest.GetCutoff(),
+                    *response.mutable_topology()->mutable_retention());
+      }
     }
   }
   response.set_highest_index(highest_index);

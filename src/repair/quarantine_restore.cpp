@@ -1,5 +1,6 @@
 #include "repair/quarantine_restore.h"
 
+#include "event/expiry.h"
 #include "part/part_salvager.h"
 
 namespace waybill {
@@ -33,10 +34,12 @@ std::string SelectRows(std::string_view rows, HashRange hash_range) {
   return selected_rows;
 }
 
-Task<Status> WriteBatch(Clock& clock, std::string rows, Duration retry_timeout,
+Task<Status> WriteBatch(Clock& clock, std::string rows, const RestoreOptions& options,
                         const RowWriter& write_rows, RestoreCounts& counts) {
-  const TimePoint deadline = clock.GetTime() + retry_timeout;
+  const TimePoint deadline = clock.GetTime() + options.retry_timeout;
   while (true) {
+    counts.expired_count += RemoveExpiredRows(rows, options.get_cutoff());
+    if (rows.empty()) co_return OkStatus();
     const WriteResult result = co_await write_rows(rows);
     counts.inserted_count += result.inserted_count;
     counts.duplicate_count += result.duplicate_count;
@@ -74,8 +77,8 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
     }
     rows = SelectRows(rows, options.hash_range);
     if (rows.empty()) continue;
-    CO_RETURN_IF_ERROR(co_await WriteBatch(runtime.clock, std::move(rows), options.retry_timeout,
-                                           write_rows, counts));
+    CO_RETURN_IF_ERROR(
+        co_await WriteBatch(runtime.clock, std::move(rows), options, write_rows, counts));
     if (options.on_progress) options.on_progress(counts);
   }
   counts.unreadable_count = salvager->GetUnreadableRowCount();

@@ -19,6 +19,7 @@ struct RestoreCounts {
   uint64_t unreadable_count = 0;               // A lower bound if description is empty.
   std::optional<PartDescription> description;  // Empty if the footer is damaged.
   LogIndex token_index = 0;
+  uint64_t expired_count = 0;
 };
 
 struct RestoreOptions {
@@ -29,6 +30,8 @@ struct RestoreOptions {
   bool allows_foreign = false;
   // A batch is retried after a retryable error for this long.
   Duration retry_timeout = 30s;
+  // Returns the current retention cutoff. The rows below it are skipped.
+  std::function<int64_t()> get_cutoff = [] { return kNoCutoff; };
   // If set, it is called after each batch.
   std::function<void(const RestoreCounts&)> on_progress;
 };

@@ -25,6 +25,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_inserted_count(counts.inserted_count);
   progress.set_duplicate_count(counts.duplicate_count);
   progress.set_unreadable_count(counts.unreadable_count);
+  progress.set_expired_count(counts.expired_count);
   progress.set_token_index(counts.token_index);
   if (!counts.description) return;
   const PartInfo& info = counts.description->info;
@@ -136,6 +137,10 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   const RestoreOptions options{
       .cluster_id = context_->topology->GetClusterId(),
       .allows_foreign = request.allows_foreign() || !request.should_insert(),
+      .get_cutoff =
+          [this, is_inspection = !request.should_insert()] {
+            return is_inspection ? kNoCutoff : context_->topology->GetCutoff();
+          },
       .on_progress = [&job](const RestoreCounts& counts) { FillProgress(counts, job.progress); }};
   const RowWriter write_rows = std::bind_front(&Router::WriteRows, &router_);
   CO_ASSIGN_OR_RETURN(

@@ -90,7 +90,10 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     shard->FillCursor(request.add_cursors());
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
   }
-  if (mode == proto::SYNC_MODE_PERIODIC) FillDiskReport(request.mutable_disk());
+  if (mode == proto::SYNC_MODE_PERIODIC) {
+    FillDiskReport(request.mutable_disk());
+    request.set_wall_time_us(context_.runtime.clock.GetWallTimeUs());
+  }
   const TimePoint send_time = context_.GetTime();
   auto response = co_await client_.Call(kSyncMethod, std::move(request));
   // A coordinator can answer from its state even while its log is frozen or unreachable.

@@ -129,14 +129,42 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
     }
     for (const PartIndex::PartList& inputs : merges) {
       const uint64_t byte_count = SumPartBytes(inputs);
-      const bool is_small = byte_count <= policy_.target_part_bytes / 2;
-      if (is_small == (merge_class == MergeClass::kSmall) && byte_count < best_byte_count) {
+      if (GetMergeClass(byte_count) == merge_class && byte_count < best_byte_count) {
         best_inputs = inputs;
         best_byte_count = byte_count;
       }
     }
   }
-  return best_inputs;
+  return best_inputs.empty() ? PlanExpiryRewrite(merge_class, index, busy_parts) : best_inputs;
+}
+
+MergeClass MergePlanner::GetMergeClass(uint64_t byte_count) const {
+  return byte_count <= policy_.target_part_bytes / 2 ? MergeClass::kSmall : MergeClass::kLarge;
+}
+
+void MergePlanner::SetCutoff(int64_t cutoff_us, Duration cleanup_delay, TimePoint now) {
+  if (cutoff_us == kNoCutoff) return;
+  if (std::exchange(cutoff_us_, cutoff_us) != cutoff_us) cutoff_time_ = now;
+  // The cutoff stops for a long time after a change to a longer duration.
+  const bool has_stopped = now - cutoff_time_ >= cleanup_delay;
+  rewrite_limit_us_ = has_stopped ? cutoff_us : cutoff_us - cleanup_delay / 1us;
+}
+
+PartIndex::PartList MergePlanner::PlanExpiryRewrite(MergeClass merge_class, const PartIndex& index,
+                                                    const std::set<PartId>& busy_parts) const {
+  if (rewrite_limit_us_ == kNoCutoff) return {};
+  // The parts that span several days come first.
+  for (const auto& [day_key, day] : index.GetDays()) {
+    if (day_key > GetDay(rewrite_limit_us_)) break;
+    for (const LivePart* part : day.parts) {
+      const PartInfo& info = part->entry.part;
+      if (info.time_range.first < rewrite_limit_us_ && part->stored &&
+          GetMergeClass(info.byte_count) == merge_class && !busy_parts.contains(info.id)) {
+        return {part};
+      }
+    }
+  }
+  return {};
 }
 
 PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index,

@@ -28,6 +28,8 @@ class MergePlanner {
   // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
   PartIndex::PartList PlanMerge(MergeClass merge_class, const PartIndex& index,
                                 const std::set<PartId>& busy_parts, TimePoint now);
+  // A part is rewritten once it has a row that expired cleanup_delay ago, if no merge is due.
+  void SetCutoff(int64_t cutoff_us, Duration cleanup_delay, TimePoint now);
   // The age of the oldest insert part at which they are all merged.
   Duration GetInsertMergeDelay(const PartIndex& index) const;
 
@@ -40,12 +42,18 @@ class MergePlanner {
 
   PartIndex::PartList PlanInsertMerge(const PartIndex& index, const std::set<PartId>& busy_parts,
                                       TimePoint now) const;
+  PartIndex::PartList PlanExpiryRewrite(MergeClass merge_class, const PartIndex& index,
+                                        const std::set<PartId>& busy_parts) const;
+  MergeClass GetMergeClass(uint64_t byte_count) const;
   std::vector<PartIndex::PartList> ListTierMerges(const PartIndex::Day& day, bool is_idle,
                                                   const std::set<PartId>& busy_parts) const;
 
   const MergePolicy& policy_;
   const int64_t delay_percent_;
   std::map<int64_t, DayStamp> settled_days_;
+  int64_t cutoff_us_ = kNoCutoff;
+  TimePoint cutoff_time_;                 // When cutoff_us_ last changed.
+  int64_t rewrite_limit_us_ = kNoCutoff;  // A part with a row below it is rewritten.
 };
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "manifest/retention.h"
 #include "part/part_merger.h"
 #include "runtime/backoff.h"
 
@@ -70,15 +71,20 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
                            planner_.GetInsertMergeDelay(state_.GetIndex()) + rank * kTakeoverDelay);
 }
 
+PartIndex::PartList Merger::PlanMerge(MergeClass merge_class) {
+  const TimePoint now = context_.GetTime();
+  planner_.SetCutoff(state_.GetCutoff(),
+                     ComputeCleanupDelay(context_.topology->GetMessage().retention()), now);
+  return planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, now);
+}
+
 Task<> Merger::RunMerges(MergeClass merge_class) {
   Clock& clock = context_.runtime.clock;
   Backoff backoff(kPlanInterval, kMaxRetryDelay);
   while (true) {
     PartIndex::PartList inputs;
     const bool should_merge = ShouldMerge(merge_class);
-    if (should_merge) {
-      inputs = planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, clock.GetTime());
-    }
+    if (should_merge) inputs = PlanMerge(merge_class);
     if (inputs.empty()) {
       // Aligned, so that the loops share one wake-up.
       const TimePoint now = clock.GetTime();
@@ -102,14 +108,14 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   // A merge only compresses better, so the inputs' size bounds the outputs'.
   CO_ASSIGN_OR_RETURN(auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(SumPartBytes(inputs)));
-  Merge merge;
+  Merge merge{.cutoff_us = state_.GetCutoff()};
   std::vector<VisiblePart> pinned_inputs;
   for (const LivePart* input : inputs) {
     merge.inputs.push_back(input->entry);
     pinned_inputs.push_back(input->Pin());
     busy_parts_.insert(input->entry.part.id);
   }
-  auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs));
+  auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge.cutoff_us);
   reservation.reset();
   Status status = outputs.status();
   if (status.ok()) {
@@ -125,7 +131,8 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
 }
 
 Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_class,
-                                                           std::vector<VisiblePart> inputs) {
+                                                           std::vector<VisiblePart> inputs,
+                                                           int64_t cutoff_us) {
   const MergePolicy& policy = context_.options.merge;
   // Insert merges run every second, and a file for each late day would multiply their syncs.
   MergeOptions options{.cluster_id = context_.topology->GetClusterId(),
@@ -133,7 +140,8 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
                        .target_part_bytes = policy.target_part_bytes,
                        .min_day_row_count = merge_class == MergeClass::kInsert
                                                 ? std::numeric_limits<uint64_t>::max()
-                                                : policy.min_day_row_count};
+                                                : policy.min_day_row_count,
+                       .cutoff_us = cutoff_us};
   auto [outputs, failed_part] = co_await RunOnWorker(
       context_.runtime.workers, Lane::kBackground,
       [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
@@ -157,6 +165,7 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
 
 Task<Status> Merger::CommitMerge(const Merge& merge) {
   proto::AdoptMergeRequest request;
+  WriteCutoff(merge.cutoff_us, request);
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
   for (const PartInfo& output : merge.outputs) {
@@ -198,6 +207,7 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
                                   ComputeTransferTimeout(200ms, byte_count, 50));
 
   proto::CommitRequest commit;
+  WriteCutoff(merge.cutoff_us, commit);
   commit.mutable_inputs()->Swap(request.mutable_inputs());
   commit.mutable_added()->Swap(request.mutable_outputs());
   poll.FillHolders(commit);
@@ -226,7 +236,7 @@ Task<bool> Merger::WaitForChecker(HolderPoll& poll, const Peer& checker, const P
 }
 
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
-  Merge merge;
+  Merge merge{.cutoff_us = ReadCutoff(request)};
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
   for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
   if (merge.inputs.empty()) co_return absl::InvalidArgumentError("the merge has no inputs");
@@ -289,7 +299,7 @@ Task<bool> Merger::QuarantineDamagedCopies(const Merge& merge) {
     if (co_await scrubber.CheckSuspectPart(output.id)) is_damaged = true;
   }
   for (const ManifestEntry& input : merge.inputs) {
-    const bool is_read = !input.IsWhollyVisible();
+    const bool is_read = !input.KeepsAllRows(merge.cutoff_us);
     if (is_read && co_await scrubber.CheckSuspectPart(input.part.id)) is_damaged = true;
   }
   co_return is_damaged;
@@ -307,12 +317,12 @@ Task<Status> Merger::CheckOutputsStored(std::vector<PartInfo> outputs) {
 
 // Keeps one faulty machine or release from replacing all three copies of the inputs.
 Task<Status> Merger::CheckOutputRows(const Merge& merge) {
-  // The entry's summary describes a wholly visible input, whose checksum covers that summary.
+  // The entry's summary describes an input that keeps all rows, and its checksum covers that.
   RowSummary expected;
   std::vector<VisiblePart> narrowed_inputs;
   std::vector<std::shared_ptr<const Part>> outputs;
   for (const ManifestEntry& input : merge.inputs) {
-    if (input.IsWhollyVisible()) {
+    if (input.KeepsAllRows(merge.cutoff_us)) {
       expected += {input.part.row_count, input.part.row_digest};
     } else if (const auto stored = state_.FindStoredPart(input.part.id)) {
       narrowed_inputs.push_back({stored->part, input.visible_range});
@@ -326,10 +336,11 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
     outputs.push_back(state_.FindStoredPart(output.id)->part);
   }
   co_return co_await RunOnWorker(
-      context_.runtime.workers, Lane::kBackground, [=]() mutable -> Status {
+      context_.runtime.workers, Lane::kBackground,
+      [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,
-                           input.part->SummarizeRows(input.visible_range));
+                           input.part->SummarizeRows(input.visible_range, cutoff_us));
           expected += summary;
         }
         RowSummary actual;

@@ -24,15 +24,18 @@ class Merger {
   struct Merge {
     std::vector<ManifestEntry> inputs;
     std::vector<PartInfo> outputs;  // Empty if no row of the inputs is visible.
+    int64_t cutoff_us = kNoCutoff;  // The outputs omit the rows below it.
   };
 
   // A lower rank is preferred, for merging and for checking rows.
   std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
   bool ShouldMerge(MergeClass merge_class);
+  PartIndex::PartList PlanMerge(MergeClass merge_class);
   Task<> RunMerges(MergeClass merge_class);
   Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
   Task<StatusOr<std::vector<PartInfo>>> WriteOutputs(MergeClass merge_class,
-                                                     std::vector<VisiblePart> inputs);
+                                                     std::vector<VisiblePart> inputs,
+                                                     int64_t cutoff_us);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge);
   // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes

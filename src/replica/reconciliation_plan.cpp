@@ -37,13 +37,15 @@ ReconciliationPlan PlanReconciliation(const ShardState& state, const Topology& t
                            [](const LivePart* part) { return part->entry.level; });
 
   for (const auto& [id, part] : state.GetUnlistedParts()) {
-    if (CanStillCommit(part, state, topology)) continue;
     const ManifestEntry& entry = part.entry;
-    if (part.state == UnlistedPart::State::kPendingInsert) {
+    // No manifest will list an expired part, but its creator may be waiting for this copy's sync.
+    const bool is_expired = entry.part.IsExpired(state.GetCutoff());
+    if (CanStillCommit(part, state, topology) && (!is_expired || part.has_seen_all_edits)) continue;
+    if (part.state == UnlistedPart::State::kPendingInsert && !is_expired) {
       plan.parts_to_quarantine.emplace_back(id, part.has_seen_all_edits
                                                     ? QuarantineReason::kUncommitted
                                                     : QuarantineReason::kUnknown);
-    } else if (state.HoldsRows(entry.insert_versions, entry.visible_range, entry.part.time_range)) {
+    } else if (state.CanDeletePart(entry, entry.visible_range)) {
       plan.parts_to_delete.push_back(id);
     }
   }

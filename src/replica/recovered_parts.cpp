@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replica/expiry_cleanup.h"
+
 namespace waybill {
 namespace {
 
@@ -50,7 +52,7 @@ Task<Status> RecoveredParts::AssignPart(PartId id) {
   const bool is_own_cluster = description->cluster_id == context_.topology->GetClusterId();
   if (is_own_cluster && info.id != id) {
     quarantine(QuarantineReason::kUnknown, fmt::format("the file holds part {}", info.id));
-  } else if (!is_own_cluster || !AssignToReplicas(info)) {
+  } else if (!is_own_cluster || !(DeletePartIfExpired(context_, info) || AssignToReplicas(info))) {
     quarantine(QuarantineReason::kForeign,
                fmt::format("it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
                            info.hash_range.first, info.hash_range.last, description->cluster_id));

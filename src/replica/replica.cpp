@@ -107,6 +107,10 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
   }
 }
 
+void Replica::ExcludeExpiredTimes(TimeRange& time_range) const {
+  time_range.first = std::max(time_range.first, state_.GetCutoff());
+}
+
 StatusOr<std::vector<VisiblePart>> Replica::PinParts(const PartIndex::PartList& parts) const {
   RETURN_IF_ERROR(state_.CheckServing());
   std::vector<VisiblePart> pinned_parts;

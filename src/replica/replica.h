@@ -29,6 +29,7 @@ class Replica {
 
   // As in SnapshotProvider.
   Task<Status> WaitUntilFresh(const proto::ReadOptions& options);
+  void ExcludeExpiredTimes(TimeRange& time_range) const;
   const SearchIndex& GetSearchIndex() const { return state_.GetIndex().GetSearchIndex(); }
   // Fails unless the replica is serving and stores every part.
   StatusOr<std::vector<VisiblePart>> PinParts(const PartIndex::PartList& parts) const;

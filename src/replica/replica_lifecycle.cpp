@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replica/expiry_cleanup.h"
 #include "replica/recovered_parts.h"
 #include "storage/file_operations.h"
 
@@ -197,6 +198,7 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
   }
   while (!CanDisposeOfReplica(
       *std::ranges::find(unassigned_, replica, &std::shared_ptr<Replica>::get), retirement_time)) {
+    if (context_.store.GetDiskSpace().IsFull()) DeleteExpiredParts(context_, replica->GetState());
     co_await SleepFor(clock, kDisposalPollInterval);
   }
   co_await RemoveJournal(identity.replica_id, ReleaseParts(replica, is_replaced));

@@ -162,14 +162,16 @@ Task<Status> ReplicaSet::WaitUntilFresh(HashRange hash_range, const proto::ReadO
 }
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
-                                                           TimeRange time_range) {
+                                                           TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
+  replica->ExcludeExpiredTimes(time_range);
   return replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, time_range));
 }
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash,
-                                                                   TimeRange time_range) {
+                                                                   TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
+  replica->ExcludeExpiredTimes(time_range);
   return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range));
 }
 

@@ -45,9 +45,9 @@ class ReplicaSet : public SnapshotProvider {
 
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override;
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
-                                                 TimeRange time_range) override;
+                                                 TimeRange& time_range) override;
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                         TimeRange time_range) override;
+                                                         TimeRange& time_range) override;
   void ReportReadError(PartId id, const Status& error) override;
 
   // Holding the result delays the disposal of a retired replica.

@@ -25,6 +25,8 @@ class RowBatch {
   size_t GetInputRowCount() const { return input_row_count_; }
   size_t GetByteCount() const { return bytes_.size(); }
   std::span<const RowView> GetRows() const { return rows_; }
+  // Of all input rows.
+  int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }
   // Hulls of the rows that were found in stored parts. Empty if there are none.
   HashRange GetStoredHashRange() const { return stored_hash_range_; }
   TimeRange GetStoredTimeRange() const { return stored_time_range_; }

@@ -111,9 +111,11 @@ void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
   for (const auto& [id, entry] : manifest_.GetEntries()) {
     if (previous.FindEntry(id) == nullptr) ListPart(entry);
   }
+  ReleaseExpiredMergeInputs();
 }
 
 bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
+  const std::vector<PartId> expired_ids = manifest_.ListExpiredParts(ReadCutoff(edit));
   if (const Status status = manifest_.ApplyEdit(edit); !status.ok()) {
     spdlog::error("shard {}: cannot apply edit {}: {}", shard_id_, edit.version(), status);
     return false;
@@ -128,6 +130,8 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
     last_merge_time_ = context_.GetTime();
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
+  for (const PartId id : expired_ids) RetirePart(id);
+  if (edit.has_cutoff_us()) ReleaseExpiredMergeInputs();
   has_final_edit_ = edit.is_final();
   is_retired_ |= has_final_edit_;
   recent_edits_.push_back(edit);
@@ -148,6 +152,15 @@ void ShardState::KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit)
   output.merge_inputs = std::move(inputs);
 }
 
+// They pin their files, whose space the fetch of the output may be waiting for.
+void ShardState::ReleaseExpiredMergeInputs() {
+  for (const PartId id : incomplete_parts_) {
+    std::erase_if(index_.FindPart(id)->merge_inputs, [this](const LivePart& input) {
+      return input.entry.part.IsExpired(GetCutoff());
+    });
+  }
+}
+
 bool ShardState::IsSameHistory(const proto::ManifestUpdate& update, uint64_t entry_digest) const {
   // One run of an appender never spans a fork.
   if (update.position().history_id() == position_.history_id()) return true;
@@ -156,6 +169,7 @@ bool ShardState::IsSameHistory(const proto::ManifestUpdate& update, uint64_t ent
     if (edit.version() <= GetVersion()) continue;
     for (const auto& added : edit.added()) expected_digest += HashPartId(FromProto(added.id()));
     for (const auto& removed : edit.removed()) expected_digest -= HashPartId(FromProto(removed));
+    expected_digest -= edit.expired_entry_digest();
   }
   return expected_digest == entry_digest;
 }
@@ -269,6 +283,11 @@ bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
     return entry.insert_versions.Overlaps(insert_versions) &&
            entry.visible_range.Overlaps(hash_range) && entry.part.time_range.Overlaps(time_range);
   });
+}
+
+bool ShardState::CanDeletePart(const ManifestEntry& entry, HashRange hash_range) const {
+  return entry.part.IsExpired(GetCutoff()) ||
+         HoldsRows(entry.insert_versions, hash_range, entry.part.time_range);
 }
 
 ManifestEntry ShardState::MakeUnlistedEntry(const PartInfo& info) const {
@@ -393,8 +412,7 @@ void DisposeOfPart(NodeContext& context, const ManifestEntry& entry) {
   if (!context.store.HasPart(info.id)) return;
   for (ShardState* state : context.shard_states) {
     if (!state->IsRetired() && state->GetHashRange().Overlaps(info.hash_range) &&
-        (state->GetVersion() == 0 ||
-         !state->HoldsRows(entry.insert_versions, info.hash_range, info.time_range))) {
+        (state->GetVersion() == 0 || !state->CanDeletePart(entry, info.hash_range))) {
       state->AddRetiredPart(entry);
     }
   }

@@ -71,6 +71,7 @@ class ShardState {
 
   const Manifest& GetManifest() const { return manifest_; }
   LogIndex GetVersion() const { return manifest_.GetVersion(); }
+  int64_t GetCutoff() const { return manifest_.GetCutoff(); }
   // The head, or before the first insert of a successor, that of its first predecessor.
   PartId GetLastInsertId() const;
   // The shard has no edit after GetVersion() up to this log index.
@@ -105,6 +106,9 @@ class ShardState {
   std::shared_ptr<const StoredPart> FindStoredPart(PartId id) const;
   // Whether every live part that may hold rows within all three ranges is durable here.
   bool HoldsRows(VersionRange insert_versions, HashRange hash_range, TimeRange time_range) const;
+  // Whether this replica needs no row of entry within hash_range: it holds them, or they have all
+  // expired.
+  bool CanDeletePart(const ManifestEntry& entry, HashRange hash_range) const;
 
   // Starts to store an insert part that was built on the head of expected_head_version.
   StatusOr<std::shared_ptr<const StoredPart>> AddInsertPart(std::shared_ptr<const Part> part,
@@ -124,6 +128,8 @@ class ShardState {
   // A live part becomes missing.
   void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
   bool HasFoundCorruption() const { return has_found_corruption_; }
+  // Gives up the local copy, but leaves it in the store. A live part becomes missing.
+  void DetachPart(PartId id);
   // Whether entry may hold rows that were inserted before StartJournal.
   bool PredatesStart(const ManifestEntry& entry) const {
     return entry.insert_versions.first <= start_version_;
@@ -161,6 +167,7 @@ class ShardState {
   void ApplySnapshot(const proto::ManifestSnapshot& snapshot);
   bool ApplyEdit(const proto::ShardEdit& edit);
   void KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const;
+  void ReleaseExpiredMergeInputs();
   void ListPart(const ManifestEntry& entry);
   void RetirePart(PartId id);
   void SetIncomplete(const LivePart& part, bool is_incomplete);
@@ -168,7 +175,6 @@ class ShardState {
   Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
   ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
   bool IsSharedPart(PartId id) const;
-  void DetachPart(PartId id);
   LogIndex ComputeCompleteVersion() const;
 
   NodeContext& context_;

@@ -19,11 +19,13 @@ class SnapshotProvider {
 
   // Pins the parts of the newest known manifest version that overlap both ranges. Calls with no
   // suspension between them see the same version. Fails with kUnavailable if a part is missing.
+  // First narrows time_range to that version's cutoff: the parts may still hold expired rows, so
+  // the caller must filter by the narrowed range, which may be empty.
   virtual StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
-                                                         TimeRange time_range) = 0;
+                                                         TimeRange& time_range) = 0;
   // As SelectParts, but may omit parts that have no row with this shipment hash.
   virtual StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                                 TimeRange time_range) = 0;
+                                                                 TimeRange& time_range) = 0;
 
   // Reports that reading the part failed with error, so that a corrupt copy is replaced.
   virtual void ReportReadError(PartId id, const Status& error) = 0;

@@ -1,5 +1,8 @@
 #include "replica/writer.h"
 
+#include "event/expiry.h"
+#include "manifest/retention.h"
+
 namespace waybill {
 namespace {
 
@@ -95,6 +98,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
+  CO_RETURN_IF_ERROR(CheckCutoff(*batch));
   LogIndex checked_version = 0;
   std::optional<TimePoint> deadline;
   StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
@@ -111,6 +115,13 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
   if (!batch->GetStoredHashRange().IsEmpty()) {
     CO_RETURN_IF_ERROR(co_await ConfirmDuplicates(*batch, checked_version));
   }
+  // The reply to a commit brings the cutoff. Without one, only a recent sync does.
+  if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the writer of shard {} has not heard from a coordinator for {} ms",
+                        state_.GetShardId(), kMaxCutoffAge / 1ms);
+  }
+  CO_RETURN_IF_ERROR(CheckCutoff(*batch));
 
   proto::WriteResponse response;
   response.set_inserted_count(*inserted_count);
@@ -118,6 +129,12 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
   response.set_version(state_.GetVersion());
   response.set_writer_node_id(context_.node_id);
   co_return response;
+}
+
+Status Writer::CheckCutoff(const RowBatch& batch) const {
+  const int64_t cutoff_us = std::max(state_.GetCutoff(), context_.topology->GetCutoff());
+  const Status status = CheckNotExpired(batch.GetMinTime(), cutoff_us);
+  return status.ok() ? status : MakeOutdatedCutoffError(status);
 }
 
 // The part that holds a duplicate had two holders when it committed, but may have lost one since.

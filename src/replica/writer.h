@@ -25,6 +25,7 @@ class Writer {
   size_t GetQueuedBytes() const;
   Status CheckCapacity(size_t byte_count) const;
   Task<StatusOr<proto::WriteResponse>> WriteRows(std::string rows);
+  Status CheckCutoff(const RowBatch& batch) const;
   Task<Status> ConfirmDuplicates(const RowBatch& batch, LogIndex version);
 
   NodeContext& context_;

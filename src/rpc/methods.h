@@ -38,6 +38,8 @@ inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopRes
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
     kRemoveCoordinatorMethod{400, true};
 inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUpdateKeysMethod{410};
+inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
+    kUpdateRetentionMethod{450};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};

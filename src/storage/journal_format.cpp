@@ -57,7 +57,9 @@ StatusOr<RecoveredJournal> DecodeJournal(std::string_view bytes) {
     Status status = ReadMetadataRecord(MetadataMagic::kJournal, reader, record);
     if (absl::IsUnimplemented(status)) return status;
     if (!status.ok() || !record.has_edit() || GetIdentity(record) != journal.identity) break;
+    const auto expired_ids = journal.manifest.ListExpiredParts(ReadCutoff(record.edit()));
     if (!journal.manifest.ApplyEdit(record.edit()).ok()) break;
+    retired_parts.insert(expired_ids.begin(), expired_ids.end());
     for (const proto::PartId& id : record.edit().removed()) retired_parts.insert(FromProto(id));
     if (record.position().index() >= journal.position.index()) journal.position = record.position();
   }

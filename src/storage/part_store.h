@@ -120,6 +120,9 @@ class PartStore {
   // Frees the segments that have a record of one of ids, and returns when none has, or after a few
   // seconds.
   Task<> ReclaimRecords(std::vector<PartId> ids);
+  // A recycled segment keeps the bytes of its old records. This replaces each used segment file,
+  // within PartStoreOptions::spill_delay.
+  void DiscardUsedSegments();
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
   uint64_t CountAllQuarantinedParts() const;
   // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.

@@ -136,6 +136,8 @@ Task<> PartStore::ReclaimRecords(std::vector<PartId> ids) {
   }
 }
 
+void PartStore::DiscardUsedSegments() { segments_->DiscardUsedFiles(); }
+
 Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entries) {
   // A restart would quarantine a part again while a segment has a record of it.
   std::vector<PartId> ids;

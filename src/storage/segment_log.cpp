@@ -110,6 +110,20 @@ void SegmentLog::RequestSeal() {
   queue_changed_.NotifyAll();
 }
 
+void SegmentLog::DiscardUsedFiles() {
+  for (Segment& spare : std::exchange(spares_, {})) {
+    if (spare.is_recycled) {
+      sealed_.push_back(std::move(spare));
+    } else {
+      spares_.push_back(std::move(spare));
+    }
+  }
+  for (Segment& segment : sealed_) segment.is_preallocated = false;
+  if (active_) active_->is_preallocated = false;
+  RequestSeal();
+  maintenance_needed_.NotifyAll();
+}
+
 void SegmentLog::MarkPartDeleted(PartId id) {
   if (const auto found = records_.find(id); found != records_.end()) {
     found->second.is_deleted = true;
@@ -296,8 +310,10 @@ Task<Status> SegmentLog::ReclaimSegments() {
       first_error.Update(status);
       continue;
     }
+    // DiscardUsedFiles has run meanwhile, so the next pass removes the file.
+    if (is_recycled && !segment->is_preallocated) continue;
     for (const PartId id : segment->part_ids) ForgetRecord(id);
-    if (is_recycled) AddSpare(std::move(segment->file));
+    if (is_recycled) AddSpare(std::move(segment->file), /*is_recycled=*/true);
     sealed_.erase(segment);
   }
   co_return first_error;
@@ -315,14 +331,16 @@ Task<Status> SegmentLog::ZeroFillChunk() {
   };
   CO_ASSIGN_OR_RETURN(const bool is_complete,
                       co_await jobs_.RunJob(Lane::kMetadata, std::move(preallocate)));
-  if (is_complete) AddSpare(std::move(incomplete_spare_));
+  if (is_complete) AddSpare(std::move(incomplete_spare_), /*is_recycled=*/false);
   co_return OkStatus();
 }
 
-void SegmentLog::AddSpare(std::shared_ptr<SegmentFile> file) {
+void SegmentLog::AddSpare(std::shared_ptr<SegmentFile> file, bool is_recycled) {
   bytes_since_zero_fill_ = 0;
-  spares_.push_back(
-      {.file = std::move(file), .is_preallocated = true, .recycle_time = runtime_.clock.GetTime()});
+  spares_.push_back({.file = std::move(file),
+                     .is_preallocated = true,
+                     .recycle_time = runtime_.clock.GetTime(),
+                     .is_recycled = is_recycled});
 }
 
 }  // namespace waybill

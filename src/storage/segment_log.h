@@ -42,6 +42,8 @@ class SegmentLog {
   Task<Status> VerifyRecord(PinnedRecord record, std::shared_ptr<const Part> part);
   // Later parts go to another segment, so that the current one can be reclaimed.
   void RequestSeal();
+  // Each file that has ever had a record is removed, not recycled, once its pin is released.
+  void DiscardUsedFiles();
   bool HasRecord(PartId id) const { return records_.contains(id); }
 
   // Has no effect unless a segment or the queue holds a record of id.
@@ -58,7 +60,8 @@ class SegmentLog {
     uint64_t end_offset = kSegmentHeaderBytes;
     std::vector<PartId> part_ids;
     std::weak_ptr<Pin> pin;
-    TimePoint recycle_time;  // Of a spare.
+    TimePoint recycle_time;    // Of a spare.
+    bool is_recycled = false;  // It has the bytes of old records.
   };
   struct QueuedPart {
     std::shared_ptr<const Part> part;
@@ -86,7 +89,7 @@ class SegmentLog {
   TimePoint GetSpareExpiryTime() const;
   Task<Status> ReclaimSegments();
   Task<Status> ZeroFillChunk();
-  void AddSpare(std::shared_ptr<SegmentFile> file);
+  void AddSpare(std::shared_ptr<SegmentFile> file, bool is_recycled);
 
   Runtime& runtime_;
   const JobRunner jobs_;

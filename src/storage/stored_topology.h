@@ -13,7 +13,8 @@ namespace waybill {
 StatusOr<proto::StoredTopology> ReadStoredTopology(FileSystem& file_system,
                                                    const std::string& data_directory);
 
-// Replaces the file atomically and durably.
+// Replaces the contents atomically and durably. It needs free space only if the file is missing or
+// damaged, or if the contents have grown by more than a block since the last call that had space.
 Status WriteStoredTopology(FileSystem& file_system, const std::string& data_directory,
                            const proto::StoredTopology& stored);
 

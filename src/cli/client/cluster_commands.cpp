@@ -5,6 +5,7 @@
 
 #include "cli/client/job_polling.h"
 #include "cli/client/operation_text.h"
+#include "cli/client/retention_commands.h"
 
 namespace waybill {
 namespace {
@@ -90,6 +91,7 @@ std::string FormatClusterStatus(const Json& status) {
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
                                  status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
                                  status.at("cluster_version").get<uint64_t>());
+  if (status.contains("retention")) text += FormatRetention(status.at("retention"));
   text += FormatUnavailableParts(status.at("shards"));
   if (status.value("freeze_reason", Json()).is_string()) {
     text += "Freeze: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';

@@ -81,7 +81,7 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }
-  for (const char* key : {"inserted", "duplicates", "unreadable"}) {
+  for (const char* key : {"inserted", "duplicates", "expired", "unreadable"}) {
     uint64_t sum = 0;
     for (const Json& entry : report["entries"]) sum += GetCount(entry, key);
     report[key] = sum;
@@ -135,9 +135,13 @@ std::string FormatInspection(const Json& report) {
 }
 
 std::string FormatRestoration(const Json& report) {
-  return fmt::format("Inserted {} new events; {} were already stored, and {} were unreadable.\n",
-                     GetCount(report, "inserted"), GetCount(report, "duplicates"),
-                     GetCount(report, "unreadable"));
+  std::string text = fmt::format(
+      "Inserted {} new events; {} were already stored, and {} were unreadable.\n",
+      GetCount(report, "inserted"), GetCount(report, "duplicates"), GetCount(report, "unreadable"));
+  if (const uint64_t count = GetCount(report, "expired"); count > 0) {
+    text += fmt::format("Skipped {} events that are older than the retention cutoff.\n", count);
+  }
+  return text;
 }
 
 std::string FormatPurge(const Json& report) {

@@ -1,5 +1,6 @@
-// The flags of the commands that change the topology or the settings.
+// The flags of the commands that change the topology, the settings or the retention.
 #include "cli/client/operation_commands.h"
+#include "cli/client/retention_commands.h"
 #include "cli/client/settings_commands.h"
 #include "cli/flags/client_command.h"
 
@@ -122,6 +123,19 @@ void AddSettingsCommands(CommandSet& commands) {
   set.add_option("value", options.value, "For example 100MB/s, 4, 30m or true")->required();
 }
 
+void AddRetentionCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("retention", "Show or change how long events are kept");
+  auto& options = commands.CreateOptions<RetentionOptions>();
+  AddClientCommand(commands, "show", "Show the duration and the cutoff", options, RunShowRetention,
+                   &group)
+      .alias("get");
+  CLI::App& set = AddClientCommand(commands, "set", "Delete each event this long after its time",
+                                   options, RunSetRetention, &group);
+  set.add_option("duration", options.duration, "For example 30d, 12h or 7y; or off")->required();
+  set.add_flag("-y,--yes", options.is_confirmed, "Proceed even if many events expire at once");
+  set.add_flag("--dry-run", options.is_dry_run, "Print what would expire, and change nothing");
+}
+
 }  // namespace
 
 void AddOperationCommands(CommandSet& commands) {
@@ -130,6 +144,7 @@ void AddOperationCommands(CommandSet& commands) {
   AddShardCommands(commands);
   AddTrackingCommands(commands);
   AddSettingsCommands(commands);
+  AddRetentionCommands(commands);
 }
 
 }  // namespace waybill

@@ -19,14 +19,16 @@ constexpr Duration kKeyConfirmationInterval = 20ms;
 OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
                                    Dispatcher& dispatcher, const RequestHandler& request_handler,
                                    TopologyChanger& topology_changer, OperationDriver& driver,
-                                   const NodeTracker& node_tracker)
+                                   const NodeTracker& node_tracker,
+                                   RetentionDriver& retention_driver)
     : runtime_(runtime),
       state_(state),
       dispatcher_(dispatcher),
       request_handler_(request_handler),
       topology_changer_(topology_changer),
       driver_(driver),
-      node_tracker_(node_tracker) {}
+      node_tracker_(node_tracker),
+      retention_driver_(retention_driver) {}
 
 template <typename Request, typename Response>
 Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Response> method,
@@ -62,6 +64,7 @@ void OperationHandler::AddMethods(RpcServer& server) {
   add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
   add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
+  add_method(kUpdateRetentionMethod, &OperationHandler::UpdateRetention);
   add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
   add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
 }

@@ -3,16 +3,19 @@
 #include "coordinator/dispatcher.h"
 #include "coordinator/operations/operation_driver.h"
 #include "coordinator/request_handler.h"
+#include "coordinator/retention_driver.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
 
-// Serves an operator's requests about operations, settings, API keys and stopping a node.
+// Serves an operator's requests about operations, settings, API keys, retention and stopping a
+// node.
 class OperationHandler {
  public:
   OperationHandler(Runtime& runtime, const ClusterState& state, Dispatcher& dispatcher,
                    const RequestHandler& request_handler, TopologyChanger& topology_changer,
-                   OperationDriver& driver, const NodeTracker& node_tracker);
+                   OperationDriver& driver, const NodeTracker& node_tracker,
+                   RetentionDriver& retention_driver);
 
   void AddMethods(RpcServer& server);
 
@@ -33,6 +36,10 @@ class OperationHandler {
   Task<StatusOr<proto::UpdateSettingsResponse>> UpdateSettings(
       const proto::UpdateSettingsRequest& request);
   Task<StatusOr<proto::UpdateKeysResponse>> UpdateKeys(const proto::UpdateKeysRequest& request);
+  Task<StatusOr<proto::UpdateRetentionResponse>> UpdateRetention(
+      const proto::UpdateRetentionRequest& request) {
+    return retention_driver_.UpdateRetention(request);
+  }
   Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
       const proto::CheckSafeToStopRequest& request);
 
@@ -47,6 +54,7 @@ class OperationHandler {
   TopologyChanger& topology_changer_;
   OperationDriver& driver_;
   const NodeTracker& node_tracker_;
+  RetentionDriver& retention_driver_;
   // Submissions take turns, so that each is checked against all earlier ones.
   bool is_submitting_ = false;
   Signal submission_ended_;

@@ -97,7 +97,7 @@ class FakeSnapshots : public SnapshotProvider {
   }
 
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
-                                                 TimeRange time_range) override {
+                                                 TimeRange& time_range) override {
     RETURN_IF_ERROR(selection_status);
     std::vector<VisiblePart> selected;
     std::ranges::copy_if(parts_, std::back_inserter(selected), [&](const VisiblePart& part) {
@@ -109,7 +109,7 @@ class FakeSnapshots : public SnapshotProvider {
   }
 
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                         TimeRange time_range) override {
+                                                         TimeRange& time_range) override {
     return SelectParts({hash, hash}, time_range);
   }
 

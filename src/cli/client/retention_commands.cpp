@@ -1,0 +1,93 @@
+#include "cli/client/retention_commands.h"
+
+#include <unistd.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "cli/client/job_polling.h"
+#include "cli/run_task.h"
+#include "gateway/retention_json.h"
+
+namespace waybill {
+namespace {
+
+constexpr const char* kRetentionTarget = "/v1/retention";
+
+Task<StatusOr<Json>> PostRetention(Runtime& runtime, const ConnectionOptions& connection,
+                                   const Json& body) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
+  co_return co_await PostJson(*client, kRetentionTarget, body);
+}
+
+bool HasText(const Json& object, const std::string& key) {
+  return object.contains(key) && object.at(key).is_string();
+}
+
+std::string FormatPlan(const Json& plan) {
+  return FormatTable(
+             {{"DURATION", "CUTOFF", "EXPIRING_MIN", "EXPIRING_MAX", "STORED", "NEEDS_YES"},
+              {FormatCell(plan, "duration"), FormatCell(plan, "cutoff"),
+               FormatCell(plan, "min_expired_events"), FormatCell(plan, "max_expired_events"),
+               FormatCell(plan, "stored_events"), HasText(plan, "warning") ? "yes" : "no"}}) +
+         "This was a dry run; nothing was changed.\n";
+}
+
+// Fails unless the operator confirms the warning of plan.
+Status AskForConfirmation(const Json& plan) {
+  const std::string warning =
+      fmt::format("retention {}: {}", FormatCell(plan, "duration"), FormatCell(plan, "warning"));
+  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "{}; nothing was changed; to proceed, add --yes", warning);
+  }
+  PrintDiagnostic(EscapeText(warning) + "\nType yes to proceed:");
+  std::string answer;
+  if (std::getline(std::cin, answer) && answer == "yes") return OkStatus();
+  return absl::FailedPreconditionError("the change was not confirmed; nothing was changed");
+}
+
+}  // namespace
+
+std::string FormatRetention(const Json& retention) {
+  std::string text = "Retention is " + FormatCell(retention, "duration");
+  if (HasText(retention, "cutoff")) {
+    text += "; the events before " + FormatCell(retention, "cutoff") + " have expired";
+  }
+  if (HasText(retention, "ingest_cutoff") &&
+      FormatCell(retention, "ingest_cutoff") != FormatCell(retention, "cutoff")) {
+    text += "; those before " + FormatCell(retention, "ingest_cutoff") + " are expiring";
+  }
+  return EscapeText(text) + ".\n";
+}
+
+Status RunShowRetention(const RetentionOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json retention, FetchJsonObject(options.connection, kRetentionTarget));
+  format == OutputFormat::kJson ? PrintJson(retention) : PrintText(FormatRetention(retention));
+  return OkStatus();
+}
+
+Status RunSetRetention(const RetentionOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ParseRetentionDuration(options.duration).status());
+  Json body = {{"duration", options.duration}, {"dry_run", true}};
+  ASSIGN_OR_RETURN(Json response, RunTask(PostRetention, options.connection, body));
+  if (!options.is_dry_run) {
+    const Json plan = response.value("plan", Json());
+    const bool has_warning = HasText(plan, "warning");
+    if (has_warning && !options.is_confirmed) RETURN_IF_ERROR(AskForConfirmation(plan));
+    // With the revision, an attempt that has timed out cannot undo a later command.
+    body.update({{"dry_run", false},
+                 {"confirm", has_warning || options.is_confirmed},
+                 {"revision", GetCount(response, "revision")}});
+    ASSIGN_OR_RETURN(response, RunTask(PostRetention, options.connection, body));
+  }
+  if (format == OutputFormat::kJson) {
+    PrintJson(response);
+  } else {
+    PrintText(options.is_dry_run ? FormatPlan(response.value("plan", Json()))
+                                 : FormatRetention(response));
+  }
+  return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,200 @@
+#include "coordinator/retention_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "event/timestamp.h"
+#include "manifest/retention.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// A count of expired rows lets commits run after each this many entries.
+constexpr size_t kEntriesPerStep = 65'536;
+// A change needs confirmation if it may delete more than this share of the events at once, or if
+// its duration is shorter than this.
+constexpr uint64_t kMaxUnconfirmedPercent = 1;
+constexpr int64_t kMinUnconfirmedDurationUs = 1h / 1us;
+
+std::string DescribeRowCount(uint64_t min_count, uint64_t max_count) {
+  if (min_count == max_count) return fmt::to_string(max_count);
+  return min_count == 0 ? fmt::format("up to {}", max_count)
+                        : fmt::format("{} to {}", min_count, max_count);
+}
+
+// Empty if plan needs no confirmation.
+std::string MakeWarning(const proto::Retention& current, const proto::RetentionPlan& plan) {
+  const proto::Retention& planned = plan.retention();
+  if (planned.duration_us() == 0) return "";
+  const bool is_shortened =
+      current.duration_us() == 0 || planned.duration_us() < current.duration_us();
+  // The cutoff could take this step by itself, so repeating a command needs no confirmation.
+  const bool is_regular_step =
+      planned.cutoff_us() <= ComputeNextCutoff(current, TimeRange().last, Duration::max());
+  const std::string cutoff = FormatTimestamp(planned.cutoff_us());
+  if (!is_regular_step &&
+      plan.max_expired_row_count() * 100 > plan.total_row_count() * kMaxUnconfirmedPercent) {
+    return fmt::format("this permanently deletes the events before {}: {} of {} stored events",
+                       cutoff,
+                       DescribeRowCount(plan.min_expired_row_count(), plan.max_expired_row_count()),
+                       plan.total_row_count());
+  }
+  if (!is_shortened || planned.duration_us() >= kMinUnconfirmedDurationUs) return "";
+  return fmt::format(
+      "this permanently deletes each event {} s after its event_time, and refuses the events "
+      "before {} even if retention is turned off later",
+      planned.duration_us() / (1s / 1us), cutoff);
+}
+
+}  // namespace
+
+RetentionDriver::RetentionDriver(Runtime& runtime, const LogFollower& follower, Appender& appender,
+                                 const NodeTracker& node_tracker, TopologyChanger& topology_changer)
+    : clock_(runtime.clock),
+      follower_(follower),
+      state_(follower.GetState()),
+      appender_(appender),
+      node_tracker_(node_tracker),
+      topology_changer_(topology_changer) {}
+
+const proto::Retention& RetentionDriver::GetRetention() const {
+  return state_.GetTopology()->GetMessage().retention();
+}
+
+bool RetentionDriver::IsAppender() const {
+  return state_.IsInitialized() && appender_.IsActive() && follower_.GetStopStatus().ok();
+}
+
+void RetentionDriver::ObserveCutoff() {
+  const int64_t cutoff_us = state_.GetTopology()->GetCutoff();
+  if (std::exchange(cutoff_us_, cutoff_us) == cutoff_us) return;
+  cutoff_time_ = clock_.GetTime();
+  cutoff_changed_.NotifyAll();
+}
+
+Task<> RetentionDriver::RunLoop() {
+  while (cutoff_us_ == kNoCutoff) co_await cutoff_changed_.Wait();
+  while (true) {
+    Status status;
+    if (IsAppender()) status = co_await AdvanceCutoff();
+    if (IsAppender()) status.Update(co_await ExpireShards());
+    if (!status.ok()) spdlog::debug("retention will continue later: {}", status);
+    co_await cutoff_changed_.WaitUntil(clock_, clock_.GetTime() + kPollInterval);
+  }
+}
+
+Task<Status> RetentionDriver::AdvanceCutoff() {
+  const Duration elapsed_time = clock_.GetTime() - cutoff_time_;
+  if (elapsed_time < ComputeAdvanceInterval(GetRetention())) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
+                      node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
+  const int64_t cutoff_us = ComputeNextCutoff(GetRetention(), wall_time_us, elapsed_time);
+  if (cutoff_us == state_.GetTopology()->GetCutoff()) co_return OkStatus();
+  proto::Retention retention = GetRetention();
+  retention.set_cutoff_us(cutoff_us);
+  co_return co_await SubmitRetention(retention);
+}
+
+Task<Status> RetentionDriver::ExpireShards() {
+  const int64_t cutoff_us = cutoff_us_;
+  if (state_.FindLowestCutoff() >= cutoff_us) co_return OkStatus();
+  co_await SleepUntil(clock_, cutoff_time_ + kCutoffDelay);
+  const auto add_expiries = [cutoff_us](RecordBuilder& builder) {
+    builder.AddExpiries(cutoff_us);
+    return true;
+  };
+  // A recovery may have lowered the topology's cutoff.
+  while (IsAppender() && state_.FindLowestCutoff() < std::min(cutoff_us, cutoff_us_)) {
+    CO_RETURN_IF_ERROR(co_await appender_.SubmitCommand(Urgency::kPriority, add_expiries));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> RetentionDriver::SubmitRetention(const proto::Retention& retention) {
+  proto::TopologyCommand command;
+  command.set_expected_topology_version(state_.GetTopology()->GetVersion());
+  *command.mutable_retention() = retention;
+  co_return (co_await topology_changer_.SubmitCommand(std::move(command))).status();
+}
+
+Task<StatusOr<proto::UpdateRetentionResponse>> RetentionDriver::UpdateRetention(
+    const proto::UpdateRetentionRequest& request) {
+  proto::UpdateRetentionResponse response;
+  if (request.has_duration_us()) CO_RETURN_IF_ERROR(co_await ChangeDuration(request, response));
+  *response.mutable_retention() = GetRetention();
+  response.set_cutoff_us(state_.FindLowestCutoff());
+  co_return response;
+}
+
+Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest& request,
+                                             proto::UpdateRetentionResponse& response) {
+  const uint64_t revision = GetRetention().revision();
+  // The reply to an earlier copy of the request was lost.
+  if (revision == request.expected_revision() + 1 && !request.is_dry_run() &&
+      GetRetention().duration_us() == request.duration_us()) {
+    *response.mutable_plan()->mutable_retention() = GetRetention();
+    response.set_is_applied(true);
+    co_return OkStatus();
+  }
+  if (revision != request.expected_revision()) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "another request has changed the retention: its revision is {}, not {}",
+                        revision, request.expected_revision());
+  }
+  CO_ASSIGN_OR_RETURN(*response.mutable_plan(), co_await PlanChange(request.duration_us()));
+  const proto::RetentionPlan& plan = response.plan();
+  const bool is_allowed = request.is_confirmed() || plan.warning().empty();
+  if (request.is_dry_run() || !is_allowed) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await SubmitRetention(plan.retention()));
+  spdlog::info("changed the retention: {}", plan.ShortDebugString());
+  response.set_is_applied(true);
+  co_return OkStatus();
+}
+
+Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duration_us) {
+  CO_RETURN_IF_ERROR(CheckRetentionDuration(duration_us));
+  const proto::Retention current = GetRetention();
+  proto::RetentionPlan plan;
+  proto::Retention& planned = *plan.mutable_retention() = current;
+  planned.set_duration_us(duration_us);
+  planned.set_revision(current.revision() + 1);
+  if (duration_us != 0) {
+    CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
+                        node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
+    RaiseCutoff(wall_time_us - duration_us, planned);
+  }
+  CO_RETURN_IF_ERROR(co_await CountExpiredRows(plan));
+  if (GetRetention().revision() != current.revision()) {
+    co_return absl::FailedPreconditionError("another request has changed the retention");
+  }
+  plan.set_warning(MakeWarning(current, plan));
+  co_return plan;
+}
+
+Task<Status> RetentionDriver::CountExpiredRows(proto::RetentionPlan& plan) {
+  const SharedTopology topology = state_.GetTopology();
+  const int64_t cutoff_us = ReadCutoff(plan.retention());
+  size_t visited_count = 0;
+  for (const proto::Shard& shard : topology->GetMessage().shards()) {
+    const ShardMetadata* metadata = state_.FindShard(shard.id());
+    if (metadata == nullptr) {
+      co_return MakeError(StatusCode::kFailedPrecondition, "shard {} was replaced", shard.id());
+    }
+    plan.set_total_row_count(plan.total_row_count() + metadata->GetTotals().row_count);
+    if (cutoff_us == topology->GetCutoff()) continue;
+    for (const auto& [id, entry] : metadata->GetManifest().GetEntries()) {
+      if (entry.part.time_range.first >= cutoff_us) continue;
+      const uint64_t row_count = GetVisibleShare(entry, entry.part.row_count);
+      plan.set_max_expired_row_count(plan.max_expired_row_count() + row_count);
+      if (!entry.part.IsExpired(cutoff_us)) continue;
+      plan.set_min_expired_row_count(plan.min_expired_row_count() + row_count);
+    }
+    visited_count += metadata->GetManifest().GetEntries().size();
+    if (visited_count < kEntriesPerStep) continue;
+    visited_count = 0;
+    co_await SleepFor(clock_, 1us);
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "coordinator/node_tracker.h"
+#include "coordinator/topology_changer.h"
+
+namespace waybill {
+
+// While this coordinator is the appender, advances the topology's cutoff and raises the shards to
+// it. Each step follows from the log, so any coordinator can continue.
+class RetentionDriver {
+ public:
+  RetentionDriver(Runtime& runtime, const LogFollower& follower, Appender& appender,
+                  const NodeTracker& node_tracker, TopologyChanger& topology_changer);
+
+  void Start() { tasks_.Spawn(RunLoop()); }
+  // Call it after each change of the topology.
+  void ObserveCutoff();
+
+  // The state must be current. Fails with kFailedPrecondition if it changes meanwhile.
+  Task<StatusOr<proto::UpdateRetentionResponse>> UpdateRetention(
+      const proto::UpdateRetentionRequest& request);
+
+ private:
+  const proto::Retention& GetRetention() const;
+  bool IsAppender() const;
+  Task<> RunLoop();
+  Task<Status> AdvanceCutoff();
+  Task<Status> ExpireShards();
+  Task<Status> ChangeDuration(const proto::UpdateRetentionRequest& request,
+                              proto::UpdateRetentionResponse& response);
+  Task<StatusOr<proto::RetentionPlan>> PlanChange(int64_t duration_us);
+  Task<Status> CountExpiredRows(proto::RetentionPlan& plan);
+  Task<Status> SubmitRetention(const proto::Retention& retention);
+
+  Clock& clock_;
+  const LogFollower& follower_;
+  const ClusterState& state_;
+  Appender& appender_;
+  const NodeTracker& node_tracker_;
+  TopologyChanger& topology_changer_;
+  // The topology's cutoff, and when this process first saw it. That is after it was logged, so no
+  // restart or takeover counts any time twice.
+  int64_t cutoff_us_ = kNoCutoff;
+  TimePoint cutoff_time_;
+  Signal cutoff_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,43 @@
+#include "event/expiry.h"
+
+#include "event/row.h"
+#include "event/timestamp.h"
+
+namespace waybill {
+namespace {
+
+// Only a status's code and message cross the network.
+constexpr std::string_view kOutdatedCutoffMessage = "the retention cutoff has just advanced";
+
+}  // namespace
+
+Status CheckNotExpired(int64_t time_us, int64_t cutoff_us) {
+  if (time_us >= cutoff_us) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "{} is older than the retention cutoff {}",
+                   FormatTimestamp(time_us), FormatTimestamp(cutoff_us));
+}
+
+Status MakeOutdatedCutoffError(const Status& expiry_error) {
+  return MakeError(StatusCode::kUnavailable, "{}: {}; a retry names the expired events",
+                   kOutdatedCutoffMessage, expiry_error);
+}
+
+bool IsOutdatedCutoffError(const Status& status) {
+  return absl::IsUnavailable(status) && GetMessage(status).starts_with(kOutdatedCutoffMessage);
+}
+
+uint64_t RemoveExpiredRows(std::string& rows, int64_t cutoff_us) {
+  std::string kept_rows;
+  uint64_t expired_count = 0;
+  for (const RowView row : SplitRows(rows)) {
+    if (row.GetTime() < cutoff_us) {
+      ++expired_count;
+    } else {
+      kept_rows += row.GetBytes();
+    }
+  }
+  rows = std::move(kept_rows);
+  return expired_count;
+}
+
+}  // namespace waybill

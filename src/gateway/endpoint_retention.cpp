@@ -1,0 +1,79 @@
+// The endpoints that show and change the retention.
+#include <nlohmann/json.hpp>
+
+#include "gateway/read_request.h"
+#include "gateway/retention_json.h"
+#include "manifest/proto_conversion.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+// With kStalenessBound, it stays below the time after which the CLI repeats a request.
+constexpr Duration kExpiryTimeout = 6s;
+constexpr Duration kStalenessBound = 1s;
+
+StatusOr<proto::UpdateRetentionRequest> ReadUpdateRequest(EndpointCall& call) {
+  RETURN_IF_ERROR(ReadBodyParameters(call, {"confirm", "dry_run"}));
+  const std::string* const duration = call.parameters.FindValue("duration");
+  if (duration == nullptr) {
+    return absl::InvalidArgumentError(R"("duration" is missing; expected off, or such as 30d)");
+  }
+  ASSIGN_OR_RETURN(const int64_t duration_us, ParseRetentionDuration(*duration));
+  ASSIGN_OR_RETURN(const bool is_confirmed,
+                   call.parameters.GetChoice("confirm", {"false", "true"}));
+  ASSIGN_OR_RETURN(const bool is_dry_run, call.parameters.GetChoice("dry_run", {"false", "true"}));
+  proto::UpdateRetentionRequest request;
+  request.set_duration_us(duration_us);
+  request.set_is_confirmed(is_confirmed);
+  request.set_is_dry_run(is_dry_run);
+  return request;
+}
+
+Task<StatusOr<uint64_t>> GetExpectedRevision(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto revision, call.parameters.GetInteger("revision", 0, UINT32_MAX));
+  if (revision) co_return *revision;
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await call.router.CallCoordinator(kUpdateRetentionMethod, {}));
+  co_return current.retention().revision();
+}
+
+// Returns when bounded reads omit the events below the new cutoff, or after a timeout. Updates
+// response.cutoff_us, from which the client can tell the two apart.
+Task<> WaitForExpiry(EndpointCall& call, proto::UpdateRetentionResponse& response) {
+  Clock& clock = call.runtime.clock;
+  const int64_t cutoff_us = ReadCutoff(response.retention());
+  if (response.cutoff_us() >= cutoff_us) co_return;
+  const TimePoint deadline = clock.GetTime() + kExpiryTimeout;
+  while (response.cutoff_us() < cutoff_us && clock.GetTime() < deadline) {
+    co_await SleepFor(clock, kPollInterval);
+    const auto current = co_await call.router.CallCoordinator(kUpdateRetentionMethod, {});
+    if (current.ok()) response.set_cutoff_us(std::min(current->cutoff_us(), cutoff_us));
+  }
+  co_await SleepFor(clock, kStalenessBound);
+}
+
+}  // namespace
+
+EndpointResult DescribeRetention(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call.router.CallCoordinator(kUpdateRetentionMethod, {}));
+  co_return MakeJsonResponse(RenderRetention(response.retention(), response.cutoff_us()));
+}
+
+EndpointResult UpdateRetention(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(auto request, ReadUpdateRequest(call));
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await GetExpectedRevision(call));
+  request.set_expected_revision(revision);
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await call.router.CallCoordinator(kUpdateRetentionMethod, request));
+  if (response.is_applied()) co_await WaitForExpiry(call, response);
+  auto document = RenderRetention(response.retention(), response.cutoff_us());
+  document["plan"] = RenderRetentionPlan(response.plan());
+  if (response.is_applied() || request.is_dry_run()) co_return MakeJsonResponse(document);
+  co_return MakeErrorResponse(
+      409, response.plan().warning() + R"(; nothing was changed; to proceed, add "confirm": true)",
+      document);
+}
+
+}  // namespace waybill
