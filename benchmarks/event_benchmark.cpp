@@ -5,6 +5,7 @@
 
 #include "event/batch_parser.h"
 #include "event/event_renderer.h"
+#include "support/encoded_text.h"
 
 namespace waybill {
 namespace {
@@ -35,6 +36,20 @@ std::string MakeEvent(std::mt19937_64& random, std::string_view extra_members) {
       draw_decimal(1, 6000, 1e2), extra_members);
 }
 
+// The events have no extra fields, and no text that needs quotes.
+std::string ConvertToCsv(const std::string& lines, std::string_view extra_names,
+                         std::string_view extra_cells) {
+  std::string text = fmt::format("{}{}\n", fmt::join(kFieldNames, ","), extra_names);
+  const std::string rows = ParseBatch(lines).value().rows;
+  for (const RowView row : SplitRows(rows)) {
+    const RowFields fields = row.DecodeFields();
+    text +=
+        fmt::format("{},{},{},{}{}\n", fields.shipment_id, FormatTimestamp(fields.time_us),
+                    fmt::join(fields.strings, ","), fmt::join(fields.numbers, ","), extra_cells);
+  }
+  return text;
+}
+
 std::vector<std::string> MakeBatches(BatchFormat format, std::string_view extra_members) {
   std::mt19937_64 random(1);
   std::vector<std::string> batches(kBatchCount);
@@ -61,14 +76,34 @@ void ReportTimePerEvent(benchmark::State& state) {
       kEventCount, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-void MeasureParsing(benchmark::State& state, BatchFormat format, std::string_view extra_members) {
-  const std::vector<std::string> batches = MakeBatches(format, extra_members);
+void MeasureBodies(benchmark::State& state, const std::vector<std::string>& bodies,
+                   const BatchOptions& options) {
   size_t index = 0;
   for ([[maybe_unused]] const auto iteration : state) {
-    const auto batch = ParseBatch(batches[index++ % kBatchCount], {.format = format});
+    const auto batch = ParseBatch(bodies[index++ % kBatchCount], options);
     WAYBILL_CHECK(batch.ok() && batch->row_count == kEventCount);
   }
   ReportTimePerEvent(state);
+}
+
+void MeasureParsing(benchmark::State& state, BatchFormat format, std::string_view extra_members) {
+  MeasureBodies(state, MakeBatches(format, extra_members), {.format = format});
+}
+
+void MeasureCsv(benchmark::State& state, std::string_view extra_names, std::string_view extra_cells,
+                bool is_utf16 = false) {
+  std::vector<std::string> bodies = MakeBatches(BatchFormat::kNdjson, "");
+  for (std::string& body : bodies) {
+    body = ConvertToCsv(body, extra_names, extra_cells);
+    if (is_utf16) body = EncodeUnicode(body);
+  }
+  MeasureBodies(state, bodies, {.format = BatchFormat::kCsv});
+}
+
+void MeasureDecompression(benchmark::State& state, ContentEncoding encoding) {
+  std::vector<std::string> bodies = MakeBatches(BatchFormat::kNdjson, "");
+  for (std::string& body : bodies) body = CompressText(body, encoding);
+  MeasureBodies(state, bodies, {.encoding = encoding});
 }
 
 void MeasureRendering(benchmark::State& state) {
@@ -93,6 +128,11 @@ BENCHMARK_CAPTURE(MeasureParsing, json_array, BatchFormat::kJson, "");
 BENCHMARK_CAPTURE(MeasureParsing, extra_fields, BatchFormat::kNdjson,
                   R"(,"zone":4,"note":"door \"B\"","sensor":{"value":4.25,"unit":"CEL"})");
 BENCHMARK_CAPTURE(MeasureParsing, wide, BatchFormat::kNdjson, MakeWideMembers());
+BENCHMARK_CAPTURE(MeasureCsv, plain, "", "");
+BENCHMARK_CAPTURE(MeasureCsv, extra_fields, ",zone,note,sensor", R"(,4,"door ""B""",4.25)");
+BENCHMARK_CAPTURE(MeasureCsv, utf16, "", "", true);
+BENCHMARK_CAPTURE(MeasureDecompression, gzip, ContentEncoding::kGzip);
+BENCHMARK_CAPTURE(MeasureDecompression, zstd, ContentEncoding::kZstd);
 BENCHMARK(MeasureRendering);
 
 }  // namespace

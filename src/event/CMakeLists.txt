@@ -1,1 +1,1 @@
-waybill_add_layer(event waybill_common simdjson::simdjson absl::time)
+waybill_add_layer(event waybill_common simdjson::simdjson absl::strings absl::time PkgConfig::zlib PkgConfig::zstd)

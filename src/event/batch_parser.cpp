@@ -2,161 +2,29 @@
 
 #include <algorithm>
 
-#include "event/event_parser.h"
 #include "event/event_renderer.h"
+#include "event/utf8.h"
 
 namespace waybill {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
-// Returns the size of the JSON value at the start of text, judging only by its quotes and
-// brackets, or nothing if they are not closed.
-std::optional<size_t> MeasureJsonValue(std::string_view text) {
-  size_t depth = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char character = text[index];
-    if (character == '"') {
-      for (++index; index < text.size() && text[index] != '"'; ++index) {
-        if (text[index] == '\\') ++index;
-      }
-    } else if (character == '{' || character == '[') {
-      ++depth;
-    } else if (character == '}' || character == ']') {
-      if (depth == 0) return index;
-      if (--depth == 0) return index + 1;
-    } else if (character == ',' && depth == 0) {
-      return index;
-    }
-  }
-  return std::nullopt;
+Status CheckBodySize(uint64_t decompressed_size) {
+  if (decompressed_size <= kMaxBatchSize) return OkStatus();
+  return MakeError(StatusCode::kOutOfRange,
+                   "the uncompressed batch exceeds the limit of {} bytes; send smaller batches",
+                   kMaxBatchSize);
 }
 
-// Cuts a batch into events and parses each alone. That confines an error to its event, and bounds
-// the parser's memory by the size of one event.
-class BatchParser {
- public:
-  BatchParser(std::string_view text, const BatchOptions& options)
-      : options_(options), remaining_(text), event_parser_(options.time_zone, options.cutoff_us) {}
-
-  StatusOr<ParsedBatch> ParseEvents() && {
-    if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
-    batch_.rows.reserve(std::min(remaining_.size(), options_.max_row_count * kKiB));
-    RETURN_IF_ERROR(options_.format == BatchFormat::kNdjson ? ParseLines() : ParseJsonBody());
-    return std::move(batch_);
+// Decompresses all of body, without keeping the output.
+Status CheckCompressedBody(std::string_view body, ContentEncoding encoding) {
+  const auto decompressor = Decompressor::Create(encoding, kMaxZstdWindowSize);
+  std::string chunk;
+  for (uint64_t size = 0; !body.empty() || decompressor->HasPendingOutput(); chunk.clear()) {
+    RETURN_IF_ERROR(decompressor->AppendOutput(body, InputDecoder::kChunkSize, chunk));
+    RETURN_IF_ERROR(CheckBodySize(size += chunk.size()));
   }
-
- private:
-  Status ParseLines() {
-    while (!IsFull() && SkipWhitespace()) {
-      RETURN_IF_ERROR(ConsumeEvent(std::min(remaining_.find('\n'), remaining_.size())));
-    }
-    return OkStatus();
-  }
-
-  Status ParseJsonBody() {
-    if (!SkipWhitespace()) return OkStatus();
-    is_array_ = ConsumeCharacter('[');
-    if (!is_array_ && !remaining_.starts_with('{')) return MakeSyntaxError("an object or an array");
-    RETURN_IF_ERROR(is_array_ ? ParseArrayElements() : ConsumeJsonValue());
-    if (IsFull() || !SkipWhitespace()) return OkStatus();
-    return MakeSyntaxError("the end of the body (one event per line is application/x-ndjson)");
-  }
-
-  Status ParseArrayElements() {
-    if (ConsumeCharacter(']')) return OkStatus();
-    do {
-      RETURN_IF_ERROR(ConsumeJsonValue());
-      if (IsFull()) return OkStatus();
-    } while (ConsumeCharacter(','));
-    return ConsumeCharacter(']') ? OkStatus() : MakeSyntaxError("a comma or a closing bracket");
-  }
-
-  Status ConsumeJsonValue() {
-    SkipWhitespace();
-    const size_t size = MeasureJsonValue(remaining_).value_or(0);
-    if (size == 0) return MakeSyntaxError("a complete object");
-    const auto newline_count = std::ranges::count(remaining_.substr(0, size), '\n');
-    RETURN_IF_ERROR(ConsumeEvent(size));
-    line_ += newline_count;
-    return OkStatus();
-  }
-
-  // Parses the next size bytes as one event.
-  Status ConsumeEvent(size_t size) {
-    const std::string_view text = TrimTrailingWhitespace(remaining_.substr(0, size));
-    const size_t readable_size = remaining_.size();
-    remaining_.remove_prefix(size);
-    if (text.size() > kMaxEventSize && !IsExportedEvent(text)) {
-      return RejectEvent(
-          MakeError(StatusCode::kOutOfRange, "the event has {} bytes; the limit is {}", text.size(),
-                    kMaxEventSize),
-          std::nullopt);
-    }
-    const Status status = event_parser_.ParseEvent(text, batch_.rows, readable_size);
-    if (!status.ok()) return RejectEvent(status, event_parser_.GetInvalidField());
-    ++batch_.row_count;
-    if (batch_.rows.size() <= kMaxBatchSize) return OkStatus();
-    return MakeError(StatusCode::kOutOfRange,
-                     "line {}: the batch exceeds {} bytes with its numbers in canonical form",
-                     line_, kMaxBatchSize);
-  }
-
-  // An export can spell an accepted event in more bytes, and must still be accepted again.
-  bool IsExportedEvent(std::string_view text) {
-    std::string row;
-    if (text.size() > kMaxExportedEventSize || !event_parser_.ParseEvent(text, row).ok()) {
-      return false;
-    }
-    std::string exported_text;
-    AppendEventJson(RowView(row.data()), exported_text);
-    return exported_text == text;
-  }
-
-  Status RejectEvent(const Status& cause, const std::optional<std::string>& field) {
-    const auto index = uint32_t(batch_.row_count + batch_.rejected.size());
-    Status error =
-        AddContext(cause, is_array_ ? fmt::format("line {}, array index {}", line_, index)
-                                    : fmt::format("line {}", line_));
-    if (!options_.should_report_invalid) return error;
-    if (batch_.rejected.size() == kMaxRejectedEvents) {
-      return MakeError(StatusCode::kOutOfRange,
-                       "the batch has more than {} invalid events; the first is at {}",
-                       kMaxRejectedEvents, batch_.rejected.front().message);
-    }
-    batch_.rejected.push_back({index, line_, field, std::string(GetMessage(error))});
-    return OkStatus();
-  }
-
-  bool IsFull() const { return batch_.row_count == options_.max_row_count; }
-
-  // Returns whether any text remains.
-  bool SkipWhitespace() {
-    for (; !remaining_.empty() && IsJsonWhitespace(remaining_[0]); remaining_.remove_prefix(1)) {
-      if (remaining_[0] == '\n') ++line_;
-    }
-    return !remaining_.empty();
-  }
-
-  bool ConsumeCharacter(char expected) {
-    if (!SkipWhitespace() || remaining_[0] != expected) return false;
-    remaining_.remove_prefix(1);
-    return true;
-  }
-
-  Status MakeSyntaxError(std::string_view expected) const {
-    return MakeError(StatusCode::kInvalidArgument, "line {}: invalid JSON: expected {}, got {}",
-                     line_, expected,
-                     remaining_.empty() ? "the end of the body" : TruncateText(remaining_));
-  }
-
-  const BatchOptions& options_;
-  std::string_view remaining_;
-  uint32_t line_ = 1;
-  bool is_array_ = false;
-  EventParser event_parser_;
-  ParsedBatch batch_;
-};
+  return decompressor->CheckEndOfStream();
+}
 
 }  // namespace
 
@@ -168,12 +36,156 @@ uint32_t ParsedBatch::GetEventIndex(uint32_t row_index) const {
   return row_index + uint32_t(first_following - rejected.begin());
 }
 
-StatusOr<ParsedBatch> ParseBatch(std::string_view text, const BatchOptions& options) {
-  if (text.size() > kMaxBatchSize) {
-    return MakeError(StatusCode::kOutOfRange, "the batch has {} bytes; the limit is {}",
-                     text.size(), kMaxBatchSize);
+size_t ParsedBatch::GetMemorySize() const {
+  constexpr size_t kRejectedEventSize = 512;  // With a typical message.
+  return rows.size() + rejected.size() * kRejectedEventSize;
+}
+
+BatchParser::BatchParser(std::string_view body, const BatchOptions& options)
+    : body_(body),
+      unread_body_(body),
+      options_(options),
+      reader_(options.format, options.encoding, kMaxZstdWindowSize),
+      event_parser_(options.time_zone, options.cutoff_us) {}
+
+StatusOr<bool> BatchParser::ParseStep() {
+  RETURN_IF_ERROR(CheckBodySize(body_.size()));
+  if (const size_t capacity = PlanRowCapacity(); capacity > batch_.rows.capacity()) {
+    std::string rows;  // reserve on the old string would double its capacity.
+    rows.reserve(capacity);
+    batch_.rows.swap(rows.append(batch_.rows));
   }
-  return BatchParser(text, options).ParseEvents();
+  StatusOr<bool> is_complete = ParseRecords();
+  // Damaged or oversized compressed data mostly shows as an invalid event first.
+  if (options_.encoding != ContentEncoding::kIdentity &&
+      is_complete.status().code() == StatusCode::kInvalidArgument) {
+    RETURN_IF_ERROR(CheckCompressedBody(body_, options_.encoding));
+  }
+  return is_complete;
+}
+
+size_t BatchParser::EstimateMemorySize() const {
+  return reader_.GetMemorySize() + batch_.GetMemorySize() - batch_.rows.size() +
+         std::max(PlanRowCapacity(), batch_.rows.capacity());
+}
+
+// Extrapolates from the rows so far, so that a large batch is allocated about once.
+size_t BatchParser::PlanRowCapacity() const {
+  constexpr double kMargin = 1.1;
+  const size_t size = batch_.rows.size();
+  if (size == 0) return std::min({body_.size(), kStepSize, options_.max_row_count * kKiB});
+  const auto text_size = double(options_.encoding == ContentEncoding::kIdentity
+                                    ? body_.size()
+                                    : reader_.GetDecompressedSize() * body_.size() /
+                                          (body_.size() - unread_body_.size()));
+  const double expected_size = double(size) * text_size / double(parsed_size_);
+  constexpr size_t kMaxSize = kMaxBatchSize + kMaxEventSize;
+  const size_t capacity = batch_.rows.capacity();
+  if (capacity >= std::min({size_t(expected_size), size + kStepSize, kMaxSize})) return capacity;
+  return std::min(std::max(size_t(kMargin * expected_size), capacity * 3 / 2), kMaxSize);
+}
+
+StatusOr<bool> BatchParser::ParseRecords() {
+  const auto count_bytes = [this] {
+    return parsed_size_ + batch_.rows.size() + reader_.GetDecompressedSize() +
+           (options_.encoding == ContentEncoding::kIdentity ? 0
+                                                            : body_.size() - unread_body_.size());
+  };
+  Record record;
+  for (const uint64_t limit = count_bytes() + kStepSize; count_bytes() < limit;) {
+    if (batch_.row_count == options_.max_row_count) return true;
+    ASSIGN_OR_RETURN(const bool has_record, reader_.ReadRecord(record));
+    if (has_record) {
+      parsed_size_ += record.size;
+      RETURN_IF_ERROR(options_.format == BatchFormat::kCsv ? ParseCsvRecord(record)
+                                                           : ParseJsonRecord(record));
+    } else if (reader_.IsAtEnd()) {
+      return true;
+    } else {
+      reader_.DecodeInput(unread_body_, /*is_last=*/true);
+      RETURN_IF_ERROR(CheckBodySize(reader_.GetDecompressedSize()));
+    }
+  }
+  return false;
+}
+
+Status BatchParser::ParseJsonRecord(const Record& record) {
+  if (record.size > kMaxEventSize && !IsExportedEvent(record.text)) {
+    return RejectEvent(record, record.MakeSizeError());
+  }
+  const Status status = event_parser_.ParseEvent(record.text, batch_.rows, record.readable_size);
+  if (status.ok() || options_.format != BatchFormat::kNdjson ||
+      (record.text != "{" && !record.text.starts_with('['))) {
+    return FinishEvent(record, status);
+  }
+  return RejectEvent(record, MakeError(status.code(),
+                                       "{}; an array or an indented object needs Content-Type "
+                                       "application/json (--format json)",
+                                       status));
+}
+
+Status BatchParser::ParseCsvRecord(const Record& record) {
+  const CsvHeader& header = reader_.GetCsvHeader();
+  if (record.size > kMaxEventSize) return RejectEvent(record, record.MakeSizeError());
+  if (const Status status = csv_row_.SplitCells(record.text, header.delimiter); !status.ok()) {
+    if (record.line_count == 1) return RejectEvent(record, status);
+    // A stray quote may have joined valid rows, which one rejection would not account for.
+    return AddContext(record.AddLineCount(status), record.position.FormatText());
+  }
+  if (const Status status = ValidateUtf8(record.text); !status.ok()) {
+    return RejectEvent(record, status);
+  }
+  if (const size_t count = csv_row_.GetCellCount(); count != header.columns.size()) {
+    const Status error = MakeError(
+        StatusCode::kInvalidArgument, "the row has {} cells, but the header has {} columns{}",
+        count, header.columns.size(),
+        count > header.columns.size() ? "; a cell that contains the delimiter needs quotes" : "");
+    return RejectEvent(record, record.AddLineCount(error));
+  }
+  return FinishEvent(record, event_parser_.ParseCells(header.columns, csv_row_.GetCells(),
+                                                      options_.has_decimal_comma, batch_.rows));
+}
+
+// An export can spell an accepted event in more bytes, and must still be accepted again.
+bool BatchParser::IsExportedEvent(std::string_view text) {
+  std::string row;
+  if (text.empty() || !event_parser_.ParseEvent(text, row).ok()) return false;
+  std::string exported_text;
+  AppendEventJson(RowView(row.data()), exported_text);
+  return exported_text == text;
+}
+
+Status BatchParser::FinishEvent(const Record& record, const Status& status) {
+  if (!status.ok()) return RejectEvent(record, status, event_parser_.GetInvalidField());
+  ++batch_.row_count;
+  if (batch_.rows.size() <= kMaxBatchSize) return OkStatus();
+  return MakeError(StatusCode::kOutOfRange,
+                   "line {}: the batch exceeds {} bytes in its stored form; send smaller batches",
+                   record.position.line, kMaxBatchSize);
+}
+
+Status BatchParser::RejectEvent(const Record& record, const Status& cause,
+                                const std::optional<std::string>& field) {
+  Status error = AddContext(cause, record.position.FormatText());
+  if (!options_.should_report_invalid) return error;
+  if (batch_.rejected.size() == kMaxRejectedEvents) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "the batch has more than {} invalid events; the first is at {}",
+                     kMaxRejectedEvents, batch_.rejected.front().message);
+  }
+  batch_.rejected.push_back({.index = uint32_t(batch_.row_count + batch_.rejected.size()),
+                             .line = uint32_t(record.position.line),
+                             .field = field,
+                             .message = std::string(GetMessage(error))});
+  return OkStatus();
+}
+
+StatusOr<ParsedBatch> ParseBatch(std::string_view body, const BatchOptions& options) {
+  BatchParser parser(body, options);
+  while (true) {
+    ASSIGN_OR_RETURN(const bool is_complete, parser.ParseStep());
+    if (is_complete) return parser.TakeBatch();
+  }
 }
 
 }  // namespace waybill

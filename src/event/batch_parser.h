@@ -11,17 +11,17 @@
 
 #include "common/range.h"
 #include "common/status.h"
+#include "event/csv_row.h"
 #include "event/event_limits.h"
+#include "event/event_parser.h"
+#include "event/record_reader.h"
 
 namespace waybill {
 
-enum class BatchFormat : uint8_t {
-  kNdjson,  // One object per line.
-  kJson,    // One object, or an array of objects.
-};
-
 struct BatchOptions {
   BatchFormat format = BatchFormat::kNdjson;
+  ContentEncoding encoding = ContentEncoding::kIdentity;
+  bool has_decimal_comma = false;           // In the numbers of CSV.
   std::optional<absl::TimeZone> time_zone;  // For times without an offset.
   int64_t cutoff_us = kNoCutoff;            // An event with an earlier time is invalid.
   // Whether an invalid event goes to ParsedBatch::rejected instead of failing the batch.
@@ -44,9 +44,49 @@ struct ParsedBatch {
 
   // Returns the index, among the events of the batch, of a row.
   uint32_t GetEventIndex(uint32_t row_index) const;
+  size_t GetMemorySize() const;
 };
 
-// Fails with kOutOfRange past a limit of event_limits.h, and otherwise with kInvalidArgument.
-StatusOr<ParsedBatch> ParseBatch(std::string_view text, const BatchOptions& options = {});
+// Parses a body in steps of bounded time and memory growth, because a small body can expand to
+// kMaxBatchSize. Between steps the caller can account for the memory, or give up.
+// Each event is parsed alone, which confines an error to its event.
+class BatchParser {
+ public:
+  // A step ends once it has read and written this many bytes in total.
+  static constexpr size_t kStepSize = 2 * kMiB;
+
+  // body must outlive the parser.
+  BatchParser(std::string_view body, const BatchOptions& options);
+
+  // Returns whether the batch is complete. Fails with kOutOfRange past a limit of event_limits.h,
+  // and otherwise with kInvalidArgument.
+  StatusOr<bool> ParseStep();
+  // The bytes that it holds once the next step has allocated the rows that it expects in all.
+  size_t EstimateMemorySize() const;
+  ParsedBatch TakeBatch() { return std::move(batch_); }
+
+ private:
+  size_t PlanRowCapacity() const;
+  StatusOr<bool> ParseRecords();
+  Status ParseJsonRecord(const Record& record);
+  Status ParseCsvRecord(const Record& record);
+  bool IsExportedEvent(std::string_view text);
+  // status is the result of event_parser_.
+  Status FinishEvent(const Record& record, const Status& status);
+  Status RejectEvent(const Record& record, const Status& cause,
+                     const std::optional<std::string>& field = std::nullopt);
+
+  std::string_view body_;
+  std::string_view unread_body_;
+  BatchOptions options_;
+  RecordReader reader_;
+  CsvRow csv_row_;
+  EventParser event_parser_;
+  ParsedBatch batch_;
+  uint64_t parsed_size_ = 0;  // Of the records.
+};
+
+// Runs every step of a BatchParser.
+StatusOr<ParsedBatch> ParseBatch(std::string_view body, const BatchOptions& options = {});
 
 }  // namespace waybill

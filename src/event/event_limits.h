@@ -13,5 +13,7 @@ inline constexpr size_t kMaxBatchSize = 64 * kMiB;
 // The event's own object is the first level.
 inline constexpr int kMaxNestingDepth = 64;
 inline constexpr size_t kMaxRejectedEvents = 10'000;
+// Of a request body, as in RFC 9659.
+inline constexpr size_t kMaxZstdWindowSize = 8 * kMiB;
 
 }  // namespace waybill

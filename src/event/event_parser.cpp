@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "event/csv_values.h"
 #include "event/event_limits.h"
 #include "event/expiry.h"
 #include "event/json_number.h"
@@ -9,18 +10,8 @@
 namespace waybill {
 namespace {
 
-constexpr size_t kShipmentIdIndex = 0;
-constexpr size_t kEventTimeIndex = 1;
-constexpr size_t kFirstStringIndex = 2;
-constexpr size_t kFirstNumberIndex = kFirstStringIndex + kStringFieldNames.size();
-
-constexpr auto kFieldNames = [] {
-  std::array<std::string_view, kFirstNumberIndex + kNumberFieldNames.size()> names = {"shipment_id",
-                                                                                      "event_time"};
-  std::ranges::copy(kStringFieldNames, names.begin() + kFirstStringIndex);
-  std::ranges::copy(kNumberFieldNames, names.begin() + kFirstNumberIndex);
-  return names;
-}();
+// The only number that is not a coordinate.
+constexpr size_t kWeightIndex = std::ranges::find(kFieldNames, "weight_kg") - kFieldNames.begin();
 
 // Compares two overlapping words, which covers up to 16 bytes without a call to memcmp.
 template <typename Word>
@@ -40,7 +31,6 @@ bool IsFieldName(std::string_view key, std::string_view name) {
                                         : HaveEqualEnds<uint32_t>(key, name);
 }
 
-// Returns kFieldNames.size() for an extra field.
 size_t FindFieldIndex(std::string_view key, size_t expected_index) {
   if (expected_index < kFieldNames.size() && IsFieldName(key, kFieldNames[expected_index])) {
     return expected_index;
@@ -60,6 +50,8 @@ Status ReadDouble(const JsonValue& value, double& number) {
 }
 
 }  // namespace
+
+size_t FindEventField(std::string_view name) { return FindFieldIndex(name, 0); }
 
 Status ValidateShipmentId(std::string_view shipment_id) {
   if (!shipment_id.empty() && shipment_id.size() <= kMaxShipmentIdSize) return OkStatus();
@@ -84,13 +76,7 @@ Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& sh
 }
 
 Status EventParser::ParseEvent(std::string_view text, std::string& rows, size_t readable_size) {
-  fields_.shipment_id = {};
-  fields_.presence_mask = 0;
-  has_time_ = false;
-  seen_field_mask_ = 0;
-  expected_field_index_ = 0;
-  extra_fields_.Clear();
-  invalid_field_.reset();
+  StartEvent();
   RETURN_IF_ERROR(
       reader_.ReadDocument(text, readable_size, [this](std::string_view key, JsonValue& value) {
         Status status = ReadField(key, value);
@@ -101,9 +87,38 @@ Status EventParser::ParseEvent(std::string_view text, std::string& rows, size_t 
   return FinishRow(rows);
 }
 
+Status EventParser::ParseCells(std::span<const CsvColumn> columns,
+                               std::span<const std::string_view> cells, bool has_decimal_comma,
+                               std::string& rows) {
+  StartEvent();
+  for (const CsvColumn& column : columns) {
+    const std::string_view cell = cells[column.cell_index];
+    if (cell.empty()) continue;
+    if (column.name.empty()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "column {} has the value {}, but no name in the CSV header",
+                       column.cell_index + 1, QuoteText(cell));
+    }
+    if (const Status status = ReadCell(column, cell, has_decimal_comma); !status.ok()) {
+      return AttributeError(column.name, status);
+    }
+  }
+  return FinishRow(rows);
+}
+
+void EventParser::StartEvent() {
+  fields_.shipment_id = {};
+  fields_.presence_mask = 0;
+  has_time_ = false;
+  seen_field_mask_ = 0;
+  expected_field_index_ = 0;
+  extra_fields_.Clear();
+  invalid_field_.reset();
+}
+
 Status EventParser::ReadField(std::string_view key, JsonValue& value) {
   const size_t index = FindFieldIndex(key, expected_field_index_);
-  if (index == kFieldNames.size()) return extra_fields_.AddField(key, value);
+  if (index == kExtraFieldIndex) return extra_fields_.AddField(key, value);
   expected_field_index_ = index + 1;
   if (seen_field_mask_ & (1U << index)) return absl::InvalidArgumentError("duplicate key");
   seen_field_mask_ |= 1U << index;
@@ -128,6 +143,35 @@ Status EventParser::ReadEventTime(JsonValue& value) {
   } else if (!ParseJsonNumber(text)) {
     return MakeTypeError("an RFC 3339 string or epoch milliseconds", value);
   }
+  return SetEventTime(text);
+}
+
+Status EventParser::ReadCell(const CsvColumn& column, std::string_view cell,
+                             bool has_decimal_comma) {
+  const size_t index = column.field_index;
+  if (index == kEventTimeIndex) return SetEventTime(cell);
+  if (index == kShipmentIdIndex) {
+    fields_.shipment_id = cell;
+    RETURN_IF_ERROR(CheckCsvShipmentId(cell));
+    return ValidateShipmentId(cell);
+  }
+  if (index == kExtraFieldIndex) {
+    extra_fields_.AddStringField(column.name, cell);
+    return OkStatus();
+  }
+  if (index < kFirstNumberIndex) {
+    fields_.presence_mask |= GetStringFieldBit(index - kFirstStringIndex);
+    fields_.strings[index - kFirstStringIndex] = cell;
+    return OkStatus();
+  }
+  fields_.presence_mask |= GetNumberFieldBit(index - kFirstNumberIndex);
+  const CommaRule comma_rule = has_decimal_comma       ? CommaRule::kDeclaredDecimal
+                               : index == kWeightIndex ? CommaRule::kUnlessAmbiguous
+                                                       : CommaRule::kNeverGroups;
+  return ParseCsvNumber(cell, comma_rule, fields_.numbers[index - kFirstNumberIndex]);
+}
+
+Status EventParser::SetEventTime(std::string_view text) {
   ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_));
   has_time_ = true;
   return OkStatus();
@@ -137,7 +181,7 @@ Status EventParser::FinishRow(std::string& rows) {
   if (fields_.shipment_id.empty() || !has_time_) {
     const size_t index = fields_.shipment_id.empty() ? kShipmentIdIndex : kEventTimeIndex;
     return AttributeError(kFieldNames[index],
-                          absl::InvalidArgumentError("required, but missing or null"));
+                          absl::InvalidArgumentError("required, but missing, null or empty"));
   }
   if (fields_.time_us < cutoff_us_) [[unlikely]] {
     return AttributeError(kFieldNames[kEventTimeIndex],
@@ -151,8 +195,8 @@ Status EventParser::FinishRow(std::string& rows) {
   if (row_size <= kMaxEventSize) return OkStatus();
   rows.resize(offset);
   return MakeError(StatusCode::kOutOfRange,
-                   "the event has {} bytes with its numbers in canonical form; the limit is {}",
-                   row_size, kMaxEventSize);
+                   "the event has {} bytes in its stored form; the limit is {}", row_size,
+                   kMaxEventSize);
 }
 
 Status EventParser::AttributeError(std::string_view key, const Status& status) {

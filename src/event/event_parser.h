@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "common/range.h"
+#include "event/csv_header.h"
 #include "event/extra_fields.h"
 #include "event/json_reader.h"
 #include "event/row.h"
@@ -12,12 +15,30 @@
 
 namespace waybill {
 
+// Indexes into kFieldNames.
+inline constexpr size_t kShipmentIdIndex = 0;
+inline constexpr size_t kEventTimeIndex = 1;
+inline constexpr size_t kFirstStringIndex = 2;
+inline constexpr size_t kFirstNumberIndex = kFirstStringIndex + kStringFieldNames.size();
+
+inline constexpr auto kFieldNames = [] {
+  std::array<std::string_view, kFirstNumberIndex + kNumberFieldNames.size()> names = {"shipment_id",
+                                                                                      "event_time"};
+  std::ranges::copy(kStringFieldNames, names.begin() + kFirstStringIndex);
+  std::ranges::copy(kNumberFieldNames, names.begin() + kFirstNumberIndex);
+  return names;
+}();
+inline constexpr size_t kExtraFieldIndex = kFieldNames.size();
+
+// Returns the index of a name in kFieldNames, or kExtraFieldIndex.
+size_t FindEventField(std::string_view name);
+
 Status ValidateShipmentId(std::string_view shipment_id);
 
 // Reads a valid shipment id from a string or an integer.
 Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& shipment_id);
 
-// Converts JSON objects to rows. Reuse one for many events, on one thread at a time.
+// Converts JSON objects and CSV rows to rows. Reuse one for many events, on one thread at a time.
 class EventParser {
  public:
   // time_zone applies to times without an offset. An event below cutoff_us is invalid.
@@ -30,14 +51,20 @@ class EventParser {
   // Appends the row for the object in text to rows, which a failure leaves unchanged.
   // readable_size is as in JsonReader::ReadDocument.
   Status ParseEvent(std::string_view text, std::string& rows, size_t readable_size = 0);
+  // The same for a CSV row, which has a cell for each column. An empty cell is absent.
+  Status ParseCells(std::span<const CsvColumn> columns, std::span<const std::string_view> cells,
+                    bool has_decimal_comma, std::string& rows);
 
-  // The truncated name of the field that made the last ParseEvent fail, if one field did.
+  // The truncated name of the field that made the last event fail, if one field did.
   const std::optional<std::string>& GetInvalidField() const { return invalid_field_; }
 
  private:
+  void StartEvent();
   [[gnu::always_inline]] inline Status ReadField(std::string_view key, JsonValue& value);
   [[gnu::always_inline]] inline Status ReadKnownField(size_t field_index, JsonValue& value);
   Status ReadEventTime(JsonValue& value);
+  Status ReadCell(const CsvColumn& column, std::string_view cell, bool has_decimal_comma);
+  Status SetEventTime(std::string_view text);
   Status FinishRow(std::string& rows);
   Status AttributeError(std::string_view key, const Status& status);
 

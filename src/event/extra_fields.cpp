@@ -19,20 +19,35 @@ Status ExtraFieldsBuilder::AddField(std::string_view key, JsonValue& value) {
   return OkStatus();
 }
 
+void ExtraFieldsBuilder::AddStringField(std::string_view key, std::string_view value) {
+  const Member member = StartMember(key);
+  AppendJsonString(value, text_);
+  FinishMember(member);
+}
+
 StatusOr<std::string_view> ExtraFieldsBuilder::FinishFields() {
   RETURN_IF_ERROR(SortMembers(0, event_order_));
   return std::string_view(text_);
 }
 
-Status ExtraFieldsBuilder::AppendMember(std::string_view key, JsonValue& value, int depth) {
+ExtraFieldsBuilder::Member ExtraFieldsBuilder::StartMember(std::string_view key) {
   Member member{.offset = text_.size()};
   AppendJsonString(key, text_);
   member.key_size = text_.size() - member.offset;
   text_ += ':';
-  RETURN_IF_ERROR(AppendJsonValue(value, depth));
+  return member;
+}
+
+void ExtraFieldsBuilder::FinishMember(Member member) {
   text_ += ',';
   member.size = text_.size() - member.offset;
   members_.push_back(member);
+}
+
+Status ExtraFieldsBuilder::AppendMember(std::string_view key, JsonValue& value, int depth) {
+  const Member member = StartMember(key);
+  RETURN_IF_ERROR(AppendJsonValue(value, depth));
+  FinishMember(member);
   return OkStatus();
 }
 

@@ -19,6 +19,7 @@ class ExtraFieldsBuilder {
   void Clear();
   // Adds a top-level member. A null one is dropped, but still counts as a use of its key.
   Status AddField(std::string_view key, JsonValue& value);
+  void AddStringField(std::string_view key, std::string_view value);
   // Fails on a duplicate key. The view is valid until Clear.
   StatusOr<std::string_view> FinishFields();
 
@@ -30,6 +31,9 @@ class ExtraFieldsBuilder {
     size_t size = 0;  // 0 for a dropped member.
   };
 
+  // The member's value is appended between these.
+  Member StartMember(std::string_view key);
+  void FinishMember(Member member);
   // depth is the nesting level of the object or array that contains value.
   Status AppendMember(std::string_view key, JsonValue& value, int depth);
   Status AppendJsonValue(JsonValue& value, int depth);

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "event/utf8.h"
+
 namespace waybill {
 namespace {
 
 std::string_view DescribeSyntaxError(simdjson::error_code error) {
   switch (error) {
-    case simdjson::UTF8_ERROR:
-      return "the text is not valid UTF-8";
     case simdjson::UNCLOSED_STRING:
       return "a string has no closing quote";
     case simdjson::UNESCAPED_CHARS:
@@ -52,6 +52,7 @@ Status JsonReader::StartDocument(std::string_view text, size_t readable_size,
   auto error = parser_.iterate(text.data(), text.size(), padded_size).get(document_);
   if (!error) error = document_.get_object().get(object);
   if (!error) return OkStatus();
+  if (error == simdjson::UTF8_ERROR) return AddContext(ValidateUtf8(text), "invalid JSON");
   if (error == simdjson::INCORRECT_TYPE || error == simdjson::EMPTY) {
     return MakeError(StatusCode::kInvalidArgument, "expected a JSON object, got {}",
                      QuoteText(text));

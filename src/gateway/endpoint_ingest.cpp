@@ -11,11 +11,17 @@ namespace {
 // the event loop for too long.
 constexpr size_t kMaxInlineParseSize = 512 * kKiB;
 constexpr size_t kMaxSampleSize = 64 * kKiB;
+// Charged before the first step, whose allocations are not yet known. It bounds the queued jobs.
+constexpr size_t kMinParseJobSize = 256 * kKiB;
 
 StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   BatchOptions options;
   options.cutoff_us = call.router.GetTopology()->GetCutoff();
-  options.format = call.media_type == kJsonMediaType ? BatchFormat::kJson : BatchFormat::kNdjson;
+  options.format =
+      BatchFormat(std::ranges::find(kBatchMediaTypes, call.media_type) - kBatchMediaTypes);
+  options.encoding = call.content_encoding;
+  ASSIGN_OR_RETURN(options.has_decimal_comma,
+                   call.parameters.GetChoice("decimal_comma", {"false", "true"}));
   ASSIGN_OR_RETURN(options.time_zone, call.parameters.GetTimeZone());
   ASSIGN_OR_RETURN(options.should_report_invalid,
                    call.parameters.GetChoice("on_invalid", {"fail", "report"}));
@@ -25,18 +31,42 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
 // Refuses most batches for a congested shard by their first events. Otherwise parsing the retries
 // would take the CPU time that the shard lacks.
 Status CheckFirstEvents(const WriteRouter& router, std::string_view body, BatchOptions options) {
-  if (body.size() <= kMaxSampleSize || !router.HasCongestedShard()) return OkStatus();
+  if (body.size() <= kMaxSampleSize || !router.HasCongestedShard() ||
+      options.encoding != ContentEncoding::kIdentity) {
+    return OkStatus();
+  }
   options.max_row_count = WriteRouter::kSampleRowCount;
   options.should_report_invalid = false;
   const StatusOr<ParsedBatch> sample = ParseBatch(body.substr(0, kMaxSampleSize), options);
-  // Rows take about half the bytes of their JSON. The full parse reports any error.
-  return sample.ok() ? router.CheckSample(sample->rows, body.size() / 2) : OkStatus();
+  if (!sample.ok()) return OkStatus();  // The full parse reports the error.
+  // Rows take about half the bytes of their JSON, and as many as their CSV.
+  return router.CheckSample(sample->rows,
+                            options.format == BatchFormat::kCsv ? body.size() : body.size() / 2);
 }
 
-// Frees the body. A worker job shares reservation, since it outlives a cancelled request.
-Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, BatchOptions options,
-                                      std::shared_ptr<Reservation> reservation) {
-  if (body.size() <= kMaxInlineParseSize) co_return ParseBatch(body, options);
+// A parse holds its body and its rows together. Only the larger is charged, so a node's budget
+// bounds that memory at twice its size.
+Status ReserveBatchMemory(Reservation& reservation, size_t size) {
+  if (reservation.TryGrow(std::min(size, kMaxBatchSize))) return OkStatus();
+  return MakeError(StatusCode::kResourceExhausted,
+                   "this node has no room for {} more bytes of events in flight", size);
+}
+
+// What a worker uses. A step outlives a cancelled request, and so must the reservation.
+struct ParseJob {
+  ParseJob(std::string request_body, const BatchOptions& options,
+           std::shared_ptr<Reservation> body_reservation)
+      : body(std::move(request_body)),
+        reservation(std::move(body_reservation)),
+        parser(body, options) {}
+
+  const std::string body;
+  const std::shared_ptr<Reservation> reservation;
+  BatchParser parser;
+};
+
+// Steps of concurrent requests alternate, so a large batch delays a small one by only a step.
+Task<StatusOr<ParsedBatch>> ParseOnWorkers(EndpointCall& call, std::shared_ptr<ParseJob> job) {
   // A shard's window may have filled by the end of a queue, which would waste the parse.
   Reservation thread;
   if (!thread.TryGrow(call.parse_budget, 1) && call.router.GetWriteRouter().HasCongestedShard()) {
@@ -44,9 +74,34 @@ Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, Batc
                         "a shard is overloaded, and this node is parsing {} other large batches",
                         kMaxParseCount);
   }
-  co_return co_await RunOnWorker(
-      call.runtime.workers, Lane::kParse,
-      [body = std::move(body), options, reservation] { return ParseBatch(body, options); });
+  while (true) {
+    CO_RETURN_IF_ERROR(ReserveBatchMemory(
+        *job->reservation, std::max(job->parser.EstimateMemorySize(), kMinParseJobSize)));
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        co_await RunOnWorker(call.runtime.workers, Lane::kParse,
+                                             [job] { return job->parser.ParseStep(); }));
+    if (is_complete) co_return job->parser.TakeBatch();
+  }
+}
+
+// Returns nothing if one step is not enough, because the rows are far larger than the body.
+std::optional<StatusOr<ParsedBatch>> ParseInOneStep(std::string_view body,
+                                                    const BatchOptions& options) {
+  BatchParser parser(body, options);
+  const StatusOr<bool> is_complete = parser.ParseStep();
+  if (!is_complete.ok()) return is_complete.status();
+  if (!*is_complete) return std::nullopt;
+  return parser.TakeBatch();
+}
+
+// Frees the body.
+Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, BatchOptions options,
+                                      std::shared_ptr<Reservation> reservation) {
+  if (body.size() <= (options.encoding == ContentEncoding::kIdentity ? kMaxInlineParseSize : 0)) {
+    if (auto batch = ParseInOneStep(body, options)) co_return *std::move(batch);
+  }
+  co_return co_await ParseOnWorkers(
+      call, std::make_shared<ParseJob>(std::move(body), options, std::move(reservation)));
 }
 
 nlohmann::ordered_json DescribeRejections(const ParsedBatch& batch) {
@@ -79,6 +134,8 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
 
 }  // namespace
 
+Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(call).status(); }
+
 EndpointResult IngestEvents(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const BatchOptions options, GetBatchOptions(call));
   CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
@@ -86,12 +143,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   StatusOr<ParsedBatch> batch =
       co_await ParseBody(call, std::move(call.request.body), options, reservation);
   if (!batch.ok()) co_return batch.status();
-  // Numbers in canonical form can make the rows larger than the body.
-  if (!reservation->TryGrow(batch->rows.size())) {
-    co_return MakeError(StatusCode::kResourceExhausted,
-                        "this node has no room for {} more bytes of events in flight",
-                        batch->rows.size());
-  }
+  CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   WriteResult result;
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
   if (result.was_refused) co_return result.error;

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "event/decompressor.h"
 #include "gateway/http_message.h"
 #include "gateway/parameters.h"
 #include "gateway/router.h"
@@ -26,12 +27,15 @@ struct EndpointCall {
   ServerRequest& request;
   std::string_view path_argument;  // Percent-encoded.
   std::string_view media_type;
+  ContentEncoding content_encoding = ContentEncoding::kIdentity;
   Parameters parameters;
 };
 
 using EndpointResult = Task<StatusOr<ServerResponse>>;
 
 EndpointResult IngestEvents(EndpointCall& call);
+// The checks of IngestEvents that need no body.
+Status CheckIngestParameters(const EndpointCall& call);
 EndpointResult ReadShipmentEvents(EndpointCall& call);
 EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);

@@ -31,9 +31,16 @@ ServerResponse MakeMethodRefusal(std::span<const Route> routes, std::string_view
   return response;
 }
 
-// Sets media_type to the element of route.media_types that describes the request body.
-std::optional<ServerResponse> CheckBodyFormat(const Route& route, const ServerRequest& request,
-                                              std::string_view& media_type) {
+std::optional<ContentEncoding> ParseContentEncoding(std::string_view name) {
+  if (name.empty() || iequals(name, "identity")) return ContentEncoding::kIdentity;
+  if (iequals(name, "gzip") || iequals(name, "x-gzip")) return ContentEncoding::kGzip;
+  if (iequals(name, "zstd")) return ContentEncoding::kZstd;
+  return std::nullopt;
+}
+
+// Sets call.content_encoding, and call.media_type to an element of route.media_types.
+std::optional<ServerResponse> CheckBodyFormat(const Route& route, EndpointCall& call) {
+  const ServerRequest& request = call.request;
   if (route.media_types.empty()) return std::nullopt;
   const std::string_view content_type = request.content_type;
   const std::string_view name =
@@ -46,12 +53,16 @@ std::optional<ServerResponse> CheckBodyFormat(const Route& route, const ServerRe
                          name.empty() ? "is missing" : QuoteText(name) + " is not supported",
                          fmt::join(route.media_types, ", "), route.media_types.front()));
   }
-  if (!request.content_encoding.empty() && !iequals(request.content_encoding, "identity")) {
+  const auto encoding = ParseContentEncoding(request.content_encoding);
+  const bool accepts_compression = route.handler == IngestEvents;
+  if (!encoding || (encoding != ContentEncoding::kIdentity && !accepts_compression)) {
     return MakeErrorResponse(
-        415, fmt::format("Content-Encoding {} is not supported; send the body uncompressed",
-                         QuoteText(request.content_encoding)));
+        415, fmt::format("Content-Encoding {} is not supported; send the body uncompressed{}",
+                         QuoteText(request.content_encoding),
+                         accepts_compression ? ", or in gzip or zstd" : ""));
   }
-  media_type = *match;
+  call.content_encoding = *encoding;
+  call.media_type = *match;
   return std::nullopt;
 }
 
@@ -123,7 +134,7 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
                     .request = request,
                     .path_argument = path_argument,
                     .parameters = Parameters(route->parameter_names)};
-  if (auto refusal = CheckBodyFormat(*route, request, call.media_type)) {
+  if (auto refusal = CheckBodyFormat(*route, call)) {
     co_return std::move(*refusal);
   }
   if (const Status status = call.parameters.AddQueryString(query); !status.ok()) {

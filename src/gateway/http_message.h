@@ -17,6 +17,9 @@ namespace waybill {
 
 inline constexpr std::string_view kJsonMediaType = "application/json";
 inline constexpr std::string_view kNdjsonMediaType = "application/x-ndjson";
+// In the order of BatchFormat.
+inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType,
+                                                        "text/csv"};
 
 // A connection reuses one, so that its strings are allocated once. A missing header is empty, and
 // the values of a repeated header are joined by commas.

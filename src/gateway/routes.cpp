@@ -13,7 +13,7 @@ constexpr proto::KeyRole kRead = proto::KEY_ROLE_READ;
 constexpr proto::KeyRole kWrite = proto::KEY_ROLE_WRITE;
 constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
 
-constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid"};
+constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "decimal_comma"};
 constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
                                                     "to",    "order", "cursor",      "timezone"};
 constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};
@@ -32,7 +32,6 @@ constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
 constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};
 
-constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType};
 constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
 
 // The routes of one path are adjacent. The first path that matches is used.

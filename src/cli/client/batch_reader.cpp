@@ -3,81 +3,122 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <chrono>
+#include <algorithm>
+
+#include "event/event_limits.h"
 
 namespace waybill {
 namespace {
 
 using std::chrono::steady_clock;
 
-constexpr size_t kReadSize = 256 * kKiB;
+constexpr size_t kReadSize = InputDecoder::kChunkSize;
 constexpr std::chrono::milliseconds kMaxBatchDelay(200);
+// What the zstd command decompresses by default.
+constexpr size_t kMaxFileWindowSize = 128 * kMiB;
+// A stored event repeats the names of its extra columns, and must fit in a batch with them.
+constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
 
 }  // namespace
 
-BatchReader::BatchReader(FileDescriptor file, std::string name, BatchFormat format,
-                         size_t max_line_count)
+const RecordPosition& PositionMap::FindPosition(uint64_t body_line) const {
+  const auto next = std::ranges::upper_bound(entries_.begin() + 1, entries_.end(), body_line, {},
+                                             [](const auto& entry) { return entry.first; });
+  return std::prev(next)->second;
+}
+
+BatchReader::BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
+                         size_t max_event_count)
     : file_(std::move(file)),
       name_(std::move(name)),
-      format_(format),
-      max_line_count_(max_line_count) {}
+      max_event_count_(max_event_count),
+      reader_(format, std::nullopt, kMaxFileWindowSize) {}
 
-StatusOr<std::string> BatchReader::ReadBatch() {
-  const auto deadline = steady_clock::now() + kMaxBatchDelay;
-  while (true) {
-    if (format_ == BatchFormat::kNdjson) ScanLines();
-    if (IsBatchFull()) return TakeBatch(lines_end_);
-    if (buffer_.size() - lines_end_ > kMaxBatchSize) {
-      if (line_count_ > 0) return TakeBatch(lines_end_);
-      return format_ == BatchFormat::kJson
-                 ? MakeError(StatusCode::kOutOfRange,
-                             "{}: a JSON document is limited to {} MiB; convert it to NDJSON",
-                             name_, kMaxBatchSize / kMiB)
-                 : MakeError(StatusCode::kOutOfRange, "{}: line {}: longer than {} MiB", name_,
-                             next_line_number_, kMaxBatchSize / kMiB);
+StatusOr<InputBatch> BatchReader::ReadBatch() {
+  InputBatch batch;
+  if (error_.ok()) error_ = FillBatch(batch);
+  if (batch.positions.GetRecordCount() == 0) RETURN_IF_ERROR(error_);
+  if (!batch.body.empty()) batch.body += batch.format == BatchFormat::kJson ? ']' : '\n';
+  last_body_size_ = batch.body.size();
+  return batch;
+}
+
+uint64_t BatchReader::GetNextLine() const {
+  return record_ ? record_->position.line : reader_.GetLine();
+}
+
+Status BatchReader::FillBatch(InputBatch& batch) {
+  const Deadline deadline = steady_clock::now() + kMaxBatchDelay;
+  while (!IsBatchFull(batch)) {
+    RETURN_IF_ERROR(ReadRecord(deadline));
+    if (!record_) break;
+    if (record_->text.empty()) {
+      if (!batch.body.empty()) break;
+      batch.positions.AddRecord(1, record_->position);
+      batch.size_error = std::exchange(record_, std::nullopt)->MakeSizeError();
+      break;
     }
-    if (has_reached_end_) return TakeBatch(buffer_.size());
-    if (steady_clock::now() >= deadline) return TakeBatch(lines_end_);
-    RETURN_IF_ERROR(FillBuffer());
+    AppendRecord(*record_, batch);
+    record_.reset();
   }
-}
-
-void BatchReader::ScanLines() {
-  while (!IsBatchFull()) {
-    const size_t newline_offset = buffer_.find('\n', scan_offset_);
-    if (newline_offset == std::string::npos) {
-      scan_offset_ = buffer_.size();
-      return;
-    }
-    lines_end_ = scan_offset_ = newline_offset + 1;
-    ++line_count_;
-  }
-}
-
-bool BatchReader::IsBatchFull() const {
-  return line_count_ >= max_line_count_ || lines_end_ - offset_ >= kTargetBatchBytes;
-}
-
-Status BatchReader::FillBuffer() {
-  pollfd request{.fd = file_.Get(), .events = POLLIN};
-  const int ready_count = TEMP_FAILURE_RETRY(poll(&request, 1, kMaxBatchDelay.count()));
-  if (ready_count < 0) return MakeSystemError("poll", name_);
-  if (ready_count == 0) return OkStatus();
-  buffer_.erase(0, offset_);
-  lines_end_ -= offset_;
-  scan_offset_ -= offset_;
-  offset_ = 0;
-  ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, name_, kReadSize, buffer_));
-  has_reached_end_ = size == 0;
   return OkStatus();
 }
 
-std::string BatchReader::TakeBatch(size_t end_offset) {
-  std::string batch = buffer_.substr(offset_, end_offset - offset_);
-  next_line_number_ += std::exchange(line_count_, 0);
-  offset_ = lines_end_ = end_offset;
-  scan_offset_ = std::max(scan_offset_, end_offset);
-  return batch;
+Status BatchReader::ReadRecord(Deadline deadline) {
+  while (!record_) {
+    Record record;
+    const StatusOr<bool> has_record = reader_.ReadRecord(record);
+    if (!has_record.ok()) return AddContext(has_record.status(), name_);
+    if (*has_record) {
+      record_ = record;
+    } else if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
+      is_at_end_ = reader_.IsAtEnd();
+      break;
+    } else if (!reader_.DecodeInput(undecoded_bytes_, is_file_at_end_)) {
+      RETURN_IF_ERROR(ReadFile(deadline));
+    }
+  }
+  return OkStatus();
+}
+
+Status BatchReader::ReadFile(Deadline deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
+  pollfd request{.fd = file_.Get(), .events = POLLIN};
+  const int ready_count = TEMP_FAILURE_RETRY(poll(&request, 1, std::max(int(timeout.count()), 0)));
+  if (ready_count < 0) return MakeSystemError("poll", name_);
+  if (ready_count == 0) return OkStatus();
+  bytes_.erase(0, bytes_.size() - undecoded_bytes_.size());
+  ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, name_, kReadSize, bytes_));
+  undecoded_bytes_ = bytes_;
+  read_byte_count_ += size;
+  is_file_at_end_ = size == 0;
+  return OkStatus();
+}
+
+// Each record starts a line of the body.
+void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
+  if (batch.body.empty()) {
+    batch.format = reader_.GetFormat();
+    batch.body.reserve(last_body_size_ + last_body_size_ / 8);
+    body_line_ = 1;
+    if (batch.format == BatchFormat::kJson) batch.body += '[';
+    if (batch.format == BatchFormat::kCsv) {
+      batch.body += reader_.GetCsvHeader().FormatLines();
+      body_line_ += reader_.GetCsvHeader().GetFormattedLineCount();
+    }
+  } else {
+    batch.body += batch.format == BatchFormat::kJson ? ",\n" : "\n";
+  }
+  batch.body += record.text;
+  batch.positions.AddRecord(body_line_, record.position);
+  body_line_ += record.line_count;
+}
+
+bool BatchReader::IsBatchFull(const InputBatch& batch) const {
+  const size_t event_count = batch.positions.GetRecordCount();
+  return event_count >= max_event_count_ || batch.body.size() >= kTargetBatchBytes ||
+         (batch.format == BatchFormat::kCsv &&
+          event_count * reader_.GetCsvHeader().text.size() >= kMaxRepeatedHeaderBytes);
 }
 
 }  // namespace waybill

@@ -1,49 +1,81 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/system.h"
-#include "event/batch_parser.h"
+#include "event/record_reader.h"
 
 namespace waybill {
 
-// Cuts a file or a pipe of any size into request bodies: NDJSON at line ends, and a JSON document
-// not at all. It blocks, so call it on a worker.
+// Maps the lines of a request body to the positions of its events in their file.
+class PositionMap {
+ public:
+  void AddRecord(uint64_t body_line, const RecordPosition& position) {
+    entries_.emplace_back(body_line, position);
+  }
+  size_t GetRecordCount() const { return entries_.size(); }
+  // Returns the position of the record that contains body_line. There is at least one record.
+  const RecordPosition& FindPosition(uint64_t body_line) const;
+
+ private:
+  std::vector<std::pair<uint64_t, RecordPosition>> entries_;
+};
+
+// Either a request body, or one event that is too large to send, or nothing.
+struct InputBatch {
+  BatchFormat format = BatchFormat::kNdjson;
+  std::string body;  // Uncompressed, and in UTF-8.
+  PositionMap positions;
+  Status size_error;
+};
+
+// Cuts a file or a pipe of any size into request bodies. It recognizes compression by its first
+// bytes, and blocks, so call it on a worker.
 class BatchReader {
  public:
   static constexpr size_t kTargetBatchBytes = 2 * kMiB;
 
-  // name appears in errors.
-  BatchReader(FileDescriptor file, std::string name, BatchFormat format, size_t max_line_count);
+  // name appears in errors. format is as in RecordReader.
+  BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
+              size_t max_event_count);
 
-  // Does not wait long for a slow pipe: it returns the lines that have arrived, possibly none.
-  StatusOr<std::string> ReadBatch();
-  // The number of the next batch's first line.
-  uint64_t GetNextLineNumber() const { return next_line_number_; }
-  bool IsAtEnd() const { return has_reached_end_ && offset_ == buffer_.size(); }
+  // Does not wait long for a slow pipe: it returns the events that have arrived, possibly none.
+  // Every event before an error is returned before that error.
+  StatusOr<InputBatch> ReadBatch();
+  bool IsAtEnd() const { return is_at_end_; }
+  // No event that starts before this line remains to be returned.
+  uint64_t GetNextLine() const;
+  // Of the file, before decompression.
+  uint64_t GetReadByteCount() const { return read_byte_count_; }
 
  private:
-  void ScanLines();
-  bool IsBatchFull() const;
-  // Reads once, unless no input arrives in time.
-  Status FillBuffer();
-  std::string TakeBatch(size_t end_offset);
+  using Deadline = std::chrono::steady_clock::time_point;
+
+  Status FillBatch(InputBatch& batch);
+  // Sets record_, unless the input ends or deadline passes first.
+  Status ReadRecord(Deadline deadline);
+  // Reads once, unless no input arrives before deadline.
+  Status ReadFile(Deadline deadline);
+  void AppendRecord(const Record& record, InputBatch& batch);
+  bool IsBatchFull(const InputBatch& batch) const;
 
   FileDescriptor file_;
   std::string name_;
-  BatchFormat format_;
-  size_t max_line_count_;
-  bool has_reached_end_ = false;
-  uint64_t next_line_number_ = 1;
-
-  // The next batch is buffer_[offset_, lines_end_), and has line_count_ lines. There is no line
-  // end in buffer_[lines_end_, scan_offset_).
-  std::string buffer_;
-  size_t offset_ = 0;
-  size_t lines_end_ = 0;
-  size_t scan_offset_ = 0;
-  size_t line_count_ = 0;
+  size_t max_event_count_;
+  RecordReader reader_;
+  std::string bytes_;
+  std::string_view undecoded_bytes_;  // A suffix of bytes_.
+  uint64_t read_byte_count_ = 0;
+  bool is_file_at_end_ = false;
+  std::optional<Record> record_;  // Read, and not yet in a batch.
+  uint64_t body_line_ = 1;        // Of the next record in the current batch.
+  size_t last_body_size_ = 0;
+  Status error_;
+  bool is_at_end_ = false;
 };
 
 }  // namespace waybill

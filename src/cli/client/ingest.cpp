@@ -1,12 +1,17 @@
 #include "cli/client/ingest.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
 
 #include "cli/client/batch_reader.h"
 #include "cli/client/ingest_report.h"
 #include "cli/run_task.h"
+#include "gateway/http_message.h"
 
 namespace waybill {
 namespace {
@@ -25,22 +30,52 @@ StatusOr<FileDescriptor> OpenInput(const std::string& path) {
   return FileDescriptor(descriptor);
 }
 
-BatchFormat SelectFormat(const IngestOptions& options, const std::string& path) {
-  const bool is_json = options.format_name.empty() ? absl::EndsWithIgnoreCase(path, ".json")
-                                                   : options.format_name == "json";
-  return is_json ? BatchFormat::kJson : BatchFormat::kNdjson;
+// Returns nothing if the contents must select the format.
+std::optional<BatchFormat> SelectFormat(const IngestOptions& options, const std::string& path) {
+  std::filesystem::path name = absl::AsciiStrToLower(path);
+  if (name.extension() == ".gz" || name.extension() == ".zst") name.replace_extension();
+  const std::string extension =
+      options.format_name.empty() ? name.extension().string() : "." + options.format_name;
+  if (extension == ".ndjson" || extension == ".jsonl") return BatchFormat::kNdjson;
+  if (extension == ".json") return BatchFormat::kJson;
+  if (extension == ".csv" || extension == ".tsv") return BatchFormat::kCsv;
+  return std::nullopt;
+}
+
+// Fails if an input cannot be read. Returns 0 unless every input is a regular file.
+StatusOr<uint64_t> MeasureInputs(const std::vector<std::string>& paths) {
+  uint64_t total_size = 0;
+  bool has_stream = false;
+  for (const std::string& path : paths) {
+    struct stat status{};
+    if (path == kStandardInputPath
+            ? fstat(STDIN_FILENO, &status) != 0
+            : access(path.c_str(), R_OK) != 0 || stat(path.c_str(), &status) != 0) {
+      return MakeSystemError("read", GetInputName(path));
+    }
+    if (S_ISDIR(status.st_mode)) {
+      return MakeError(StatusCode::kInvalidArgument, "{} is a directory", GetInputName(path));
+    }
+    has_stream |= !S_ISREG(status.st_mode);
+    total_size += status.st_size;
+  }
+  return has_stream ? 0 : total_size;
 }
 
 class Ingester {
  public:
-  Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options, IngestReport& report)
+  Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options, uint64_t total_size,
+           IngestReport& report)
       : runtime_(runtime),
         client_(client),
         options_(options),
         report_(report),
         stop_flag_(InstallStopFlag()),
-        target_(AddQueryParameters(
-            "/v1/events", {{"timezone", options.timezone}, {"on_invalid", options.on_invalid}})) {}
+        target_(AddQueryParameters("/v1/events",
+                                   {{"timezone", options.timezone},
+                                    {"on_invalid", options.on_invalid},
+                                    {"decimal_comma", options.has_decimal_comma ? "true" : ""}})),
+        total_size_(total_size) {}
 
   Task<> SendInputs() {
     scope_.Spawn(ReportProgress());
@@ -50,40 +85,47 @@ class Ingester {
       if (!status.ok()) report_.AddFailure(position, status);
     }
     while (in_flight_count_ > 0) co_await completion_.Wait();
+    ClearProgressLine();
   }
 
  private:
   // Advances position to the first line that has not been sent.
   Task<Status> SendInput(InputPosition& position) {
     const std::string& path = options_.paths[position.file_index];
-    const BatchFormat format = SelectFormat(options_, path);
     CO_ASSIGN_OR_RETURN(FileDescriptor file, OpenInput(path));
-    const auto reader = std::make_shared<BatchReader>(std::move(file), GetInputName(path), format,
-                                                      options_.batch_size);
+    const auto reader = std::make_shared<BatchReader>(
+        std::move(file), GetInputName(path), SelectFormat(options_, path), options_.batch_size);
+    const uint64_t previous_size = read_size_;
     while (!reader->IsAtEnd()) {
-      position.line_number = reader->GetNextLineNumber();
-      CO_ASSIGN_OR_RETURN(std::string body,
+      position.line_number = reader->GetNextLine();
+      CO_ASSIGN_OR_RETURN(InputBatch batch,
                           co_await RunOnWorker(runtime_.workers, Lane::kRead,
                                                [reader] { return reader->ReadBatch(); }));
+      read_size_ = previous_size + reader->GetReadByteCount();
       while (in_flight_count_ >= options_.concurrency) co_await completion_.Wait();
       if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
       if (report_.HasFailed()) break;
-      if (!body.empty()) scope_.Spawn(SendBatch(position, format, std::move(body)));
+      BatchSource source{position.file_index, std::move(batch.positions)};
+      if (!batch.size_error.ok()) {
+        report_.AddInvalidEvent(source, batch.size_error, options_.on_invalid == "report");
+      } else if (!batch.body.empty()) {
+        scope_.Spawn(SendBatch(std::move(source), batch.format, std::move(batch.body)));
+      }
     }
     co_return OkStatus();
   }
 
-  Task<> SendBatch(InputPosition position, BatchFormat format, std::string body) {
+  Task<> SendBatch(BatchSource source, BatchFormat format, std::string body) {
     ++in_flight_count_;
-    const StatusOr<std::string> response = co_await client_.FetchBody(
-        {.method = "POST",
-         .target = target_,
-         .content_type = format == BatchFormat::kJson ? "application/json" : "application/x-ndjson",
-         .body = std::move(body)});
+    const StatusOr<std::string> response =
+        co_await client_.FetchBody({.method = "POST",
+                                    .target = target_,
+                                    .content_type = std::string(kBatchMediaTypes[size_t(format)]),
+                                    .body = std::move(body)});
     if (response.ok()) {
-      report_.AddResponse(position, *response);
+      report_.AddResponse(source, *response);
     } else {
-      report_.AddRequestFailure(position, response.status());
+      report_.AddRequestFailure(source, response.status());
     }
     --in_flight_count_;
     completion_.NotifyAll();
@@ -94,9 +136,14 @@ class Ingester {
       const uint64_t previous_count = report_.GetSavedCount();
       co_await SleepFor(runtime_.clock, kProgressInterval);
       const uint64_t count = report_.GetSavedCount();
-      if (count == previous_count) continue;
-      PrintDiagnostic(fmt::format("saved {} events ({:.0f}/s)", count,
-                                  (count - previous_count) / (kProgressInterval / 1.0s)));
+      std::string text = fmt::format("saved {} events ({:.0f}/s), read {}", count,
+                                     (count - previous_count) / (kProgressInterval / 1.0s),
+                                     FormatByteCount(read_size_));
+      if (read_size_ < total_size_) {
+        text += fmt::format(" of {} ({}%)", FormatByteCount(total_size_),
+                            100 * read_size_ / total_size_);
+      }
+      if (!ShowProgressLine(text) && count > previous_count) PrintDiagnostic(text);
     }
   }
 
@@ -106,14 +153,17 @@ class Ingester {
   IngestReport& report_;
   const std::atomic<bool>& stop_flag_;
   std::string target_;
+  uint64_t total_size_;  // 0 if it is unknown.
+  uint64_t read_size_ = 0;
   size_t in_flight_count_ = 0;
   Signal completion_;
   TaskScope scope_;
 };
 
-Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options, IngestReport& report) {
+Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options, uint64_t total_size,
+                          IngestReport& report) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
-  Ingester ingester(runtime, *client, options, report);
+  Ingester ingester(runtime, *client, options, total_size, report);
   co_await ingester.SendInputs();
   co_return OkStatus();
 }
@@ -121,16 +171,12 @@ Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options, Ingest
 }  // namespace
 
 Status RunIngest(const IngestOptions& options, OutputFormat format) {
-  std::vector<std::string> file_names;
-  for (const std::string& path : options.paths) {
-    // A mistyped name fails the command before anything is sent.
-    if (path != kStandardInputPath && access(path.c_str(), R_OK) != 0) {
-      return MakeSystemError("read", path);
-    }
-    file_names.push_back(GetInputName(path));
-  }
+  // A mistyped name fails the command before anything is sent.
+  ASSIGN_OR_RETURN(const uint64_t total_size, MeasureInputs(options.paths));
+  std::vector<std::string> file_names(options.paths.size());
+  std::ranges::transform(options.paths, file_names.begin(), GetInputName);
   IngestReport report(std::move(file_names));
-  RETURN_IF_ERROR(RunTask(IngestInputs, options, report));
+  RETURN_IF_ERROR(RunTask(IngestInputs, options, total_size, report));
   return report.PrintSummary(format);
 }
 

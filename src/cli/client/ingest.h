@@ -7,9 +7,10 @@ namespace waybill {
 struct IngestOptions {
   ConnectionOptions connection;
   std::vector<std::string> paths;  // "-" is standard input.
-  std::string format_name;         // Empty: "json" for a .json file, and otherwise "ndjson".
+  std::string format_name;         // Empty: by the extension, or else by the first character.
   std::string timezone;
   std::string on_invalid = "fail";
+  bool has_decimal_comma = false;
   size_t batch_size = 5000;
   size_t concurrency = 8;
 };

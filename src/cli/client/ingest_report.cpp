@@ -13,26 +13,25 @@ constexpr size_t kMaxListedRejections = 1000;
 
 }  // namespace
 
-void IngestReport::AddResponse(InputPosition position, const std::string& body) {
+void IngestReport::AddResponse(const BatchSource& source, const std::string& body) {
   try {
     const Json response = Json::parse(body);
     inserted_count_ += response.at("inserted").get<uint64_t>();
     duplicate_count_ += response.at("duplicates").get<uint64_t>();
     token_ = std::max(token_, response.at("token").get<std::string>());
     for (const Json& rejected : response.value("rejected", Json::array())) {
-      AddRejection(position, rejected);
+      const Json field = rejected.value("field", Json());
+      AddRejection(
+          {.position = {source.file_index, source.positions.FindPosition(rejected.at("line")).line},
+           .field = field.is_string() ? std::optional(field.get<std::string>()) : std::nullopt,
+           .message = TranslateMessage(source, rejected.at("message").get<std::string>())});
     }
   } catch (const Json::exception& error) {
-    AddFailure(position, MakeMalformedResponseError("/v1/events", error.what()));
+    AddFailure(source.GetStart(), MakeMalformedResponseError("/v1/events", error.what()));
   }
 }
 
-void IngestReport::AddRejection(InputPosition position, const Json& rejected) {
-  Rejection rejection{
-      .position = {position.file_index,
-                   position.line_number + rejected.at("line").get<uint64_t>() - 1},
-      .message = TranslateMessage(position, rejected.at("message").get<std::string>())};
-  if (rejected.value("field", Json()).is_string()) rejection.field = rejected.at("field");
+void IngestReport::AddRejection(Rejection rejection) {
   PrintDiagnostic("rejected: " + EscapeText(rejection.message));
   ++rejected_count_;
   if (rejections_.size() == kMaxListedRejections) return;
@@ -41,29 +40,42 @@ void IngestReport::AddRejection(InputPosition position, const Json& rejected) {
   rejections_.insert(next, std::move(rejection));
 }
 
-void IngestReport::AddRequestFailure(InputPosition position, const Status& error) {
-  AddFailure(position, Status(error.code(), TranslateMessage(position, GetMessage(error))));
+void IngestReport::AddRequestFailure(const BatchSource& source, const Status& error) {
+  AddFailure(source.GetStart(), Status(error.code(), TranslateMessage(source, GetMessage(error))));
+}
+
+void IngestReport::AddInvalidEvent(const BatchSource& source, const Status& cause,
+                                   bool should_continue) {
+  std::string message =
+      FormatMessage(source.file_index, source.positions.FindPosition(1), GetMessage(cause));
+  if (!should_continue) return AddFailure(source.GetStart(), Status(cause.code(), message));
+  AddRejection({.position = source.GetStart(), .message = std::move(message)});
 }
 
 void IngestReport::AddFailure(InputPosition position, Status error) {
   if (!failure_ || position < failure_->position) failure_ = Failure{position, std::move(error)};
 }
 
-std::string IngestReport::TranslateMessage(InputPosition position, std::string_view message) const {
+std::string IngestReport::FormatMessage(size_t file_index, const RecordPosition& position,
+                                        std::string_view cause) const {
+  return fmt::format("{}: {}: {}", file_names_.at(file_index), position.FormatText(), cause);
+}
+
+std::string IngestReport::TranslateMessage(const BatchSource& source,
+                                           std::string_view message) const {
   constexpr std::string_view kLinePrefix = "line ";
-  const std::string& file_name = file_names_.at(position.file_index);
-  if (message.starts_with(kLinePrefix)) {
-    const char* const end = message.data() + message.size();
-    uint64_t batch_line_number = 0;
-    const auto parsed =
-        std::from_chars(message.data() + kLinePrefix.size(), end, batch_line_number);
-    if (batch_line_number > 0) {
-      return fmt::format("{}: line {}{}", file_name, position.line_number + batch_line_number - 1,
-                         std::string_view(parsed.ptr, end));
-    }
+  constexpr std::string_view kSeparator = ": ";
+  const size_t position_size = message.find(kSeparator);
+  uint64_t body_line = 0;
+  if (message.starts_with(kLinePrefix) && position_size != std::string_view::npos) {
+    std::from_chars(message.begin() + kLinePrefix.size(), message.end(), body_line);
   }
-  return fmt::format("{}: the batch that starts at line {}: {}", file_name, position.line_number,
-                     message);
+  if (body_line > 0) {
+    return FormatMessage(source.file_index, source.positions.FindPosition(body_line),
+                         message.substr(position_size + kSeparator.size()));
+  }
+  return fmt::format("{}: the batch that starts at {}: {}", file_names_.at(source.file_index),
+                     source.positions.FindPosition(1).FormatText(), message);
 }
 
 Json IngestReport::BuildJsonSummary() const {

@@ -6,16 +6,24 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/batch_reader.h"
 #include "cli/output.h"
 
 namespace waybill {
 
-// Where a batch starts.
 struct InputPosition {
   size_t file_index = 0;
   uint64_t line_number = 1;
 
   auto operator<=>(const InputPosition&) const = default;
+};
+
+// Where the events of one batch come from.
+struct BatchSource {
+  size_t file_index = 0;
+  PositionMap positions;
+
+  InputPosition GetStart() const { return {file_index, positions.FindPosition(1).line}; }
 };
 
 // Translates the line numbers in the API's responses, which count from the start of a batch, to
@@ -25,11 +33,13 @@ class IngestReport {
   explicit IngestReport(std::vector<std::string> file_names) : file_names_(std::move(file_names)) {}
 
   // body is that of a 200 response. Prints each rejected event to standard error.
-  void AddResponse(InputPosition position, const std::string& body);
-  // The batch at position is not confirmed. The earliest failure in input order is the one kept.
-  void AddRequestFailure(InputPosition position, const Status& error);
+  void AddResponse(const BatchSource& source, const std::string& body);
+  // The batch is not confirmed. The earliest failure in input order is the one kept.
+  void AddRequestFailure(const BatchSource& source, const Status& error);
   // The same, for an error whose message needs no translation.
   void AddFailure(InputPosition position, Status error);
+  // For the only event of source, which was not sent.
+  void AddInvalidEvent(const BatchSource& source, const Status& cause, bool should_continue);
 
   bool HasFailed() const { return failure_.has_value(); }
   uint64_t GetSavedCount() const { return inserted_count_ + duplicate_count_; }
@@ -48,8 +58,10 @@ class IngestReport {
     Status error;
   };
 
-  std::string TranslateMessage(InputPosition position, std::string_view message) const;
-  void AddRejection(InputPosition position, const Json& rejected);
+  std::string FormatMessage(size_t file_index, const RecordPosition& position,
+                            std::string_view cause) const;
+  std::string TranslateMessage(const BatchSource& source, std::string_view message) const;
+  void AddRejection(Rejection rejection);
   Json BuildJsonSummary() const;
 
   std::vector<std::string> file_names_;

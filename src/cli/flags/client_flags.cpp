@@ -66,16 +66,21 @@ void AddIngestCommand(CommandSet& commands) {
   auto& options = commands.CreateOptions<IngestOptions>();
   CLI::App& command =
       AddClientCommand(commands, "ingest", "Save the events in files", options, RunIngest);
-  command.add_option("files", options.paths, "Input files; - is standard input")->required();
-  command.add_option("--format", options.format_name, "By default, from the file name extension")
-      ->check(CLI::IsMember({"ndjson", "json"}));
+  command
+      .add_option("files", options.paths,
+                  "Input files, optionally in gzip or zstd; - is standard input")
+      ->required();
+  command
+      .add_option("--format", options.format_name, "By default, from the extension or the contents")
+      ->check(CLI::IsMember({"ndjson", "json", "csv"}));
+  command.add_flag("--decimal-comma", options.has_decimal_comma, "Read 1,250 in CSV as 1.25");
   command.add_option("--timezone", options.timezone, "IANA zone for times without an offset");
   command
       .add_option("--on-invalid", options.on_invalid,
                   "fail stops at an invalid event; report lists it and continues")
       ->check(CLI::IsMember({"fail", "report"}))
       ->capture_default_str();
-  command.add_option("--batch-size", options.batch_size, "Most lines in one request")
+  command.add_option("--batch-size", options.batch_size, "Most events in one request")
       ->check(MakeRangeValidator(1, kMaxRejectedEvents))  // So that each can be reported.
       ->capture_default_str();
   command.add_option("--concurrency", options.concurrency, "Most requests in flight")

@@ -4,73 +4,116 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
+
+#include "event/batch_parser.h"
+#include "support/encoded_text.h"
 
 namespace waybill {
 namespace {
 
-using NumberedBatch = std::pair<uint64_t, std::string>;
 using testing::ElementsAre;
+using testing::StartsWith;
 
-StatusOr<std::vector<NumberedBatch>> ReadBatches(std::string_view text, BatchFormat format,
-                                                 size_t max_line_count) {
+BatchReader OpenText(std::string_view text, size_t max_event_count,
+                     std::optional<BatchFormat> format = std::nullopt) {
   FileDescriptor file(memfd_create("input", MFD_CLOEXEC));
   EXPECT_EQ(pwrite(file.Get(), text.data(), text.size(), 0), ssize_t(text.size()));
-  BatchReader reader(std::move(file), "input", format, max_line_count);
-  std::vector<NumberedBatch> batches;
-  while (!reader.IsAtEnd()) {
-    const uint64_t line_number = reader.GetNextLineNumber();
-    ASSIGN_OR_RETURN(std::string body, reader.ReadBatch());
-    if (!body.empty()) batches.emplace_back(line_number, std::move(body));
-  }
-  return batches;
+  return {std::move(file), "input", format, max_event_count};
 }
 
-TEST(BatchReaderTest, BatchesAreNumberedWholeLines) {
-  std::string text;
-  for (size_t index = 0; index < 4000; ++index)
-    text += std::string(index * 7919 % 3001, 'x') + '\n';
-  text += "no final newline";
-  for (const size_t max_line_count : {1, 7, 10'000}) {
-    const auto batches = ReadBatches(text, BatchFormat::kNdjson, max_line_count);
-    ASSERT_TRUE(batches.ok());
-    std::string joined_text;
-    uint64_t expected_line_number = 1;
-    for (const auto& [line_number, body] : *batches) {
-      ASSERT_EQ(line_number, expected_line_number);
-      const size_t line_count = std::ranges::count(body, '\n');
-      ASSERT_LE(line_count, max_line_count);
-      ASSERT_LE(body.size(), BatchReader::kTargetBatchBytes + 3001);
-      ASSERT_TRUE(joined_text.empty() || joined_text.back() == '\n');
-      expected_line_number += line_count;
-      joined_text += body;
+// Every seventh event is invalid. Some events and the header span lines, and some lines are blank.
+std::string MakeInput(BatchFormat format) {
+  std::string text = format == BatchFormat::kCsv    ? "\r\nshipment_id;event_time;\"a\nb\"\r\n"
+                     : format == BatchFormat::kJson ? "[7\n"
+                                                    : "";
+  for (size_t index = 0; index < 3000; ++index) {
+    const char* const time = index % 7 == 0 ? "1" : "1772716680000";
+    const std::string value(index * 7919 % 3001, 'x');
+    const char* const newline = index % 3 == 0 && format != BatchFormat::kNdjson ? "\n" : "";
+    if (format == BatchFormat::kJson) text += ',';
+    text += format == BatchFormat::kCsv
+                ? fmt::format("{};{};\"{}{}\"", index, time, value, newline)
+                : fmt::format(R"({{"shipment_id":{},{}"event_time":{},"a":"{}"}})", index, newline,
+                              time, value);
+    text += index % 5 == 0 ? "\r\n\n" : format == BatchFormat::kJson ? "" : "\n";
+  }
+  return format == BatchFormat::kJson ? text + ']' : text;
+}
+
+TEST(BatchReaderTest, BatchesGiveTheRowsAndLinesOfTheWholeInput) {
+  for (const BatchFormat format : {BatchFormat::kNdjson, BatchFormat::kJson, BatchFormat::kCsv}) {
+    const BatchOptions options{.format = format, .should_report_invalid = true};
+    const std::string text = MakeInput(format);
+    const ParsedBatch expected = ParseBatch(text, options).value();
+    for (const auto& [input, max_event_count] : std::vector<std::pair<std::string, size_t>>{
+             {text, 1}, {CompressGzip(text), 10}, {CompressZstd(EncodeUnicode(text)), 10'000}}) {
+      BatchReader reader = OpenText(input, max_event_count);
+      std::string rows;
+      size_t rejected_count = 0;
+      while (!reader.IsAtEnd()) {
+        const InputBatch batch = reader.ReadBatch().value();
+        ASSERT_LE(batch.positions.GetRecordCount(), max_event_count);
+        ASSERT_LE(batch.body.size(), BatchReader::kTargetBatchBytes + 3100);
+        const ParsedBatch parsed = ParseBatch(batch.body, options).value();
+        rows += parsed.rows;
+        for (const RejectedEvent& event : parsed.rejected) {
+          ASSERT_THAT(expected.rejected.at(rejected_count++).message,
+                      StartsWith(batch.positions.FindPosition(event.line).FormatText() + ": "));
+        }
+      }
+      EXPECT_TRUE(rows == expected.rows);
+      EXPECT_EQ(rejected_count, expected.rejected.size());
+      EXPECT_EQ(reader.GetReadByteCount(), input.size());
     }
-    EXPECT_TRUE(joined_text == text);
   }
 }
 
-TEST(BatchReaderTest, JsonDocumentIsOneBatch) {
-  EXPECT_THAT(ReadBatches("[\n{},\n{}\n]\n", BatchFormat::kJson, 1).value(),
-              ElementsAre(NumberedBatch{1, "[\n{},\n{}\n]\n"}));
+// Returns each body or error.
+std::vector<std::string> ListBatches(BatchReader& reader) {
+  std::vector<std::string> listing;
+  while (!reader.IsAtEnd()) {
+    const StatusOr<InputBatch> batch = reader.ReadBatch();
+    const Status error = batch.ok() ? batch->size_error : batch.status();
+    const std::string_view text = error.ok() ? batch->body : GetMessage(error);
+    if (!text.empty()) listing.emplace_back(text);
+    if (!batch.ok()) break;
+  }
+  return listing;
 }
 
-TEST(BatchReaderTest, OversizedInputIsRefused) {
-  const std::string text = "a\nb\n" + std::string(kMaxBatchSize + 1, 'x');
-  EXPECT_EQ(GetMessage(ReadBatches(text, BatchFormat::kNdjson, 10).status()),
-            "input: line 3: longer than 64 MiB");
-  EXPECT_EQ(ReadBatches(text, BatchFormat::kJson, 10).status().code(), StatusCode::kOutOfRange);
+TEST(BatchReaderTest, OversizedEventsAreRefused) {
+  BatchReader reader = OpenText(
+      "a\n" + std::string(3 * kMiB, 'x') + "\nb\n" + std::string(kMaxBatchSize + kMiB, 'x'), 1,
+      BatchFormat::kNdjson);
+  EXPECT_THAT(ListBatches(reader),
+              ElementsAre("a\n", "the event has 3145728 bytes; the limit is 1048576", "b\n",
+                          StartsWith("input: line 4: the event has no end within")));
 }
 
-TEST(BatchReaderTest, IdlePipeYieldsItsCompleteLines) {
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  const FileDescriptor writer(ends[1]);
-  BatchReader reader(FileDescriptor{ends[0]}, "pipe", BatchFormat::kNdjson, 10);
-  ASSERT_EQ(write(writer.Get(), "a\nb", 3), 3);
-  EXPECT_EQ(reader.ReadBatch().value(), "a\n");
-  EXPECT_EQ(reader.ReadBatch().value(), "");
-  EXPECT_FALSE(reader.IsAtEnd());
+TEST(BatchReaderTest, EventsPrecedeTheErrorThatFollowsThem) {
+  BatchReader reader = OpenText("[{},\n{", 10);
+  EXPECT_THAT(ListBatches(reader), ElementsAre("[{}]", StartsWith("input: line 2: invalid JSON")));
+}
+
+TEST(BatchReaderTest, IdlePipeYieldsItsCompleteEvents) {
+  for (const auto& [input, expected_body] : std::vector<std::pair<std::string, std::string>>{
+           {"{ }\n{", "{ }\n"},
+           {"[{ }", "[{ }]"},
+           {CompressZstd("{ }\n{"), "{ }\n"},
+           {"shipment_id,event_time\r1,2\r3,", "sep=,\nshipment_id,event_time\n1,2\n"}}) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    const FileDescriptor writer(ends[1]);
+    BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 10);
+    ASSERT_EQ(write(writer.Get(), input.data(), input.size()), ssize_t(input.size()));
+    std::string body;
+    // On a loaded machine, the delay of a batch can pass before its input is decoded.
+    for (int count = 0; count < 100 && body.empty(); ++count) body = reader.ReadBatch()->body;
+    EXPECT_EQ(body, expected_body);
+    EXPECT_EQ(reader.ReadBatch().value().body, "");
+    EXPECT_FALSE(reader.IsAtEnd());
+  }
 }
 
 }  // namespace

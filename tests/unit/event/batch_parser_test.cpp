@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "event/event_renderer.h"
-#include "event/row.h"
+#include "unit/event/batch_listing.h"
 
 namespace waybill {
 namespace {
@@ -15,19 +15,6 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 const BatchOptions kJson{.format = BatchFormat::kJson};
-
-std::string MakeEvent(std::string_view id, std::string_view description = "") {
-  return fmt::format(R"({{"shipment_id":"{}","event_time":1772716680000,"description":"{}"}})", id,
-                     description);
-}
-
-std::vector<std::string> ListIds(const StatusOr<ParsedBatch>& batch) {
-  if (!batch.ok()) return {std::string(GetMessage(batch.status()))};
-  std::vector<std::string> ids;
-  for (const RowView row : SplitRows(batch->rows)) ids.emplace_back(row.GetShipmentId());
-  EXPECT_EQ(ids.size(), batch->row_count);
-  return ids;
-}
 
 TEST(BatchParserTest, IgnoresByteOrderMarkCrlfAndBlankLines) {
   const std::string text = "\xef\xbb\xbf" + MakeEvent("a") + "\r\n\r\n \t\n " + MakeEvent("b");
@@ -73,6 +60,11 @@ TEST(BatchParserTest, ParsesAnObjectOrAnArray) {
               ElementsAre("a", "b"));
 }
 
+TEST(BatchParserTest, ParsesASequenceOfObjectsAndArrays) {
+  const std::string text = MakeEvent("a") + "\n" + MakeEvent("b") + "[" + MakeEvent("c") + "]";
+  EXPECT_THAT(ListIds(ParseBatch(text, kJson)), ElementsAre("a", "b", "c"));
+}
+
 TEST(BatchParserTest, NamesTheLineAndIndexOfAnArrayElement) {
   const std::string text = "[\n{\"shipment_id\":1,\n\"event_time\":1772716680000},\n{}\n]";
   EXPECT_THAT(ListIds(ParseBatch(text, kJson)),
@@ -87,8 +79,9 @@ TEST(BatchParserTest, RefusesBrokenFraming) {
               StatusCode::kInvalidArgument)
         << pattern;
   }
-  EXPECT_THAT(ListIds(ParseBatch(event + "\n" + event, kJson)),
-              ElementsAre(HasSubstr("application/x-ndjson")));
+  for (const std::string& text : {"[" + event + "]", "{\n" + event.substr(1)}) {
+    EXPECT_THAT(ListIds(ParseBatch(text)), ElementsAre(HasSubstr("application/json")));
+  }
   EXPECT_THAT(ListIds(ParseBatch(event + event)), ElementsAre(HasSubstr("text follows")));
 }
 

@@ -127,7 +127,10 @@ bool HasSyntaxError(const std::string& text) {
 TEST(EventPropertyTest, EverySpellingGivesOneRowThatRendersAsAnEqualValue) {
   EXPECT_TRUE(CheckEvents([](EventGenerator& generator, const Json& event) {
     const std::string row = ParseBatch(event.dump()).value().rows;
-    RC_ASSERT(ParseBatch(generator.SpellValue(event)).value().rows == row);
+    std::string object = generator.SpellValue(event);
+    RC_ASSERT(ParseBatch(object, {.format = BatchFormat::kJson}).value().rows == row);
+    std::ranges::replace(object, '\r', ' ');  // It ends a line of NDJSON.
+    RC_ASSERT(ParseBatch(object).value().rows == row);
     const std::string array = generator.SpellValue(Json::array({event, event}));
     RC_ASSERT(ParseBatch(array, {.format = BatchFormat::kJson}).value().rows == row + row);
     RC_ASSERT(Json::parse(RenderRow(row)) == event);

@@ -309,12 +309,17 @@ TEST_F(GatewayTest, AppliesTheTimeZone) {
 
 TEST_F(GatewayTest, NamesTheAcceptedBodyFormats) {
   for (const char* header :
-       {"", "Content-Type: application/x-www-form-urlencoded\r\n", "Content-Type: text/csv\r\n"}) {
+       {"", "Content-Type: application/x-www-form-urlencoded\r\n", "Content-Type: text/xml\r\n"}) {
     EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "{}", header), 415),
-                HasSubstr("application/x-ndjson, application/json"));
+                HasSubstr("application/x-ndjson, application/json, text/csv"));
   }
-  const std::string headers = std::string(kJsonHeader) + "Content-Encoding: gzip\r\n";
-  EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "{}", headers), 415), HasSubstr("gzip"));
+  const std::string headers = std::string(kJsonHeader) + "Content-Encoding: ";
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "{}", headers + "br\r\n"), 415),
+              HasSubstr("gzip or zstd"));
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/shipments/latest", "{}", headers + "gzip\r\n"), 415),
+              HasSubstr("uncompressed"));
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "", headers + "gzip\r\n"), 400),
+              HasSubstr("truncated"));
 }
 
 TEST_F(GatewayTest, PagesThroughATimelineInBothOrders) {

@@ -1,0 +1,106 @@
+#include "event/csv_header.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "event/csv_row.h"
+#include "event/event_parser.h"
+#include "event/utf8.h"
+
+namespace waybill {
+namespace {
+
+// Ignores letter case, and reads a space or a hyphen as an underscore.
+size_t FindColumnField(std::string_view name) {
+  std::string key(name);
+  for (char& character : key) {
+    character = character == ' ' || character == '-' ? '_' : absl::ascii_tolower(character);
+  }
+  return FindEventField(key);
+}
+
+CsvHeader MakeHeader(const CsvRow& row, std::string_view text, char delimiter) {
+  CsvHeader header{.delimiter = delimiter, .text = std::string(text)};
+  for (std::string_view name : row.GetCells()) {
+    name = TrimTrailingWhitespace(name);
+    while (name.starts_with(' ')) name.remove_prefix(1);
+    const size_t field_index = FindColumnField(name);
+    header.columns.push_back(
+        {.cell_index = header.columns.size(),
+         .field_index = field_index,
+         .name = std::string(field_index == kExtraFieldIndex ? name : kFieldNames[field_index])});
+  }
+  return header;
+}
+
+bool HasField(const CsvHeader& header, size_t field_index) {
+  return std::ranges::count(header.columns, field_index, &CsvColumn::field_index) > 0;
+}
+
+Status SortColumns(std::vector<CsvColumn>& columns) {
+  std::ranges::sort(columns, {}, [](const CsvColumn& column) {
+    return std::tie(column.name, column.cell_index);
+  });
+  const auto named = std::ranges::find_if_not(columns, &std::string::empty, &CsvColumn::name);
+  const auto duplicate = std::ranges::adjacent_find(named, columns.end(), {}, &CsvColumn::name);
+  if (duplicate == columns.end()) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "duplicate name in the CSV header: columns {} and {} are both {}",
+                   duplicate[0].cell_index + 1, duplicate[1].cell_index + 1,
+                   QuoteText(duplicate->name));
+}
+
+}  // namespace
+
+StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
+  constexpr std::string_view kPrefix = "sep=";
+  if (text.size() > 1 && text.starts_with('"') && text.ends_with('"')) {
+    text = text.substr(1, text.size() - 2);
+  }
+  if (!absl::StartsWithIgnoreCase({text.data(), text.size()}, kPrefix.data())) return std::nullopt;
+  const std::string_view value = text.substr(kPrefix.size());
+  // A spreadsheet may pad the line with delimiters.
+  if (value.find_first_of(kCsvDelimiters) == 0 &&
+      TrimTrailingWhitespace(value).find_first_not_of(value[0]) == std::string_view::npos) {
+    return value[0];
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} declares an unsupported delimiter; expected a comma, semicolon, tab or |",
+                   QuoteText(text));
+}
+
+StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter) {
+  RETURN_IF_ERROR(ValidateUtf8(text));
+  std::string_view missing_columns = "shipment_id and event_time";
+  CsvRow row;
+  for (const char delimiter : kCsvDelimiters) {
+    if (declared_delimiter.value_or(delimiter) != delimiter) continue;
+    if (!row.SplitCells(text, delimiter).ok()) continue;
+    if (row.GetCellCount() > kMaxCsvColumnCount) {
+      return MakeError(StatusCode::kOutOfRange, "the CSV header has {} columns; the limit is {}",
+                       row.GetCellCount(), kMaxCsvColumnCount);
+    }
+    CsvHeader header = MakeHeader(row, text, delimiter);
+    const bool has_id = HasField(header, kShipmentIdIndex);
+    const bool has_time = HasField(header, kEventTimeIndex);
+    if (has_id && has_time) {
+      RETURN_IF_ERROR(SortColumns(header.columns));
+      return header;
+    }
+    if (has_id || has_time) {
+      missing_columns = kFieldNames[has_id ? kEventTimeIndex : kShipmentIdIndex];
+    }
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the CSV header lacks {}; the first row must name the columns, separated by {}, "
+      "but it is {}",
+      missing_columns,
+      declared_delimiter ? "the delimiter of the sep= line" : "commas, semicolons, tabs or |",
+      QuoteText(text));
+}
+
+}  // namespace waybill

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace waybill {
+
+struct CsvColumn {
+  size_t cell_index = 0;
+  size_t field_index = 0;  // As FindEventField returns it.
+  std::string name;        // Empty for a column that must have no values.
+};
+
+struct CsvHeader {
+  char delimiter = ',';
+  // In the order of their names, which is about how a row stores extra fields.
+  std::vector<CsvColumn> columns;
+  std::string text;
+  uint64_t line_count = 1;  // Of text.
+
+  // Returns lines that give this header when they start an input.
+  std::string FormatLines() const { return fmt::format("sep={}\n{}\n", delimiter, text); }
+  uint64_t GetFormattedLineCount() const { return 1 + line_count; }
+};
+
+// Returns the delimiter that a line such as "sep=;" declares for Excel, or nothing for other text.
+StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
+
+// Without a declared delimiter, uses the one of kCsvDelimiters that yields the required columns.
+StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter);
+
+}  // namespace waybill

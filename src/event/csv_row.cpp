@@ -1,0 +1,61 @@
+#include "event/csv_row.h"
+
+#include "event/byte_search.h"
+#include "event/json_text.h"
+
+namespace waybill {
+namespace {
+
+size_t SkipPadding(std::string_view text, size_t offset, char delimiter) {
+  while (offset < text.size() && IsCsvPadding(text[offset], delimiter)) ++offset;
+  return offset;
+}
+
+}  // namespace
+
+Status CsvRow::SplitCells(std::string_view text, char delimiter) {
+  cells_.clear();
+  cell_count_ = 0;
+  unescaped_cells_.clear();
+  for (size_t offset = 0; offset <= text.size(); ++offset) {
+    offset = SkipPadding(text, offset, delimiter);
+    std::string_view cell;
+    if (offset < text.size() && text[offset] == '"') {
+      RETURN_IF_ERROR(ReadQuotedCell(text, delimiter, offset, cell));
+    } else {
+      const size_t start = std::exchange(offset, FindAnyByte(text, offset, delimiter));
+      cell = {text.data() + start, offset - start};
+      while (!cell.empty() && IsCsvPadding(cell.back(), delimiter)) cell.remove_suffix(1);
+    }
+    if (++cell_count_ <= kMaxCsvColumnCount) cells_.emplace_back(cell.data(), cell.size());
+  }
+  return OkStatus();
+}
+
+Status CsvRow::ReadQuotedCell(std::string_view text, char delimiter, size_t& offset,
+                              std::string_view& cell) {
+  const size_t cell_start = offset;
+  const size_t unescaped_start = unescaped_cells_.size();
+  size_t start = offset + 1;
+  size_t end = FindAnyByte(text, start, '"');
+  while (end + 1 < text.size() && text[end + 1] == '"') {
+    unescaped_cells_.reserve(text.size());
+    unescaped_cells_ += text.substr(start, end + 1 - start);
+    start = end + 2;
+    end = FindAnyByte(text, start, '"');
+  }
+  cell = text.substr(start, end - start);
+  if (unescaped_cells_.size() > unescaped_start) {
+    cell = std::string_view(unescaped_cells_.append(cell)).substr(unescaped_start);
+  }
+  offset = SkipPadding(text, end + 1, delimiter);
+  if (offset == text.size() || (offset < text.size() && text[offset] == delimiter)) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "column {}: expected a delimiter after the closing quote of {}; a quote within "
+                   "a quoted cell must be doubled",
+                   cell_count_ + 1, TruncateText(text.substr(cell_start)));
+}
+
+}  // namespace waybill

@@ -1,0 +1,126 @@
+#include "event/decompressor.h"
+
+#define ZLIB_CONST
+#include <zlib.h>
+#include <zstd.h>
+#include <zstd_errors.h>
+
+#include <bit>
+
+#include "common/bytes.h"
+
+namespace waybill {
+namespace {
+
+class GzipDecompressor final : public Decompressor {
+ public:
+  GzipDecompressor() : Decompressor("gzip") {
+    constexpr int kGzipHeaderFlag = 16;
+    WAYBILL_CHECK(inflateInit2(&stream_, MAX_WBITS + kGzipHeaderFlag) == Z_OK);
+  }
+  ~GzipDecompressor() override { inflateEnd(&stream_); }
+
+  // zconf.h states a 32 KiB window and about 7 KiB of state.
+  size_t GetMemorySize() const override { return 40 * kKiB; }
+
+ private:
+  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
+                            bool is_frame_start) override {
+    if (is_frame_start) inflateReset(&stream_);
+    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream_.avail_in = uInt(input.size());
+    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
+    stream_.avail_out = uInt(output.size());
+    const int result = inflate(&stream_, Z_NO_FLUSH);
+    input.remove_prefix(input.size() - stream_.avail_in);
+    output = output.last(stream_.avail_out);
+    // Z_BUF_ERROR only says that no progress was possible.
+    if (result == Z_OK || result == Z_BUF_ERROR || result == Z_STREAM_END) {
+      return result == Z_STREAM_END;
+    }
+    return MakeDataError(stream_.msg != nullptr ? stream_.msg : zError(result));
+  }
+
+  z_stream stream_{};
+};
+
+class ZstdDecompressor final : public Decompressor {
+ public:
+  explicit ZstdDecompressor(size_t max_window_size)
+      : Decompressor("zstd"), max_window_size_(max_window_size) {
+    WAYBILL_CHECK(context_ != nullptr);
+    WAYBILL_CHECK(!ZSTD_isError(
+        ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, std::countr_zero(max_window_size))));
+  }
+  ~ZstdDecompressor() override { ZSTD_freeDCtx(context_); }
+
+  size_t GetMemorySize() const override { return ZSTD_sizeof_DCtx(context_); }
+
+ private:
+  // The library also decodes formats from before version 0.8, without applying the window limit.
+  // Their magic numbers differ in the first byte.
+  static bool CanStartFrame(uint8_t byte) {
+    return byte == uint8_t(ZSTD_MAGICNUMBER) ||
+           (byte & ZSTD_MAGIC_SKIPPABLE_MASK) == uint8_t(ZSTD_MAGIC_SKIPPABLE_START);
+  }
+
+  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
+                            bool is_frame_start) override {
+    if (is_frame_start && !CanStartFrame(input.front())) {
+      return MakeDataError(ZSTD_getErrorString(ZSTD_error_prefix_unknown));
+    }
+    ZSTD_inBuffer source{.src = input.data(), .size = input.size()};
+    ZSTD_outBuffer destination{.dst = output.data(), .size = output.size()};
+    const size_t result = ZSTD_decompressStream(context_, &destination, &source);
+    input.remove_prefix(source.pos);
+    output = output.subspan(destination.pos);
+    if (!ZSTD_isError(result)) return result == 0;
+    if (ZSTD_getErrorCode(result) != ZSTD_error_frameParameter_windowTooLarge) {
+      return MakeDataError(ZSTD_getErrorName(result));
+    }
+    return MakeError(StatusCode::kOutOfRange,
+                     "the zstd window exceeds the limit of {} bytes; compress without --long or "
+                     "--ultra",
+                     max_window_size_);
+  }
+
+  size_t max_window_size_;
+  ZSTD_DCtx* const context_ = ZSTD_createDCtx();
+};
+
+}  // namespace
+
+std::unique_ptr<Decompressor> Decompressor::Create(ContentEncoding encoding,
+                                                   size_t max_window_size) {
+  if (encoding == ContentEncoding::kGzip) return std::make_unique<GzipDecompressor>();
+  return std::make_unique<ZstdDecompressor>(max_window_size);
+}
+
+Status Decompressor::AppendOutput(std::string_view& input, size_t max_size, std::string& output) {
+  // Input that gives no output must not make one call long either.
+  std::string_view unread = input.substr(0, max_size);
+  input.remove_prefix(unread.size());
+  output.resize(output.size() + max_size);
+  std::span<char> unwritten = std::span(output).last(max_size);
+  Status status;
+  while (status.ok() && !unwritten.empty() && (!unread.empty() || has_pending_output_)) {
+    const StatusOr<bool> is_frame_end = Decompress(unread, unwritten, !is_within_frame_);
+    status = is_frame_end.status();
+    has_frame_ = true;
+    is_within_frame_ = !is_frame_end.value_or(false);
+    has_pending_output_ = is_within_frame_ && unwritten.empty();
+  }
+  input = {unread.data(), unread.size() + input.size()};
+  output.resize(output.size() - unwritten.size());
+  return status;
+}
+
+Status Decompressor::CheckEndOfStream() const {
+  return has_frame_ && !is_within_frame_ ? OkStatus() : MakeDataError("it is truncated");
+}
+
+Status Decompressor::MakeDataError(std::string_view cause) const {
+  return MakeError(StatusCode::kInvalidArgument, "invalid {} data: {}", format_name_, cause);
+}
+
+}  // namespace waybill

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace waybill {
+
+enum class BatchFormat : uint8_t {
+  kNdjson,  // One object per line.
+  kJson,    // A sequence of objects and arrays of objects.
+  kCsv,     // A header row, and one row per event.
+};
+
+struct RecordPosition {
+  uint64_t line = 1;  // Where the record starts. LF, CRLF and CR each end a line.
+  std::optional<uint64_t> array_index;
+
+  // For example "line 4, array index 1".
+  std::string FormatText() const {
+    return array_index ? fmt::format("line {}, array index {}", line, *array_index)
+                       : fmt::format("line {}", line);
+  }
+};
+
+// The text of one event, delimited but not parsed.
+struct Record {
+  std::string_view text;     // Empty if the record is too large to be valid.
+  size_t size = 0;           // Also of a record without text.
+  size_t readable_size = 0;  // From the start of text.
+  RecordPosition position;
+  uint64_t line_count = 1;
+
+  // The error for a record above kMaxEventSize.
+  Status MakeSizeError() const;
+  // Adds line_count to error if it is above 1, which may point to a stray quote.
+  Status AddLineCount(const Status& error) const;
+};
+
+}  // namespace waybill

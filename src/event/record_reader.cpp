@@ -1,0 +1,114 @@
+#include "event/record_reader.h"
+
+#include <algorithm>
+
+#include "event/csv_row.h"
+#include "event/event_limits.h"
+#include "event/json_text.h"
+#include "event/utf8.h"
+
+namespace waybill {
+namespace {
+
+// A spreadsheet saves an empty row as delimiters, some with quotes between them.
+bool IsBlankCsvRow(std::string_view text, std::string_view delimiters) {
+  return std::ranges::all_of(text, [delimiters](char character) {
+    return character == '"' || IsJsonWhitespace(character) ||
+           std::ranges::count(delimiters, character) > 0;
+  });
+}
+
+// Returns whether any text remains. Concatenated files have byte order marks on later lines.
+bool TrimLine(Record& record) {
+  if (record.text.empty()) return true;
+  const std::string_view text = RemoveByteOrderMark(record.text);
+  record.readable_size -= record.text.size() - text.size();
+  record.text = TrimTrailingWhitespace(text);
+  record.size = record.text.size();
+  return record.size > 0;
+}
+
+}  // namespace
+
+RecordReader::RecordReader(std::optional<BatchFormat> format,
+                           std::optional<ContentEncoding> encoding, size_t max_window_size)
+    : format_(format),
+      can_borrow_input_(encoding == ContentEncoding::kIdentity),
+      decoder_(encoding, max_window_size) {
+  if (format_) splitter_.emplace(*format_);
+}
+
+StatusOr<bool> RecordReader::ReadRecord(Record& record) {
+  while (splitter_) {
+    ASSIGN_OR_RETURN(const bool has_record, splitter_->SplitRecord(text_, is_at_end_, record));
+    if (!has_record) break;
+    if (format_ == BatchFormat::kJson) return true;
+    if (format_ == BatchFormat::kNdjson) {
+      if (TrimLine(record)) return true;
+      continue;
+    }
+    const StatusOr<bool> is_event = ClassifyCsvRecord(record);
+    if (!is_event.ok()) return AddContext(is_event.status(), record.position.FormatText());
+    if (*is_event) return true;
+  }
+  if (decoder_error_.ok()) return false;
+  return AddContext(decoder_error_, RecordPosition{.line = GetLine()}.FormatText());
+}
+
+bool RecordReader::DecodeInput(std::string_view& input, bool is_last) {
+  if (std::exchange(can_borrow_input_, false) && is_last && InputDecoder::IsPlainText(input)) {
+    text_ = RemoveByteOrderMark(std::exchange(input, {}));
+    is_at_end_ = true;
+  } else {
+    buffer_.erase(0, buffer_.size() - text_.size());
+    const StatusOr<bool> has_progress = decoder_.DecodeChunk(input, is_last, buffer_);
+    text_ = buffer_;
+    if (!has_progress.value_or(true)) return false;
+    decoder_error_ = has_progress.status();
+    is_at_end_ = has_progress.ok() && decoder_.IsAtEnd();
+  }
+  if (!format_) DetectFormat();
+  return true;
+}
+
+size_t RecordReader::GetMemorySize() const {
+  const size_t header_size = csv_header_ ? 2 * csv_header_->text.size() +
+                                               csv_header_->columns.capacity() * sizeof(CsvColumn)
+                                         : 0;
+  return decoder_.GetMemorySize() + buffer_.capacity() + header_size;
+}
+
+void RecordReader::DetectFormat() {
+  const auto* const first = std::ranges::find_if_not(text_, IsJsonWhitespace);
+  // Unlimited leading white space is not buffered.
+  if (first == text_.end() && text_.size() < kMaxEventSize) return;
+  format_ = first == text_.end() || *first == '{' ? BatchFormat::kNdjson
+            : *first == '['                       ? BatchFormat::kJson
+                                                  : BatchFormat::kCsv;
+  splitter_.emplace(*format_);
+}
+
+StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
+  if (record.size > kMaxEventSize) {
+    record.text = {};
+    if (csv_header_) return true;
+    return MakeError(StatusCode::kOutOfRange, "the CSV header has {} bytes; the limit is {}",
+                     record.size, kMaxEventSize);
+  }
+  if (csv_header_) {
+    // Concatenated files repeat the header.
+    return !IsBlankCsvRow(record.text, {&csv_header_->delimiter, 1}) &&
+           RemoveByteOrderMark(record.text) != csv_header_->text;
+  }
+  if (IsBlankCsvRow(record.text, kCsvDelimiters)) return false;
+  if (!declared_delimiter_) {
+    ASSIGN_OR_RETURN(declared_delimiter_, ParseDelimiterLine(record.text));
+    if (declared_delimiter_) return false;
+  }
+  ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_));
+  csv_header_->line_count = record.line_count;
+  splitter_->SetCsvDelimiter(csv_header_->delimiter);
+  return false;
+}
+
+}  // namespace waybill

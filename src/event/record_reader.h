@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "event/csv_header.h"
+#include "event/input_decoder.h"
+#include "event/record_splitter.h"
+
+namespace waybill {
+
+// Turns the bytes of a request body or a file into the records of its events, in constant memory.
+// The node and `waybill ingest` both use it, so they agree on every boundary and line number.
+// Call ReadRecord until it returns false, then DecodeInput, until IsAtEnd.
+class RecordReader {
+ public:
+  // Without a format, the first character selects it: NDJSON for {, JSON for [, and otherwise CSV.
+  // The other arguments are those of InputDecoder.
+  RecordReader(std::optional<BatchFormat> format, std::optional<ContentEncoding> encoding,
+               size_t max_window_size);
+  RecordReader(const RecordReader&) = delete;
+  RecordReader& operator=(const RecordReader&) = delete;
+
+  // Returns false if the decoded text has no further record. record is valid until the next
+  // DecodeInput. An error names its line, and is final.
+  StatusOr<bool> ReadRecord(Record& record);
+  // As InputDecoder::DecodeChunk. A whole input in plain text is borrowed instead of copied.
+  bool DecodeInput(std::string_view& input, bool is_last);
+  // Whether all the input is decoded, so that a false result of ReadRecord is the end.
+  bool IsAtEnd() const { return is_at_end_; }
+
+  // These are valid once a record has been read.
+  BatchFormat GetFormat() const { return *format_; }
+  const CsvHeader& GetCsvHeader() const { return *csv_header_; }
+
+  uint64_t GetLine() const { return splitter_ ? splitter_->GetLine() : 1; }
+  uint64_t GetDecompressedSize() const { return decoder_.GetDecompressedSize(); }
+  // Of the text that is decoded and not yet read.
+  size_t GetUnreadSize() const { return text_.size(); }
+  size_t GetMemorySize() const;
+
+ private:
+  void DetectFormat();
+  // Returns whether record is an event.
+  StatusOr<bool> ClassifyCsvRecord(Record& record);
+
+  std::optional<BatchFormat> format_;
+  bool can_borrow_input_;
+  InputDecoder decoder_;
+  Status decoder_error_;  // Returned after the records that precede it.
+  std::string buffer_;
+  std::string_view text_;  // A suffix of buffer_, or borrowed.
+  bool is_at_end_ = false;
+  std::optional<RecordSplitter> splitter_;
+  std::optional<char> declared_delimiter_;
+  std::optional<CsvHeader> csv_header_;
+};
+
+}  // namespace waybill
