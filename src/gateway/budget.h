@@ -9,13 +9,18 @@ namespace waybill {
 // A limited quantity, such as bytes in flight, that requests share. Event loop thread only.
 class Budget {
  public:
-  explicit Budget(size_t limit) : state_(std::make_shared<State>(State{.limit = limit})) {}
+  // Reservations of up to small_amount may exceed limit by small_allowance in total, so that large
+  // ones cannot starve them.
+  explicit Budget(size_t limit, size_t small_amount = 0, size_t small_allowance = 0)
+      : state_(std::make_shared<State>(limit, small_amount, small_allowance)) {}
 
  private:
   friend class Reservation;
 
   struct State {
     size_t limit = 0;
+    size_t small_amount = 0;
+    size_t small_allowance = 0;
     size_t reserved = 0;
   };
 
@@ -47,7 +52,8 @@ class Reservation {
   [[nodiscard]] bool TryGrow(size_t amount) {
     if (amount <= amount_) return true;
     const size_t other_amount = state_->reserved - amount_;
-    if (other_amount > 0 && other_amount + amount > state_->limit) return false;
+    const size_t allowance = amount <= state_->small_amount ? state_->small_allowance : 0;
+    if (other_amount > 0 && other_amount + amount > state_->limit + allowance) return false;
     state_->reserved = other_amount + amount;
     amount_ = amount;
     return true;

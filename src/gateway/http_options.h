@@ -13,6 +13,9 @@ struct HttpServerOptions {
   size_t max_body_size = kMaxBatchSize;
   // For the bodies of all requests, from their headers until their responses.
   size_t request_budget_bytes = kMaxBatchSize + 16 * kMiB;
+  // Requests of up to small_request_size may use this much more, whatever large ones hold.
+  size_t small_request_allowance_bytes = 8 * kMiB;
+  size_t small_request_size = 512 * kKiB;
   // For the large responses that clients have not yet read.
   size_t response_budget_bytes = 32 * kMiB;
   // Between requests. It exceeds the idle timeout of common clients, so that they close first.
@@ -22,7 +25,9 @@ struct HttpServerOptions {
   Duration drain_grace_period = 250ms;
   // Without progress, within a request or a response.
   Duration stall_timeout = 30s;
-  // A request may take stall_timeout plus its size divided by this rate.
+  // Replaces stall_timeout for the uploads that hold memory when another request gets a 429.
+  Duration overload_stall_timeout = 2s;
+  // Slower input counts as a stall, in proportion. Faster input earns no credit for later.
   size_t min_upload_bytes_per_second = 16 * kKiB;
   Network* network = nullptr;  // Null: that of the runtime.
 };

@@ -30,7 +30,7 @@ Status HttpServer::Listen(const std::string& address) {
 
 Task<> HttpServer::Drain() {
   context_.drain_start_time = context_.clock.GetTime();
-  context_.drain_started.NotifyAll();
+  context_.deadlines_changed.NotifyAll();
   co_await SleepFor(context_.clock, context_.options.drain_grace_period);
   listener_.reset();
   co_await sessions_.WaitForAll();

@@ -13,7 +13,8 @@
 
 namespace waybill {
 
-// The request stays valid until the task ends. The task is cancelled if the client disconnects.
+// The request stays valid until the task ends. The task is cancelled if the client disconnects,
+// but not if it closes only its sending direction.
 using RequestHandler = std::function<Task<ServerResponse>(ServerRequest&)>;
 
 // What the connections of one server share.
@@ -22,11 +23,13 @@ struct HttpServerContext {
   HttpServerOptions options;
   RequestHandler handler;
   HeaderCheck check_header;  // May be empty.
-  Budget request_budget{options.request_budget_bytes};
+  Budget request_budget{options.request_budget_bytes, options.small_request_size,
+                        options.small_request_allowance_bytes};
   Budget response_budget{options.response_budget_bytes};
   RetryPacer retry_pacer;
   std::optional<TimePoint> drain_start_time;
-  Signal drain_started;
+  TimePoint overload_time = TimePoint::min();  // Of a recent 429 for a request with a body.
+  Signal deadlines_changed;                    // By either of those times.
 };
 
 // An HTTP/1.1 server. Each connection has one request in progress at a time. The response to a

@@ -16,6 +16,10 @@ constexpr Duration kSendProgressInterval = 250ms;
 // How long input is discarded after a refusal: since the last byte, and in total.
 constexpr Duration kLingerIdleTimeout = 2s;
 constexpr Duration kMaxLingerDuration = 30s;
+// The least time between two searches for stalled uploads, each of which wakes every connection.
+constexpr Duration kOverloadInterval = 500ms;
+// Every response starts with it.
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 
 }  // namespace
 
@@ -28,7 +32,7 @@ HttpSession::HttpSession(HttpServerContext& context, std::unique_ptr<Connection>
 Task<> HttpSession::ServeRequests() {
   const HttpServerOptions& options = context_.options;
   tasks_.Spawn(RunRequestLoop());
-  tasks_.Spawn(WatchForDrain());
+  tasks_.Spawn(WatchDeadlines());
   while (state_ == State::kReading || state_ == State::kResponding) {
     const TimePoint now = clock_.GetTime();
     const TimePoint deadline = state_ == State::kReading ? GetReadDeadline() : TimePoint::max();
@@ -40,8 +44,9 @@ Task<> HttpSession::ServeRequests() {
     } else if (received_size_ == 0) {
       co_return;
     } else {
+      // The short timeout of an overload may catch a healthy client, which must retry.
       parser_->GetRefusal() = MakeErrorResponse(
-          408,
+          now < progress_time_ + options.stall_timeout ? 429 : 408,
           fmt::format("the request stalled or arrived too slowly, after {} bytes", received_size_));
       state_ = State::kDiscarding;
     }
@@ -60,11 +65,12 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   QueueResponse(refusal, false);
   last_activity_time_ = clock_.GetTime();
   const TimePoint final_deadline = last_activity_time_ + kMaxLingerDuration;
-  while (state_ != State::kClosed) {
+  while (state_ != State::kClosed && !has_input_ended_) {
     const TimePoint deadline = std::min(final_deadline, last_activity_time_ + kLingerIdleTimeout);
     if (clock_.GetTime() >= deadline) break;
     co_await stopped_.WaitUntil(clock_, deadline);
   }
+  if (has_input_ended_ && state_ != State::kClosed) co_await WaitForSendQueue(0);
 }
 
 void HttpSession::HandleData(std::string_view bytes) {
@@ -83,6 +89,22 @@ void HttpSession::HandleData(std::string_view bytes) {
 }
 
 void HttpSession::HandleClose(const Status&) { SetState(State::kClosed); }
+
+bool HttpSession::HandleEndOfInput() {
+  has_input_ended_ = true;
+  ProbeClient();
+  progress_.NotifyAll();
+  stopped_.NotifyAll();
+  return true;
+}
+
+// A client that has closed both directions resets the stream when it receives any byte. That
+// cancels its request, while a client that has closed only its own gets the rest of the response.
+void HttpSession::ProbeClient() {
+  if (!has_input_ended_ || !is_handler_running_ || sent_prefix_size_ > 0) return;
+  connection_->SendBytes(kStatusLinePrefix);
+  sent_prefix_size_ = kStatusLinePrefix.size();
+}
 
 void HttpSession::HandleDrain() { progress_.NotifyAll(); }
 
@@ -106,8 +128,11 @@ void HttpSession::StartRequest() {
 }
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
-  if (received_size_ == 0) request_start_time_ = last_activity_time_;
   const size_t size = parser_->ParseBytes(bytes);
+  const Duration credit =
+      Duration(1s) * int64_t(size) / int64_t(context_.options.min_upload_bytes_per_second);
+  progress_time_ = received_size_ == 0 ? last_activity_time_
+                                       : std::min(last_activity_time_, progress_time_ + credit);
   received_size_ = std::max<size_t>(received_size_ + size, 1);
   if (parser_->TakeContinueExpectation()) connection_->SendBytes("HTTP/1.1 100 Continue\r\n\r\n");
   if (parser_->IsFinished()) {
@@ -131,6 +156,12 @@ void HttpSession::PaceRetry(ServerResponse& response) {
     return;
   ExtendRetryDelay(context_.retry_pacer.ScheduleRetry(parser_->GetBodySize(), clock_.GetTime()),
                    response);
+  // Stalled uploads give up their memory before the retry.
+  if (response.status_code == 429 &&
+      clock_.GetTime() >= context_.overload_time + kOverloadInterval) {
+    context_.overload_time = clock_.GetTime();
+    context_.deadlines_changed.NotifyAll();
+  }
 }
 
 TimePoint HttpSession::GetReadDeadline() const {
@@ -139,34 +170,42 @@ TimePoint HttpSession::GetReadDeadline() const {
     return std::max(last_activity_time_, *context_.drain_start_time) + options.drain_grace_period;
   }
   if (received_size_ == 0) return last_activity_time_ + options.idle_timeout;
-  const std::chrono::milliseconds allowance(1000 * received_size_ /
-                                            options.min_upload_bytes_per_second);
-  return std::min(last_activity_time_, request_start_time_ + allowance) + options.stall_timeout;
+  const TimePoint overload_deadline = progress_time_ + options.overload_stall_timeout;
+  if (parser_->GetBodySize() > 0 && context_.overload_time >= overload_deadline) {
+    return overload_deadline;
+  }
+  return progress_time_ + options.stall_timeout;
 }
 
 Task<> HttpSession::RunRequestLoop() {
   while (state_ != State::kClosed) {
     StartRequest();
     // After a refusal or a timeout, ServeRequests cancels this wait.
-    while (state_ != State::kResponding) co_await progress_.Wait();
+    while (state_ != State::kResponding && !(state_ == State::kReading && has_input_ended_)) {
+      co_await progress_.Wait();
+    }
+    if (state_ == State::kReading) break;
+    is_handler_running_ = true;
+    ProbeClient();
     ServerResponse response = co_await context_.handler(request_);
+    is_handler_running_ = false;
     ReleaseRequestBody();
     PaceRetry(response);
     // A draining server still answers the pipelined requests that it has received.
     should_keep_alive_ =
         parser_->ShouldKeepAlive() && (!context_.drain_start_time || !input_.empty());
-    if (!co_await SendResponse(std::move(response))) break;
-    if (!should_keep_alive_) {
-      co_await WaitForSendQueue(0);
-      break;
-    }
+    if (!co_await SendResponse(std::move(response))) co_return SetState(State::kClosed);
+    if (!should_keep_alive_) break;
   }
+  co_await WaitForSendQueue(0);
   SetState(State::kClosed);
 }
 
-Task<> HttpSession::WatchForDrain() {
-  co_await context_.drain_started.Wait();
-  stopped_.NotifyAll();
+Task<> HttpSession::WatchDeadlines() {
+  while (true) {
+    co_await context_.deadlines_changed.Wait();
+    stopped_.NotifyAll();
+  }
 }
 
 Task<bool> HttpSession::SendResponse(ServerResponse response) {
@@ -225,7 +264,8 @@ Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
 
 void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep_alive) {
   fmt::memory_buffer header;
-  fmt::format_to(fmt::appender(header), FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}{}"),
+  fmt::format_to(fmt::appender(header), FMT_COMPILE("{}{} {}\r\nContent-Type: {}\r\n{}{}"),
+                 kStatusLinePrefix.substr(std::exchange(sent_prefix_size_, 0)),
                  response.status_code, GetReasonPhrase(response.status_code), response.content_type,
                  response.extra_headers, should_keep_alive ? "" : "Connection: close\r\n");
   if (response.stream) {

@@ -23,6 +23,7 @@ class HttpSession final : private ConnectionHandler {
 
   void HandleData(std::string_view bytes) override;
   void HandleClose(const Status& cause) override;
+  bool HandleEndOfInput() override;
   void HandleDrain() override;
 
   void StartRequest();
@@ -30,12 +31,13 @@ class HttpSession final : private ConnectionHandler {
   size_t ParseInput(std::string_view bytes);
   void ParseBufferedInput();
   void ReleaseRequestBody();
+  void ProbeClient();
   void PaceRetry(ServerResponse& response);
   TimePoint GetReadDeadline() const;
   void SetState(State state);
 
   Task<> RunRequestLoop();
-  Task<> WatchForDrain();
+  Task<> WatchDeadlines();
   // Each returns whether the client kept reading and the response is complete.
   Task<bool> SendResponse(ServerResponse response);
   Task<bool> SendStream(BodyStream& stream);
@@ -50,12 +52,15 @@ class HttpSession final : private ConnectionHandler {
   std::optional<HttpRequestParser> parser_;
   std::string input_;  // Received and not yet consumed by the parser.
   bool is_reading_enabled_ = true;
+  bool has_input_ended_ = false;
+  bool is_handler_running_ = false;
+  size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.
   TimePoint last_activity_time_;
-  TimePoint request_start_time_;
+  TimePoint progress_time_;   // Until when the request's input has kept up the minimum rate.
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.
-  Signal stopped_;            // The state has become kDiscarding or kClosed, or a drain began.
+  Signal stopped_;            // The state has become kDiscarding or kClosed, or a deadline moved.
   std::unique_ptr<Connection> connection_;
   TaskScope tasks_;
 };

@@ -23,6 +23,9 @@ class ConnectionHandler {
   virtual void HandleData(std::string_view bytes) = 0;
   // The last callback: connecting failed, the peer closed the stream, or the stream broke.
   virtual void HandleClose(const Status& cause) = 0;
+  // The peer sends no more, but may still read. Returns whether the stream stays open for sending;
+  // otherwise HandleClose follows at once. It must not destroy the connection.
+  virtual bool HandleEndOfInput() { return false; }
   // The send queue became empty after a write that the socket could not take at once.
   virtual void HandleDrain() {}
   // A TLS handshake has advanced, so the peer has not been silent although no data has arrived.

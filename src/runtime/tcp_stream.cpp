@@ -144,6 +144,9 @@ std::string TcpStream::GetPeerAddress() const {
 
 void TcpStream::HandleEvents(uint32_t events) {
   if (state_ == State::kConnecting) return FinishConnecting();
+  if (is_half_closed_ && (events & (EPOLLERR | EPOLLHUP)) != 0) {
+    return Fail(MakeSocketError("send", ECONNRESET));
+  }
   if (is_write_blocked_ && events != EPOLLIN) {
     is_write_blocked_ = false;
     DeferWork();
@@ -163,7 +166,8 @@ void TcpStream::HandleDeferredWork() {
     is_write_blocked_ = GetQueuedByteCount() > 0;
     should_notify_drain_ |= is_write_blocked_;
   }
-  const uint32_t interest = (ShouldRead() ? EPOLLIN : 0U) | (is_write_blocked_ ? EPOLLOUT : 0U);
+  const uint32_t interest = (ShouldRead() ? EPOLLIN : 0U) | (is_write_blocked_ ? EPOLLOUT : 0U) |
+                            (is_half_closed_ ? EPOLLERR : 0U);
   if (const int error = SetInterest(interest)) return Fail(MakeSocketError("poll", error));
   if (is_write_blocked_) return;
   ReleaseSendQueue();
@@ -200,7 +204,8 @@ bool TcpStream::ReadAvailableBytes() {
       handler_->HandleData({buffer.data(), size_t(size)});
     } else if (size == 0) {
       DeferWork();  // The peer may have closed only its own direction, so writing continues.
-      NotifyClose(absl::UnavailableError("the peer closed the connection"));
+      is_half_closed_ = handler_->HandleEndOfInput();
+      if (!is_half_closed_) NotifyClose(absl::UnavailableError("the peer closed the connection"));
     } else if (errno != EAGAIN) {
       Fail(MakeSocketError("receive", errno));
     }

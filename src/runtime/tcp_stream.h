@@ -63,7 +63,9 @@ class TcpStream final : public Connection, private EventSource {
   void ReleaseSendQueue();
   // Returns false if the stream was destroyed.
   bool ReadAvailableBytes();
-  bool ShouldRead() const { return state_ == State::kOpen && handler_ && is_reading_enabled_; }
+  bool ShouldRead() const {
+    return state_ == State::kOpen && handler_ && is_reading_enabled_ && !is_half_closed_;
+  }
   void Fail(const Status& cause);
   void NotifyClose(const Status& cause);
 
@@ -74,6 +76,7 @@ class TcpStream final : public Connection, private EventSource {
   size_t sent_byte_count_ = 0;  // The prefix of send_queue_ that the socket has taken.
   State state_;
   bool is_reading_enabled_ = true;
+  bool is_half_closed_ = false;  // The handler has accepted the end of input.
   bool is_write_blocked_ = false;
   bool should_notify_drain_ = false;
   std::unique_ptr<ConnectAttempt> attempt_;  // Set while state_ is kConnecting.

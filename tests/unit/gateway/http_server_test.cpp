@@ -23,6 +23,8 @@ constexpr size_t kLargeBodySize = 2 * kMiB;
 constexpr HttpServerOptions kOptions{.max_connection_count = 3,
                                      .max_body_size = 1 * kMiB,
                                      .request_budget_bytes = 1 * kMiB,
+                                     .small_request_allowance_bytes = 4 * kKiB,
+                                     .small_request_size = 1 * kKiB,
                                      .response_budget_bytes = 3 * kMiB};
 
 struct StreamState {
@@ -230,6 +232,43 @@ TEST_F(HttpServerTest, TimesOutAStalledOrTricklingUpload) {
     if (count != 3) continue;
     EXPECT_EQ(stalled.ReadResponse().value().result_int(), 408);
     EXPECT_EQ(trickling.ReadResponse().value().result_int(), 408);
+  }
+  EXPECT_EQ(steady.ReadResponse().value().result_int(), 200);
+}
+
+TEST_F(HttpServerTest, FastStartDoesNotExcuseALaterTrickle) {
+  RawHttpClient& client = Connect();
+  client.SendBytes(FormatPostHeader("/", kMiB) + std::string(kMiB - 4, 'x'));
+  for (int count = 0; count < 4; ++count) {
+    world_.RunFor(9s);
+    client.SendBytes("x");
+  }
+  EXPECT_EQ(client.ReadResponse().value().result_int(), 408);
+}
+
+TEST_F(HttpServerTest, StalledUploadYieldsItsMemoryToARefusedRequest) {
+  RawHttpClient& stalled = Connect();
+  stalled.SendBytes(FormatPostHeader("/", kMiB));
+  world_.RunFor(kOptions.overload_stall_timeout + 1s);
+  RawHttpClient& client = Connect();
+  EXPECT_EQ(client.SendRequest(FormatPostRequest("/", "small")).result_int(), 200);
+  const std::string request = FormatPostRequest("/", std::string(2 * kKiB, 'x'));
+  EXPECT_EQ(client.SendRequest(request).result_int(), 429);
+  EXPECT_EQ(Connect().SendRequest(request).result_int(), 200);
+  const ParsedResponse refusal = stalled.ReadResponse().value();
+  EXPECT_EQ(refusal.result_int(), 429);
+  EXPECT_THAT(refusal.body(), HasSubstr("stalled"));
+}
+
+TEST_F(HttpServerTest, SteadyUploadKeepsItsMemory) {
+  RawHttpClient& steady = Connect();
+  steady.SendBytes(FormatPostHeader("/", kMiB));
+  for (int count = 0; count < 16; ++count) {
+    world_.RunFor(1s);
+    RawHttpClient& client = Connect();
+    EXPECT_EQ(client.SendRequest(FormatPostHeader("/", 2 * kKiB)).result_int(), 429);
+    client.Close();
+    steady.SendBytes(std::string(64 * kKiB, 'x'));
   }
   EXPECT_EQ(steady.ReadResponse().value().result_int(), 200);
 }
