@@ -99,6 +99,7 @@ void TlsStream::SetReadingEnabled(bool is_enabled) {
 }
 
 void TlsStream::HandleData(std::string_view bytes) {
+  if (is_half_closed_) return;
   if (state_ == State::kOpen) return DeliverPlaintext(bytes);
   if (state_ != State::kHandshaking) return;
   if (!handshake_->has_started && bytes.front() != kHandshakeRecordType) {
@@ -118,6 +119,13 @@ void TlsStream::HandleClose(const Status& cause) {
   if (handler_ != nullptr) std::exchange(handler_, nullptr)->HandleClose(cause);
 }
 
+// The peer's close_notify alert and the end of its TCP stream each end the input.
+bool TlsStream::HandleEndOfInput() {
+  if (state_ != State::kOpen || handler_ == nullptr) return false;
+  if (!is_half_closed_) is_half_closed_ = handler_->HandleEndOfInput();
+  return is_half_closed_;
+}
+
 void TlsStream::HandleDrain() {
   if (handler_ != nullptr && plaintext_queue_.empty()) handler_->HandleDrain();
 }
@@ -125,7 +133,10 @@ void TlsStream::HandleDrain() {
 void TlsStream::HandleDeferredWork() {
   EncryptQueue();
   if (handler_ == nullptr || (!is_reading_enabled_ && state_ == State::kOpen)) return;
-  if (!close_cause_.ok()) {
+  if (!close_cause_.ok() && HandleEndOfInput()) {
+    close_cause_ = OkStatus();
+    UpdateSocketReading();  // The socket reports a reset only while it reads.
+  } else if (!close_cause_.ok()) {
     std::exchange(handler_, nullptr)->HandleClose(Status(close_cause_));
   } else if (std::exchange(has_early_input_, false)) {
     UpdateSocketReading();

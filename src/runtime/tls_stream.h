@@ -43,6 +43,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
 
   void HandleData(std::string_view bytes) override;
   void HandleClose(const Status& cause) override;
+  bool HandleEndOfInput() override;
   void HandleDrain() override;
   void HandleEvents(uint32_t /*events*/) override {}
   void HandleDeferredWork() override;
@@ -66,6 +67,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   std::string plaintext_queue_;
   State state_ = State::kHandshaking;
   bool is_reading_enabled_ = true;
+  bool is_half_closed_ = false;  // The handler has accepted the end of input.
   bool has_admin_rights_ = false;
   bool has_early_input_ = false;  // In early_input_ or in the session.
   Status close_cause_;            // To deliver after the plaintext that precedes it.
