@@ -117,7 +117,7 @@ ServerResponse AccessPolicy::RefuseUnknownKey(std::string_view key_text,
         "this cluster requires an API key, in the header Authorization: Bearer KEY");
   }
   if (!IsKeyText(key_text)) {
-    return MakeChallenge("the API key is malformed; expected wbk_ and 64 hexadecimal digits");
+    return MakeChallenge(fmt::format("the API key is malformed; expected {}", kKeyTextDescription));
   }
   const uint64_t id = GetKeyId(ComputeKeyDigest(key_text).GetBytes());
   if (IsRevoked(keys, id))

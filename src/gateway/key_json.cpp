@@ -1,7 +1,6 @@
 #include "gateway/key_json.h"
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "event/timestamp.h"
@@ -30,11 +29,7 @@ Json RenderKeyList(const proto::KeySet& key_set) {
 }  // namespace
 
 StatusOr<uint64_t> ParseKeyId(std::string_view text) {
-  uint64_t id = 0;
-  if (text.size() == 2 * sizeof(id) &&
-      std::from_chars(text.begin(), text.end(), id, 16).ptr == text.end()) {
-    return id;
-  }
+  if (const std::optional<uint64_t> id = ParseHex64(text)) return *id;
   return absl::InvalidArgumentError("a key's id is 16 hexadecimal digits; see `waybill keys list`");
 }
 

@@ -1,4 +1,4 @@
-// The text of an API key: "wbk_" and 64 hexadecimal digits. It never appears in an error.
+// The text of an API key. It never appears in an error.
 #pragma once
 
 #include <array>
@@ -8,6 +8,8 @@
 #include "manifest/api_keys.h"
 
 namespace waybill {
+
+inline constexpr std::string_view kKeyTextDescription = "wbk_ and 64 hexadecimal digits";
 
 struct KeyDigest {
   std::string_view GetBytes() const { return {bytes.data(), bytes.size()}; }

@@ -161,6 +161,11 @@ proto::TopologyCommand MakeRandomCommand(const ClusterState& state, std::mt19937
   proto::TopologyCommand command = MakeShardCommand(topology, kind, shard_id, choose_node_id());
   if (random() % 8 == 0) command.clear_shard_change();
   if (random() % 8 == 0) command.mutable_settings()->set_max_concurrent_seeds(1 + random() % 9);
+  if (random() % 8 == 0) {
+    const char seed = char(random());
+    *command.mutable_key_change() =
+        random() % 2 == 0 ? MakeKeyAddition(seed) : MakeKeyRevocation(seed);
+  }
   if (random() % 16 == 0) command.set_drained_node_id(choose_node_id());
   if (random() % 4 == 0) command.set_undrained_node_id(choose_node_id());
   if (random() % 64 == 0) command.set_forgotten_node_id(6);

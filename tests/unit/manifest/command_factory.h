@@ -1,6 +1,7 @@
 // Builds topology commands for the present version of a topology.
 #pragma once
 
+#include "manifest/api_keys.h"
 #include "manifest/topology.h"
 #include "proto/operations.pb.h"
 
@@ -44,6 +45,21 @@ inline proto::TopologyCommand MakeStateChangeCommand(const proto::Operation& ope
   *command.mutable_operation() = operation;
   command.mutable_operation()->set_state(state);
   return command;
+}
+
+// The key's digest repeats seed.
+inline proto::KeyChange MakeKeyAddition(char seed, proto::KeyRole role = proto::KEY_ROLE_ADMIN) {
+  proto::KeyChange change;
+  change.mutable_added()->set_digest(std::string(kKeyDigestSize, seed));
+  change.mutable_added()->set_role(role);
+  return change;
+}
+
+inline proto::KeyChange MakeKeyRevocation(char seed, bool should_force = false) {
+  proto::KeyChange change;
+  change.set_revoked_id(GetKeyId(std::string(kKeyDigestSize, seed)));
+  change.set_should_force(should_force);
+  return change;
 }
 
 }  // namespace waybill

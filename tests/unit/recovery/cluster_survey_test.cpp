@@ -4,6 +4,7 @@
 
 #include "manifest/log_record.h"
 #include "manifest/placement.h"
+#include "unit/manifest/command_factory.h"
 #include "unit/manifest/request_factory.h"
 
 namespace waybill {
@@ -159,6 +160,29 @@ TEST_F(ClusterSurveyTest, RegistrationsOnARegressedLogDoNotHideALostChange) {
   AddNode(1);
   EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3, 4));
   EXPECT_EQ(survey_.GetTopology().processes_size(), 5);
+}
+
+TEST_F(ClusterSurveyTest, KeepsTheNewestKeysAndEveryRevocation) {
+  proto::KeySet common;
+  for (const char seed : {'a', 'b', 'c'}) {
+    common = ApplyKeyChange(common, MakeKeyAddition(seed), kFirstLogIndex + 1).value();
+  }
+  // The branch with the newer keys has the older topology.
+  *topology_.mutable_api_keys() = *ApplyKeyChange(common, MakeKeyAddition('d'), kFirstLogIndex + 3);
+  AddNode(1);
+  AddFourthReplica(proto::REPLICA_STATE_ACTIVE);
+  *topology_.mutable_api_keys() =
+      *ApplyKeyChange(common, MakeKeyRevocation('b'), kFirstLogIndex + 2);
+  AddNode(2);
+  topology_.clear_api_keys();
+  AddNode(3);
+
+  const proto::KeySet keys = survey_.MakeRecoveredTopology(2).api_keys();
+  std::string seeds;
+  for (const proto::ApiKey& key : keys.keys()) seeds += key.digest().front();
+  EXPECT_EQ(seeds, "acd");
+  EXPECT_EQ(keys.version(), GetFirstIndex(2));
+  EXPECT_THAT(keys.revoked_ids(), ElementsAre(MakeKeyRevocation('b').revoked_id()));
 }
 
 }  // namespace
