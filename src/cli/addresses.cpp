@@ -52,6 +52,15 @@ Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints, bool use
 
 std::string GetHostName(std::string_view address) { return internal::ParseAddress(address)->host; }
 
+bool IsLoopbackHost(const std::string& host_name) {
+  in_addr ipv4{};
+  in6_addr ipv6{};
+  if (inet_pton(AF_INET, host_name.c_str(), &ipv4) == 1)
+    return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  if (inet_pton(AF_INET6, host_name.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
+  return host_name == "localhost";
+}
+
 StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,
                                                const std::string& listen_address,
                                                std::string_view advertise_flag,

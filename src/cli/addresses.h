@@ -18,6 +18,9 @@ Status ValidateEtcdEndpoints(const std::vector<std::string>& endpoints, bool use
 // Returns the host of a valid address, without brackets.
 std::string GetHostName(std::string_view address);
 
+// Whether host_name is localhost or a loopback address. Any other name may resolve elsewhere later.
+bool IsLoopbackHost(const std::string& host_name);
+
 // Returns the address that other machines use for a listener: advertised_address, or else
 // listen_address. Fails if the result is a wildcard address.
 StatusOr<std::string> ResolveAdvertisedAddress(std::string_view listen_flag,

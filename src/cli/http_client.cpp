@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "cli/addresses.h"
 #include "common/bytes.h"
 #include "common/url.h"
 #include "runtime/tls_context.h"
@@ -70,10 +71,12 @@ class ResponseParser : public http::basic_parser<false> {
   bool& has_streamed_;
 };
 
-std::string FormatRequestHeader(const HttpRequest& request, std::string_view address) {
+std::string FormatRequestHeader(const HttpRequest& request, std::string_view address,
+                                std::string_view api_key) {
   std::string header =
       fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, request.target, address);
   const auto output = std::back_inserter(header);
+  if (!api_key.empty()) fmt::format_to(output, "Authorization: Bearer {}\r\n", api_key);
   if (!request.content_type.empty()) {
     fmt::format_to(output, "Content-Type: {}\r\n", request.content_type);
   }
@@ -95,10 +98,11 @@ class Session : private ConnectionHandler {
 
   bool IsReusable() const { return connection_ != nullptr; }
 
-  Task<StatusOr<HttpResponse>> RunExchange(const HttpRequest& request, Duration timeout,
-                                           bool& has_streamed) {
+  Task<StatusOr<HttpResponse>> RunExchange(const HttpRequest& request,
+                                           const HttpClientOptions& options, bool& has_streamed) {
+    const Duration timeout = options.attempt_timeout;
     parser_.emplace(request, has_streamed);
-    connection_->SendBytes(FormatRequestHeader(request, address_));
+    connection_->SendBytes(FormatRequestHeader(request, address_, options.api_key));
     if (!request.body.empty()) connection_->SendBytes(request.body);
     last_activity_time_ = clock_.GetTime();
     while (error_.ok() && !parser_->is_done()) {
@@ -186,6 +190,13 @@ StatusOr<std::string> ExtractAddress(std::string_view url) {
   return std::string(address);
 }
 
+Status CheckPlaintextKeyAddress(std::string_view address) {
+  if (IsLoopbackHost(GetHostName(address))) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "API keys need an https endpoint or a loopback address, but {} is neither",
+                   address);
+}
+
 // Returns a member of the API error in the response's body, or null.
 nlohmann::json GetErrorMember(const HttpResponse& response, const char* name) {
   const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
@@ -255,6 +266,7 @@ Status HttpClient::AddEndpoint(std::string_view url) {
 StatusOr<HttpClient::Endpoint> HttpClient::ParseEndpoint(std::string_view url) {
   ASSIGN_OR_RETURN(std::string address, ExtractAddress(url));
   if (!SplitUrlScheme(url).uses_tls.value_or(options_.tls != nullptr)) {
+    if (!options_.api_key.empty()) RETURN_IF_ERROR(CheckPlaintextKeyAddress(address));
     return Endpoint{std::move(address), &runtime_.network};
   }
   if (tls_network_ == nullptr) {
@@ -262,6 +274,14 @@ StatusOr<HttpClient::Endpoint> HttpClient::ParseEndpoint(std::string_view url) {
     tls_network_ = runtime_.network.CreateTlsNetwork(std::move(tls));
   }
   return Endpoint{std::move(address), tls_network_.get()};
+}
+
+Status HttpClient::CheckKeyTransport() const {
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.network != tls_network_.get())
+      RETURN_IF_ERROR(CheckPlaintextKeyAddress(endpoint.address));
+  }
+  return OkStatus();
 }
 
 HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
@@ -290,7 +310,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   }
 
   const TimePoint start_time = runtime_.clock.GetTime();
-  auto response = co_await session->RunExchange(request, options_.attempt_timeout, has_streamed);
+  auto response = co_await session->RunExchange(request, options_, has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
   if (session->IsReusable() && endpoint.idle_sessions.size() < kMaxIdleSessionsPerEndpoint) {
     // Sessions are taken from the back, so by default the unneeded ones expire.
@@ -345,7 +365,9 @@ Status ConvertToStatus(const HttpResponse& response) {
   if (response.status_code == 200) return OkStatus();
   const StatusCode code = GetStatusCode(response.status_code);
   const nlohmann::json message = GetErrorMember(response, "message");
-  if (message.is_string()) return {code, message.get<std::string>()};
+  const char* const advice =
+      response.status_code == 401 ? "; set --api-key-file or WAYBILL_API_KEY" : "";
+  if (message.is_string()) return {code, message.get<std::string>() + advice};
   return MakeError(code, "HTTP status {} without an error message", response.status_code);
 }
 

@@ -38,6 +38,7 @@ struct HttpClientOptions {
   // Each is "http://HOST:PORT", "https://HOST:PORT", or "HOST:PORT", which uses TLS if tls is set.
   std::vector<std::string> endpoints;
   std::shared_ptr<TlsContext> tls;  // Null: an https endpoint is verified by the system's CAs.
+  std::string api_key;              // Sent with each request unless it is empty.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
   // An attempt fails when its connection has delivered nothing for this long.
   Duration attempt_timeout = 10s;
@@ -54,12 +55,16 @@ struct HttpClientOptions {
 // Keeps connections alive, and uses one for each concurrent request. Callers bound the concurrency.
 class HttpClient {
  public:
-  // Fails with kInvalidArgument if options.endpoints is empty or has a malformed element.
+  // Fails with kInvalidArgument if options.endpoints is empty or has a malformed element, or if an
+  // API key is set and CheckKeyTransport fails.
   static StatusOr<std::unique_ptr<HttpClient>> Create(Runtime& runtime, HttpClientOptions options);
   ~HttpClient();
 
   // Has no effect if url is an endpoint already. No request may be in flight.
   Status AddEndpoint(std::string_view url);
+
+  // Fails if an endpoint is neither a loopback address nor reached through TLS.
+  Status CheckKeyTransport() const;
 
   // Retries on the next endpoint after a connection error, a timeout, a 503 or a 429, so request
   // must be idempotent. Returns the response of the last attempt, whatever its status code, or

@@ -1,18 +1,16 @@
 #include "cli/init.h"
 
+#include <absl/time/clock.h>
+
 #include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "cli/addresses.h"
-#include "cli/run_task.h"
-#include "cli/tls/tls_files.h"
-#include "coordinator/coordinator_client.h"
+#include "cli/key_file.h"
+#include "gateway/key_text.h"
 
 namespace waybill {
 namespace {
-
-constexpr Duration kRetryInterval = 25ms;
 
 StatusOr<proto::InitRequest> BuildInitRequest(const InitOptions& options) {
   proto::InitRequest request;
@@ -30,25 +28,6 @@ StatusOr<proto::InitRequest> BuildInitRequest(const InitOptions& options) {
   return request;
 }
 
-Task<StatusOr<proto::Topology>> SendInitRequest(Runtime& runtime, const InitOptions& options,
-                                                const proto::InitRequest& request) {
-  RpcClient rpc(runtime);
-  CoordinatorClient coordinators(runtime, rpc, options.coordinator_addresses);
-  const TimePoint deadline = runtime.clock.GetTime() + options.timeout;
-  while (true) {
-    if (options.check_progress) CO_RETURN_IF_ERROR(options.check_progress());
-    const StatusOr<proto::InitResponse> response = co_await coordinators.Call(kInitMethod, request);
-    if (response.ok()) co_return response->topology();
-    if (!IsRetryable(response.status())) co_return response.status();
-    if (runtime.clock.GetTime() >= deadline) {
-      co_return AddContext(response.status(),
-                           fmt::format("no coordinator confirmed the initialization within {} s",
-                                       options.timeout / 1.0s));
-    }
-    co_await SleepFor(runtime.clock, kRetryInterval);
-  }
-}
-
 }  // namespace
 
 ClusterId GenerateClusterId() {
@@ -56,17 +35,27 @@ ClusterId GenerateClusterId() {
   return std::uniform_int_distribution<ClusterId>(1)(device);
 }
 
-StatusOr<proto::Topology> InitializeCluster(const InitOptions& options) {
-  for (const std::string& address : options.coordinator_addresses) {
-    RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
+StatusOr<proto::Topology> InitializeCluster(const InitOptions& options,
+                                            std::string_view admin_key_text) {
+  ASSIGN_OR_RETURN(proto::InitRequest request, BuildInitRequest(options));
+  if (!admin_key_text.empty()) {
+    *request.mutable_admin_key() = MakeApiKey(admin_key_text, proto::KEY_ROLE_ADMIN, "initial");
+    request.mutable_admin_key()->set_creation_time_us(absl::ToUnixMicros(absl::Now()));
   }
-  ASSIGN_OR_RETURN(const proto::InitRequest request, BuildInitRequest(options));
-  ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(options.tls_directory));
-  return RunTaskWithTls(tls, SendInitRequest, options, request);
+  ASSIGN_OR_RETURN(const auto response,
+                   CallCoordinators(options.coordinators, kInitMethod, request));
+  return response.topology();
 }
 
 Status RunInit(const InitOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const proto::Topology topology, InitializeCluster(options));
+  const std::string& key_path = options.admin_key_path;
+  if (!key_path.empty()) RETURN_IF_ERROR(CheckKeyFilePath(key_path));
+  const bool needs_key = !key_path.empty() || !options.coordinators.tls_directory.empty();
+  const std::string key_text = needs_key ? GenerateKeyText() : "";
+  ASSIGN_OR_RETURN(const proto::Topology topology, InitializeCluster(options, key_text));
+  if (!key_path.empty()) RETURN_IF_ERROR(WriteKeyFile(key_path, key_text));
+  const bool should_print_key = needs_key && key_path.empty();
+
   std::map<NodeId, std::string> node_names;
   for (const proto::Process& process : topology.processes()) {
     node_names[process.id()] = process.name();
@@ -81,9 +70,13 @@ Status RunInit(const InitOptions& options, OutputFormat format) {
   }
   const std::string cluster_id = fmt::format("{:016x}", topology.cluster_id());
   if (format == OutputFormat::kJson) {
-    PrintJson({{"cluster_id", cluster_id}, {"shards", shards}});
+    PrintJson({{"cluster_id", cluster_id},
+               {"shards", shards},
+               {"admin_key", should_print_key ? Json(key_text) : Json()}});
   } else {
     PrintText(fmt::format("Initialized cluster {}.\n{}", cluster_id, FormatTable(rows)));
+    if (should_print_key)
+      PrintText(fmt::format("Admin key, which cannot be shown again: {}\n", key_text));
   }
   return OkStatus();
 }

@@ -15,9 +15,8 @@ Status ApplyLocalCluster(RecoverConfig& config) {
   ASSIGN_OR_RETURN(const LocalCluster cluster,
                    LocalCluster::Open(config.directory, LocalCluster::Access::kRead));
   config.tls_directory = cluster.GetAdminTlsDirectory();
-  for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kCoordinator)) {
-    options.coordinator_addresses.push_back(process.GetRpcAddress());
-  }
+  std::ranges::copy(cluster.GetLayout().ListCoordinatorAddresses(),
+                    std::back_inserter(options.coordinator_addresses));
   for (const LocalProcess& process : cluster.SelectByRole(ProcessRole::kNode)) {
     options.seed_addresses.push_back(process.GetRpcAddress());
   }

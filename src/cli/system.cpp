@@ -76,7 +76,7 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   if (should_sync && fsync(file.Get()) != 0) return MakeSystemError("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
   if (!should_sync) return OkStatus();
-  const std::string parent_path = std::filesystem::path(path).parent_path();
+  const std::string parent_path = std::filesystem::path(path).parent_path() / ".";
   ASSIGN_OR_RETURN(const FileDescriptor parent, FileDescriptor::Open(parent_path, O_RDONLY));
   return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", parent_path);
 }

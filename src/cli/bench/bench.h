@@ -22,6 +22,7 @@ struct BenchOptions {
   // Node URLs. Unless should_discover_endpoints is false, the load goes to every node that is up.
   std::vector<std::string> endpoints;
   std::shared_ptr<TlsContext> tls;  // As in HttpClientOptions.
+  std::string api_key;
   bool should_discover_endpoints = true;
 
   Duration duration = 30s;

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
 #include "cli/tls/tls_files.h"
@@ -52,11 +53,23 @@ StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& opt
   return LoadTlsContext({.ca_path = path});
 }
 
+StatusOr<std::string> ResolveApiKey(const ConnectionOptions& options) {
+  if (!options.api_key.empty()) return options.api_key;
+  if (!options.directory.empty()) {
+    StatusOr<std::string> key_text = ReadKeyFile(LocalCluster::GetAdminKeyPath(options.directory));
+    if (!absl::IsNotFound(key_text.status())) return key_text;
+  }
+  const char* const variable = std::getenv("WAYBILL_API_KEY");
+  if (variable == nullptr || *variable == '\0') return "";
+  return ParseKeyText(variable, "WAYBILL_API_KEY");
+}
+
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
                                                    const ConnectionOptions& options,
                                                    EndpointSelection selection) {
   ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
   ASSIGN_OR_RETURN(auto tls, LoadClientTls(options));
+  ASSIGN_OR_RETURN(std::string api_key, ResolveApiKey(options));
   auto report_retry = [&clock = runtime.clock,
                        next_time = TimePoint()](const Status& cause) mutable {
     if (clock.GetTime() < next_time) return;
@@ -65,6 +78,7 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
   };
   return HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
                                       .tls = std::move(tls),
+                                      .api_key = std::move(api_key),
                                       .selection = selection,
                                       .attempt_timeout = options.attempt_timeout,
                                       .total_timeout = options.total_timeout,

@@ -16,6 +16,7 @@ struct ConnectionOptions {
   std::vector<std::string> endpoints;
   std::string directory;  // Of a local cluster.
   std::string ca_path;
+  std::string api_key;
   Duration attempt_timeout = 10s;
   Duration total_timeout = 30s;
 };
@@ -35,6 +36,10 @@ StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& opt
 // Trusts options.ca_path, or else the CA of options.directory, or else WAYBILL_CA_FILE. Returns
 // null if there is none.
 StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& options);
+
+// Uses options.api_key, or else the admin key of options.directory, or else WAYBILL_API_KEY. The
+// result is empty if there is none.
+StatusOr<std::string> ResolveApiKey(const ConnectionOptions& options);
 
 // The client reports its retries on standard error, at most once a second.
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(

@@ -5,6 +5,9 @@
 
 namespace waybill {
 
+// Adds --api-key-file. The file is read once, so it may be a pipe.
+void AddApiKeyFlag(CLI::App& command, std::string& key_text);
+
 // Adds a command that runs run(options, format). Options has a ConnectionOptions member.
 template <typename Options>
 CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
@@ -21,6 +24,7 @@ CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
       ->excludes(endpoint);
   command.add_option("--ca-file", connection.ca_path,
                      "CAs to trust; by default, those of --dir, WAYBILL_CA_FILE or the system");
+  AddApiKeyFlag(command, connection.api_key);
   AddDurationFlag(command, "--timeout", connection.total_timeout, 1s, 0,
                   "Seconds to keep retrying a request");
   AddDurationFlag(command, "--attempt-timeout-ms", connection.attempt_timeout, 1ms, 1,

@@ -130,6 +130,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddEtcdCommands(commands);
   AddCertsCommands(commands);
   AddOperationCommands(commands);
+  AddKeyCommands(commands);
   AddCompletionCommand(commands);
   return commands.Run(argument_count, arguments);
 }

@@ -109,13 +109,17 @@ void AddInitCommand(CommandSet& commands) {
       commands.AddCommand(commands.GetRoot(), "init", "Create the shards of a new cluster",
                           [&](OutputFormat format) { return RunInit(options, format); });
   commands.AddConfigFlag(command, {"--coordinators", "--shards", "--nodes"});
-  AddListFlag(command, "--coordinators", options.coordinator_addresses,
+  AddListFlag(command, "--coordinators", options.coordinators.addresses,
               "HOST:PORT of each coordinator");
   command.add_option("--shards", options.shard_count, "Number of shards")
       ->check(MakeRangeValidator(1, kMaxShardCount));
   AddListFlag(command, "--nodes", options.nodes, "NAME:RACK of each node that receives replicas");
-  AddAdminTlsFlag(command, options.tls_directory);
-  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to keep retrying");
+  AddAdminTlsFlag(command, options.coordinators.tls_directory);
+  command.add_option(
+      "--admin-key-file", options.admin_key_path,
+      "Write the first admin key to this file; with --tls-dir it is otherwise printed");
+  AddDurationFlag(command, "--timeout", options.coordinators.timeout, 1s, 0,
+                  "Seconds to keep retrying");
 }
 
 void AddRecoverCommand(CommandSet& commands) {

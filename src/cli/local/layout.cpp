@@ -103,6 +103,14 @@ std::vector<std::string> ClusterLayout::ListInitialNodes() const {
   return nodes;
 }
 
+std::vector<std::string> ClusterLayout::ListCoordinatorAddresses() const {
+  std::vector<std::string> addresses;
+  for (const LocalProcess& process : processes) {
+    if (process.role == ProcessRole::kCoordinator) addresses.push_back(process.GetRpcAddress());
+  }
+  return addresses;
+}
+
 StatusOr<ClusterLayout> PlanLayout(const ClusterShape& shape, ClusterId cluster_id) {
   ClusterLayout layout{.cluster_id = cluster_id,
                        .shard_count = shape.shard_count.value_or(0),

@@ -58,6 +58,7 @@ struct ClusterLayout {
   const LocalProcess* FindProcess(std::string_view name) const;
   // The nodes that receive replicas at the initialization, each as "NAME:RACK".
   std::vector<std::string> ListInitialNodes() const;
+  std::vector<std::string> ListCoordinatorAddresses() const;
 };
 
 // Assigns names, racks and consecutive ports. The first node's HTTP port is the base port.

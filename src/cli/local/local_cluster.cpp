@@ -9,9 +9,11 @@
 
 #include "cli/etcd/etcd_command.h"
 #include "cli/init.h"
+#include "cli/key_file.h"
 #include "cli/local/local_tls.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
+#include "gateway/key_text.h"
 #include "node/node.h"
 
 namespace waybill {
@@ -118,8 +120,8 @@ Status LocalCluster::WaitUntilReady(const UpOptions& options) {
   });
   processes.insert(processes.end(), nodes.begin(), nodes.end());
   readiness.check_progress = MakeProgressCheck(processes, options.stop_flag);
-  RETURN_IF_ERROR(WaitForNodes(nodes, readiness));
-  return WaitForShards(nodes.back(), readiness);
+  RETURN_IF_ERROR(WaitForNodes(layout_, nodes, readiness));
+  return WaitForShards(layout_, readiness);
 }
 
 std::string LocalCluster::GetProcessDirectory(const LocalProcess& process) const {
@@ -272,7 +274,10 @@ Status LocalCluster::LoadOrCreateLayout(const ClusterShape& shape) {
   if (const Status port_status = CheckPortsAreFree(layout_.processes); !port_status.ok()) {
     return MakeError(port_status.code(), "{}; choose another --base-port", port_status);
   }
-  if (layout_.is_secure) RETURN_IF_ERROR(CreateLocalCertificates(directory_));
+  if (layout_.is_secure) {
+    RETURN_IF_ERROR(CreateLocalCertificates(directory_));
+    RETURN_IF_ERROR(WriteKeyFile(GetAdminKeyPath(directory_), GenerateKeyText()));
+  }
   return SaveLayout();
 }
 
@@ -281,14 +286,15 @@ Status LocalCluster::Initialize(const UpOptions& options) {
   ProcessList processes = SelectByRole(ProcessRole::kEtcd);
   processes.insert(processes.end(), coordinators.begin(), coordinators.end());
   RETURN_IF_ERROR(StartProcesses(processes, {options.binary_path}));
-  const InitOptions init_options{.coordinator_addresses = ListRpcAddresses(coordinators),
-                                 .cluster_id = layout_.cluster_id,
-                                 .shard_count = layout_.shard_count,
-                                 .nodes = layout_.ListInitialNodes(),
-                                 .tls_directory = GetAdminTlsDirectory(),
-                                 .timeout = options.timeout,
-                                 .check_progress = MakeProgressCheck(processes, options.stop_flag)};
-  RETURN_IF_ERROR(InitializeCluster(init_options).status());
+  const InitOptions init_options{
+      .coordinators = {ListRpcAddresses(coordinators), GetAdminTlsDirectory(), options.timeout,
+                       MakeProgressCheck(processes, options.stop_flag)},
+      .cluster_id = layout_.cluster_id,
+      .shard_count = layout_.shard_count,
+      .nodes = layout_.ListInitialNodes()};
+  ASSIGN_OR_RETURN(const std::string key_text,
+                   layout_.is_secure ? ReadKeyFile(GetAdminKeyPath(directory_)) : "");
+  RETURN_IF_ERROR(InitializeCluster(init_options, key_text).status());
   layout_.is_initialized = true;
   return SaveLayout();
 }
@@ -322,10 +328,9 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
     arguments.push_back("--listen=" + process.GetRpcAddress());
   }
   if (process.role == ProcessRole::kNode) {
-    const ProcessList coordinators = SelectByRole(ProcessRole::kCoordinator);
     arguments.push_back("--http-listen=" + process.GetHttpAddress());
     arguments.push_back(
-        fmt::format("--coordinators={}", fmt::join(ListRpcAddresses(coordinators), ",")));
+        fmt::format("--coordinators={}", fmt::join(layout_.ListCoordinatorAddresses(), ",")));
   } else if (process.role == ProcessRole::kCoordinator) {
     // coordinator-N prefers etcd-N, as if they shared a machine.
     const size_t first_index =

@@ -52,6 +52,10 @@ class LocalCluster {
   // Each is empty unless the cluster is secured.
   std::string GetCaPath() const;
   std::string GetAdminTlsDirectory() const;
+  // The key of the commands that have --dir. A secured cluster starts with it.
+  static std::string GetAdminKeyPath(const std::string& directory) {
+    return directory + "/admin.key";
+  }
 
   ProcessList SelectByRole(ProcessRole role) const;
   // Omits those that are paused.

@@ -71,7 +71,7 @@ Status RunLocalAddNode(const AddNodeOptions& options, OutputFormat format) {
   ReadinessOptions readiness{options.timeout, cluster.MakeProgressCheck({node}, nullptr)};
   ASSIGN_OR_RETURN(readiness.tls, LoadAdminTls(cluster.GetAdminTlsDirectory()));
   cluster.ReleaseLock();
-  RETURN_IF_ERROR(WaitForNodes({&node, 1}, readiness));
+  RETURN_IF_ERROR(WaitForNodes(cluster.GetLayout(), {&node, 1}, readiness));
   format == OutputFormat::kJson ? PrintJson(DescribeProcess(cluster, node))
                                 : PrintText(FormatProcessTable(cluster, {node}));
   return OkStatus();
@@ -81,14 +81,16 @@ Status RunLocalUp(const UpOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::BringUp(options));
   ASSIGN_OR_RETURN(const std::vector<std::string> endpoints, cluster.ListEndpoints());
-  const std::string ca_line = cluster.GetLayout().is_secure
-                                  ? fmt::format("CA file: {}\n", EscapeText(cluster.GetCaPath()))
-                                  : "";
+  const std::string security_lines =
+      cluster.GetLayout().is_secure
+          ? fmt::format("CA file: {}\nAdmin key file: {}\n", EscapeText(cluster.GetCaPath()),
+                        EscapeText(LocalCluster::GetAdminKeyPath(cluster.GetDirectory())))
+          : "";
   return PrintResult(cluster, format,
                      fmt::format("The cluster in {} is ready, with {} nodes.\n"
                                  "Endpoint: {}\n{}",
                                  EscapeText(cluster.GetDirectory()), endpoints.size(),
-                                 endpoints.front(), ca_line));
+                                 endpoints.front(), security_lines));
 }
 
 Status RunLocalDown(const std::string& directory, OutputFormat format) {

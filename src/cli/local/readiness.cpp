@@ -9,6 +9,7 @@
 #include "common/url.h"
 #include "coordinator/coordinator_client.h"
 #include "coordinator/etcd_log.h"
+#include "gateway/cluster_json.h"
 #include "manifest/topology.h"
 
 namespace waybill {
@@ -16,7 +17,6 @@ namespace {
 
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kAttemptTimeout = 2s;
-constexpr std::string_view kClusterTarget = "/v1/cluster";
 
 Status CheckVoterCount(const std::string& member_list) {
   ASSIGN_OR_RETURN(const EtcdMembers members, ParseMemberList(member_list));
@@ -24,8 +24,7 @@ Status CheckVoterCount(const std::string& member_list) {
   return MakeError(StatusCode::kUnavailable, "etcd has {} voters", CountVoters(members));
 }
 
-Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const std::string& body) {
-  ASSIGN_OR_RETURN(const Json status, ParseJsonObject(kClusterTarget, body));
+Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const Json& status) {
   const Json& entries = GetArray(status, "nodes");
   for (const LocalProcess& node : nodes) {
     if (std::none_of(entries.begin(), entries.end(), [&](const Json& entry) {
@@ -48,8 +47,7 @@ bool IsReadyDuringOperation(const Json& shard) {
          });
 }
 
-Status CheckShardsAreReady(const std::string& body) {
-  ASSIGN_OR_RETURN(const Json status, ParseJsonObject(kClusterTarget, body));
+Status CheckShardsAreReady(const Json& status) {
   const Json& shards = GetArray(status, "shards");
   if (IsTrue(status, "healthy") ||
       (!shards.empty() && std::all_of(shards.begin(), shards.end(), IsReadyDuringOperation))) {
@@ -73,6 +71,7 @@ Task<Status> CheckLogExists(Runtime& runtime, std::vector<std::string> endpoints
 class Poller {
  public:
   using BodyCheck = std::function<Status(const std::string&)>;
+  using StatusCheck = std::function<Status(const Json&)>;
 
   Poller(Runtime& runtime, const ReadinessOptions& options)
       : runtime_(runtime),
@@ -95,13 +94,16 @@ class Poller {
     }
   }
 
-  Task<StatusOr<proto::Topology>> PollTopology(std::vector<std::string> addresses) {
+  Task<StatusOr<proto::Topology>> PollStatus(const ClusterLayout& layout,
+                                             StatusCheck check_status = nullptr) {
     RpcClient rpc(runtime_);
-    CoordinatorClient coordinators(runtime_, rpc, addresses);
+    CoordinatorClient coordinators(runtime_, rpc, layout.ListCoordinatorAddresses());
     while (true) {
-      const auto status = co_await coordinators.Call(kClusterStatusMethod, {});
-      if (status.ok()) co_return status->topology();
-      CO_RETURN_IF_ERROR(co_await WaitBeforeRetry(status.status()));
+      const auto reply = co_await coordinators.Call(kClusterStatusMethod, {});
+      const Status status =
+          reply.ok() && check_status ? check_status(RenderClusterStatus(*reply)) : reply.status();
+      if (status.ok()) co_return reply->topology();
+      CO_RETURN_IF_ERROR(co_await WaitBeforeRetry(status));
     }
   }
 
@@ -125,11 +127,8 @@ Task<StatusOr<proto::Topology>> PollCoordinators(Runtime& runtime, const Cluster
                                                  const ReadinessOptions& options) {
   Poller poller(runtime, options);
   std::vector<std::string> etcd_urls;
-  std::vector<std::string> coordinator_addresses;
   for (const LocalProcess& process : layout.processes) {
-    if (process.role == ProcessRole::kCoordinator) {
-      coordinator_addresses.push_back(process.GetRpcAddress());
-    } else if (process.role == ProcessRole::kEtcd) {
+    if (process.role == ProcessRole::kEtcd) {
       etcd_urls.push_back(process.GetHttpUrl());
       CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name,
                                                  MakeUrl(process.GetRpcAddress(), process.uses_tls),
@@ -138,25 +137,22 @@ Task<StatusOr<proto::Topology>> PollCoordinators(Runtime& runtime, const Cluster
     }
   }
   CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls, options.tls));
-  co_return co_await poller.PollTopology(coordinator_addresses);
+  co_return co_await poller.PollStatus(layout);
 }
 
-Task<Status> PollNodes(Runtime& runtime, std::span<const LocalProcess> nodes,
-                       const ReadinessOptions& options) {
+Task<Status> PollNodes(Runtime& runtime, const ClusterLayout& layout,
+                       std::span<const LocalProcess> nodes, const ReadinessOptions& options) {
   Poller poller(runtime, options);
   for (const LocalProcess& node : nodes) {
     CO_RETURN_IF_ERROR(co_await poller.PollUrl(node.name, node.GetHttpUrl(), "/readyz"));
   }
-  co_return co_await poller.PollUrl(nodes.back().name, nodes.back().GetHttpUrl(),
-                                    std::string(kClusterTarget),
-                                    std::bind_front(CheckNodesAreUp, nodes));
+  co_return (co_await poller.PollStatus(layout, std::bind_front(CheckNodesAreUp, nodes))).status();
 }
 
-Task<Status> PollShards(Runtime& runtime, const LocalProcess& node,
+Task<Status> PollShards(Runtime& runtime, const ClusterLayout& layout,
                         const ReadinessOptions& options) {
   Poller poller(runtime, options);
-  CO_RETURN_IF_ERROR(co_await poller.PollUrl(node.name, node.GetHttpUrl(),
-                                             std::string(kClusterTarget), CheckShardsAreReady));
+  CO_RETURN_IF_ERROR((co_await poller.PollStatus(layout, CheckShardsAreReady)).status());
   co_return options.check_progress();
 }
 
@@ -178,13 +174,14 @@ StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& lay
   return forgotten_nodes;
 }
 
-Status WaitForNodes(std::span<const LocalProcess> nodes, const ReadinessOptions& options) {
+Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,
+                    const ReadinessOptions& options) {
   if (nodes.empty()) return absl::NotFoundError("the directory has no node of the cluster");
-  return RunTask(PollNodes, nodes, options);
+  return RunTaskWithTls(options.tls, PollNodes, layout, nodes, options);
 }
 
-Status WaitForShards(const LocalProcess& node, const ReadinessOptions& options) {
-  return RunTask(PollShards, node, options);
+Status WaitForShards(const ClusterLayout& layout, const ReadinessOptions& options) {
+  return RunTaskWithTls(options.tls, PollShards, layout, options);
 }
 
 }  // namespace waybill

@@ -1,5 +1,6 @@
 // Waits for the processes of a local cluster. Each wait ends early if check_progress, which is
-// called periodically, returns an error.
+// called periodically, returns an error. The status comes from the coordinators, so no wait needs
+// an API key.
 #pragma once
 
 #include <functional>
@@ -22,9 +23,10 @@ StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& lay
                                                         const ReadinessOptions& options);
 
 // Waits until each of nodes is ready, and the coordinators have its heartbeat.
-Status WaitForNodes(std::span<const LocalProcess> nodes, const ReadinessOptions& options);
+Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,
+                    const ReadinessOptions& options);
 
-// Waits until the status from node is healthy, apart from replicas that are seeding or leaving.
-Status WaitForShards(const LocalProcess& node, const ReadinessOptions& options);
+// Waits until the cluster is healthy, apart from replicas that are seeding or leaving.
+Status WaitForShards(const ClusterLayout& layout, const ReadinessOptions& options);
 
 }  // namespace waybill

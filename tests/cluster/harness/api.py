@@ -56,6 +56,16 @@ class Api:
 
     def __init__(self, url: str) -> None:
         self.url = url
+        self.api_key = get_credentials(url).api_key
+
+    def copy_with_key(self, api_key: str | None) -> "Api":
+        api = Api(self.url)
+        api.api_key = api_key
+        return api
+
+    def build_headers(self, headers: dict[str, str] | None = None) -> dict[str, str]:
+        authorization = {"Authorization": f"Bearer {self.api_key}"} if self.api_key else {}
+        return authorization | (headers or {})
 
     def open_connection(
         self, timeout_seconds: float = TIMEOUT_SECONDS
@@ -70,7 +80,8 @@ class Api:
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         connection = self.open_connection()
         try:
-            connection.request(method, f"{path}?{query}" if query else path, body, headers or {})
+            target = f"{path}?{query}" if query else path
+            connection.request(method, target, body, self.build_headers(headers))
             response = connection.getresponse()
             return Response(response.status, response.headers, response.read())
         finally:
@@ -90,8 +101,11 @@ class Api:
         return self.post_body(encode_ndjson(events).encode(), **parameters)
 
     def is_ready(self) -> bool:
+        return self.check_probe("/readyz")
+
+    def check_probe(self, path: str) -> bool:
         try:
-            return self.send_request("GET", "/readyz").status_code == 200
+            return self.send_request("GET", path).status_code == 200
         except (ConnectionError, ssl.SSLEOFError):
             return False
 

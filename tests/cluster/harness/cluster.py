@@ -21,6 +21,8 @@ class Cluster:
     def __init__(self, directory: Path, base_port: int) -> None:
         self.directory = directory
         self.base_port = base_port
+        self.ca_path = directory / "tls/ca.pem"
+        self.admin_key_path = directory / "admin.key"
         self.forgotten_node_names: set[str] = set()
 
     def run_command(self, *arguments: object, **options: Any) -> Any:
@@ -39,16 +41,22 @@ class Cluster:
         """Return the entries of `local list` by name."""
         processes = self.run_json_command("local", "list")["processes"]
         for entry in processes:
-            if entry["http_url"] and entry["http_url"].startswith("https://"):
+            if entry["http_url"]:
                 CREDENTIALS_BY_URL[entry["http_url"]] = self.get_credentials(entry["role"])
         return {entry["name"]: entry for entry in processes if role in (None, entry["role"])}
 
     def get_credentials(self, server_role: str) -> Credentials:
-        """Return what a client of the nodes or of etcd needs if the cluster is secured."""
-        identity_path = self.directory / "tls/hosts/coordinator/identity.pem"
+        """Return what a client of the nodes or of etcd needs."""
+        ca_path = self.ca_path if self.ca_path.exists() else None
+        if server_role == "etcd":
+            return Credentials(ca_path, self.directory / "tls/hosts/coordinator/identity.pem")
+        has_key = self.admin_key_path.exists()
         return Credentials(
-            self.directory / "tls/ca.pem", identity_path if server_role == "etcd" else None
+            ca_path, api_key=self.admin_key_path.read_text().strip() if has_key else None
         )
+
+    def create_key(self, role: str) -> Any:
+        return self.run_json_command("keys", "create", "--role", role)
 
     def get_pids(self) -> dict[str, int]:
         """Return the pid of each running process by name."""

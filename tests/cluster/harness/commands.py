@@ -12,11 +12,12 @@ from harness.waiting import TIMEOUT_SECONDS
 REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
 BINARY_PATH = Path(os.environ.get("WAYBILL_BINARY", REPOSITORY_ROOT / "build/waybill")).resolve()
 COMMAND_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
+CLUSTER_VARIABLES = ("WAYBILL_ENDPOINT", "WAYBILL_API_KEY", "WAYBILL_CA_FILE")
 
 
 def build_environment(overrides):
-    """Return the environment without WAYBILL_ENDPOINT, which may name a real cluster."""
-    inherited = {name: value for name, value in os.environ.items() if name != "WAYBILL_ENDPOINT"}
+    """Return the environment without the variables that may belong to a real cluster."""
+    inherited = {name: value for name, value in os.environ.items() if name not in CLUSTER_VARIABLES}
     return inherited | {name: str(value) for name, value in (overrides or {}).items()}
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 class Credentials:
     ca_path: Path | None = None
     identity_path: Path | None = None
+    api_key: str | None = None
 
     def create_tls_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca_path)
@@ -18,7 +19,8 @@ class Credentials:
 
     def build_environment(self) -> dict[str, object]:
         """Return the variables with which a waybill command uses these credentials."""
-        return {"WAYBILL_CA_FILE": self.ca_path} if self.ca_path else {}
+        variables = {"WAYBILL_CA_FILE": self.ca_path, "WAYBILL_API_KEY": self.api_key}
+        return {name: value for name, value in variables.items() if value}
 
 
 CREDENTIALS_BY_URL: dict[str, Credentials] = {}

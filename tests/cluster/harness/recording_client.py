@@ -49,7 +49,8 @@ class RecordingClient:
         chunks = []
         self.open_requests[connection] = node_name
         try:
-            connection.request("GET" if body is None else "POST", target, body, headers or {})
+            method = "GET" if body is None else "POST"
+            connection.request(method, target, body, api.build_headers(headers))
             response = connection.getresponse()
             while chunk := response.read1(1 << 20):
                 chunks.append(chunk)

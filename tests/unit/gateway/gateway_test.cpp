@@ -463,6 +463,8 @@ TEST_F(GatewayTest, AnswersProbesWithoutATopology) {
   topology_.reset();
   ParseBody(SendGet("/healthz"));
   GetErrorMessage(IngestLines(MakeLine("a", 0)), 503);
+  // Without the cluster's keys, the node refuses the header and ends the connection.
+  client_.emplace(world_, client_process_, "gateway:80");
   GetErrorMessage(SendGet("/v1/shipments/a/events"), 503);
 }
 

@@ -102,6 +102,8 @@ TEST_F(ApiKeysTest, SendsTheKeysInADeltaOnlyAfterAChange) {
 TEST_F(ApiKeysTest, FreezesALogThatHasLostAKeyChange) {
   SubmitChange(MakeKeyAddition('a'));
   proto::RegisterRequest request = MakeRegistration(MakeNodeName(kSpareId));
+  request.set_cluster_id(GetTopology().GetClusterId());
+  request.mutable_process()->set_id(kSpareId);
   request.set_key_set_version(GetKeys().version() + 1);
   EXPECT_EQ(SubmitRegistration(request).status().code(), StatusCode::kFailedPrecondition);
   EXPECT_THAT(GetState().GetFreezeReason(), testing::HasSubstr("changed the API keys"));

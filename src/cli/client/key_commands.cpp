@@ -1,0 +1,136 @@
+#include "cli/client/key_commands.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/client/job_polling.h"
+#include "cli/coordinator_call.h"
+#include "cli/key_file.h"
+#include "cli/local/local_cluster.h"
+#include "gateway/key_json.h"
+#include "gateway/key_text.h"
+
+namespace waybill {
+namespace {
+
+HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
+  if (change.has_added()) {
+    const proto::ApiKey& key = change.added();
+    return MakeJsonRequest("/v1/keys", {{"role", GetKeyRoleName(key.role())},
+                                        {"name", key.name()},
+                                        {"sha256", absl::BytesToHexString(key.digest())}});
+  }
+  if (!change.has_revoked_id()) return {.target = "/v1/keys"};
+  return {.method = "POST",
+          .target = fmt::format("/v1/keys/{}/revoke?force={}", FormatKeyId(change.revoked_id()),
+                                change.should_force())};
+}
+
+Task<StatusOr<Json>> SendOverHttp(Runtime& runtime, const ConnectionOptions& connection,
+                                  const proto::KeyChange& change) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
+  // The first key would end this client's access to such a cluster.
+  CO_RETURN_IF_ERROR(client->CheckKeyTransport());
+  co_return co_await FetchJson(*client, MakeHttpRequest(change));
+}
+
+// Chooses between a node's HTTP port and the coordinators' RPC port.
+class KeyClient {
+ public:
+  // The owner of a local cluster's directory needs no key, because it has the certificates.
+  static StatusOr<KeyClient> Create(const KeysOptions& options) {
+    const ConnectionOptions& connection = options.connection;
+    KeyClient client(connection, {options.coordinator_addresses, options.tls_directory,
+                                  connection.total_timeout});
+    if (connection.directory.empty()) return client;
+    ASSIGN_OR_RETURN(const std::string key_text, ResolveApiKey(connection));
+    if (!key_text.empty()) return client;
+    ASSIGN_OR_RETURN(const LocalCluster cluster,
+                     LocalCluster::Open(connection.directory, LocalCluster::Access::kRead));
+    client.coordinators_.addresses = cluster.GetLayout().ListCoordinatorAddresses();
+    client.coordinators_.tls_directory = cluster.GetAdminTlsDirectory();
+    client.missing_admin_key_path_ = LocalCluster::GetAdminKeyPath(connection.directory);
+    return client;
+  }
+
+  // Empty unless this is a local cluster whose directory lacks its admin key.
+  const std::string& GetMissingAdminKeyPath() const { return missing_admin_key_path_; }
+
+  // Without a change, it lists the keys.
+  StatusOr<Json> SendRequest(const proto::UpdateKeysRequest& request) const {
+    if (coordinators_.addresses.empty())
+      return RunTask(SendOverHttp, connection_, request.change());
+    ASSIGN_OR_RETURN(const auto response,
+                     CallCoordinators(coordinators_, kUpdateKeysMethod, request));
+    return RenderKeyResponse(request, response);
+  }
+
+ private:
+  KeyClient(ConnectionOptions connection, CoordinatorCallOptions coordinators)
+      : connection_(std::move(connection)), coordinators_(std::move(coordinators)) {}
+
+  ConnectionOptions connection_;
+  CoordinatorCallOptions coordinators_;
+  std::string missing_admin_key_path_;
+};
+
+void PrintReply(const Json& reply, OutputFormat format, std::string_view text) {
+  format == OutputFormat::kJson ? PrintJson(reply) : PrintText(text);
+  const Json& nodes = GetArray(reply, "unconfirmed_nodes");
+  if (nodes.empty()) return;
+  PrintDiagnostic(EscapeText(fmt::format(
+      "These nodes have their earlier keys until they reach a coordinator: {}", nodes.dump())));
+}
+
+}  // namespace
+
+// The key is generated here and only its digest is sent, so a retry creates no second key.
+Status RunKeysCreate(const KeysOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const proto::KeyRole role, ParseKeyRole(options.role_name));
+  const std::string key_text = GenerateKeyText();
+  proto::UpdateKeysRequest request;
+  *request.mutable_change()->mutable_added() = MakeApiKey(key_text, role, options.name);
+  RETURN_IF_ERROR(CheckApiKey(request.change().added()));
+  ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
+  std::vector paths = {options.output_path};
+  if (role == proto::KEY_ROLE_ADMIN) paths.push_back(client.GetMissingAdminKeyPath());
+  std::erase(paths, "");
+  for (const std::string& path : paths) RETURN_IF_ERROR(CheckKeyFilePath(path));
+
+  ASSIGN_OR_RETURN(Json reply, client.SendRequest(request));
+  PrintDiagnostic(EscapeText(fmt::format("Created {} key {}. It cannot be shown again.",
+                                         options.role_name, FormatCell(reply, "id"))));
+  for (const std::string& path : paths) {
+    RETURN_IF_ERROR(WriteKeyFile(path, key_text));
+    PrintDiagnostic(EscapeText(fmt::format("Saved it in {}.", path)));
+  }
+  if (options.output_path.empty()) reply["key"] = key_text;
+  PrintReply(reply, format, options.output_path.empty() ? key_text + '\n' : "");
+  return OkStatus();
+}
+
+Status RunKeysList(const KeysOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
+  ASSIGN_OR_RETURN(const Json reply, client.SendRequest({}));
+  std::vector<TableRow> rows = {{"ID", "ROLE", "CREATED", "NAME"}};
+  for (const Json& key : GetArray(reply, "keys")) {
+    rows.push_back({FormatCell(key, "id"), FormatCell(key, "role"),
+                    FormatCell(key, "creation_time"), FormatCell(key, "name")});
+  }
+  PrintReply(reply, format, FormatTable(rows));
+  return OkStatus();
+}
+
+Status RunKeysRevoke(const KeysOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const uint64_t id, ParseKeyId(options.key_id));
+  proto::UpdateKeysRequest request;
+  request.mutable_change()->set_revoked_id(id);
+  request.mutable_change()->set_should_force(options.should_force);
+  ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
+  ASSIGN_OR_RETURN(const Json reply, client.SendRequest(request));
+  PrintReply(reply, format, fmt::format("Revoked key {}.\n", FormatKeyId(id)));
+  return OkStatus();
+}
+
+}  // namespace waybill
