@@ -1,11 +1,14 @@
-// The cost of merging one shipment's rows from memory-backed parts.
+// The cost of merging one shipment's rows from memory-backed parts, and of aggregates and scans.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
 #include <random>
 
 #include "part/part_writer.h"
+#include "query/aggregate_execution.h"
 #include "query/lookup.h"
+#include "query/scan_execution.h"
+#include "synthetic_parts.h"
 
 namespace waybill {
 namespace {
@@ -69,6 +72,83 @@ void BenchmarkLongTimelinePage(benchmark::State& state) {
   RunLookups(state, std::move(lookup));
 }
 BENCHMARK(BenchmarkLongTimelinePage)->Arg(1)->Arg(0)->Unit(benchmark::kMicrosecond);
+
+// A million rows in a file in the page cache. The argument is the Compression.
+const VisiblePart& GetLargePart(const benchmark::State& state) {
+  static PartDirectory directory;
+  static std::map<int64_t, VisiblePart> parts;
+  VisiblePart& part = parts[state.range(0)];
+  if (part.part == nullptr) {
+    const auto compression = Compression(state.range(0));
+    const PartEncoding encoding{compression, compression == Compression::kZstd ? 64U : 32U};
+    part.part = directory.StorePart(BuildPart(GenerateRows(1'000'000, 300'000, 1), encoding));
+  }
+  return part;
+}
+
+void RunExecution(QueryExecution& execution) {
+  while (execution.RunSlice().value()) continue;
+}
+
+void RunAggregates(benchmark::State& state, const proto::Filter& filter,
+                   const std::vector<std::string>& keys,
+                   const std::vector<std::string>& aggregates) {
+  const VisiblePart& part = GetLargePart(state);
+  proto::Grouping grouping;
+  for (const std::string& key : keys) grouping.add_keys(key);
+  for (const std::string& name : aggregates) {
+    *grouping.add_aggregates() = ParseAggregateName(name).value();
+  }
+  for ([[maybe_unused]] auto iteration : state) {
+    AggregateExecution execution({.parts = {part}, .filter = RowFilter::Create(filter).value()},
+                                 GroupTable::Create(grouping).value());
+    RunExecution(execution);
+  }
+  const PartInfo& info = part.part->GetInfo();
+  state.SetItemsProcessed(int64_t(state.iterations() * info.row_count));
+  state.counters["bytes_per_row"] = double(info.byte_count) / double(info.row_count);
+}
+
+void BenchmarkAverageByStatusAndHour(benchmark::State& state) {
+  RunAggregates(state, {}, {"status", "hour"}, {"count", "avg:weight_kg"});
+}
+BENCHMARK(BenchmarkAverageByStatusAndHour)->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+
+void BenchmarkCountOfOneCustomer(benchmark::State& state) {
+  proto::Filter filter;
+  filter.add_conditions()->set_field("customer_id");
+  filter.mutable_conditions(0)->add_cells("C01234");
+  RunAggregates(state, filter, {}, {"count"});
+}
+BENCHMARK(BenchmarkCountOfOneCustomer)->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+
+void BenchmarkCountByMinute(benchmark::State& state) {
+  RunAggregates(state, {}, {"minute"}, {"count"});
+}
+BENCHMARK(BenchmarkCountByMinute)->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+
+// Consecutive pages of 100 rows from the middle of the part. The second argument is 1 to look
+// ahead.
+void BenchmarkScanPages(benchmark::State& state) {
+  const VisiblePart& part = GetLargePart(state);
+  const auto cache = std::make_shared<MatchIndexCache>();
+  proto::ScanRequest request;
+  request.set_max_row_count(100);
+  request.set_max_byte_count(kMaxPageBytes);
+  request.set_should_look_ahead(state.range(1) == 1);
+  request.mutable_after()->set_time(part.part->GetInfo().time_range.last - 50'000'000);
+  for ([[maybe_unused]] auto iteration : state) {
+    ScanExecution execution({.parts = {part}}, request, cache);
+    RunExecution(execution);
+    const proto::ScanResponse response = execution.TakeResponse();
+    ToProto(ScanOrder().ComputeKey(SplitRows(response.rows()).back()), request.mutable_after());
+  }
+  state.SetItemsProcessed(state.iterations() * request.max_row_count());
+}
+BENCHMARK(BenchmarkScanPages)
+    ->ArgsProduct({{1, 2}, {0, 1}})
+    ->Iterations(300)
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace waybill

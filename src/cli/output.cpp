@@ -1,6 +1,7 @@
 #include "cli/output.h"
 
 #include <absl/strings/cord.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -14,6 +15,8 @@
 #include <cstring>
 #include <functional>
 #include <nlohmann/json.hpp>
+
+#include "event/json_number.h"
 
 namespace waybill {
 namespace {
@@ -38,6 +41,20 @@ bool IsControlCharacter(uint32_t code_point) {
 
 size_t CountCodePoints(std::string_view text) {
   return std::ranges::count_if(text, std::not_fn(IsContinuationByte));
+}
+
+bool IsFormula(std::string_view text) {
+  // Some spreadsheets skip leading spaces.
+  const size_t index = text.find_first_not_of(' ');
+  return index != std::string_view::npos && text.find_first_of("=+-@\t\r\n") == index &&
+         !ParseJsonNumber(text);
+}
+
+std::string FormatCsvCell(std::string text) {
+  if (IsFormula(text)) text.insert(0, 1, '\'');
+  // A semicolon or a tab separates cells for some spreadsheets.
+  if (!text.empty() && text.find_first_of(",;\t\"\r\n") == std::string::npos) return text;
+  return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
 
 }  // namespace
@@ -84,6 +101,16 @@ std::string FormatTable(const std::vector<TableRow>& rows) {
   return table;
 }
 
+std::string FormatCsvRow(const CsvRow& cells) {
+  std::string line;
+  for (const std::optional<std::string>& cell : cells) {
+    if (&cell != cells.data()) line += ',';
+    if (cell) line += FormatCsvCell(*cell);
+  }
+  // Readers skip a blank line.
+  return (line.empty() ? "\"\"" : line) + "\r\n";
+}
+
 std::string FormatCell(const Json& object, const std::string& key) {
   const auto member = object.find(key);
   if (member == object.end() || member->is_null()) return "-";
@@ -102,6 +129,14 @@ void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(),
 
 void PrintJson(const Json& value) {
   PrintText(value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+}
+
+void PrintCsvRow(CsvRow cells) {
+  static const bool kIsTerminal = isatty(STDOUT_FILENO) != 0;
+  for (std::optional<std::string>& cell : cells) {
+    if (cell && kIsTerminal) cell = EscapeText(*cell);
+  }
+  PrintText(FormatCsvRow(cells));
 }
 
 Status FlushOutput() {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@ namespace waybill {
 
 using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
+using CsvRow = std::vector<std::optional<std::string>>;
 
 enum class OutputFormat : uint8_t { kText, kJson };
 
@@ -22,6 +24,10 @@ std::string EscapeText(std::string_view text);
 
 // Escapes the cells and aligns the columns. The first row is the header.
 std::string FormatTable(const std::vector<TableRow>& rows);
+
+// Returns one line of RFC 4180, in which an absent cell is empty and an empty one is quoted. A cell
+// that a spreadsheet would run as a formula gets an apostrophe before it, unless it is a number.
+std::string FormatCsvRow(const CsvRow& cells);
 
 // Returns the member key of object as a table cell: a string without quotes, "-" for null or an
 // absent member, and JSON for any other value.
@@ -33,6 +39,7 @@ std::string FormatByteCount(uint64_t byte_count);
 // These write to standard output. FlushOutput reports the failure of any earlier write.
 void PrintText(std::string_view text);
 void PrintJson(const Json& value);
+void PrintCsvRow(CsvRow cells);  // Escapes the cells if standard output is a terminal.
 Status FlushOutput();
 
 // Writes text and a newline to standard error.

@@ -1,1 +1,1 @@
-waybill_add_layer(gateway waybill_coordinator nlohmann_json::nlohmann_json OpenSSL::Crypto)
+waybill_add_layer(gateway waybill_query nlohmann_json::nlohmann_json OpenSSL::Crypto)

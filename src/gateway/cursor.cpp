@@ -17,6 +17,7 @@ constexpr size_t kHexWordSize = 16;
 // A cursor starts with its kind and its format version.
 constexpr std::string_view kExportPrefix = "e1";
 std::string_view GetTimelinePrefix(bool is_descending) { return is_descending ? "d1" : "a1"; }
+std::string_view GetScanPrefix(bool is_descending) { return is_descending ? "r1" : "s1"; }
 
 // Removes prefix and kCount hexadecimal words from the start of text.
 template <size_t kCount>
@@ -82,6 +83,24 @@ StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
   key.set_tie_breaker_high((*words)[2]);
   key.set_tie_breaker_low((*words)[3]);
   return key;
+}
+
+std::string FormatScanCursor(const ScanKey& last_key, bool is_descending) {
+  return fmt::format("{}{:016x}{:016x}{:016x}{:016x}", GetScanPrefix(is_descending),
+                     uint64_t(last_key.position.time), last_key.position.hash,
+                     last_key.tie_breaker.high, last_key.tie_breaker.low);
+}
+
+StatusOr<ScanKey> ParseScanCursor(std::string_view cursor, bool is_descending) {
+  std::string_view remaining = cursor;
+  const auto words = ConsumeHexWords<4>(remaining, GetScanPrefix(is_descending));
+  if (!words || !remaining.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cursor {} is not a next_cursor of a query with order={}", QuoteText(cursor),
+                     is_descending ? "desc" : "asc");
+  }
+  const auto [time, hash, tie_breaker_high, tie_breaker_low] = *words;
+  return ScanKey{{int64_t(time), hash}, {tie_breaker_high, tie_breaker_low}};
 }
 
 bool ExportPosition::Precedes(RowView row) const {

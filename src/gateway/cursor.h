@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "event/row.h"
 #include "proto/node.pb.h"
+#include "query/scan_order.h"
 
 namespace waybill {
 
@@ -20,6 +21,11 @@ std::string FormatTimelineCursor(RowView last_row, bool is_descending);
 // Fails if cursor belongs to another shipment or order.
 StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
                                                  std::string_view shipment_id, bool is_descending);
+
+// Returns the cursor for the rows that follow last_key in a filtered scan.
+std::string FormatScanCursor(const ScanKey& last_key, bool is_descending);
+// Fails if cursor belongs to another order.
+StatusOr<ScanKey> ParseScanCursor(std::string_view cursor, bool is_descending);
 
 // A position in row order.
 struct ExportPosition {

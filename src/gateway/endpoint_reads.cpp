@@ -1,4 +1,4 @@
-// Timelines, latest events and queries.
+// Timelines and latest events.
 #include <map>
 
 #include "event/event_parser.h"
@@ -99,32 +99,6 @@ StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row
   return ServerResponse{.body = std::move(body)};
 }
 
-Status MakeUnsupportedQueryError(std::string_view feature) {
-  return MakeError(StatusCode::kUnimplemented,
-                   R"({} is not supported; the supported query is {{"from": TIME, "to": TIME, )"
-                   R"("aggregates": ["count"]}}, where from and to are optional)",
-                   feature);
-}
-
-Status ReadCountQuery(EndpointCall& call) {
-  JsonReader reader;
-  bool has_count = false;
-  const auto read_aggregate = [&](JsonValue& element) {
-    std::string_view name;
-    RETURN_IF_ERROR(reader.ReadString(element, name));
-    if (name != "count") return MakeUnsupportedQueryError("the aggregate " + QuoteText(name));
-    has_count = true;
-    return OkStatus();
-  };
-  RETURN_IF_ERROR(ReadJsonBody(call, reader, {"aggregates", "where", "group_by", "limit", "cursor"},
-                               [&](std::string_view key, JsonValue& value) {
-                                 return key == "aggregates"
-                                            ? reader.ReadElements(value, read_aggregate)
-                                            : MakeUnsupportedQueryError(key);
-                               }));
-  return has_count ? OkStatus() : MakeUnsupportedQueryError("a query without aggregates");
-}
-
 }  // namespace
 
 EndpointResult ReadShipmentEvents(EndpointCall& call) {
@@ -148,14 +122,6 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const std::string rows,
                       co_await call.router.ReadLatestRows(std::move(request)));
   co_return RenderLatest(std::move(shipments), rows);
-}
-
-EndpointResult QueryEvents(EndpointCall& call) {
-  CO_RETURN_IF_ERROR(ReadCountQuery(call));
-  proto::ReadOptions options;
-  CO_RETURN_IF_ERROR(LoadReadOptions(call, options));
-  CO_ASSIGN_OR_RETURN(const uint64_t count, co_await call.router.CountRows(std::move(options)));
-  co_return ServerResponse{.body = fmt::format("{{\"rows\":[{{\"count\":{}}}]}}\n", count)};
 }
 
 }  // namespace waybill

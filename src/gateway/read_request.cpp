@@ -42,12 +42,6 @@ Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) 
   return OkStatus();
 }
 
-Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text) {
-  if (value.IsString()) return reader.ReadString(value, text);
-  text = value.token;
-  return ParseJsonNumber(text) ? OkStatus() : MakeTypeError("a string or a number", value);
-}
-
 }  // namespace
 
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
@@ -59,6 +53,12 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
   ASSIGN_OR_RETURN(const LogIndex token_index, GetTokenIndex(call));
   options.set_token_index(token_index);
   return LoadTimeRange(call.parameters, options);
+}
+
+Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text) {
+  if (value.IsString()) return reader.ReadString(value, text);
+  text = value.token;
+  return ParseJsonNumber(text) ? OkStatus() : MakeTypeError("a string or a number", value);
 }
 
 Status ReadJsonBody(EndpointCall& call, JsonReader& reader,

@@ -14,6 +14,9 @@ namespace waybill {
 // Reads token, consistency, from, to and timezone.
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
 
+// Sets text to the contents of a string, or to the spelling of a number.
+Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text);
+
 using MemberVisitor = absl::FunctionRef<Status(std::string_view key, JsonValue& value)>;
 
 // Reads the JSON object in the request body. Each member named in member_names goes to visit; the

@@ -49,7 +49,8 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       coordinators_(coordinators),
       topology_(topology.GetTopology()),
       writer_(runtime, rpc, topology),
-      reader_(runtime, rpc, topology) {}
+      reader_(runtime, rpc, topology),
+      queries_(runtime, rpc, topology_, reader_, writer_) {}
 
 Router::~Router() = default;
 
@@ -107,34 +108,6 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, std::
     request.mutable_shipment_ids()->DeleteSubrange(0, int(answered_count));
   }
   co_return OkStatus();
-}
-
-Task<StatusOr<uint64_t>> Router::CountRows(proto::ReadOptions options) {
-  CO_RETURN_IF_ERROR(CheckTopology(topology_));
-  proto::CountRequest request;
-  *request.mutable_options() = std::move(options);
-  ToProto(HashRange{}, request.mutable_hash_range());
-  uint64_t row_count = 0;
-  CO_RETURN_IF_ERROR(co_await AddRowCounts(std::move(request), row_count));
-  co_return row_count;
-}
-
-Task<Status> Router::AddRowCounts(proto::CountRequest request, uint64_t& row_count) {
-  FanOut fan_out;
-  for (const HashRange range : PartitionHashRange(*topology_, FromProto(request.hash_range()))) {
-    ToProto(range, request.mutable_hash_range());
-    fan_out.Spawn(AddRowCountOfShard(request, row_count));
-  }
-  co_return co_await fan_out.WaitForAll();
-}
-
-Task<Status> Router::AddRowCountOfShard(proto::CountRequest request, uint64_t& row_count) {
-  const auto response = co_await reader_.ReadShard(kCountMethod, FromProto(request.hash_range()),
-                                                   request, kScanPolicy);
-  if (IsMisrouted(response.status()))
-    co_return co_await AddRowCounts(std::move(request), row_count);
-  if (response.ok()) row_count += response->row_count();
-  co_return response.status();
 }
 
 Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportRequest request) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/coordinator_client.h"
+#include "gateway/query_router.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
 #include "manifest/topology.h"
@@ -31,7 +32,7 @@ class Router {
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
-  Task<StatusOr<uint64_t>> CountRows(proto::ReadOptions options);
+  QueryRouter& GetQueryRouter() { return queries_; }
   // request.hash_range may span shards, and covers all of them if it is absent. Follow
   // ExportResponse::next until it is absent.
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request);
@@ -65,12 +66,10 @@ class Router {
     co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);
   }
 
-  // Each partitions request by the current topology. Its counterpart for one shard calls it again
-  // if that shard is split meanwhile.
+  // Partitions request by the current topology. Its counterpart for one shard calls it again if
+  // that shard is split meanwhile.
   Task<Status> AppendLatestRows(proto::LatestRequest request, std::string& rows);
-  Task<Status> AddRowCounts(proto::CountRequest request, uint64_t& row_count);
   Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows);
-  Task<Status> AddRowCountOfShard(proto::CountRequest request, uint64_t& row_count);
 
   RpcClient& rpc_;
   CoordinatorClient& coordinators_;
@@ -78,6 +77,7 @@ class Router {
   SharedTopology stored_topology_;
   WriteRouter writer_;
   ReplicaReader reader_;
+  QueryRouter queries_;
 };
 
 }  // namespace waybill

@@ -265,6 +265,12 @@ RecipientList WriteRouter::OrderReplicas(const Topology& topology,
   return replicas;
 }
 
+NodeId WriteRouter::GetKnownWriter(const proto::Shard& shard) const {
+  const auto route = routes_.find(shard.id());
+  if (route != routes_.end() && route->second.writer != 0) return route->second.writer;
+  return shard.replicas().empty() ? 0 : shard.replicas(0).node_id();
+}
+
 WriteRouter::ShardRoute& WriteRouter::GetRoute(ShardId shard_id) {
   const Topology& topology = *topology_.GetTopology();
   if (routes_.size() > size_t(topology.GetMessage().shards_size())) {

@@ -39,6 +39,8 @@ class WriteRouter {
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count
   // bytes of rows that begins with sample_rows.
   Status CheckSample(std::string_view sample_rows, size_t byte_count) const;
+  // The replica that last committed for this router, or else the shard's first one.
+  NodeId GetKnownWriter(const proto::Shard& shard) const;
   // Sets WriteRequest::is_restore in all later requests.
   void MarkAsRestoring() { request_.set_is_restore(true); }
 

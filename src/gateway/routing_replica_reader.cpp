@@ -4,10 +4,18 @@
 
 namespace waybill {
 
-RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto::Shard& shard) {
+RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto::Shard& shard,
+                                           const ReadPolicy& policy) {
   RecipientList replicas;
   AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, replicas);
-  if (!replicas.empty()) {
+  if (policy.avoided_node_id != 0) {
+    auto* const preferred_end = std::stable_partition(
+        replicas.begin(), replicas.end(),
+        [&](const Recipient& replica) { return replica.node_id != policy.avoided_node_id; });
+    if (const size_t count = preferred_end - replicas.begin(); count > 0) {
+      std::rotate(replicas.begin(), replicas.begin() + policy.affinity % count, preferred_end);
+    }
+  } else if (!replicas.empty()) {
     // Rotating after the unreachable replicas are removed spreads their load evenly.
     std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
     auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);

@@ -9,6 +9,9 @@ namespace waybill {
 struct ReadPolicy {
   Duration call_timeout;
   bool should_hedge;
+  // If it is set, this replica is the last active one to be asked, and affinity selects the first.
+  NodeId avoided_node_id = 0;
+  uint32_t affinity = 0;
 };
 inline constexpr ReadPolicy kPointReadPolicy{2s, true};
 inline constexpr ReadPolicy kScanPolicy{30s, false};
@@ -52,8 +55,10 @@ class ReplicaReader {
   Task<> RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
                        Round<Response>& round);
 
-  // The local replica first, then the other active ones from a random one on, then leaving ones.
-  RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard);
+  // The local replica first, then the other active ones from a random one on, then leaving ones,
+  // unless policy says otherwise.
+  RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard,
+                              const ReadPolicy& policy);
   void AddHedgeCredit();
   bool TakeHedgeCredit();
 
@@ -95,7 +100,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   for (Backoff backoff = kRoundBackoff;;) {
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
-    const RecipientList replicas = OrderReplicas(*topology, *shard);
+    const RecipientList replicas = OrderReplicas(*topology, *shard, policy);
     Round<Response> round;
     size_t called_count = 0;
     size_t max_pending_count = 1;

@@ -194,7 +194,15 @@ StatusOr<std::string_view> BlockDecoder::LoadPayload() {
   }
   char* const payload = payload_buffer_.Reserve(payload_size_);
   RETURN_IF_ERROR(DecompressBytes(compression_, stored_payload_, {payload, payload_size_}));
-  return std::string_view(payload, payload_size_);
+  compression_ = Compression::kNone;
+  stored_payload_ = {payload, payload_size_};
+  return stored_payload_;
+}
+
+void BlockDecoder::DecodeTimes(std::span<int64_t> output) const {
+  // Without restrict, each store would force the members to be loaded again.
+  int64_t* __restrict const times = output.data();
+  for (size_t index = 0; index < output.size(); ++index) times[index] = GetTime(index);
 }
 
 Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {

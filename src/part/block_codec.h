@@ -1,4 +1,4 @@
-// Converts between rows and blocks. No other file knows the layout of a block.
+// Converts between rows and blocks. Only this file and block_columns.h know the layout of a block.
 #pragma once
 
 #include <array>
@@ -79,7 +79,13 @@ class BlockDecoder {
     return int64_t(uint64_t(base_time_us_) + delta);
   }
 
-  // Replaces output with the rows from begin to end, exclusive. Each call decompresses the block.
+  // output has an element for each row.
+  void DecodeTimes(std::span<int64_t> output) const;
+
+  PayloadLayout GetLayout() const { return layout_; }
+  // The first call for a block decompresses it.
+  StatusOr<std::string_view> LoadPayload();
+  // Replaces output with the rows from begin to end, exclusive.
   Status DecodeRows(size_t begin, size_t end, DecodedRows& output);
   Status DecodeAllRows(DecodedRows& output) { return DecodeRows(0, row_count_, output); }
 
@@ -87,7 +93,6 @@ class BlockDecoder {
 
  private:
   bool ParseRuns(std::string_view bytes);
-  StatusOr<std::string_view> LoadPayload();
   template <typename PayloadReader>
   Status DecodePayload(std::string_view payload, size_t begin, size_t end, DecodedRows& output);
 
@@ -100,7 +105,7 @@ class BlockDecoder {
   Compression compression_ = Compression::kNone;
   PayloadLayout layout_ = PayloadLayout::kColumns;
   size_t payload_size_ = 0;
-  std::string_view stored_payload_;
+  std::string_view stored_payload_;  // Replaced by the result of decompression.
   ScratchBuffer payload_buffer_;
 };
 

@@ -1,5 +1,6 @@
 #include "part/part.h"
 
+#include "part/column_scanner.h"
 #include "part/part_cursor.h"
 #include "part/part_stream.h"
 #include "part/part_verifier.h"
@@ -7,59 +8,14 @@
 namespace waybill {
 namespace {
 
-// Counts from the stored bounds, and reads the key columns of the blocks that a range cuts.
-class RowCounter {
- public:
-  RowCounter(const PageSource& source, HashRange hash_range, TimeRange time_range)
-      : source_(source), hash_range_(hash_range), time_range_(time_range), prefetcher_(source) {}
-
-  Status CountPart(const PartInfo& info) {
-    if (TryCountBounds({info.hash_range, info.time_range, info.row_count})) return OkStatus();
-    for (SectionCursor cursor(source_, hash_range_);;) {
-      ASSIGN_OR_RETURN(const Section* section, cursor.ReadNextSection());
-      if (section == nullptr) return OkStatus();
-      if (TryCountBounds(section->bounds)) continue;
-      ASSIGN_OR_RETURN(const BlockList blocks, source_.ReadBlockList(*section));
-      for (const IndexEntry& block : blocks) {
-        if (!TryCountBounds(block.bounds)) RETURN_IF_ERROR(CountBlock(*section, block));
-      }
-    }
-  }
-
-  uint64_t GetRowCount() const { return row_count_; }
-
- private:
-  // Returns false if the ranges include only some of bounds.
-  bool TryCountBounds(const RowBounds& bounds) {
-    if (!hash_range_.Overlaps(bounds.hash_range) || !time_range_.Overlaps(bounds.time_range)) {
-      return true;
-    }
-    if (!hash_range_.Contains(bounds.hash_range) || !time_range_.Contains(bounds.time_range)) {
-      return false;
-    }
-    row_count_ += bounds.row_count;
+struct RowCounter final : ColumnVisitor {
+  bool TryAddBounds(TimeRange /*time_range*/, uint64_t added_count) override {
+    row_count += added_count;
     return true;
   }
+  void AddBatch(ColumnBatch& /*batch*/, RowSelection& rows) override { row_count += rows.size(); }
 
-  Status CountBlock(const Section& section, const IndexEntry& block) {
-    ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(section, block));
-    const ScratchLease<BlockDecoder> decoder;
-    RETURN_IF_ERROR(decoder->OpenBlock(bytes, block.bounds));
-    const bool has_all_hashes = hash_range_.Contains(block.bounds.hash_range);
-    for (const ShipmentRun& run : decoder->GetRuns()) {
-      if (!has_all_hashes && !hash_range_.Contains(HashShipmentId(run.shipment_id))) continue;
-      for (size_t index = run.begin; index < run.end; ++index) {
-        row_count_ += time_range_.Contains(decoder->GetTime(index)) ? 1 : 0;
-      }
-    }
-    return OkStatus();
-  }
-
-  const PageSource& source_;
-  HashRange hash_range_;
-  TimeRange time_range_;
-  BlockPrefetcher prefetcher_;
-  uint64_t row_count_ = 0;
+  uint64_t row_count = 0;
 };
 
 }  // namespace
@@ -102,9 +58,12 @@ StatusOr<PartDescription> Part::DescribeFile(FileSystem& file_system, const std:
 }
 
 StatusOr<uint64_t> Part::CountRows(HashRange hash_range, TimeRange time_range) const {
-  RowCounter counter(source_, hash_range, time_range);
-  RETURN_IF_ERROR(source_.AnnotateError(counter.CountPart(GetInfo())));
-  return counter.GetRowCount();
+  RowCounter counter;
+  const auto scanner = ColumnScanner::Create(*this, {hash_range, time_range});
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_more, scanner->ScanNextRows(counter));
+    if (!has_more) return counter.row_count;
+  }
 }
 
 StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range, int64_t cutoff_us) const {

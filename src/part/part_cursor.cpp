@@ -14,14 +14,13 @@ const Element& PopFront(std::span<const Element>& elements) {
 
 }  // namespace
 
-StatusOr<std::string_view> BlockPrefetcher::ReadBlock(const Section& section,
-                                                      const IndexEntry& block) {
+StatusOr<std::string_view> BlockPrefetcher::ReadBlock(const IndexEntry& block,
+                                                      uint64_t end_offset) {
   const PageReference& page = block.page;
   if (page.offset < window_offset_ || page.size > window_.size() ||
       page.offset - window_offset_ > window_.size() - page.size) {
-    // A section's blocks end where its block list begins.
     const uint64_t size =
-        std::max(page.size, std::min<uint64_t>(read_size_, section.page.offset - page.offset));
+        std::max(page.size, std::min<uint64_t>(read_size_, end_offset - page.offset));
     window_ = {};
     ASSIGN_OR_RETURN(window_,
                      source_.ReadUnverifiedBytes(page.offset, size, ReadMode::kBlocking, buffer_));
@@ -82,7 +81,9 @@ Status RowCursor::AdvanceSection() {
 }
 
 Status RowCursor::DecodeBlock(const IndexEntry& block) {
-  ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(*section_, block));
+  // A section's blocks end where its block list begins.
+  ASSIGN_OR_RETURN(const std::string_view bytes,
+                   prefetcher_.ReadBlock(block, section_->page.offset));
   const ScratchLease<BlockDecoder> decoder;
   RETURN_IF_ERROR(decoder->OpenBlock(bytes, block.bounds));
   return decoder->DecodeAllRows(decoded_);

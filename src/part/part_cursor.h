@@ -20,8 +20,8 @@ class BlockPrefetcher {
   explicit BlockPrefetcher(const PageSource& source, size_t max_read_size = kMaxReadAheadBytes)
       : source_(source), max_read_size_(max_read_size) {}
 
-  // The result is valid until the next call.
-  StatusOr<std::string_view> ReadBlock(const Section& section, const IndexEntry& block);
+  // Reads ahead up to end_offset at most. The result is valid until the next call.
+  StatusOr<std::string_view> ReadBlock(const IndexEntry& block, uint64_t end_offset);
 
  private:
   const PageSource& source_;

@@ -100,7 +100,8 @@ class PartVerifier {
     ASSIGN_OR_RETURN(filters.rows, source_.LoadRowFilter(section, ReadMode::kBlocking));
     for (const IndexEntry& block : *blocks) {
       RETURN_IF_ERROR(CheckContiguity(block.page));
-      ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadBlock(section, block));
+      ASSIGN_OR_RETURN(const std::string_view bytes,
+                       prefetcher_.ReadBlock(block, section.page.offset));
       if (row_checker_) RETURN_IF_ERROR(row_checker_->CheckBlock(block, bytes, filters));
     }
     RETURN_IF_ERROR(CheckContiguity(section.page));

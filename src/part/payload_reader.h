@@ -1,6 +1,7 @@
 // Reads the two layouts of a block's payload, for BlockDecoder. Both readers have one interface:
 // after SkipRows, a call of ReadPresenceMask and one of CopyCells read each row. A failure is
-// sticky.
+// sticky. Alternatively, VisitColumn calls visit(row_index, cell, size) for each present cell of
+// one column, and returns false if the payload is malformed.
 #pragma once
 
 #include <array>
@@ -95,6 +96,22 @@ class ColumnPayloadReader {
     return output;
   }
 
+  template <typename Visitor>
+  bool VisitColumn(size_t column, size_t row_count, Visitor visit) const {
+    if (has_failed_) return false;
+    const char* const masks = masks_;
+    const char* const end = ends_[column];
+    const char* cell = cursors_[column];
+    for (size_t row_index = 0; row_index < row_count; ++row_index) {
+      if ((LoadValue<uint16_t>(masks + row_index * sizeof(uint16_t)) >> column & 1) == 0) continue;
+      const size_t size = MeasureCell(column, cell, end);
+      if (size == 0) return false;
+      visit(row_index, cell, size);
+      cell += size;
+    }
+    return cell == end;
+  }
+
  private:
   size_t MeasureNextCell(size_t column) {
     const size_t size = MeasureCell(column, cursors_[column], ends_[column]);
@@ -155,6 +172,24 @@ class RowPayloadReader {
     has_failed_ |= is_malformed || cell != end;
     std::memcpy(output, cells_.data(), cells_.size());
     return output + cells_.size();
+  }
+
+  template <typename Visitor>
+  bool VisitColumn(size_t column, size_t row_count, Visitor visit) {
+    for (size_t row_index = 0; row_index < row_count && !has_failed_; ++row_index) {
+      const uint16_t presence_mask = ReadPresenceMask(row_index);
+      if ((presence_mask >> column & 1) == 0) continue;
+      const char* cell = cells_.data();
+      size_t size = 0;
+      for (size_t index = 0; index <= column; ++index) {
+        if ((presence_mask >> index & 1) == 0) continue;
+        cell += size;
+        size = MeasureCell(index, cell, cells_.data() + cells_.size());
+        if (size == 0) return false;
+      }
+      visit(row_index, cell, size);
+    }
+    return !has_failed_;
   }
 
  private:

@@ -5,6 +5,8 @@
 #include <functional>
 
 #include "manifest/proto_conversion.h"
+#include "query/aggregate_execution.h"
+#include "query/scan_execution.h"
 
 namespace waybill {
 namespace {
@@ -76,8 +78,10 @@ QueryService::QueryService(Runtime& runtime, SnapshotProvider& snapshots)
 void QueryService::AddMethods(RpcServer& server) {
   server.AddMethod(kTimelineMethod, std::bind_front(&QueryService::HandleTimeline, this));
   server.AddMethod(kLatestMethod, std::bind_front(&QueryService::HandleLatest, this));
-  server.AddMethod(kCountMethod, std::bind_front(&QueryService::HandleCount, this));
   server.AddMethod(kExportMethod, std::bind_front(&QueryService::HandleExport, this));
+  server.AddMethod(kAggregateMethod, std::bind_front(&QueryService::HandleAggregate, this));
+  server.AddMethod(kScanMethod, std::bind_front(&QueryService::HandleScan, this));
+  server.AddMethod(kCancelQueryMethod, std::bind_front(&QueryService::HandleCancelQuery, this));
 }
 
 template <typename Query>
@@ -186,18 +190,62 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
       request.options().can_decline());
 }
 
-Task<StatusOr<proto::CountResponse>> QueryService::HandleCount(proto::CountRequest request) {
-  RangeScan scan;
-  CO_ASSIGN_OR_RETURN(scan.time_range, ParseReadOptions(request.options()));
-  CO_ASSIGN_OR_RETURN(scan.hash_range, ParseHashRange(request));
-  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(scan.hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(scan.parts, snapshots_.SelectParts(scan.hash_range, scan.time_range));
+Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& input) {
+  std::vector<uint64_t>& hashes = input.shipment_hashes;
+  if (auto listed_hashes = ListShipmentHashes(filter)) {
+    hashes = std::move(*listed_hashes);
+    std::erase_if(hashes, [&](uint64_t hash) { return !input.hash_range.Contains(hash); });
+    if (hashes.empty()) return OkStatus();
+    input.hash_range = {hashes.front(), hashes.back()};
+  }
+  ASSIGN_OR_RETURN(input.parts, hashes.size() == 1
+                                    ? snapshots_.SelectShipmentParts(hashes[0], input.time_range)
+                                    : snapshots_.SelectParts(input.hash_range, input.time_range));
+  return OkStatus();
+}
 
-  auto query = [scan = std::move(scan)](ReadContext& context) { return CountRows(scan, context); };
-  CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await RunJob(scan_jobs_, std::move(query)));
-  proto::CountResponse response;
-  response.set_row_count(row_count);
-  co_return response;
+template <typename Execution, typename Request, typename... Arguments>
+Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request& request,
+                                                                  Arguments&&... arguments) {
+  QueryInput input;
+  CO_ASSIGN_OR_RETURN(input.time_range, ParseReadOptions(request.options()));
+  CO_ASSIGN_OR_RETURN(input.hash_range, ParseHashRange(request));
+  CO_ASSIGN_OR_RETURN(const auto slot, scheduler_.AdmitQuery(request.control()));
+  CO_ASSIGN_OR_RETURN(input.filter, RowFilter::Create(request.filter()));
+  CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(input.hash_range, request.options()));
+  CO_RETURN_IF_ERROR(SelectQueryParts(request.filter(), input));
+
+  auto execution =
+      std::make_shared<Execution>(std::move(input), std::forward<Arguments>(arguments)...);
+  const Status status = co_await slot->RunQuery(execution);
+  if (status.ok()) co_return execution;
+  const std::optional<PartId>& failed_part = execution->GetFailedPart();
+  co_return failed_part ? HandleReadError(*failed_part, status) : status;
+}
+
+Task<StatusOr<proto::AggregateResponse>> QueryService::HandleAggregate(
+    proto::AggregateRequest request) {
+  CO_ASSIGN_OR_RETURN(GroupTable table, GroupTable::Create(request.grouping()));
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      co_await RunQuery<AggregateExecution>(request, std::move(table)));
+  co_return execution->TakeResponse();
+}
+
+Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest request) {
+  if (request.max_row_count() == 0 || request.max_row_count() > kMaxPageRowCount + 1 ||
+      request.max_byte_count() > kMaxPageBytes) {
+    co_return MakeError(StatusCode::kInvalidArgument, "a page cannot have {} rows and {} bytes",
+                        request.max_row_count(), request.max_byte_count());
+  }
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      co_await RunQuery<ScanExecution>(request, request, match_indexes_));
+  co_return execution->TakeResponse();
+}
+
+Task<StatusOr<proto::CancelQueryResponse>> QueryService::HandleCancelQuery(
+    proto::CancelQueryRequest request) {
+  scheduler_.CancelQuery(request.query_id());
+  co_return proto::CancelQueryResponse();
 }
 
 StatusOr<RangeScan> QueryService::SelectExportWindow(HashRange hash_range, TimeRange time_range) {

@@ -4,13 +4,15 @@
 
 #include "query/cold_lookup_limiter.h"
 #include "query/lookup.h"
+#include "query/match_index.h"
+#include "query/query_scheduler.h"
 #include "query/scan.h"
 #include "replica/snapshot_provider.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
 
-// Serves the timeline, latest, count and export procedures from a node's replicas.
+// Serves the timeline, latest, export, aggregate and scan procedures from a node's replicas.
 class QueryService {
  public:
   // Queued and running worker jobs. Further requests that need one get kResourceExhausted.
@@ -28,8 +30,10 @@ class QueryService {
   // The procedures. The service must outlive their tasks.
   Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request);
   Task<StatusOr<proto::LatestResponse>> HandleLatest(proto::LatestRequest request);
-  Task<StatusOr<proto::CountResponse>> HandleCount(proto::CountRequest request);
   Task<StatusOr<proto::ExportResponse>> HandleExport(proto::ExportRequest request);
+  Task<StatusOr<proto::AggregateResponse>> HandleAggregate(proto::AggregateRequest request);
+  Task<StatusOr<proto::ScanResponse>> HandleScan(proto::ScanRequest request);
+  Task<StatusOr<proto::CancelQueryResponse>> HandleCancelQuery(proto::CancelQueryRequest request);
 
  private:
   struct JobQueue {
@@ -53,6 +57,13 @@ class QueryService {
   template <typename Query>
   QueryTask<Query> RunJob(JobQueue& queue, Query query);
 
+  // Runs an Execution that is constructed from the request's QueryInput and arguments.
+  template <typename Execution, typename Request, typename... Arguments>
+  Task<StatusOr<std::shared_ptr<Execution>>> RunQuery(const Request& request,
+                                                      Arguments&&... arguments);
+  // Sets the parts and the shipment hashes of input.
+  Status SelectQueryParts(const proto::Filter& filter, QueryInput& input);
+
   // Selects the parts of a prefix of hash_range.
   StatusOr<RangeScan> SelectExportWindow(HashRange hash_range, TimeRange time_range);
   // Reports error, and returns the retryable error that sends the caller to another replica.
@@ -62,6 +73,8 @@ class QueryService {
   SnapshotProvider& snapshots_;
   JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
   JobQueue scan_jobs_{Lane::kScan, kMaxScanJobCount};
+  QueryScheduler scheduler_{runtime_};
+  std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();
   ColdLookupLimiter cold_lookups_;
   std::function<void(Duration)> lookup_observer_;
   TaskScope tasks_;

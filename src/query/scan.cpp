@@ -15,21 +15,6 @@ constexpr size_t kMaxExaminedBytes = 16 * kMiB;
 
 }  // namespace
 
-StatusOr<uint64_t> CountRows(const RangeScan& scan, ReadContext& context) {
-  uint64_t row_count = 0;
-  for (const auto& [part, visible_range] : scan.parts) {
-    const HashRange hash_range = scan.hash_range.Intersect(visible_range);
-    if (hash_range.IsEmpty()) continue;
-    const StatusOr<uint64_t> part_row_count = part->CountRows(hash_range, scan.time_range);
-    if (!part_row_count.ok()) {
-      context.failed_part = part->GetInfo().id;
-      return part_row_count.status();
-    }
-    row_count += *part_row_count;
-  }
-  return row_count;
-}
-
 void NarrowWindow(RangeScan& scan) {
   std::vector<uint64_t> later_starts;
   for (const VisiblePart& part : scan.parts) {

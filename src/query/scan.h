@@ -25,8 +25,6 @@ struct ExportPage {
   std::string resume_row;
 };
 
-StatusOr<uint64_t> CountRows(const RangeScan& scan, ReadContext& context);
-
 // Shortens scan.hash_range until it overlaps at most a few more parts than its first hash does, and
 // drops the other parts. A merging scan holds a block of each part, so this bounds its memory.
 void NarrowWindow(RangeScan& scan);

@@ -5,6 +5,7 @@
 
 #include "proto/coordinator.pb.h"
 #include "proto/node.pb.h"
+#include "proto/query.pb.h"
 #include "proto/recovery.pb.h"
 #include "proto/repair.pb.h"
 #include "proto/replica.pb.h"
@@ -45,9 +46,12 @@ inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionRes
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};
 inline constexpr Method<proto::TimelineRequest, proto::TimelineResponse> kTimelineMethod{101};
 inline constexpr Method<proto::LatestRequest, proto::LatestResponse> kLatestMethod{102};
-inline constexpr Method<proto::CountRequest, proto::CountResponse> kCountMethod{103};
 inline constexpr Method<proto::ExportRequest, proto::ExportResponse> kExportMethod{104};
 inline constexpr Method<proto::ListPartsRequest, proto::ListPartsResponse> kListPartsMethod{105};
+inline constexpr Method<proto::AggregateRequest, proto::AggregateResponse> kAggregateMethod{110};
+inline constexpr Method<proto::ScanRequest, proto::ScanResponse> kScanMethod{111};
+inline constexpr Method<proto::CancelQueryRequest, proto::CancelQueryResponse> kCancelQueryMethod{
+    112};
 
 // Served by nodes, for coordinators.
 inline constexpr Method<proto::PauseCommitsRequest, proto::PauseCommitsResponse>

@@ -19,7 +19,8 @@ enum class Lane : uint8_t {
   kBackfill,    // Duplicate checks of batches with many late or repeated events.
   kHandshake,   // The public-key operations of TLS handshakes.
   kMetadata,    // Journals, deletions and directory operations.
-  kScan,        // Counts and exports, at a low CPU priority.
+  kScan,        // Exports, at a low CPU priority.
+  kQuery,       // Short slices of filtered scans and aggregates, at a low CPU priority.
   kBackground,  // Merges, live transfers and verification, at a low CPU priority.
   kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
 };

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <limits>
-
-#include "cli/client/connection.h"
+#include "cli/client/records.h"
 
 namespace waybill {
 
 struct GetOptions {
   ConnectionOptions connection;
   ReadParameters read;
+  RecordOptions output;
   std::string shipment_id;
   std::string order;
-  uint64_t limit = std::numeric_limits<uint64_t>::max();
+  uint64_t limit = kNoEventLimit;
 };
 
 // Follows the cursors. The JSON output holds each event exactly as the cluster returned it.

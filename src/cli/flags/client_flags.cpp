@@ -5,6 +5,7 @@
 #include "cli/client/get.h"
 #include "cli/client/ingest.h"
 #include "cli/client/quarantine.h"
+#include "cli/client/query.h"
 #include "cli/client/verify.h"
 #include "cli/flags/client_command.h"
 #include "event/event_limits.h"
@@ -21,7 +22,8 @@ constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
   command.add_option("--from", parameters.from, "Earliest event_time, inclusive");
   command.add_option("--to", parameters.to, "Latest event_time, exclusive");
-  command.add_option("--timezone", parameters.timezone, "IANA zone for times without an offset");
+  command.add_option("--timezone", parameters.timezone,
+                     "IANA zone for times without an offset, and for time buckets");
   command.add_option("--token", parameters.token, "Write token that the read must cover");
   command.add_option("--consistency", parameters.consistency, "Freshness; by default, bounded")
       ->check(CLI::IsMember({"bounded", "strong", "stale"}));
@@ -88,16 +90,64 @@ void AddIngestCommand(CommandSet& commands) {
       ->capture_default_str();
 }
 
+void AddRecordFlags(CLI::App& command, RecordOptions& options) {
+  command.add_flag("--csv", options.is_csv, "Print the result as CSV")->excludes("--json");
+  AddListFlag(command, "--fields", options.fields, "Columns of the table or the CSV")
+      ->excludes("--json");
+}
+
+CLI::Option* AddOrderFlag(CLI::App& command, std::string& order) {
+  return command.add_option("--order", order, "Order by event_time; by default, asc")
+      ->check(CLI::IsMember({"asc", "desc"}));
+}
+
+void AddQueryCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<QueryOptions>();
+  CLI::App& command = AddClientCommand(
+      commands, "query", "Show the matching events, or aggregates of them", options, RunQuery);
+  command
+      .add_option("--where", options.conditions,
+                  "FIELD=VALUE[,VALUE...], FIELD= (absent), FIELD>=BOUND (also >, <, <=), "
+                  "or a JSON object; repeatable")
+      ->allow_extra_args(false);
+  CLI::Option* const group_by =
+      AddListFlag(command, "--group-by", options.group_keys, "Field names, or minute, hour or day");
+  CLI::Option* const aggregates =
+      AddListFlag(command, "--aggregates,--aggregate", options.aggregates,
+                  "count, or count, sum, min, max or avg with :FIELD");
+  CLI::Option* const limit =
+      command
+          .add_option(
+              "--limit", options.limit,
+              fmt::format("Most events to show; by default, {} in a table and otherwise all",
+                          kDefaultTableEventCount))
+          ->check(MakeRangeValidator(1, kMaxEventCount));
+  CLI::Option* const cursor =
+      command.add_option("--cursor", options.cursor, "Continue an earlier scan");
+  for (CLI::Option* const scan_flag : {limit, cursor, AddOrderFlag(command, options.order)}) {
+    scan_flag->excludes(group_by)->excludes(aggregates);
+  }
+  AddDurationFlag(command, "--query-timeout-ms", options.query_timeout, 1ms, 1,
+                  "Time limit of the aggregates, or of each page of events");
+  AddReadFlags(command, options.read);
+  AddRecordFlags(command, options.output);
+  command.footer(
+      "Examples:\n"
+      "  waybill query --where status=delivered,lost --where 'weight_kg>=20' --order desc\n"
+      "  waybill query --group-by status,hour --aggregates count,avg:weight_kg --csv");
+}
+
 void AddReadCommands(CommandSet& commands) {
   auto& get_options = commands.CreateOptions<GetOptions>();
   CLI::App& get =
       AddClientCommand(commands, "get", "Show a shipment's events", get_options, RunGet);
   get.add_option("shipment_id", get_options.shipment_id, "Shipment id")->required();
-  get.add_option("--order", get_options.order, "Order by event_time; by default, asc")
-      ->check(CLI::IsMember({"asc", "desc"}));
+  AddOrderFlag(get, get_options.order);
   get.add_option("--limit", get_options.limit, "Most events to show; by default, all")
       ->check(MakeRangeValidator(1, kMaxEventCount));
   AddReadFlags(get, get_options.read);
+  AddRecordFlags(get, get_options.output);
+  AddQueryCommand(commands);
 
   auto& export_options = commands.CreateOptions<ExportOptions>();
   AddReadFlags(AddClientCommand(commands, "export", "Write every event as NDJSON", export_options,

@@ -1,5 +1,7 @@
 #include "simulation/cluster/workload.h"
 
+#include "support/event_count.h"
+
 #include <set>
 
 namespace waybill {
@@ -181,7 +183,7 @@ Task<> Workload::ReadLatestRows(proto::ReadOptions options) {
 Task<> Workload::CountRows(proto::ReadOptions options) {
   ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "count");
   const auto row_count = co_await SendRead<uint64_t>(
-      "count", nullptr, [options](Router& router) { return router.CountRows(options); });
+      "count", nullptr, [options](Router& router) { return CountEvents(router, options); });
   if (row_count) checker.CheckCount(*row_count);
 }
 

@@ -35,5 +35,13 @@ TEST(OutputTest, FormatsByteCounts) {
   EXPECT_EQ(FormatByteCount(UINT64_MAX), "16.0 EiB");
 }
 
+TEST(OutputTest, QuotesCsvCellsAndDisarmsFormulas) {
+  EXPECT_EQ(FormatCsvRow({"a", std::nullopt, "", "b,\"c\"", "d\ne"}),
+            "a,,\"\",\"b,\"\"c\"\"\",\"d\ne\"\r\n");
+  EXPECT_EQ(FormatCsvRow({"=1+1", "+1", "-1+1", "@A1", " =1", "\tx", "a;=1", "a-b", "-1.5"}),
+            "'=1+1,'+1,'-1+1,'@A1,' =1,\"'\tx\",\"a;=1\",a-b,-1.5\r\n");
+  EXPECT_EQ(FormatCsvRow({std::nullopt}), "\"\"\r\n");
+}
+
 }  // namespace
 }  // namespace waybill

@@ -11,6 +11,7 @@
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "rpc/rpc_server.h"
+#include "support/event_count.h"
 #include "unit/gateway/raw_http_client.h"
 
 namespace waybill {
@@ -36,7 +37,7 @@ class MemoryStore {
     AddMethod(kWriteMethod);
     AddMethod(kTimelineMethod);
     AddMethod(kLatestMethod);
-    AddMethod(kCountMethod);
+    AddMethod(kAggregateMethod);
     AddMethod(kExportMethod);
     WAYBILL_CHECK(server_.Listen("store:1").ok());
   }
@@ -119,8 +120,9 @@ class MemoryStore {
     response.set_answered_count(request.shipment_ids_size());
   }
 
-  void FillResponse(const proto::CountRequest& request, proto::CountResponse& response) {
-    response.set_row_count(SelectRows(request.options(), FromProto(request.hash_range())).size());
+  void FillResponse(const proto::AggregateRequest& request, proto::AggregateResponse& response) {
+    response =
+        MakeCountResponse(SelectRows(request.options(), FromProto(request.hash_range())).size());
   }
 
   void FillResponse(const proto::ExportRequest& request, proto::ExportResponse& response) {
@@ -404,19 +406,59 @@ TEST_F(GatewayTest, RefusesBadLatestRequests) {
               HasSubstr("1000"));
 }
 
-TEST_F(GatewayTest, CountsEventsAndNamesUnsupportedQueries) {
+TEST_F(GatewayTest, CountsEvents) {
   ParseBody(IngestLines(MakeLines(21, 7)));
   const Json query = {{"from", kStartTimeMs},
                       {"to", FormatTimestamp(kSimulatedEpochUs + 1)},
                       {"where", nullptr},
                       {"aggregates", {"count"}}};
   EXPECT_EQ(SendPost("/v1/query", query.dump()).body(), "{\"rows\":[{\"count\":11}]}\n");
+}
+
+TEST_F(GatewayTest, NamesTheCauseOfAnInvalidQuery) {
   for (const auto& [body, expected] : std::vector<std::pair<std::string, std::string>>{
-           {"{}", "without aggregates"},
-           {R"({"aggregates":["count","avg:weight_kg"]})", "avg:weight_kg"},
-           {R"({"aggregates":["count"],"where":{"status":"lost"}})", "where is not supported"},
-           {R"({"group_by":["status"]})", "group_by is not supported"}}) {
-    EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", body), 501), HasSubstr(expected));
+           {R"({"aggregates":["median:weight_kg"]})", "unknown aggregate"},
+           {R"({"aggregates":["sum:"]})", "unknown aggregate"},
+           {R"({"aggregates":["sum:status"]})", "status is not a number field"},
+           {R"({"aggregates":"count"})", "an array"},
+           {R"({"group_by":["count"]})", "occurs twice"},
+           {R"({"group_by":[""]})", "a field name has 1 to 256 bytes"},
+           {R"({"group_by":["day"],"timezone":"Mars"})", "unknown timezone"},
+           {R"({"group_by":["day"],"limit":5})", "all of its groups"},
+           {R"({"where":[]})", "an object"},
+           {R"({"where":{"status":1}})", R"(field "status": expected a string)"},
+           {R"({"where":{"weight_kg":"1"}})", "expected a number"},
+           {R"({"where":{"x":1,"x":2}})", "duplicate key"},
+           {R"({"where":{"x":{"eq":1}}})", "unknown operator"},
+           {R"({"where":{"x":{}}})", "at least one of"},
+           {R"({"where":{"x":{"gt":1,"gte":1}}})", "second lower bound"},
+           {R"({"where":{"x":{"gt":1,"lt":"2"}}})", "both numbers or both strings"},
+           {R"({"where":{"x":{"gt":true}}})", "a number or a string"},
+           {R"({"where":{"event_time":{"gt":"2026-03-05 10:00:00"}}})", "timezone"},
+           {R"({"limit":10001})", "1 to 10000"},
+           {R"({"timeout_ms":300001})", "1 to 300000"},
+           {R"({"cursor":"x"})", "not a next_cursor"},
+           {Json{{"cursor", FormatScanCursor({}, true)}}.dump(), "order=asc"}}) {
+    EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", body), 400), HasSubstr(expected)) << body;
+  }
+}
+
+TEST_F(GatewayTest, RefusesAQueryPastALimit) {
+  const auto make_names = [](std::string_view prefix, size_t count) {
+    Json names = Json::array();
+    while (names.size() < count) names.push_back(fmt::format("{}{}", prefix, names.size()));
+    return names;
+  };
+  Json many_conditions;
+  for (const std::string name : make_names("x", 33)) many_conditions[name] = 1;
+  for (const auto& [body, expected] : std::vector<std::pair<Json, std::string>>{
+           {{{"group_by", make_names("x", 9)}}, "the limit is 8"},
+           {{{"aggregates", make_names("sum:x", 17)}}, "the limit is 16"},
+           {{{"where", many_conditions}}, "the limit is 32"},
+           {{{"where", {{"x", make_names("", 1001)}}}}, "the limit is 1000"},
+           {{{"where", {{"x", make_names("", 100'000)}}}}, "at most 1000 values"},
+           {{{"where", {{"x", std::string(kMaxFilterBytes, 'x')}}}}, "the limit is 524288"}}) {
+    EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", body.dump()), 413), HasSubstr(expected));
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
+#include "support/event_count.h"
 #include "unit/gateway/test_rows.h"
 
 namespace waybill {
@@ -52,7 +53,7 @@ class FakeReplica {
     AddMethod(kWriteMethod);
     AddMethod(kTimelineMethod);
     AddMethod(kLatestMethod);
-    AddMethod(kCountMethod);
+    AddMethod(kAggregateMethod);
     AddMethod(kExportMethod);
     AddMethod(kListPartsMethod);
     WAYBILL_CHECK(server->Listen(GetAddress()).ok());
@@ -152,8 +153,8 @@ class FakeReplica {
     }
   }
 
-  void FillResponse(const proto::CountRequest&, proto::CountResponse& response) {
-    response.set_row_count(rows_.size());
+  void FillResponse(const proto::AggregateRequest&, proto::AggregateResponse& response) {
+    response = MakeCountResponse(rows_.size());
   }
 
   void FillResponse(const proto::ListPartsRequest&, proto::ListPartsResponse& response) {

@@ -1,3 +1,4 @@
+#include "support/event_count.h"
 #include "unit/gateway/router_fixture.h"
 
 namespace waybill {
@@ -99,12 +100,12 @@ TEST_F(RouterTest, CountIsConcurrentAndExactOrAnError) {
   ExpectSaved(batch_);
   TakeRequestCounts();
   for (FakeReplica& replica : replicas_) replica.delay = 100ms;
-  EXPECT_EQ(RunTimed(router_.CountRows({})).value(), 100);
+  EXPECT_EQ(RunTimed(CountEvents(router_, {})).value(), 100);
   EXPECT_LT(elapsed_, 110ms);
   EXPECT_THAT(TakeRequestCounts(), testing::UnorderedElementsAre(1, 0, 0));
 
   for (size_t index = 0; index < kReplicaCount; ++index) replicas_[index].Crash();
-  EXPECT_EQ(RunTimed(router_.CountRows({})).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(RunTimed(CountEvents(router_, {})).status().code(), StatusCode::kUnavailable);
 }
 
 TEST_F(RouterTest, ExportWalksTheHashRangeInOrderAcrossAFailover) {

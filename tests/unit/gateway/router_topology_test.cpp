@@ -8,6 +8,7 @@
 #include "gateway/router.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
+#include "support/event_count.h"
 #include "unit/gateway/test_rows.h"
 
 namespace waybill {
@@ -29,7 +30,7 @@ class FakeNode {
     AddMethod(kWriteMethod);
     AddMethod(kTimelineMethod);
     AddMethod(kLatestMethod);
-    AddMethod(kCountMethod);
+    AddMethod(kAggregateMethod);
     AddMethod(kExportMethod);
     WAYBILL_CHECK(server_->Listen(process.GetName() + ":1").ok());
   }
@@ -123,8 +124,8 @@ class FakeNode {
     }
   }
 
-  void FillResponse(const proto::CountRequest& request, proto::CountResponse& response) {
-    response.set_row_count(std::ranges::count_if(rows_, [&](const std::string& row) {
+  void FillResponse(const proto::AggregateRequest& request, proto::AggregateResponse& response) {
+    response = MakeCountResponse(std::ranges::count_if(rows_, [&](const std::string& row) {
       return GetHashRange(request).Contains(RowView(row.data()).GetHash());
     }));
   }
@@ -214,7 +215,7 @@ class RouterTopologyTest : public testing::Test {
     EXPECT_EQ(CollectRows(*rows), rows_);
   }
   void ExpectCount() {
-    EXPECT_EQ(world_.RunTask(router_.CountRows({})), StatusOr<uint64_t>(rows_.size()));
+    EXPECT_EQ(world_.RunTask(CountEvents(router_, {})), StatusOr<uint64_t>(rows_.size()));
   }
   void ExpectExport() {
     std::string rows;
@@ -324,7 +325,7 @@ TEST_F(RouterTopologyTest, LastingMisroutingIsARetryableErrorAndItsRefreshesAreP
   const WriteResult result = world_.RunTask(router_.WriteRows(MakeRows(10)));
   EXPECT_TRUE(IsRetryable(result.error));
   EXPECT_EQ(result.unsaved_indexes.size(), 10);
-  EXPECT_TRUE(IsRetryable(world_.RunTask(router_.CountRows({})).status()));
+  EXPECT_TRUE(IsRetryable(world_.RunTask(CountEvents(router_, {})).status()));
   EXPECT_GT(TakeRequestCounts().front(), 40);
   EXPECT_LT(topology_request_count_, 30);
 }

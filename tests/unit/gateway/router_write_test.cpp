@@ -1,3 +1,4 @@
+#include "support/event_count.h"
 #include "unit/gateway/router_fixture.h"
 
 namespace waybill {
@@ -235,7 +236,7 @@ TEST_F(RouterTest, EveryRequestIsRetryableBeforeTheTopologyArrives) {
   EXPECT_THAT(result.unsaved_indexes, ElementsAre(0, 1, 2));
   for (const Status& status :
        {result.error, ReadTimeline(), RunTimed(router_.ReadLatestRows({})).status(),
-        RunTimed(router_.CountRows({})).status(), RunTimed(router_.ReadExportPage({})).status(),
+        RunTimed(CountEvents(router_, {})).status(), RunTimed(router_.ReadExportPage({})).status(),
         RunTimed(router_.ListParts(1, "")).status()}) {
     EXPECT_EQ(status.code(), StatusCode::kUnavailable);
   }
@@ -250,7 +251,7 @@ TEST_F(RouterTest, CancelledRequestsLeaveTheRouterUsable) {
     TaskScope scope;
     scope.Spawn(World::StoreResult(router_.WriteRows(batch_), write));
     scope.Spawn(World::StoreResult(router_.ReadTimeline(MakeTimelineRequest()), timeline));
-    scope.Spawn(World::StoreResult(router_.CountRows({}), count));
+    scope.Spawn(World::StoreResult(CountEvents(router_, {}), count));
     world_.RunFor(50ms);
     EXPECT_FALSE(write || timeline || count);
   }

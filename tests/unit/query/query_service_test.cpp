@@ -6,8 +6,9 @@
 #include <algorithm>
 
 #include "manifest/proto_conversion.h"
-#include "part/part_writer.h"
+#include "query/group_table.h"
 #include "simulation/world/world.h"
+#include "support/fake_snapshots.h"
 
 namespace waybill {
 namespace {
@@ -15,9 +16,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using Rows = std::vector<std::string>;
-
-constexpr ClusterId kClusterId = 7;
 
 std::string MakeRow(std::string_view shipment_id, int64_t time_us, std::string_view event_id) {
   RowFields fields{.shipment_id = shipment_id,
@@ -29,104 +27,11 @@ std::string MakeRow(std::string_view shipment_id, int64_t time_us, std::string_v
   return row;
 }
 
-RowView ViewRow(const std::string& row) { return RowView(row.data()); }
-
 Rows CopyRows(std::string_view bytes) {
   Rows rows;
   for (const RowView row : SplitRows(bytes)) rows.emplace_back(row.GetBytes());
   return rows;
 }
-
-// Holds real parts, and the sorted list of their visible rows as the reference model.
-class FakeSnapshots : public SnapshotProvider {
- public:
-  explicit FakeSnapshots(SimulatedDisk& disk) : disk_(disk) {
-    WAYBILL_CHECK(disk_.CreateDirectories("/parts").ok());
-  }
-
-  struct PartOptions {
-    HashRange hash_range;
-    HashRange visible_range;
-    bool is_file = false;
-  };
-
-  // Ignores the rows outside options.hash_range.
-  void AddPart(const Rows& rows, const PartOptions& options) {
-    std::vector<RowView> views;
-    for (const std::string& row : rows) {
-      if (!options.hash_range.Contains(ViewRow(row).GetHash())) continue;
-      views.push_back(ViewRow(row));
-      if (options.visible_range.Contains(ViewRow(row).GetHash())) visible_rows_.push_back(row);
-    }
-    if (views.empty()) return;
-    std::ranges::sort(views);
-    const PartId id = GetPartId(parts_.size());
-    const std::string bytes = EncodePart({kClusterId, id, options.hash_range, 1}, views);
-    std::shared_ptr<const Part> part = Part::OpenFromMemory(bytes).value();
-    if (options.is_file) {
-      const std::string path = GetPath(parts_.size());
-      WAYBILL_CHECK(disk_.OpenFile(path, OpenMode::kWrite).value()->WriteAt(0, bytes).ok());
-      part = Part::OpenFromFile(disk_, cache_, path, kClusterId, part->GetInfo());
-    }
-    parts_.push_back({part, options.visible_range.Intersect(options.hash_range)});
-  }
-  void AddPart(const Rows& rows) { AddPart(rows, {}); }
-
-  static PartId GetPartId(size_t index) {
-    return PartId::Make(1, 1, index + 1, PartOrigin::kInsert);
-  }
-  static std::string GetPath(size_t index) { return fmt::format("/parts/{}", index); }
-
-  Rows GetExpectedRows(HashRange hash_range, TimeRange time_range) const {
-    Rows rows;
-    std::ranges::copy_if(visible_rows_, std::back_inserter(rows), [&](const std::string& row) {
-      return hash_range.Contains(ViewRow(row).GetHash()) &&
-             time_range.Contains(ViewRow(row).GetTime());
-    });
-    std::ranges::sort(rows, {}, ViewRow);
-    return rows;
-  }
-  Rows GetExpectedTimeline(std::string_view shipment_id, TimeRange time_range = {}) const {
-    const uint64_t hash = HashShipmentId(shipment_id);
-    return GetExpectedRows({hash, hash}, time_range);
-  }
-
-  Task<Status> WaitUntilFresh(HashRange, const proto::ReadOptions& options) override {
-    token_indexes.push_back(options.token_index());
-    co_return freshness_status;
-  }
-
-  StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
-                                                 TimeRange& time_range) override {
-    RETURN_IF_ERROR(selection_status);
-    std::vector<VisiblePart> selected;
-    std::ranges::copy_if(parts_, std::back_inserter(selected), [&](const VisiblePart& part) {
-      return part.visible_range.Overlaps(hash_range) &&
-             part.part->GetInfo().time_range.Overlaps(time_range);
-    });
-    max_selected_count = std::max(max_selected_count, selected.size());
-    return selected;
-  }
-
-  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                         TimeRange& time_range) override {
-    return SelectParts({hash, hash}, time_range);
-  }
-
-  void ReportReadError(PartId id, const Status&) override { failed_parts.push_back(id); }
-
-  Status freshness_status;
-  Status selection_status;
-  std::vector<uint64_t> token_indexes;
-  std::vector<PartId> failed_parts;
-  size_t max_selected_count = 0;
-
- private:
-  SimulatedDisk& disk_;
-  std::shared_ptr<PartCache> cache_ = std::make_shared<PartCache>(PartCacheLimits{});
-  std::vector<VisiblePart> parts_;
-  Rows visible_rows_;
-};
 
 class QueryServiceTest : public testing::Test, private WorkerPool {
  protected:
@@ -149,6 +54,21 @@ class QueryServiceTest : public testing::Test, private WorkerPool {
     Request request;
     ToProto(hash_range, request.mutable_hash_range());
     ToProto(time_range, request.mutable_options()->mutable_time_range());
+    return request;
+  }
+
+  static proto::AggregateRequest MakeCountRequest(HashRange hash_range = {},
+                                                  TimeRange time_range = {}) {
+    auto request = MakeScanRequest<proto::AggregateRequest>(hash_range, time_range);
+    request.mutable_control()->set_timeout_ms(10'000);
+    request.mutable_grouping()->add_aggregates();
+    return request;
+  }
+
+  static proto::ScanRequest MakePageRequest() {
+    auto request = MakeScanRequest<proto::ScanRequest>();
+    request.mutable_control()->set_timeout_ms(10'000);
+    request.set_max_row_count(10);
     return request;
   }
 
@@ -190,7 +110,7 @@ class QueryServiceTest : public testing::Test, private WorkerPool {
     }
   }
 
-  // Runs each of the four procedures once.
+  // Runs each of the five read procedures once.
   std::vector<Status> RunEachProcedure(const proto::ReadOptions& options = {}) {
     const auto add_options = [&](auto request) {
       *request.mutable_options() = options;
@@ -199,8 +119,8 @@ class QueryServiceTest : public testing::Test, private WorkerPool {
     return {
         world_.RunTask(service_.HandleTimeline(add_options(MakeTimelineRequest("a")))).status(),
         world_.RunTask(service_.HandleLatest(add_options(MakeLatestRequest({"a"})))).status(),
-        world_.RunTask(service_.HandleCount(add_options(MakeScanRequest<proto::CountRequest>())))
-            .status(),
+        world_.RunTask(service_.HandleAggregate(add_options(MakeCountRequest()))).status(),
+        world_.RunTask(service_.HandleScan(add_options(MakePageRequest()))).status(),
         world_.RunTask(service_.HandleExport(add_options(MakeScanRequest<proto::ExportRequest>())))
             .status()};
   }
@@ -298,18 +218,21 @@ TEST_P(QueryModelTest, CountAndExportMatchTheModel) {
     const HashRange hashes = DrawHashRange();
     const TimeRange times = round % 2 == 0 ? TimeRange{} : DrawTimeRange();
     const Rows expected = snapshots_.GetExpectedRows(hashes, times);
-    const auto count =
-        world_.RunTask(service_.HandleCount(MakeScanRequest<proto::CountRequest>(hashes, times)));
-    EXPECT_EQ(count.value().row_count(), expected.size());
+    const auto count = world_.RunTask(service_.HandleAggregate(MakeCountRequest(hashes, times)));
+    GroupTable table = GroupTable::Create(MakeCountRequest().grouping()).value();
+    ASSERT_EQ(table.MergeGroups(count.value().groups()), OkStatus());
+    EXPECT_THAT(table.RenderJson().value(), HasSubstr(fmt::format(":{}}}", expected.size())));
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kQuery));
 
     auto request = MakeScanRequest<proto::ExportRequest>(hashes, times);
     ASSERT_EQ(ReadWholeExport(request), expected);
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kScan));
     if (expected.empty()) continue;
     const auto cursor = expected.begin() + ptrdiff_t(random_() % expected.size());
     request.set_after_row(*cursor);
     ASSERT_EQ(ReadWholeExport(request), Rows(cursor + 1, expected.end()));
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kScan));
   }
-  EXPECT_THAT(job_lanes_, testing::Each(Lane::kScan));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, QueryModelTest, testing::Range(0, 30));
@@ -522,7 +445,7 @@ TEST_F(QueryServiceTest, ReadErrorIsReportedAndRetryable) {
   for (const Status& status : RunEachProcedure(options)) {
     EXPECT_EQ(status.code(), StatusCode::kUnavailable) << status;
   }
-  EXPECT_EQ(snapshots_.failed_parts, std::vector(4, FakeSnapshots::GetPartId(1)));
+  EXPECT_EQ(snapshots_.failed_parts, std::vector(5, FakeSnapshots::GetPartId(1)));
 }
 
 TEST_F(QueryServiceTest, EveryProcedureRequiresAFreshAndCompleteSnapshot) {
@@ -530,7 +453,7 @@ TEST_F(QueryServiceTest, EveryProcedureRequiresAFreshAndCompleteSnapshot) {
   options.set_token_index(42);
   snapshots_.freshness_status = absl::UnavailableError("stale");
   EXPECT_THAT(RunEachProcedure(options), testing::Each(snapshots_.freshness_status));
-  EXPECT_THAT(snapshots_.token_indexes, ElementsAre(42, 42, 42, 42));
+  EXPECT_THAT(snapshots_.token_indexes, ElementsAre(42, 42, 42, 42, 42));
 
   snapshots_.freshness_status = OkStatus();
   snapshots_.selection_status = absl::UnavailableError("missing part");
@@ -554,8 +477,19 @@ TEST_F(QueryServiceTest, RefusesJobsBeyondTheLimitAndRecovers) {
       [&] { return service_.HandleTimeline(MakeTimelineRequest("a")); }, proto::TimelineResponse());
   check_limit(
       QueryService::kMaxScanJobCount,
-      [&] { return service_.HandleCount(MakeScanRequest<proto::CountRequest>()); },
-      proto::CountResponse());
+      [&] { return service_.HandleExport(MakeScanRequest<proto::ExportRequest>()); },
+      proto::ExportResponse());
+  check_limit(
+      kMaxRunningQueryCount, [&] { return service_.HandleAggregate(MakeCountRequest()); },
+      proto::AggregateResponse());
+}
+
+TEST_F(QueryServiceTest, QueryStopsAtItsDeadlineWithoutACancellation) {
+  auto request = MakeCountRequest();
+  request.mutable_control()->set_timeout_ms(0);
+  EXPECT_EQ(world_.RunTask(service_.HandleAggregate(request)).status().code(),
+            StatusCode::kDeadlineExceeded);
+  EXPECT_THAT(job_lanes_, IsEmpty());
 }
 
 TEST_F(QueryServiceTest, RejectsInvalidRequests) {
@@ -571,7 +505,12 @@ TEST_F(QueryServiceTest, RejectsInvalidRequests) {
                "257 bytes");
   expect_error(service_.HandleLatest(MakeLatestRequest(std::vector<std::string>(1001, "a"))),
                StatusCode::kOutOfRange, "1001");
-  expect_error(service_.HandleCount({}), kInvalid, "hash_range");
+  expect_error(service_.HandleAggregate({}), kInvalid, "hash_range");
+  expect_error(service_.HandleScan({}), kInvalid, "0 rows");
+  auto short_number = MakeCountRequest();
+  short_number.mutable_filter()->add_conditions()->set_field("weight_kg");
+  short_number.mutable_filter()->mutable_conditions(0)->add_cells("1");
+  expect_error(service_.HandleAggregate(short_number), kInvalid, "1 bytes");
   expect_error(service_.HandleExport(MakeScanRequest<proto::ExportRequest>({2, 1})), kInvalid,
                "hash_range");
   for (const std::string& after_row :

@@ -1,0 +1,83 @@
+#include "cli/client/query.h"
+
+#include "cli/client/where_flag.h"
+#include "cli/run_task.h"
+#include "event/json_text.h"
+#include "gateway/http_message.h"
+
+namespace waybill {
+namespace {
+
+std::string FormatJsonStrings(const std::vector<std::string>& texts) {
+  std::string json = "[";
+  for (const std::string& text : texts) {
+    if (json.size() > 1) json += ',';
+    AppendJsonString(text, json);
+  }
+  return json + ']';
+}
+
+StatusOr<HttpRequest> MakeRequest(const QueryOptions& options) {
+  ASSIGN_OR_RETURN(const std::string where, FormatWhereJson(options.conditions));
+  return HttpRequest{
+      .method = "POST",
+      .target = AddQueryParameters(
+          AddReadParameters("/v1/query", options.read),
+          {{"order", options.order}, {"timeout_ms", fmt::to_string(options.query_timeout / 1ms)}}),
+      .content_type = std::string(kJsonMediaType),
+      .body = fmt::format(R"({{"where":{},"group_by":{},"aggregates":{}}})", where,
+                          FormatJsonStrings(options.group_keys),
+                          FormatJsonStrings(options.aggregates))};
+}
+
+Task<Status> PrintGroups(HttpClient& client, const HttpRequest& request,
+                         const QueryOptions& options, OutputFormat format) {
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
+  CO_ASSIGN_OR_RETURN(const RecordPage page, ParseRecordPage(request.target, body, "rows"));
+  std::vector<std::string> columns = options.group_keys;
+  columns.insert(columns.end(), options.aggregates.begin(), options.aggregates.end());
+  if (options.aggregates.empty()) columns.emplace_back("count");
+  auto printer = RecordPrinter::ForGroups(format, options.output, std::move(columns));
+  CO_RETURN_IF_ERROR(printer.PrintRecords(page.records));
+  printer.FinishOutput();
+  co_return OkStatus();
+}
+
+Task<Status> PrintEvents(HttpClient& client, const HttpRequest& request,
+                         const QueryOptions& options, OutputFormat format) {
+  auto printer = RecordPrinter::ForEvents(format, options.output,
+                                          {"event_time", "shipment_id", "status", "carrier",
+                                           "facility", "city", "country", "description"});
+  const uint64_t limit =
+      options.limit.value_or(printer.IsTable() ? kDefaultTableEventCount : kNoEventLimit);
+  CO_ASSIGN_OR_RETURN(const std::string cursor,
+                      co_await PrintEventPages(client, request, options.cursor, limit, printer));
+  printer.FinishOutput(cursor);
+  CO_RETURN_IF_ERROR(FlushOutput());
+  if (!cursor.empty() && format != OutputFormat::kJson) {
+    PrintDiagnostic("More events match. Raise --limit, or continue with --cursor " +
+                    EscapeText(cursor));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> PrintResult(Runtime& runtime, const QueryOptions& options, OutputFormat format) {
+  CO_ASSIGN_OR_RETURN(const HttpRequest request, MakeRequest(options));
+  ConnectionOptions connection = options.connection;
+  // A node sends nothing while a query runs.
+  connection.attempt_timeout += options.query_timeout;
+  CO_ASSIGN_OR_RETURN(const auto client,
+                      CreateClient(runtime, connection, EndpointSelection::kUntilFailure));
+  if (options.group_keys.empty() && options.aggregates.empty()) {
+    co_return co_await PrintEvents(*client, request, options, format);
+  }
+  co_return co_await PrintGroups(*client, request, options, format);
+}
+
+}  // namespace
+
+Status RunQuery(const QueryOptions& options, OutputFormat format) {
+  return RunTask(PrintResult, options, format);
+}
+
+}  // namespace waybill

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "gateway/query_router.h"
+#include "manifest/proto_conversion.h"
+#include "query/query_scheduler.h"
+
+namespace waybill {
+
+// One request's share of a query.
+struct RangeCall {
+  HashRange hash_range;
+  std::optional<ScanKey> after;  // For a scan.
+};
+
+// The calls of one query. Every hash of an added call is answered exactly once, however the shards
+// change meanwhile.
+template <typename Request, typename Response>
+class QueryRouter::FanOut {
+ public:
+  struct Reply {
+    RangeCall call;
+    Response response;
+  };
+
+  // Each call copies request as it is then. While the writer and the replicas of a shard stay the
+  // same, equal values of affinity select the same replica.
+  FanOut(QueryRouter& router, Method<Request, Response> method, const Request& request,
+         Duration timeout, uint64_t affinity)
+      : router_(router),
+        clock_(router.runtime_.clock),
+        method_(method),
+        request_(request),
+        timeout_(timeout),
+        affinity_(affinity) {}
+  FanOut(const FanOut&) = delete;
+  FanOut& operator=(const FanOut&) = delete;
+  ~FanOut() {
+    for (const HashRange range : pending_ranges_) {
+      cancellations_->calls.emplace_back(query_id_, range);
+    }
+    cancellations_->call_added.NotifyAll();
+  }
+
+  Status AdmitQuery() {
+    RETURN_IF_ERROR(CheckTopology(router_.topology_));
+    RETURN_IF_ERROR(RowFilter::Create(request_.filter()).status());
+    return slot_.TryGrow(router_.query_budget_, 1) ? OkStatus() : MakeQueryCountError();
+  }
+
+  // byte_count is the size of the combined result so far.
+  Status ReserveMemory(size_t byte_count) {
+    return memory_.TryGrow(router_.memory_budget_, byte_count + reply_byte_count_)
+               ? OkStatus()
+               : MakeQueryMemoryError();
+  }
+
+  // Queues a call for each shard within call.hash_range that can hold a row of the query.
+  void AddCalls(const RangeCall& call) {
+    for (const HashRange range : PartitionHashRange(*router_.topology_, call.hash_range)) {
+      const auto is_within_range = [range](uint64_t hash) { return range.Contains(hash); };
+      if (!shipment_hashes_ || std::ranges::any_of(*shipment_hashes_, is_within_range)) {
+        queued_calls_.push_back({range, call.after});
+      }
+    }
+  }
+  size_t GetQueuedCallCount() const { return queued_calls_.size(); }
+
+  // Returns nothing once every call has been answered, and the first error at once.
+  Task<StatusOr<std::optional<Reply>>> WaitForReply() {
+    while (true) {
+      CO_RETURN_IF_ERROR(error_);
+      if (queued_calls_.empty() && pending_ranges_.empty() && replies_.empty()) {
+        co_return std::nullopt;
+      }
+      if (clock_.GetTime() >= deadline_) co_return MakeTimeoutError();
+      if (!queued_calls_.empty() && pending_ranges_.size() + replies_.size() < max_call_count_) {
+        calls_.Spawn(RunNextCall());
+      } else if (replies_.empty()) {
+        co_await call_finished_.WaitUntil(clock_, deadline_);
+      } else {
+        Reply reply = std::move(replies_.front());
+        replies_.pop_front();
+        reply_byte_count_ -= reply.response.ByteSizeLong();
+        co_return reply;
+      }
+    }
+  }
+
+ private:
+  Status MakeTimeoutError() const {
+    return MakeError(StatusCode::kDeadlineExceeded,
+                     R"(the query did not finish within {} ms; narrow "from" and "to", )"
+                     R"(or raise "timeout_ms" (up to {}))",
+                     timeout_ / 1ms, kMaxQueryTimeout.count());
+  }
+
+  Task<StatusOr<Response>> CallShard(const RangeCall& call) {
+    // The margin lets the deadline here pass first, since only its error advises the client.
+    const Duration timeout = deadline_ - clock_.GetTime() + 100ms;
+    Request request = request_;
+    ToProto(call.hash_range, request.mutable_hash_range());
+    request.mutable_control()->set_query_id(query_id_);
+    request.mutable_control()->set_timeout_ms(uint32_t(timeout / 1ms));
+    if constexpr (requires { request.after(); }) {
+      if (call.after) ToProto(*call.after, request.mutable_after());
+    }
+    const proto::Shard& shard = GetShardForHash(*router_.topology_, call.hash_range.first);
+    return router_.reader_.ReadShard(method_, call.hash_range, std::move(request),
+                                     {.call_timeout = timeout,
+                                      .should_hedge = false,
+                                      .avoided_node_id = router_.writer_.GetKnownWriter(shard),
+                                      .affinity = uint32_t(affinity_)});
+  }
+
+  Task<> RunNextCall() {
+    const RangeCall call = queued_calls_.front();
+    queued_calls_.pop_front();
+    const auto pending_range = pending_ranges_.insert(pending_ranges_.end(), call.hash_range);
+    StatusOr<Response> response = co_await CallShard(call);
+    pending_ranges_.erase(pending_range);
+    call_finished_.NotifyAll();
+    if (IsMisrouted(response.status())) co_return AddCalls(call);
+    if (!response.ok()) co_return error_.Update(response.status());
+
+    const size_t byte_count = response->ByteSizeLong();
+    if (!replies_.empty() && reply_byte_count_ + byte_count > kMaxGroupBytes) {
+      // Large answers arrive faster than they are merged. The others are fetched one by one.
+      max_call_count_ = 1;
+      co_return AddCalls(call);
+    }
+    reply_byte_count_ += byte_count;
+    replies_.push_back({call, *std::move(response)});
+  }
+
+  QueryRouter& router_;
+  Clock& clock_;
+  const Method<Request, Response> method_;
+  const Request& request_;
+  const Duration timeout_;
+  const uint64_t affinity_;
+  const TimePoint deadline_ = clock_.GetTime() + timeout_;
+  const uint64_t query_id_ = router_.runtime_.random();
+  const std::optional<std::vector<uint64_t>> shipment_hashes_ =
+      ListShipmentHashes(request_.filter());
+  const std::shared_ptr<CancellationQueue> cancellations_ = router_.cancellations_;
+  Reservation slot_;
+  Reservation memory_;
+  size_t max_call_count_ = kMaxConcurrentCallCount;
+  std::deque<RangeCall> queued_calls_;
+  std::list<HashRange> pending_ranges_;
+  std::deque<Reply> replies_;
+  size_t reply_byte_count_ = 0;
+  Status error_;
+  Signal call_finished_;
+  TaskScope calls_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,153 @@
+#include "part/column_scanner.h"
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+
+#include "part/block_columns.h"
+#include "part/part_cursor.h"
+
+namespace waybill {
+namespace {
+
+constexpr uint64_t kPartCost = 4;
+constexpr uint64_t kOpenFileCost = 512;
+constexpr uint64_t kIndexPageCost = 64;
+constexpr uint64_t kBytesPerCostUnit = 128;
+
+std::span<const uint64_t> SelectHashes(std::span<const uint64_t> hashes, HashRange range) {
+  const auto begin = std::ranges::lower_bound(hashes, range.first);
+  return {begin, std::upper_bound(begin, hashes.end(), range.last)};
+}
+
+// Scans part format 1, a section at a time.
+class BlockScanner final : public ColumnScanner {
+ public:
+  BlockScanner(const Part& part, const ScanRanges& ranges) : part_(part), ranges_(ranges) {
+    if (ranges.hashes.empty()) return;
+    ranges_.hash_range = ranges.hash_range.Intersect({ranges.hashes.front(), ranges.hashes.back()});
+  }
+
+  StatusOr<bool> ScanNextRows(ColumnVisitor& visitor) override {
+    if (!reader_) {
+      const PartInfo& info = part_.GetInfo();
+      if (!ShouldRead({info.hash_range, info.time_range, info.row_count}, visitor)) return false;
+      reader_.emplace(part_, ranges_.hash_range);
+      if (reader_->uncached_source) cost_ += kOpenFileCost;
+    }
+    const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
+    if (section.ok() && *section == nullptr) return false;
+    RETURN_IF_ERROR(reader_->source.AnnotateError(section.ok() ? ScanSection(**section, visitor)
+                                                               : section.status()));
+    return true;
+  }
+
+  uint64_t GetCost() const override { return cost_; }
+
+ private:
+  struct Reader {
+    Reader(const Part& part, HashRange hash_range)
+        : uncached_source(part.GetMemoryBytes().empty()
+                              ? part.GetPageSource().MakeUncachedCopy(OpenMode::kRead)
+                              : nullptr),
+          source(uncached_source ? *uncached_source : part.GetPageSource()),
+          sections(source, hash_range) {}
+
+    std::unique_ptr<PageSource> uncached_source;
+    const PageSource& source;
+    SectionCursor sections;
+    BlockPrefetcher prefetcher{source};
+    BlockColumns columns;
+    RowSelection rows;
+  };
+
+  bool HasAllHashes(HashRange range) const {
+    return ranges_.hashes.empty() && ranges_.hash_range.Contains(range);
+  }
+
+  bool HasAnyHash(HashRange range) const {
+    range = range.Intersect(ranges_.hash_range);
+    return !range.IsEmpty() &&
+           (ranges_.hashes.empty() || !SelectHashes(ranges_.hashes, range).empty());
+  }
+
+  // Returns false if no row within bounds is selected, or if the visitor has taken the bounds.
+  bool ShouldRead(const RowBounds& bounds, ColumnVisitor& visitor) {
+    ranges_.time_range = ranges_.time_range.Intersect(visitor.GetNeededTimes());
+    if (!ranges_.time_range.Overlaps(bounds.time_range) || !HasAnyHash(bounds.hash_range)) {
+      return false;
+    }
+    return !HasAllHashes(bounds.hash_range) || !ranges_.time_range.Contains(bounds.time_range) ||
+           !visitor.TryAddBounds(bounds.time_range, bounds.row_count);
+  }
+
+  StatusOr<bool> PassesShipmentFilter(const Section& section) {
+    if (ranges_.hashes.empty()) return true;
+    cost_ += kIndexPageCost;
+    ASSIGN_OR_RETURN(const LoadedFilter filter,
+                     reader_->source.LoadShipmentFilter(section, ReadMode::kBlocking));
+    return std::ranges::any_of(SelectHashes(ranges_.hashes, section.bounds.hash_range),
+                               [&](uint64_t hash) { return filter.MayContain(hash); });
+  }
+
+  Status ScanSection(const Section& section, ColumnVisitor& visitor) {
+    ++cost_;
+    if (!ShouldRead(section.bounds, visitor)) return OkStatus();
+    ASSIGN_OR_RETURN(const bool may_have_rows, PassesShipmentFilter(section));
+    if (!may_have_rows) return OkStatus();
+    cost_ += kIndexPageCost;
+    ASSIGN_OR_RETURN(BlockList blocks, reader_->source.ReadBlockList(section));
+    std::erase_if(blocks,
+                  [&](const IndexEntry& block) { return !ShouldRead(block.bounds, visitor); });
+
+    // A read ends with the last of the adjacent blocks that are needed.
+    for (size_t index = 0, last_index = 0; index < blocks.size(); ++index) {
+      last_index = std::max(last_index, index);
+      while (last_index + 1 < blocks.size() &&
+             blocks[last_index + 1].page.offset == blocks[last_index].page.GetEndOffset()) {
+        ++last_index;
+      }
+      RETURN_IF_ERROR(ScanBlock(blocks[index], blocks[last_index].page.GetEndOffset(), visitor));
+    }
+    return OkStatus();
+  }
+
+  Status ScanBlock(const IndexEntry& block, uint64_t read_end_offset, ColumnVisitor& visitor) {
+    cost_ += std::max(block.bounds.row_count, block.page.size / kBytesPerCostUnit);
+    ASSIGN_OR_RETURN(const std::string_view bytes,
+                     reader_->prefetcher.ReadBlock(block, read_end_offset));
+    BlockColumns& columns = reader_->columns;
+    RETURN_IF_ERROR(columns.OpenBlock(bytes, block.bounds));
+    SelectRows(block.bounds, columns, reader_->rows);
+    if (!reader_->rows.empty()) visitor.AddBatch(columns, reader_->rows);
+    return columns.GetStatus();
+  }
+
+  void SelectRows(const RowBounds& bounds, ColumnBatch& batch, RowSelection& rows) const {
+    rows.resize(bounds.row_count);
+    std::iota(rows.begin(), rows.end(), 0);
+    if (!ranges_.time_range.Contains(bounds.time_range)) {
+      KeepRows(rows, [times = batch.ReadTimes(), range = ranges_.time_range](size_t row_index) {
+        return range.Contains(times[row_index]);
+      });
+    }
+    if (HasAllHashes(bounds.hash_range)) return;
+    KeepRows(rows, [this, ids = batch.ReadShipmentIds()](size_t row_index) {
+      const uint64_t hash = HashShipmentId(ids.GetValue(row_index));
+      return HasAnyHash({hash, hash});
+    });
+  }
+
+  const Part& part_;
+  ScanRanges ranges_;
+  std::optional<Reader> reader_;  // Absent while the part's own bounds suffice.
+  uint64_t cost_ = kPartCost;
+};
+
+}  // namespace
+
+std::unique_ptr<ColumnScanner> ColumnScanner::Create(const Part& part, const ScanRanges& ranges) {
+  return std::make_unique<BlockScanner>(part, ranges);
+}
+
+}  // namespace waybill

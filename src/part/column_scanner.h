@@ -1,0 +1,44 @@
+// Scans the columns of one part. A scan blocks, and verifies every block that it reads. It adds
+// nothing to the PartCache, so it evicts no page or descriptor that lookups use.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "part/column_batch.h"
+#include "part/part.h"
+
+namespace waybill {
+
+struct ScanRanges {
+  HashRange hash_range;
+  TimeRange time_range;
+  // Unless it is empty, only rows with these shipment hashes are selected. It is sorted.
+  std::span<const uint64_t> hashes;
+};
+
+class ColumnVisitor {
+ public:
+  virtual ~ColumnVisitor() = default;
+
+  // Offers selected rows by their count and time range alone. After true they are not read.
+  virtual bool TryAddBounds(TimeRange /*time_range*/, uint64_t /*row_count*/) { return false; }
+  // Rows outside the result may be omitted from the next batch.
+  virtual TimeRange GetNeededTimes() const { return {}; }
+  // rows is not empty, and the visitor may change it.
+  virtual void AddBatch(ColumnBatch& batch, RowSelection& rows) = 0;
+};
+
+class ColumnScanner {
+ public:
+  // part and ranges.hashes must outlive the scanner.
+  static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges);
+  virtual ~ColumnScanner() = default;
+
+  // Visits the next few thousand rows, in row order. Returns false once the scan has ended.
+  virtual StatusOr<bool> ScanNextRows(ColumnVisitor& visitor) = 0;
+  // The work so far, in rows, with a charge for each index page and for large rows.
+  virtual uint64_t GetCost() const = 0;
+};
+
+}  // namespace waybill

@@ -1,0 +1,167 @@
+#include "query/accumulator.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "event/json_text.h"
+#include "query/json_cell.h"
+
+namespace waybill {
+namespace {
+
+// In the order of proto::AggregateFunction.
+constexpr std::array<std::string_view, 5> kFunctionNames = {"count", "sum", "min", "max", "avg"};
+
+bool IsNumberOrString(std::string_view json_cell) {
+  const JsonType type = GetJsonType(json_cell);
+  return type == JsonType::kNumber || type == JsonType::kString;
+}
+
+}  // namespace
+
+StatusOr<proto::Aggregate> ParseAggregateName(std::string_view name) {
+  proto::Aggregate aggregate;
+  if (name == "count") return aggregate;
+  const size_t colon_index = name.find(':');
+  const auto* const function = std::ranges::find(kFunctionNames, name.substr(0, colon_index));
+  if (function == kFunctionNames.end() || colon_index >= name.size() - 1) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "unknown aggregate {}; expected count, count:FIELD, sum:FIELD, min:FIELD, "
+                     "max:FIELD or avg:FIELD",
+                     QuoteText(name));
+  }
+  aggregate.set_function(proto::AggregateFunction(function - kFunctionNames.begin()));
+  aggregate.set_field(std::string(name.substr(colon_index + 1)));
+  return aggregate;
+}
+
+std::string FormatAggregateName(const proto::Aggregate& aggregate) {
+  return fmt::format("{}{}{}", kFunctionNames.at(aggregate.function()),
+                     aggregate.field().empty() ? "" : ":", aggregate.field());
+}
+
+StatusOr<Accumulator> Accumulator::Create(const proto::Aggregate& aggregate) {
+  if (!proto::AggregateFunction_IsValid(aggregate.function())) {
+    return MakeError(StatusCode::kInvalidArgument, "unknown aggregate function {}",
+                     int(aggregate.function()));
+  }
+  Accumulator accumulator(aggregate);
+  if (aggregate.function() == proto::AGGREGATE_FUNCTION_COUNT && aggregate.field().empty()) {
+    return accumulator;
+  }
+  ASSIGN_OR_RETURN(Field field, Field::FromName(aggregate.field()));
+  if (accumulator.HasSums() && field.kind != FieldKind::kNumber &&
+      field.kind != FieldKind::kExtra) {
+    return MakeError(StatusCode::kInvalidArgument, "aggregate {}: {} is not a number field",
+                     QuoteText(FormatAggregateName(aggregate)), aggregate.field());
+  }
+  accumulator.reader_.emplace(std::move(field));
+  return accumulator;
+}
+
+bool Accumulator::HasSums() const {
+  return aggregate_.function() == proto::AGGREGATE_FUNCTION_SUM ||
+         aggregate_.function() == proto::AGGREGATE_FUNCTION_AVG;
+}
+
+bool Accumulator::HasExtremes() const {
+  return aggregate_.function() == proto::AGGREGATE_FUNCTION_MIN ||
+         aggregate_.function() == proto::AGGREGATE_FUNCTION_MAX;
+}
+
+void Accumulator::SetGroupCount(size_t group_count) {
+  counts_.resize(group_count);
+  if (HasSums()) sums_.resize(group_count);
+  if (HasExtremes()) extreme_cells_.resize(group_count);
+}
+
+Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
+                             std::span<const uint32_t> group_ids) {
+  if (IsRowCount()) {
+    for (const uint32_t group_id : group_ids) ++counts_[group_id];
+    return OkStatus();
+  }
+  if (HasSums()) return AddNumbers(reader_->ReadNumbers(batch, rows), rows, group_ids);
+  const bool should_check_type = HasExtremes() && reader_->GetKind() == FieldKind::kExtra;
+  const StringColumn column = reader_->ReadCells(batch, rows);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::string_view cell = column.GetValue(rows[index]);
+    if (IsAbsent(cell) || (should_check_type && !IsNumberOrString(cell))) continue;
+    AddCell(group_ids[index], cell, 1);
+  }
+  return OkStatus();
+}
+
+Status Accumulator::AddNumbers(std::span<const double> numbers, const RowSelection& rows,
+                               std::span<const uint32_t> group_ids) {
+  size_t allocated_bytes = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const double number = numbers[rows[index]];
+    if (std::isnan(number)) continue;
+    if (std::isinf(number)) return MakeOverflowError();
+    ++counts_[group_ids[index]];
+    allocated_bytes += sums_[group_ids[index]].AddNumber(number);
+  }
+  allocated_bytes_ += allocated_bytes;
+  return OkStatus();
+}
+
+void Accumulator::AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count) {
+  const bool is_first = counts_[group_id] == 0;
+  counts_[group_id] += value_count;
+  if (!HasExtremes()) return;
+  std::string& extreme = extreme_cells_[group_id];
+  if (!is_first) {
+    const auto order = CompareCells(reader_->GetKind(), cell, extreme);
+    if (aggregate_.function() == proto::AGGREGATE_FUNCTION_MIN ? order >= 0 : order <= 0) return;
+  }
+  const size_t old_capacity = extreme.capacity();
+  extreme = cell;
+  allocated_bytes_ += extreme.capacity() - old_capacity;
+}
+
+Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate& message) {
+  if (message.value_count() == 0) return OkStatus();
+  if (HasExtremes()) RETURN_IF_ERROR(CheckCell(reader_->GetKind(), message.extreme_cell()));
+  AddCell(group_id, message.extreme_cell(), message.value_count());
+  if (!HasSums()) return OkStatus();
+  ASSIGN_OR_RETURN(const size_t allocated_bytes, sums_[group_id].AddMessage(message.sum()));
+  allocated_bytes_ += allocated_bytes;
+  return OkStatus();
+}
+
+size_t Accumulator::GetMemoryBytes() const {
+  return allocated_bytes_ + counts_.capacity() * sizeof(uint64_t) +
+         sums_.capacity() * sizeof(ExactSum) + extreme_cells_.capacity() * sizeof(std::string);
+}
+
+void Accumulator::StoreMessage(uint32_t group_id, proto::PartialAggregate& message) const {
+  message.set_value_count(counts_[group_id]);
+  if (HasSums()) sums_[group_id].StoreMessage(*message.mutable_sum());
+  if (HasExtremes()) message.set_extreme_cell(extreme_cells_[group_id]);
+}
+
+Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
+  const uint64_t count = counts_[group_id];
+  if (aggregate_.function() == proto::AGGREGATE_FUNCTION_COUNT) {
+    output += fmt::to_string(count);
+  } else if (count == 0) {
+    output += "null";
+  } else if (HasExtremes()) {
+    AppendCellJson(reader_->GetKind(), extreme_cells_[group_id], output);
+  } else {
+    const bool is_average = aggregate_.function() == proto::AGGREGATE_FUNCTION_AVG;
+    const double result = sums_[group_id].ComputeQuotient(is_average ? count : 1);
+    if (std::isinf(result)) return MakeOverflowError();
+    AppendCellJson(FieldKind::kNumber, EncodeNumberCell(result), output);
+  }
+  return OkStatus();
+}
+
+Status Accumulator::MakeOverflowError() const {
+  return MakeError(StatusCode::kOutOfRange,
+                   "aggregate {}: a value or the result is beyond the range of a double",
+                   QuoteText(FormatAggregateName(aggregate_)));
+}
+
+}  // namespace waybill

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/query.pb.h"
+#include "query/exact_sum.h"
+#include "query/field.h"
+
+namespace waybill {
+
+// Converts between an aggregate and its name, such as "count" or "avg:weight_kg".
+StatusOr<proto::Aggregate> ParseAggregateName(std::string_view name);
+std::string FormatAggregateName(const proto::Aggregate& aggregate);
+
+// The state of one aggregate, for every group.
+class Accumulator {
+ public:
+  // Fails if the function does not apply to the field.
+  static StatusOr<Accumulator> Create(const proto::Aggregate& aggregate);
+
+  bool IsRowCount() const { return !reader_; }
+  void SetGroupCount(size_t group_count);
+
+  // rows[i] belongs to the group group_ids[i]. Fails on a number that cannot be summed.
+  Status AddBatch(ColumnBatch& batch, const RowSelection& rows,
+                  std::span<const uint32_t> group_ids);
+  // Requires IsRowCount().
+  void AddRowCount(uint32_t group_id, uint64_t row_count) { counts_[group_id] += row_count; }
+  Status AddMessage(uint32_t group_id, const proto::PartialAggregate& message);
+
+  size_t GetMemoryBytes() const;
+  void StoreMessage(uint32_t group_id, proto::PartialAggregate& message) const;
+  // Fails if the result is past the range of a double.
+  Status AppendJson(uint32_t group_id, std::string& output) const;
+
+ private:
+  explicit Accumulator(proto::Aggregate aggregate) : aggregate_(std::move(aggregate)) {}
+
+  bool HasSums() const;
+  bool HasExtremes() const;
+  Status AddNumbers(std::span<const double> numbers, const RowSelection& rows,
+                    std::span<const uint32_t> group_ids);
+  void AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count);
+  Status MakeOverflowError() const;
+
+  proto::Aggregate aggregate_;
+  std::optional<FieldReader> reader_;
+  std::vector<uint64_t> counts_;
+  std::vector<ExactSum> sums_;
+  std::vector<std::string> extreme_cells_;
+  size_t allocated_bytes_ = 0;  // By the elements of those two vectors.
+};
+
+}  // namespace waybill

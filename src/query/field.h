@@ -1,0 +1,59 @@
+// Event fields as queries see them.
+//
+// A cell is a field's value in a form in which equal values have equal bytes: a string's own bytes,
+// a number or a time as eight bytes that sort like the value, or an extra field's canonical JSON.
+#pragma once
+
+#include <compare>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "part/column_batch.h"
+
+namespace waybill {
+
+enum class FieldKind : uint8_t { kShipmentId, kTime, kString, kNumber, kExtra };
+
+struct Field {
+  // A name that is not a known field is an extra field.
+  static StatusOr<Field> FromName(std::string_view name);
+
+  FieldKind kind = FieldKind::kExtra;
+  size_t index = 0;         // In kStringFieldNames or kNumberFieldNames.
+  std::string quoted_name;  // As a canonical JSON string.
+};
+
+std::string EncodeNumberCell(double number);
+std::string EncodeTimeCell(int64_t time_us);
+int64_t DecodeTimeCell(std::string_view cell);
+
+// Fails if cell, from another process, is not safe to pass to the functions below.
+Status CheckCell(FieldKind kind, std::string_view cell);
+std::strong_ordering CompareCells(FieldKind kind, std::string_view left, std::string_view right);
+void AppendCellJson(FieldKind kind, std::string_view cell, std::string& output);
+
+// Reads one field from batches. A result is valid until the next call, and only for the given rows.
+class FieldReader {
+ public:
+  explicit FieldReader(Field field) : field_(std::move(field)) {}
+
+  FieldKind GetKind() const { return field_.kind; }
+  StringColumn ReadCells(ColumnBatch& batch, const RowSelection& rows);
+  // For a number or an extra field. Any value but a number is NaN.
+  std::span<const double> ReadNumbers(ColumnBatch& batch, const RowSelection& rows);
+
+ private:
+  // Returns the column in which each of rows has the cell get_cell(row_index).
+  template <typename CellGetter>
+  StringColumn MakeColumn(const RowSelection& rows, CellGetter get_cell);
+
+  Field field_;
+  std::vector<uint64_t> words_;
+  std::vector<std::string_view> cells_;
+  std::vector<uint16_t> codes_;
+  std::vector<double> numbers_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,116 @@
+#include "query/json_cell.h"
+
+#include <absl/strings/escaping.h>
+
+#include <limits>
+#include <tuple>
+
+#include "event/json_number.h"
+
+namespace waybill {
+namespace {
+
+// Returns the size of the key or the value at the start of text.
+size_t MeasureToken(std::string_view text) {
+  int depth = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"') {
+      for (++index; index < text.size() && text[index] != '"'; ++index) {
+        if (text[index] == '\\') ++index;
+      }
+    } else if (character == '{' || character == '[') {
+      ++depth;
+    } else if (character == '}' || character == ']') {
+      --depth;
+    } else if (depth == 0 && (character == ',' || character == ':')) {
+      return index;
+    }
+  }
+  return text.size();
+}
+
+// Removes a token and its separator from text.
+std::string_view ConsumeToken(std::string_view& text) {
+  const std::string_view token = text.substr(0, MeasureToken(text));
+  text.remove_prefix(std::min(token.size() + 1, text.size()));
+  return token;
+}
+
+Decimal ParseDecimal(std::string_view cell) {
+  return NormalizeNumber(ParseJsonNumber(cell).value_or(JsonNumber()));
+}
+
+std::strong_ordering CompareNumbers(std::string_view left, std::string_view right) {
+  // Rounding is monotonic, so the digits decide only between equal doubles.
+  const double left_number = ConvertJsonCellToDouble(left);
+  const double right_number = ConvertJsonCellToDouble(right);
+  if (left_number < right_number) return std::strong_ordering::less;
+  if (left_number > right_number) return std::strong_ordering::greater;
+
+  const Decimal first = ParseDecimal(left);
+  const Decimal second = ParseDecimal(right);
+  if (first.is_negative != second.is_negative) return second.is_negative <=> first.is_negative;
+  const auto order = std::tuple(!first.digits.empty(), first.point_index, first.digits) <=>
+                     std::tuple(!second.digits.empty(), second.point_index, second.digits);
+  return first.is_negative ? 0 <=> order : order;
+}
+
+// The result refers to cell or to buffer.
+std::string_view UnquoteString(std::string_view cell, std::string& buffer) {
+  const std::string_view text = cell.substr(1, cell.size() - 2);
+  // Every escape of canonical JSON is also one of C.
+  const bool is_unescaped = text.find('\\') != std::string_view::npos &&
+                            absl::CUnescape({text.data(), text.size()}, &buffer);
+  return is_unescaped ? buffer : text;
+}
+
+}  // namespace
+
+JsonType GetJsonType(std::string_view cell) {
+  switch (cell.front()) {
+    case 't':
+    case 'f':
+      return JsonType::kBoolean;
+    case '"':
+      return JsonType::kString;
+    case '[':
+      return JsonType::kArray;
+    case '{':
+      return JsonType::kObject;
+    default:
+      return JsonType::kNumber;
+  }
+}
+
+std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name) {
+  while (!members.empty()) {
+    const std::string_view key = ConsumeToken(members);
+    const std::string_view value = ConsumeToken(members);
+    if (key == quoted_name && !value.empty()) return value;
+  }
+  return {};
+}
+
+std::strong_ordering CompareJsonCells(std::string_view left, std::string_view right) {
+  if (left == right) return std::strong_ordering::equal;
+  const JsonType type = GetJsonType(left);
+  if (type != GetJsonType(right)) return type <=> GetJsonType(right);
+  if (type == JsonType::kNumber) return CompareNumbers(left, right);
+  if (type != JsonType::kString) return left <=> right;
+  std::string left_buffer;
+  std::string right_buffer;
+  return UnquoteString(left, left_buffer) <=> UnquoteString(right, right_buffer);
+}
+
+double ConvertJsonCellToDouble(std::string_view cell) {
+  if (cell.empty() || GetJsonType(cell) != JsonType::kNumber) {
+    return std::numeric_limits<double>::quiet_NaN();
+  }
+  if (const auto number = ParseJsonDouble(cell)) return *number;
+  const Decimal decimal = ParseDecimal(cell);
+  const double magnitude = decimal.point_index > 0 ? std::numeric_limits<double>::infinity() : 0;
+  return decimal.is_negative ? -magnitude : magnitude;
+}
+
+}  // namespace waybill

@@ -1,0 +1,27 @@
+// The values of extra fields, as the canonical JSON that rows store. Malformed text gives an
+// unspecified result, but is never read out of bounds.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+namespace waybill {
+
+// In sort order.
+enum class JsonType : uint8_t { kBoolean, kNumber, kString, kArray, kObject };
+
+// cell must not be empty.
+JsonType GetJsonType(std::string_view cell);
+
+// Returns the value of a top-level member, or an absent cell. members is RowFields::extra_fields.
+std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name);
+
+// Orders by type, then numbers by their exact value, strings by their UTF-8 bytes, and the other
+// types by their text. Neither cell may be empty.
+std::strong_ordering CompareJsonCells(std::string_view left, std::string_view right);
+
+// Returns the nearest double, which may be infinite, or NaN if cell is absent or not a number.
+double ConvertJsonCellToDouble(std::string_view cell);
+
+}  // namespace waybill

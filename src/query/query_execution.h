@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "part/column_scanner.h"
+#include "query/row_filter.h"
+
+namespace waybill {
+
+// The rows that a query examines on one replica.
+struct QueryInput {
+  HashRange hash_range;
+  TimeRange time_range;
+  std::vector<VisiblePart> parts;
+  RowFilter filter;
+  std::vector<uint64_t> shipment_hashes;  // As ScanRanges::hashes.
+};
+
+// A query on one replica: a sequence of column scans, which can pause after any few thousand rows.
+// It owns what it reads, so any one thread at a time may run it.
+class QueryExecution {
+ public:
+  virtual ~QueryExecution() = default;
+
+  // Blocks for a few milliseconds of work. Returns false once the query has finished.
+  StatusOr<bool> RunSlice();
+  virtual size_t GetMemoryBytes() const = 0;
+  // The part whose read made RunSlice fail, if one did.
+  const std::optional<PartId>& GetFailedPart() const { return failed_part_; }
+
+ protected:
+  explicit QueryExecution(QueryInput input) : input_(std::move(input)) {}
+
+  // Called whenever no scan is in progress. Returns false if the query has finished.
+  virtual StatusOr<bool> Advance() = 0;
+  // Scans the visible rows of part that are within ranges and within the input's ranges.
+  void StartScan(const VisiblePart& part, ScanRanges ranges, ColumnVisitor& visitor);
+  // For a visitor: fails the query unless status is OK.
+  void UpdateStatus(const Status& status) { status_.Update(status); }
+  bool HasFailed() const { return !status_.ok(); }
+  QueryInput& GetInput() { return input_; }
+  // Of the last scan, as ColumnScanner::GetCost.
+  uint64_t GetScanCost() const { return scan_cost_; }
+
+ private:
+  QueryInput input_;
+  std::unique_ptr<ColumnScanner> scanner_;
+  ColumnVisitor* visitor_ = nullptr;
+  PartId scanned_part_;
+  uint64_t scan_cost_ = 0;
+  std::optional<PartId> failed_part_;
+  Status status_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "gateway/budget.h"
+#include "query/query_execution.h"
+#include "query/query_limits.h"
+#include "runtime/runtime.h"
+
+namespace waybill {
+
+// The retryable errors of a node that is at kMaxRunningQueryCount or at kQueryMemoryBytes.
+Status MakeQueryCountError();
+Status MakeQueryMemoryError();
+
+// Admits the queries on a node's replicas, and interleaves their slices on Lane::kQuery. Each query
+// has one job at a time, so a short query waits for slices, not for whole queries.
+class QueryScheduler {
+ public:
+  // An admitted query. Destroying it frees its slot and its memory budget.
+  class Slot {
+   public:
+    Slot(QueryScheduler& scheduler, const proto::QueryControl& control);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot() { scheduler_.slots_.remove(this); }
+
+    // Runs execution until it finishes, fails, times out or is cancelled.
+    Task<Status> RunQuery(std::shared_ptr<QueryExecution> execution);
+
+   private:
+    friend class QueryScheduler;
+
+    QueryScheduler& scheduler_;
+    uint64_t query_id_;
+    TimePoint deadline_;
+    Reservation memory_;
+  };
+
+  explicit QueryScheduler(Runtime& runtime) : runtime_(runtime) {}
+
+  // The slot must not outlive the scheduler.
+  StatusOr<std::unique_ptr<Slot>> AdmitQuery(const proto::QueryControl& control);
+  // The query stops after its current slice.
+  void CancelQuery(uint64_t query_id);
+
+ private:
+  Runtime& runtime_;
+  Budget memory_budget_{kQueryMemoryBytes};
+  std::list<Slot*> slots_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/range.h"
+#include "proto/query.pb.h"
+#include "query/field.h"
+
+namespace waybill {
+
+// Returns the sorted hashes of the shipments that filter accepts, if it lists them.
+std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& filter);
+
+// The "where" of a query.
+class RowFilter {
+ public:
+  // Fails if message is malformed or past a limit.
+  static StatusOr<RowFilter> Create(const proto::Filter& message);
+
+  bool IsEmpty() const { return conditions_.empty(); }
+  // Removes the rows that fail a condition. It reads no further column once none is left.
+  void FilterRows(ColumnBatch& batch, RowSelection& rows);
+
+ private:
+  class Condition {
+   public:
+    Condition(Field field, proto::Condition message);
+
+    FieldKind GetKind() const { return reader_.GetKind(); }
+    void FilterRows(ColumnBatch& batch, RowSelection& rows);
+
+   private:
+    bool AcceptsCell(std::string_view cell) const;
+    bool IsWithinBound(std::string_view cell, const proto::Bound& bound, bool is_lower) const;
+
+    FieldReader reader_;
+    proto::Condition message_;  // Its cells are sorted.
+    std::vector<uint8_t> accepted_codes_;
+  };
+
+  std::vector<Condition> conditions_;
+};
+
+}  // namespace waybill

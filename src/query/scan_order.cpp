@@ -1,0 +1,44 @@
+#include "query/scan_order.h"
+
+namespace waybill {
+
+ScanKey FromProto(const proto::ScanKey& key) {
+  return {{key.time(), key.hash()}, {key.tie_breaker_high(), key.tie_breaker_low()}};
+}
+
+void ToProto(const ScanKey& key, proto::ScanKey* output) {
+  output->set_time(key.position.time);
+  output->set_hash(key.position.hash);
+  output->set_tie_breaker_high(key.tie_breaker.high);
+  output->set_tie_breaker_low(key.tie_breaker.low);
+}
+
+ScanKey ScanOrder::ComputeKey(RowView row) const {
+  const Fingerprint tie_breaker = row.ComputeTieBreaker();
+  return {GetPosition(row.GetTime(), row.GetHash()),
+          {OrientWord(tie_breaker.high), OrientWord(tie_breaker.low)}};
+}
+
+RowPage::RowPage(const proto::ScanRequest& request)
+    : order_{request.is_descending()},
+      max_row_count_(request.max_row_count()),
+      max_byte_count_(request.max_byte_count()) {
+  if (request.has_after()) after_key_ = FromProto(request.after());
+  if (request.has_before()) end_key_ = FromProto(request.before());
+}
+
+void RowPage::OfferRow(RowView row) {
+  const ScanKey key = order_.ComputeKey(row);
+  if ((after_key_ && key <= *after_key_) || (end_key_ && key >= *end_key_)) return;
+  if (!rows_.emplace(key, row.GetBytes()).second) return;
+  byte_count_ += row.GetBytes().size();
+  while (rows_.size() > max_row_count_ || (byte_count_ > max_byte_count_ && rows_.size() > 1)) {
+    const auto last_row = std::prev(rows_.end());
+    end_key_ = last_row->first;
+    byte_count_ -= last_row->second.size();
+    rows_.erase(last_row);
+    is_truncated_ = true;
+  }
+}
+
+}  // namespace waybill

@@ -1,0 +1,75 @@
+// The order of a filtered scan: event time, shipment hash, tie breaker. It depends only on the
+// rows, so a cursor stays valid whichever parts, replicas and shards hold them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/range.h"
+#include "event/row.h"
+#include "proto/query.pb.h"
+
+namespace waybill {
+
+// Positions and keys ascend in either direction: a descending scan inverts all of their bits.
+struct ScanPosition {
+  int64_t time = 0;
+  uint64_t hash = 0;
+  auto operator<=>(const ScanPosition&) const = default;
+};
+
+struct ScanKey {
+  ScanPosition position;
+  Fingerprint tie_breaker;
+  auto operator<=>(const ScanKey&) const = default;
+};
+
+ScanKey FromProto(const proto::ScanKey& key);
+void ToProto(const ScanKey& key, proto::ScanKey* output);
+
+// Each Orient method is its own inverse.
+struct ScanOrder {
+  bool is_descending = false;
+
+  template <std::integral Word>
+  Word OrientWord(Word word) const {
+    return is_descending ? ~word : word;
+  }
+  TimeRange OrientTimes(TimeRange range) const {
+    return is_descending ? TimeRange{~range.last, ~range.first} : range;
+  }
+  ScanPosition GetPosition(int64_t time_us, uint64_t hash) const {
+    return {OrientWord(time_us), OrientWord(hash)};
+  }
+  ScanKey ComputeKey(RowView row) const;
+};
+
+// Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
+class RowPage {
+ public:
+  // Takes the order, the bounds and the limits from request.
+  explicit RowPage(const proto::ScanRequest& request);
+
+  void OfferRow(RowView row);
+
+  const std::map<ScanKey, std::string>& GetRows() const { return rows_; }
+  size_t GetByteCount() const { return byte_count_; }
+  ScanOrder GetOrder() const { return order_; }
+  // No row from this key on can be added any more.
+  const std::optional<ScanKey>& GetEndKey() const { return end_key_; }
+  // Whether a limit has excluded a row.
+  bool IsTruncated() const { return is_truncated_; }
+
+ private:
+  ScanOrder order_;
+  size_t max_row_count_;
+  size_t max_byte_count_;
+  std::optional<ScanKey> after_key_;
+  std::optional<ScanKey> end_key_;
+  std::map<ScanKey, std::string> rows_;
+  size_t byte_count_ = 0;
+  bool is_truncated_ = false;
+};
+
+}  // namespace waybill

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/range.h"
+
+namespace waybill {
+
+// Divides time into the minutes, hours or days of a time zone. An hour or a minute that occurs
+// twice when the UTC offset changes is two buckets; a day is always one.
+class TimeBuckets {
+ public:
+  // Returns nothing unless unit_name is minute, hour or day.
+  static std::optional<TimeBuckets> FromName(std::string_view unit_name, absl::TimeZone time_zone);
+
+  // Returns the first instant of the bucket that contains time_us.
+  int64_t FindStart(int64_t time_us) const;
+  // If it is false, and the ends of a short time_range have one bucket, so have the times between.
+  bool HasOffsetChange(TimeRange time_range) const;
+  // As FormatTimestamp, but with the zone's UTC offset.
+  std::string FormatStart(int64_t start_us) const;
+
+ private:
+  enum class Unit : uint8_t { kMinute, kHour, kDay };
+
+  TimeBuckets(Unit unit, absl::TimeZone time_zone) : unit_(unit), time_zone_(time_zone) {}
+
+  Unit unit_;
+  absl::TimeZone time_zone_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,202 @@
+"""Random events and queries, and SQLite as the reference for their results."""
+
+import datetime
+import json
+import math
+import sqlite3
+import zoneinfo
+
+# Europe/Berlin repeats an hour on the first day, and Australia/Lord_Howe is 11 hours ahead of UTC.
+START_TIME = datetime.datetime(2025, 10, 25, 20, tzinfo=datetime.UTC)
+SPAN_MINUTES = 36 * 60
+END_TIME = START_TIME + datetime.timedelta(minutes=SPAN_MINUTES)
+TIME_ZONES = ["Europe/Berlin", "Asia/Kathmandu", "America/St_Johns", "Australia/Lord_Howe"]
+BUCKET_FIELDS = {
+    "minute": ["second", "microsecond"],
+    "hour": ["minute", "second", "microsecond"],
+    "day": ["hour", "minute", "second", "microsecond"],
+}
+STRING_VALUES = {
+    "status": ["picked_up", "in_transit", "delivered", "lost", ""],
+    "carrier": ["Northline", "Air Parcel", 'A "quoted" name', "A\\B", "A\nB"],
+    "customer_id": [f"C{number}" for number in range(40)],
+    "city": ["Köln", "Kobe", "東京", "Zürich", "😀"],
+}
+NUMBER_VALUES = {
+    "weight_kg": [number / 100 for number in range(0, 5000, 7)],
+    "latitude": [-90, -33.8688, -1e-9, 0, 1e-9, 51.5072, 90],
+}
+EXTRA_VALUES = {
+    "dock": list(range(12)),
+    "mixed": [-2.5, 0, 7, 2**53 + 1, "7", "a", "a\tb", "a b", True, False, [1, "x"], {"k": None}],
+}
+FIELD_VALUES = STRING_VALUES | NUMBER_VALUES | EXTRA_VALUES
+SHIPMENT_IDS = [f"query-{number}" for number in range(3000)]
+COLUMNS = ["shipment_id", "event_time", "event_id", "batch", *FIELD_VALUES]
+OPERATORS = {"gte": ">=", "gt": ">", "lt": "<", "lte": "<="}
+NUMBER_TYPES = "('integer', 'real')"
+
+
+def format_time(time):
+    return time.isoformat(timespec="microseconds").replace("+00:00", "Z")
+
+
+def draw_time(rng):
+    """Half of the times are whole hours, so that many events tie."""
+    offset = datetime.timedelta(minutes=rng.uniform(0, SPAN_MINUTES - 1))
+    if rng.random() < 0.5:
+        offset -= offset % datetime.timedelta(hours=1)
+    return format_time(START_TIME + offset)
+
+
+def draw_events(rng, batch_number, event_count):
+    return [
+        {
+            "shipment_id": rng.choice(SHIPMENT_IDS[: rng.choice([5, len(SHIPMENT_IDS)])]),
+            "event_time": draw_time(rng),
+            "event_id": f"{batch_number}-{index}",
+            "batch": batch_number,
+            **{
+                name: rng.choice(values)
+                for name, values in FIELD_VALUES.items()
+                if rng.random() < 0.8
+            },
+        }
+        for index in range(event_count)
+    ]
+
+
+def draw_condition(rng, field):
+    values = FIELD_VALUES.get(field, SHIPMENT_IDS[:20])
+    if field == "event_time":
+        values = [draw_time(rng) for _ in range(8)]
+    kind = rng.choice(["value", "list", "range"])
+    if kind == "list":
+        return rng.sample([*values, None], rng.randint(0, 5))
+    if kind == "value":
+        return rng.choice([value for value in [*values, None] if not isinstance(value, dict)])
+    types = rng.choice([(str,), (int, float)]) if field == "mixed" else (str, int, float)
+    bounds = sorted(rng.choices([value for value in values if type(value) in types], k=2))
+    operators = [rng.choice(["gte", "gt"]), rng.choice(["lt", "lte"])]
+    return dict(rng.sample(list(zip(operators, bounds, strict=True)), rng.randint(1, 2)))
+
+
+def draw_filter(rng):
+    """Return the members that select events. "to" always excludes those of a background load."""
+    fields = rng.sample(["shipment_id", "event_time", *FIELD_VALUES], rng.choice([0, 1, 1, 2, 3]))
+    query = {"where": {field: draw_condition(rng, field) for field in fields}}
+    query["to"] = format_time(END_TIME)
+    if rng.random() < 0.5:
+        query["from"], query["to"] = sorted([draw_time(rng), draw_time(rng)])
+    return query
+
+
+def draw_aggregate_query(rng):
+    aggregates = [
+        *(f"{name}:{field}" for name in ("sum", "avg") for field in NUMBER_VALUES | EXTRA_VALUES),
+        *(f"{name}:{field}" for name in ("min", "max", "count") for field in COLUMNS),
+    ]
+    query = draw_filter(rng) | {
+        "group_by": rng.sample([*BUCKET_FIELDS, *COLUMNS], rng.choice([0, 1, 1, 2, 3])),
+        "aggregates": ["count", *rng.sample(aggregates, rng.choice([0, 1, 4]))],
+    }
+    if rng.random() < 0.5:
+        query["timezone"] = rng.choice(TIME_ZONES)
+    return query
+
+
+def convert_to_sql(value):
+    """SQLite has no booleans or containers, so they become blobs, which equal nothing else."""
+    return json.dumps(value).encode() if isinstance(value, bool | list | dict) else value
+
+
+def find_bucket_start(time_text, unit, zone_name):
+    time = datetime.datetime.fromisoformat(time_text).astimezone(zoneinfo.ZoneInfo(zone_name))
+    start = time.replace(**dict.fromkeys(BUCKET_FIELDS[unit], 0))
+    return format_time(start.replace(fold=0) if unit == "day" else start)
+
+
+def build_condition(field, condition, parameters):
+    if isinstance(condition, dict):
+        parameters += condition.values()
+        is_text = isinstance(next(iter(condition.values())), str)
+        terms = [f"typeof({field}) IN " + ("('text')" if is_text else NUMBER_TYPES)]
+        return " AND ".join(terms + [f"{field} {OPERATORS[name]} ?" for name in condition])
+    values = condition if isinstance(condition, list) else [condition]
+    parameters += map(convert_to_sql, values)
+    return f"({' OR '.join(['FALSE'] + [f'{field} IS ?'] * len(values))})"
+
+
+def build_where_clause(query, parameters):
+    time_range = {"gte": query.get("from", ""), "lt": query["to"]}
+    conditions = [("event_time", time_range), *query.get("where", {}).items()]
+    return " AND ".join(build_condition(*condition, parameters) for condition in conditions)
+
+
+def build_aggregate(name):
+    function, _, field = name.partition(":")
+    if function == "count":
+        return f"count({field or '*'})"
+    if function in ("min", "max"):
+        return f"{function}({field}) FILTER (WHERE typeof({field}) != 'blob')"
+    return f"{function}(CAST({field} AS REAL)) FILTER (WHERE typeof({field}) IN {NUMBER_TYPES})"
+
+
+def is_equal_result(name, actual, expected):
+    """SQLite rounds each addition."""
+    if name.startswith(("sum:", "avg:")) and None not in (actual, expected):
+        return math.isclose(actual, expected, rel_tol=1e-9, abs_tol=1e-7)
+    return convert_to_sql(actual) == expected
+
+
+class QueryModel:
+    def __init__(self):
+        self.database = sqlite3.connect(":memory:")
+        self.database.create_function("bucket", 3, find_bucket_start, deterministic=True)
+        self.database.execute(f"CREATE TABLE events ({', '.join(COLUMNS)})")
+        self.events_by_id = {}
+
+    def add_events(self, events):
+        self.events_by_id |= {event["event_id"]: event for event in events}
+        self.database.executemany(
+            f"INSERT INTO events VALUES ({', '.join('?' * len(COLUMNS))})",
+            [[convert_to_sql(event.get(name)) for name in COLUMNS] for event in events],
+        )
+
+    def check_rows(self, query, rows):
+        """Check the response to an aggregate query."""
+        zone_name = query.get("timezone", "UTC")
+        keys = [
+            f"bucket(event_time, '{key}', '{zone_name}')" if key in BUCKET_FIELDS else key
+            for key in query["group_by"]
+        ]
+        parameters = []
+        statement = (
+            f"SELECT {', '.join(keys + list(map(build_aggregate, query['aggregates'])))} "
+            f"FROM events WHERE {build_where_clause(query, parameters)}"
+            + (f" GROUP BY {', '.join(keys)}" if keys else "")
+        )
+        expected_groups = {
+            row[: len(keys)]: row[len(keys) :]
+            for row in self.database.execute(statement, parameters)
+        }
+        assert len(rows) == len(expected_groups), query
+        for row in rows:
+            assert list(row) == query["group_by"] + query["aggregates"], query
+            group = tuple(convert_to_sql(row[key]) for key in query["group_by"])
+            assert group in expected_groups, (query, row)
+            for name, expected in zip(query["aggregates"], expected_groups.pop(group), strict=True):
+                assert is_equal_result(name, row[name], expected), (query, row, name, expected)
+
+    def check_events(self, query, events):
+        """Check the concatenated pages of a scan."""
+        parameters = []
+        expected_rows = self.database.execute(
+            f"SELECT event_time, event_id FROM events WHERE {build_where_clause(query, parameters)}"
+            f" ORDER BY event_time {query.get('order', 'asc')}",
+            parameters,
+        ).fetchall()
+        rows = [(event["event_time"], event["event_id"]) for event in events]
+        assert [row[0] for row in rows] == [row[0] for row in expected_rows], query
+        assert sorted(rows) == sorted(expected_rows), query
+        assert events == [self.events_by_id[event_id] for _, event_id in rows], query

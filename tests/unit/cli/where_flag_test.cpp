@@ -1,0 +1,33 @@
+#include "cli/client/where_flag.h"
+
+#include <gtest/gtest.h>
+
+namespace waybill {
+namespace {
+
+using Flags = std::vector<std::string>;
+
+TEST(WhereFlagTest, TypesEachValueByItsField) {
+  EXPECT_EQ(FormatWhereJson({}).value(), "{}");
+  EXPECT_EQ(FormatWhereJson(Flags{"customer_id=7", "weight_kg==7", "dock=7,true,x"}).value(),
+            R"({"customer_id":["7"],"dock":["7",7,"true",true,"x"],"weight_kg":[7]})");
+}
+
+TEST(WhereFlagTest, CombinesValuesAndBounds) {
+  EXPECT_EQ(FormatWhereJson(Flags{R"(city = a\,"b", c=d)", "city="}).value(),
+            R"({"city":["a,\"b\"","c=d",null]})");
+  EXPECT_EQ(FormatWhereJson(Flags{"x>=1", "x<2.5", "city>1", "city<=b"}).value(),
+            R"({"city":{"gt":"1","lte":"b"},"x":{"gte":1,"lt":2.5}})");
+  EXPECT_EQ(FormatWhereJson(Flags{R"({"x":[1]})"}).value(), R"({"x":[1]})");
+}
+
+TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
+  for (const Flags& flags :
+       {Flags{"status"}, Flags{"status!=lost"}, Flags{"status<>lost"}, Flags{"=1"},
+        Flags{"x=1", "x>0"}, Flags{"{}", "x=1"}, Flags{R"({},"limit":1)"}}) {
+    EXPECT_EQ(FormatWhereJson(flags).status().code(), StatusCode::kInvalidArgument) << flags[0];
+  }
+}
+
+}  // namespace
+}  // namespace waybill
