@@ -51,6 +51,13 @@ const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId
   return assignment == shard.replicas().end() ? nullptr : &*assignment;
 }
 
+const proto::Shard* FindAssignedShard(const Topology& topology, ShardId shard_id, NodeId node_id,
+                                      ReplicaId replica_id) {
+  const proto::Shard* shard = topology.FindShard(shard_id);
+  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, node_id);
+  return assignment != nullptr && assignment->replica_id() == replica_id ? shard : nullptr;
+}
+
 LogIndex FindLastShardChange(const proto::Topology& topology) {
   LogIndex index = GetFirstIndex(GetEpoch(topology.version()));
   for (const proto::Shard& shard : topology.shards()) {

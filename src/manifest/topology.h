@@ -42,6 +42,10 @@ class Topology {
 // Null if shard has no replica on the node.
 const proto::ReplicaAssignment* FindAssignment(const proto::Shard& shard, NodeId node_id);
 
+// Null unless topology assigns the replica replica_id of shard_id to node_id.
+const proto::Shard* FindAssignedShard(const Topology& topology, ShardId shard_id, NodeId node_id,
+                                      ReplicaId replica_id);
+
 inline bool IsActive(const proto::ReplicaAssignment& replica) {
   return replica.state() == proto::REPLICA_STATE_ACTIVE;
 }

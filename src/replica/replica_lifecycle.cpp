@@ -23,11 +23,8 @@ bool IsInCurrentHistory(const RecoveredJournal& journal, LogIndex incarnation) {
   return GetEpoch(index) == GetEpoch(incarnation) && journal.manifest.GetVersion() <= index;
 }
 
-// Null unless topology assigns this replica to its node.
-const proto::Shard* FindAssignedShard(const Topology& topology, const JournalIdentity& identity) {
-  const proto::Shard* shard = topology.FindShard(identity.shard_id);
-  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, identity.node_id);
-  return assignment != nullptr && assignment->replica_id() == identity.replica_id ? shard : nullptr;
+const proto::Shard* FindShardOfReplica(const Topology& topology, const JournalIdentity& identity) {
+  return FindAssignedShard(topology, identity.shard_id, identity.node_id, identity.replica_id);
 }
 
 }  // namespace
@@ -87,7 +84,7 @@ Task<> ReplicaLifecycle::RemoveUnreadJournals() {
 // release has one effect whether or not the node was running.
 void ReplicaLifecycle::AddJournalReplica(const JournalIdentity& identity,
                                          std::optional<RecoveredJournal> journal) {
-  const proto::Shard* const shard = FindAssignedShard(*context_.topology, identity);
+  const proto::Shard* const shard = FindShardOfReplica(*context_.topology, identity);
   proto::Shard former_shard;
   former_shard.set_id(identity.shard_id);
   ToProto(identity.hash_range, former_shard.mutable_hash_range());
@@ -105,7 +102,7 @@ void ReplicaLifecycle::FollowTopology() {
   const Topology& topology = *context_.topology;
   std::set<ShardId> shard_ids;
   for (std::shared_ptr<Replica>& replica : std::exchange(assigned_, {})) {
-    const proto::Shard* shard = FindAssignedShard(topology, replica->GetState().GetIdentity());
+    const proto::Shard* shard = FindShardOfReplica(topology, replica->GetState().GetIdentity());
     if (shard == nullptr) {
       UnassignReplica(std::move(replica));
       continue;

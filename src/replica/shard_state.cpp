@@ -194,10 +194,10 @@ void ShardState::StartJournal() {
 void ShardState::RewriteJournal() {
   std::vector<PartId> retired_parts = context_.store.ListResidualParts();
   // A released replica never learns the outcome of its last insert part, and need not keep it.
-  const proto::Shard* shard = context_.topology->FindShard(shard_id_);
-  const auto* assignment = shard == nullptr ? nullptr : FindAssignment(*shard, context_.node_id);
-  const bool is_released = is_retired_ && shard != nullptr &&
-                           (assignment == nullptr || assignment->replica_id() != replica_id_);
+  const Topology& topology = *context_.topology;
+  const bool is_released =
+      is_retired_ && topology.FindShard(shard_id_) != nullptr &&
+      FindAssignedShard(topology, shard_id_, context_.node_id, replica_id_) == nullptr;
   for (const auto& [id, part] : unlisted_parts_) {
     // A restart ends this copy's vote for a pending merge, whose inputs the manifest still lists.
     if (is_released || part.state != UnlistedPart::State::kPendingInsert) {
