@@ -69,7 +69,7 @@ Status CheckAddedEntry(const ManifestEntry& entry, const proto::Incarnation& sen
     return MakeError(StatusCode::kInvalidArgument,
                      "part {} has a row_count or byte_count of 0, or an empty time_range", part.id);
   }
-  if (entry.visible_range.IsEmpty() || entry.visible_range != part.hash_range ||
+  if (entry.visible_range.IsEmpty() || !entry.IsWhollyVisible() ||
       !FromProto(shard.hash_range()).Contains(part.hash_range)) {
     return MakeError(
         StatusCode::kInvalidArgument,

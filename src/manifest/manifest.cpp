@@ -30,7 +30,7 @@ ManifestEntry FromProto(const proto::ManifestEntry& entry) {
 void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
   ToProto(entry.part.id, output->mutable_id());
   ToProto(entry.part.hash_range, output->mutable_hash_range());
-  if (entry.visible_range == entry.part.hash_range) {
+  if (entry.IsWhollyVisible()) {
     output->clear_visible_range();
   } else {
     ToProto(entry.visible_range, output->mutable_visible_range());
