@@ -38,19 +38,16 @@ Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::s
   return MarkSyncResult(file->SyncData());
 }
 
-Status WriteAndRenameFile(FileSystem& file_system, const std::string& temporary_path,
-                          const std::string& path, std::string_view bytes) {
-  Status status = WriteAndSyncFile(file_system, temporary_path, bytes);
-  if (status.ok()) status = file_system.RenameFile(temporary_path, path);
-  if (!status.ok()) file_system.RemoveFile(temporary_path).IgnoreError();
-  return status;
-}
-
 Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
                           std::string_view name, std::string_view bytes) {
   const std::string path = JoinPath(directory, name);
-  RETURN_IF_ERROR(
-      WriteAndRenameFile(file_system, path + std::string(kTemporarySuffix), path, bytes));
+  const std::string temporary_path = path + std::string(kTemporarySuffix);
+  Status status = WriteAndSyncFile(file_system, temporary_path, bytes);
+  if (status.ok()) status = file_system.RenameFile(temporary_path, path);
+  if (!status.ok()) {
+    file_system.RemoveFile(temporary_path).IgnoreError();
+    return status;
+  }
   return MarkSyncResult(file_system.SyncDirectory(directory));
 }
 

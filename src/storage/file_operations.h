@@ -34,11 +34,6 @@ auto RetryAfterIoError(Operation operation) {
 // Replaces the contents of path and syncs the file, but not its directory.
 Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::string_view bytes);
 
-// Writes and syncs temporary_path, and renames it to path. Removes temporary_path on failure. The
-// caller syncs the directory.
-Status WriteAndRenameFile(FileSystem& file_system, const std::string& temporary_path,
-                          const std::string& path, std::string_view bytes);
-
 // Creates or replaces the file name in directory, atomically and durably.
 Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
                           std::string_view name, std::string_view bytes);
