@@ -28,8 +28,9 @@ Task<std::invoke_result_t<Work&>> RunStartUpJob(Runtime& runtime, Work work) {
   }
 }
 
-// Runs the part store's worker jobs, and reports each failed sync before the job's caller resumes.
-// After one it runs no job: the parts that then fail may be durable, and must stay on the disk.
+// Runs the part store's worker jobs, and reports the first failed sync before the job's caller
+// resumes. After it it runs no job: the parts that then fail may be durable, and must stay on the
+// disk.
 class JobRunner {
  public:
   JobRunner(WorkerPool& workers, std::function<void(const Status&)> on_sync_failure)
@@ -40,9 +41,9 @@ class JobRunner {
   Task<std::invoke_result_t<Work&>> RunJob(Lane lane, Work work) const {
     CO_RETURN_IF_ERROR(GetSyncFailure());
     auto result = co_await RunOnWorker(workers_, lane, std::move(work));
-    if (IsSyncFailure(GetStatus(result))) {
-      sync_failure_->Update(GetStatus(result));
-      on_sync_failure_(GetStatus(result));
+    if (sync_failure_->ok() && IsSyncFailure(GetStatus(result))) {
+      *sync_failure_ = GetStatus(result);
+      on_sync_failure_(*sync_failure_);
     }
     co_return result;
   }

@@ -44,14 +44,13 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
     : runtime_(runtime),
       cluster_id_(cluster_id),
       options_(options),
-      on_sync_failure_(std::move(on_sync_failure)),
+      jobs_(runtime.workers, std::move(on_sync_failure)),
       recovered_partial_files_(std::move(recovered.partial_files)),
       disk_space_(runtime, data_directory, file_bytes_) {
-  const JobRunner jobs(runtime.workers, std::bind_front(&PartStore::HandleSyncFailure, this));
   segments_ = std::make_unique<SegmentLog>(
-      runtime, jobs, JoinPath(data_directory, kSegmentsDirectoryName), cluster_id, formats.segment,
+      runtime, jobs_, JoinPath(data_directory, kSegmentsDirectoryName), cluster_id, formats.segment,
       options.segment_bytes, options.spill_delay);
-  files_ = std::make_unique<PartFiles>(runtime, jobs, data_directory, cluster_id, formats,
+  files_ = std::make_unique<PartFiles>(runtime, jobs_, data_directory, cluster_id, formats,
                                        options.cache, recovered.quarantine_entries);
 
   for (const auto& [id, size] : recovered.file_sizes) {
@@ -125,7 +124,7 @@ StatusOr<std::shared_ptr<const StoredPart>> PartStore::AddPart(std::shared_ptr<c
   const PartInfo& info = part->GetInfo();
   const size_t size = part->GetMemoryBytes().size();
   WAYBILL_CHECK(size > 0);
-  RETURN_IF_ERROR(sync_failure_);
+  RETURN_IF_ERROR(jobs_.GetSyncFailure());
   if (part->GetClusterId() != cluster_id_) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "part {} belongs to cluster {:016x}, not {:016x}", info.id,
@@ -344,7 +343,7 @@ Task<> PartStore::RunPublication(std::vector<PartInfo> parts, Future<Status> res
     if (Entry* entry = CompleteWrite(*state, move_status)) SwitchToFile(*entry);
   }
   status.Update(move_status);
-  status.Update(sync_failure_);
+  status.Update(jobs_.GetSyncFailure());
   for (const auto& state : existing_states) status.Update(co_await WaitUntilDurable(state));
   result.SetValue(std::move(status));
 }
@@ -352,7 +351,7 @@ Task<> PartStore::RunPublication(std::vector<PartInfo> parts, Future<Status> res
 PartStore::Entry* PartStore::CompleteWrite(PartState& state, Status status) {
   Entry* entry = FindCurrentEntry(state);
   if (entry == nullptr) return nullptr;
-  status.Update(sync_failure_);
+  status.Update(jobs_.GetSyncFailure());
   if (!status.ok()) {
     state.write_error = AddContext(status, fmt::format("cannot write part {}", state.id));
     EraseEntry(*entry);
@@ -400,17 +399,11 @@ Task<Status> PartStore::SpillParts(std::vector<std::shared_ptr<PartState>> state
     parts.push_back(state->part);
   }
   CO_RETURN_IF_ERROR(co_await files_->WriteFiles(Lane::kBackground, std::move(parts)));
-  CO_RETURN_IF_ERROR(sync_failure_);
+  CO_RETURN_IF_ERROR(jobs_.GetSyncFailure());
   for (const auto& state : states) {
     if (Entry* entry = FindCurrentEntry(*state)) SwitchToFile(*entry);
   }
   co_return OkStatus();
-}
-
-void PartStore::HandleSyncFailure(const Status& status) {
-  if (!sync_failure_.ok()) return;
-  sync_failure_ = status;
-  on_sync_failure_(status);
 }
 
 }  // namespace waybill

@@ -12,6 +12,7 @@
 #include "part/part.h"
 #include "runtime/runtime.h"
 #include "storage/disk_space_monitor.h"
+#include "storage/job_runner.h"
 #include "storage/quarantine.h"
 #include "storage/staging_area.h"
 
@@ -188,15 +189,13 @@ class PartStore {
   Task<> RunSpillLoop();
   std::vector<std::shared_ptr<PartState>> SelectSpillBatch() const;
   Task<Status> SpillParts(std::vector<std::shared_ptr<PartState>> states);
-  void HandleSyncFailure(const Status& status);
 
   Runtime& runtime_;
   const ClusterId cluster_id_;
   const PartStoreOptions options_;
-  const std::function<void(Status)> on_sync_failure_;
+  const JobRunner jobs_;
   std::function<void(Duration)> sync_observer_;
   absl::btree_map<PartId, uint64_t> recovered_partial_files_;
-  Status sync_failure_;
   bool is_maintenance_started_ = false;
   size_t memory_bytes_ = 0;
   uint64_t file_bytes_ = 0;
