@@ -75,7 +75,7 @@ class CoordinatorHosts:
             (line, name)
             for name in COORDINATOR_NAMES
             for line in self.get_log_path(name).read_text().splitlines()
-            if "appending from record" in line
+            if "started to append" in line
         )[1]
 
     def kill_process(self, name: str) -> None:

@@ -1,8 +1,6 @@
 #include "cli/servers.h"
 
 #include <absl/synchronization/mutex.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -12,6 +10,7 @@
 
 #include "cli/addresses.h"
 #include "cli/system.h"
+#include "common/log.h"
 #include "common/url.h"
 #include "common/version.h"
 #include "coordinator/etcd_log.h"
@@ -20,27 +19,30 @@
 
 namespace waybill {
 
-Status PrepareProcess(const std::string& log_level) {
+StatusOr<LogWriter*> PrepareProcess(const std::string& name, const LogOptions& log_options) {
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, program_invocation_short_name);  // ReexecuteProcess leaves the name "exe".
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("waybill"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(log_level));
-  return RaiseDescriptorLimit();
+  RETURN_IF_ERROR(RaiseDescriptorLimit());
+  // Never destroyed, because its thread may be blocked when the process exits.
+  auto* const log_writer = new LogWriter(STDERR_FILENO, name, log_options);
+  SetLogSink(log_writer);
+  SetLogLevel(log_options.level);
+  std::atexit(FlushLog);
+  return log_writer;
+}
+
+void ExitOnFatalError(const Status& error) {
+  LogCritical("exiting", {{"error", error}});
+  std::_Exit(EXIT_FAILURE);
 }
 
 namespace {
 
-// After a failed sync or a lost incarnation, no further event may be handled.
-[[noreturn]] void ExitOnFatalError(const Status& error) {
-  spdlog::critical("{}", error);
-  std::_Exit(EXIT_FAILURE);
-}
-
 // The process keeps its id, so a supervisor sees no exit.
 [[noreturn]] void RestartOrExit(const Status& error) {
   if (!absl::IsAborted(error)) ExitOnFatalError(error);
-  spdlog::warn("restarting: {}", error);
+  LogWarning("restarting", {{"error", error}});
+  FlushLog();
   ExitOnFatalError(ReexecuteProcess());
 }
 
@@ -96,10 +98,13 @@ Status RunNode(NodeConfig config) {
   for (const std::string& address : options.coordinator_addresses) {
     RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
   }
-  RETURN_IF_ERROR(PrepareProcess(config.log_level));
-  spdlog::info("starting node {}: version={} pid={} rack={} rpc={} http={} data_dir={}",
-               options.name, GetBinaryVersion(), getpid(), options.rack,
-               options.rpc_advertised_address, options.http_url, options.data_directory);
+  RETURN_IF_ERROR(PrepareProcess(options.name, config.log).status());
+  LogInfo("starting the node", {{"version", GetBinaryVersion()},
+                                {"pid", getpid()},
+                                {"rack", options.rack},
+                                {"rpc_address", options.rpc_advertised_address},
+                                {"http_url", options.http_url},
+                                {"data_dir", options.data_directory}});
 
   EventLoop loop;
   TlsReloader reloader(loop.GetRuntime());
@@ -120,10 +125,10 @@ Status RunNode(NodeConfig config) {
     if (std::exchange(is_stopping, true)) {
       ExitOnFatalError(absl::AbortedError("exiting at once on a second signal"));
     }
-    spdlog::info("stopping on a signal");
+    LogInfo("stopping on a signal");
     stop_task.Spawn(StopNode(loop, node));
   });
-  RETURN_IF_ERROR(node.Start());
+  if (const Status status = node.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   return OkStatus();
 }
@@ -135,10 +140,12 @@ Status RunCoordinator(CoordinatorConfig config) {
                                             options.advertised_address));
   RETURN_IF_ERROR(config.security.CheckListener("--listen", options.listen_address));
   RETURN_IF_ERROR(ValidateEtcdEndpoints(config.etcd_endpoints, config.security.UsesTls()));
-  RETURN_IF_ERROR(PrepareProcess(config.log_level));
-  spdlog::info("starting coordinator {}: version={} pid={} rpc={} etcd={}", options.name,
-               GetBinaryVersion(), getpid(), options.advertised_address,
-               fmt::join(config.etcd_endpoints, ","));
+  RETURN_IF_ERROR(PrepareProcess(options.name, config.log).status());
+  LogInfo("starting the coordinator",
+          {{"version", GetBinaryVersion()},
+           {"pid", getpid()},
+           {"rpc_address", options.advertised_address},
+           {"etcd", fmt::to_string(fmt::join(config.etcd_endpoints, ","))}});
 
   // Debian's Abseil would record a stack trace and a lock graph for gRPC's mutexes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -152,10 +159,10 @@ Status RunCoordinator(CoordinatorConfig config) {
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints, {.tls = tls});
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
   loop.SetTerminationHandler([&loop] {
-    spdlog::info("stopping on a signal");
+    LogInfo("stopping on a signal");
     loop.RequestStop();
   });
-  RETURN_IF_ERROR(coordinator.Start());
+  if (const Status status = coordinator.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   return OkStatus();
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/logging/log_writer.h"
 #include "cli/tls/server_tls.h"
 #include "coordinator/coordinator.h"
 #include "node/node.h"
@@ -19,7 +20,7 @@ struct NodeConfig {
   // Empty: HTTP clients see the certificate in the TLS directory.
   std::string http_certificate_path;
   std::string http_key_path;  // Empty: the key is in http_certificate_path.
-  std::string log_level = "info";
+  LogOptions log;
 };
 
 struct CoordinatorConfig {
@@ -31,13 +32,16 @@ struct CoordinatorConfig {
   // shards. It is 0 because at 48 shards the thread switches cost a third of a core. Set it to 4
   // above 100 shards; see journal/coordinator-performance.md.
   size_t network_thread_count = 0;
-  std::string log_level = "info";
+  LogOptions log;
 };
 
-// Sets up the log and the descriptor limit of a server.
-Status PrepareProcess(const std::string& log_level);
+// Sets up the descriptor limit and the log of a server. The result lives until the process ends.
+StatusOr<LogWriter*> PrepareProcess(const std::string& name, const LogOptions& log_options);
 
-// These return OK at SIGTERM or SIGINT, and an error if the server cannot start. A later fatal
+// Logs error, and ends the process with exit code 1 without handling another event.
+[[noreturn]] void ExitOnFatalError(const Status& error);
+
+// These return OK at SIGTERM or SIGINT, and an error if config is invalid. A later fatal
 // error is logged, and ends the process with exit code 1, as does a second signal to a node that is
 // still in Node::Stop.
 Status RunNode(NodeConfig config);

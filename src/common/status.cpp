@@ -1,7 +1,8 @@
 #include "common/status.h"
 
-#include <cstdio>
 #include <cstdlib>
+
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -32,7 +33,8 @@ bool IsMisrouted(const Status& status) {
 }
 
 void AbortOnFailedCheck(const char* expression, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, expression);
+  SetLogLevel(LogLevel::kCritical);  // A test may have turned the log off.
+  LogCritical("a check failed", {{"condition", expression}, {"file", file}, {"line", line}});
   std::abort();
 }
 

@@ -1,6 +1,6 @@
 #include "coordinator/appender.h"
 
-#include <spdlog/spdlog.h>
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -71,7 +71,7 @@ Task<> Appender::RunLoop() {
     }
     last_access_time_ = clock.GetTime();
     if (status.ok() || follower_.HasFatalError()) continue;
-    if (last_log_error_.ok()) spdlog::warn("cannot access the log: {}", status);
+    if (last_log_error_.ok()) LogWarning("cannot access the log", {{"error", status}});
     last_log_error_ = status;
     co_await SleepFor(clock, kRetryDelay);
   }
@@ -102,7 +102,7 @@ Task<StatusOr<bool>> Appender::ReadRecords() {
 
   unanswered_since_.reset();  // Another coordinator has appended, so the log works.
   if (state.GetHistoryId() != previous_history_id) {
-    spdlog::info("coordinator {:?} is appending", state.GetAppenderAddress());
+    LogInfo("another coordinator is appending", {{"peer", state.GetAppenderAddress()}});
     history_id_ = MakeHistoryId();
     RedirectWaiters();
   }
@@ -163,7 +163,7 @@ Task<Status> Appender::AppendBatch() {
     co_return OkStatus();
   }
 
-  if (!was_active) spdlog::info("appending from record {}", record.index());
+  if (!was_active) LogInfo("started to append", {{"record", record.index()}});
   has_unread_records_ = false;
   checkpoint_writer_.ConfirmAppend();
   follower_.ApplyAppendedRecord(record, checksum);

@@ -1,7 +1,6 @@
 #include "coordinator/coordinator.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
@@ -107,7 +106,7 @@ class Coordinator::Implementation {
   // Returns OK when a recovery has started a later epoch, in which the process is not registered.
   Task<Status> RunIncarnation(proto::Process process) {
     CO_ASSIGN_OR_RETURN(const LogIndex incarnation, co_await RegisterProcess(std::move(process)));
-    spdlog::info("registered as coordinator {:?} in incarnation {}", options_.name, incarnation);
+    LogInfo("registered as a coordinator", {{"incarnation", fmt::format("{:#x}", incarnation)}});
     while (GetEpoch(follower_.GetState().GetIndex()) <= GetEpoch(incarnation)) {
       if (GetIncarnation(*GetTopology()) > incarnation) {
         const proto::Process& successor = *GetTopology()->FindProcessByName(options_.name);

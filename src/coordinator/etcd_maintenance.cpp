@@ -1,9 +1,9 @@
 #include "coordinator/etcd_maintenance.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <deque>
+
+#include "common/log.h"
 
 namespace waybill::internal {
 namespace {
@@ -72,7 +72,8 @@ void EtcdMaintenance::UseVoters(const EtcdMembers& members) {
     }
   }
   if (!endpoints.empty() && client_.SetEndpoints(endpoints)) {
-    spdlog::info("the etcd voters are {}", fmt::join(endpoints, ","));
+    LogInfo("the etcd voters have changed",
+            {{"voters", fmt::to_string(fmt::join(endpoints, ","))}});
   }
 }
 
@@ -82,7 +83,7 @@ Task<> EtcdMaintenance::PromoteCaughtUpLearner(const EtcdMembers& members) {
   if (!(co_await admin_.GetStatus(GetClientUrl(*learner))).ok()) co_return;
   // Every coordinator tries, so all but one fail.
   if ((co_await admin_.PromoteLearner(client_.ListEndpoints().front(), learner->id())).ok()) {
-    spdlog::info("promoted etcd member {:?} to a voter", learner->name());
+    LogInfo("promoted an etcd member to a voter", {{"member", learner->name()}});
   }
 }
 
@@ -106,7 +107,9 @@ Task<> EtcdMaintenance::RunCompaction() {
     compacted_revision = revisions.front();
     const Status status = co_await CompactHistory(compacted_revision, false);
     // The next step covers this one, and another coordinator may have been first.
-    if (!status.ok()) spdlog::debug("compaction to {} failed: {}", compacted_revision, status);
+    if (!status.ok())
+      LogDebug("cannot compact etcd's history",
+               {{"revision", compacted_revision}, {"error", status}});
   }
 }
 
@@ -125,13 +128,14 @@ Task<> EtcdMaintenance::RunQuotaRecovery() {
     // A quota that is too small for the history would otherwise fill up again and again.
     retained_step_count_ =
         std::max(retained_step_count_ / 2, std::min(retained_step_count_, kMinRetainedStepCount));
-    spdlog::warn(
-        "etcd's quota is full: compacting and defragmenting, and keeping {} ms of history from now "
-        "on; if this repeats, restart each `waybill etcd` with a higher --quota-mib",
-        retained_step_count_ * compaction_interval_ / 1ms);
+    LogWarning(
+        "etcd's quota is full: compacting, defragmenting and keeping less history; if this "
+        "repeats, "
+        "restart each `waybill etcd` with a higher --quota-mib",
+        {{"history_ms", retained_step_count_ * compaction_interval_ / 1ms}});
     const TimePoint start_time = clock.GetTime();
     const Status status = co_await ReclaimSpace();
-    if (!status.ok()) spdlog::warn("cannot reclaim etcd's space: {}", status);
+    if (!status.ok()) LogWarning("cannot reclaim etcd's space", {{"error", status}});
     // If the live data exceeds the quota, this leaves the members idle half of the time.
     co_await SleepFor(clock, std::max(kMinRecoveryInterval, clock.GetTime() - start_time));
   }
@@ -151,7 +155,8 @@ Task<Status> EtcdMaintenance::ReclaimSpace() {
     etcd::Empty ignored;
     const Status result = co_await client_.CallEndpoint(endpoint, kDefragmentMethod, etcd::Empty(),
                                                         ignored, kRewriteTimeout);
-    if (!result.ok()) spdlog::warn("cannot defragment an etcd member: {}", result);
+    if (!result.ok())
+      LogWarning("cannot defragment an etcd member", {{"peer", endpoint}, {"error", result}});
   }
   for (const etcd::Alarm& alarm : alarms) {
     etcd::AlarmRequest request;
@@ -161,7 +166,7 @@ Task<Status> EtcdMaintenance::ReclaimSpace() {
     etcd::Empty ignored;
     CO_RETURN_IF_ERROR(co_await client_.CallMethod(kAlarmMethod, request, ignored, timeout_));
   }
-  spdlog::info("disarmed etcd's space alarm");
+  LogInfo("disarmed etcd's space alarm");
   co_return OkStatus();
 }
 

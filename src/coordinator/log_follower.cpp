@@ -1,7 +1,6 @@
 #include "coordinator/log_follower.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "coordinator/checkpoint.h"
 
 namespace waybill {
@@ -99,7 +98,7 @@ void LogFollower::AdoptRestoredState() {
       is_loaded_ = true;
       return OkStatus();
     });
-    spdlog::info("restored the cluster state at record {}", state_.GetIndex());
+    LogInfo("restored the cluster state", {{"record", state_.GetIndex()}});
     CheckHead(restore_head_);
   }
   needs_restore_ = false;
@@ -153,7 +152,8 @@ void LogFollower::UpdateStopStatus() {
                             ? OkStatus()
                             : MakeError(StatusCode::kUnavailable, "{}: {}", kFrozenMessage, reason);
   if (std::exchange(stop_status_, status) == status) return;
-  status.ok() ? spdlog::info("commits are no longer frozen") : spdlog::error("{}", status);
+  status.ok() ? LogInfo("commits are no longer frozen")
+              : LogError("commits are frozen", {{"reason", reason}});
 }
 
 void LogFollower::StopWithFatalError(const Status& error) {

@@ -1,9 +1,8 @@
 #include "coordinator/request_handler.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/placement.h"
 #include "manifest/topology_delta.h"
 
@@ -65,7 +64,7 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
 
   const proto::Process* process = state_.GetTopology()->FindProcessByName(request.process().name());
   if (decision->status().code() == StatusCode::kFailedPrecondition) {
-    spdlog::warn("refused a registration: {}", decision->status());
+    LogWarning("refused a registration", {{"error", decision->status()}});
     if (process != nullptr) {
       node_tracker_.SetHaltReason(*process, std::string(GetMessage(decision->status())));
     }

@@ -1,9 +1,10 @@
 #include "gateway/http_session.h"
 
 #include <fmt/compile.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -230,7 +231,7 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
     const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
     if (!chunk.ok()) {
       // The missing last chunk tells the client that the body is incomplete.
-      spdlog::warn("aborting a streamed HTTP response: {}", chunk.status());
+      LogWarning("aborting a streamed HTTP response", {{"error", chunk.status()}});
       co_await WaitForSendQueue(0);
       co_return false;
     }

@@ -1,7 +1,6 @@
 #include "node/node.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "gateway/gateway.h"
 #include "manifest/api_keys.h"
 #include "query/query_service.h"
@@ -120,12 +119,12 @@ class Node::Implementation {
     if (gateway_) http_drain_and_handover.Spawn(gateway_->Drain());
     http_drain_and_handover.Spawn(replicas_.HandOverRoles());
     if (!co_await http_drain_and_handover.WaitForAll(clock, clock.GetTime() + kHttpDrainTimeout)) {
-      spdlog::warn("stopping before the HTTP requests or the role handover have finished");
+      LogWarning("stopping before the HTTP requests or the role handover have finished");
     }
     TaskGroup rpc_drain;
     rpc_drain.Spawn(server_.Drain());
     if (!co_await rpc_drain.WaitForAll(clock, clock.GetTime() + kRpcDrainTimeout)) {
-      spdlog::warn("stopping before the RPCs have finished");
+      LogWarning("stopping before the RPCs have finished");
     }
     co_await replicas_.StopReplicas();
   }
@@ -163,8 +162,9 @@ class Node::Implementation {
     const proto::Process& process = *topology.FindProcessByName(options_.name);
     node_id_ = process.id();
     incarnation_ = process.incarnation();
-    spdlog::info("registered as node {} of cluster {:016x}, incarnation {:#x}", node_id_,
-                 topology.GetClusterId(), incarnation_);
+    LogInfo("registered as a node", {{"node_id", node_id_},
+                                     {"cluster", fmt::format("{:016x}", topology.GetClusterId())},
+                                     {"incarnation", fmt::format("{:#x}", incarnation_)}});
     server_.SetIdentity(topology.GetClusterId(), node_id_);
     router_.SetLocalNodeId(node_id_);
     SetTopology(std::move(message));
@@ -201,9 +201,8 @@ class Node::Implementation {
     const ReplicaId replica_id = shard.GetReplicaId();
     if (!IsRestoringReplica(*topology_->FindShard(shard.GetShardId()), replica_id)) return;
     if (!keeper_.IsIntactWithin(shard.GetHashRange())) {
-      spdlog::error(
-          "shard {}: this replica was emptied during a recovery; run `waybill recover --force`",
-          shard.GetShardId());
+      LogError("this replica was emptied during a recovery; run `waybill recover --force`",
+               {{"shard", shard.GetShardId()}});
       return;
     }
     shard.Spawn(RestoreShardQuarantine(*context_, shard, [this](std::string rows) {
@@ -230,7 +229,7 @@ class Node::Implementation {
       } else if (!IsRetryable(response.status())) {
         co_return response.status();
       } else if (std::exchange(registration_error_, response.status()) != response.status()) {
-        spdlog::info("waiting to register: {}", response.status());
+        LogInfo("waiting to register", {{"error", response.status()}});
       }
       co_await SleepFor(runtime_.clock, backoff.GetNextDelay(runtime_.random, kRegistrationJitter));
     }

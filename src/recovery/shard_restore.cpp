@@ -1,8 +1,8 @@
 #include "recovery/shard_restore.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
+
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -93,12 +93,12 @@ class ShardRestore {
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
   ShardRestore restore(context, shard, std::move(write_rows));
   for (Status status; !(status = co_await restore.RestoreAllEntries()).ok();) {
-    spdlog::warn("shard {}: restoring the quarantine will be retried: {}", shard.GetShardId(),
-                 status);
+    LogWarning("restoring the quarantine will be retried",
+               {{"shard", shard.GetShardId()}, {"error", status}});
     co_await SleepFor(context.runtime.clock, kRetryDelay);
   }
-  spdlog::info("shard {}: restored the quarantine, which inserted {} events", shard.GetShardId(),
-               restore.GetInsertedCount());
+  LogInfo("restored the quarantine",
+          {{"shard", shard.GetShardId()}, {"inserted_rows", restore.GetInsertedCount()}});
   shard.MarkQuarantineRestored();
 }
 

@@ -1,9 +1,8 @@
 #include "recovery/topology_keeper.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/stored_topology.h"
@@ -65,7 +64,8 @@ Task<Status> TopologyKeeper::Start(NodeId node_id, proto::Topology topology) {
   latest_.set_node_id(node_id);
   SetTopology(std::move(topology));
   Status status = is_new_epoch || has_lost_files_ ? co_await WriteFile() : OkStatus();
-  if (absl::IsResourceExhausted(status)) spdlog::warn("waiting for space to start: {}", status);
+  if (absl::IsResourceExhausted(status))
+    LogWarning("waiting for space to start", {{"error", status}});
   for (; absl::IsResourceExhausted(status); status = co_await WriteFile()) {
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
   }
@@ -177,7 +177,8 @@ Task<> TopologyKeeper::RunWriteLoop() {
        path = JoinPath(data_directory_, kTopologyFileName).append(kTemporarySuffix)] {
         return RemoveFileIfPresent(file_system, path);
       });
-  if (!removal.ok()) spdlog::warn("a temporary file remains until the next start: {}", removal);
+  if (!removal.ok())
+    LogWarning("a temporary file remains until the next start", {{"error", removal}});
   while (true) {
     while (stored_revision_ == latest_revision_) co_await changed_.Wait();
     const Duration delay(runtime_.random() % (2 * kMeanRemoteChangeDelay.count()));
@@ -185,7 +186,7 @@ Task<> TopologyKeeper::RunWriteLoop() {
       return std::max(local_revision_, awaited_revision_) > stored_revision_;
     });
     if (const Status status = co_await WriteFile(); !status.ok()) {
-      spdlog::warn("storing the topology failed and will be retried: {}", status);
+      LogWarning("storing the topology failed and will be retried", {{"error", status}});
       co_await SleepFor(clock, kStorageRetryDelay);
     }
     co_await changed_.WaitUntil(clock, clock.GetTime() + kMinWriteInterval,

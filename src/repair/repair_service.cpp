@@ -1,9 +1,8 @@
 #include "repair/repair_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "repair/purge_guard.h"
 
 namespace waybill {
@@ -149,8 +148,10 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                                       request.should_insert() ? write_rows : CountRows));
   FillProgress(counts, job.progress);
   if (request.should_insert()) {
-    spdlog::info("restored quarantine entry {:?}: {} rows inserted, {} duplicates, {} unreadable",
-                 entry.id, counts.inserted_count, counts.duplicate_count, counts.unreadable_count);
+    LogInfo("restored a quarantine entry", {{"entry", entry.id},
+                                            {"inserted_rows", counts.inserted_count},
+                                            {"duplicate_rows", counts.duplicate_count},
+                                            {"unreadable_rows", counts.unreadable_count}});
   }
   co_return OkStatus();
 }

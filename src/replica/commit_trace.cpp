@@ -1,6 +1,6 @@
 #include "replica/commit_trace.h"
 
-#include <spdlog/spdlog.h>
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -9,7 +9,7 @@ namespace {
 constexpr int kLogIntervalFactor = 4;
 
 double CountMilliseconds(TimePoint start_time, TimePoint end_time) {
-  return std::chrono::duration<double, std::milli>(end_time - start_time).count();
+  return double((end_time - start_time) / 100us) / 10;
 }
 
 }  // namespace
@@ -17,16 +17,16 @@ double CountMilliseconds(TimePoint start_time, TimePoint end_time) {
 void SlowCommitLog::RecordCommit(const CommitTrace& trace, TimePoint end_time) {
   if (end_time - trace.arrival_time < threshold_ || end_time < next_log_time_) return;
   next_log_time_ = end_time + kLogIntervalFactor * threshold_;
-  spdlog::info(
-      "shard {}: slow commit: rows={} attempts={} total_ms={:.1f} check_ms={:.1f} queue_ms={:.1f} "
-      "encode_ms={:.1f} sync_ms={:.1f} coordinator_ms={:.1f}",
-      shard_id_, trace.row_count, trace.attempt_count,
-      CountMilliseconds(trace.arrival_time, end_time),
-      CountMilliseconds(trace.arrival_time, trace.submission_time),
-      CountMilliseconds(trace.submission_time, trace.start_time),
-      CountMilliseconds(trace.start_time, trace.encoding_end_time),
-      CountMilliseconds(trace.encoding_end_time, trace.quorum_time),
-      CountMilliseconds(trace.quorum_time, end_time));
+  LogInfo("slow commit",
+          {{"shard", shard_id_},
+           {"rows", trace.row_count},
+           {"attempts", trace.attempt_count},
+           {"total_ms", CountMilliseconds(trace.arrival_time, end_time)},
+           {"check_ms", CountMilliseconds(trace.arrival_time, trace.submission_time)},
+           {"queue_ms", CountMilliseconds(trace.submission_time, trace.start_time)},
+           {"encode_ms", CountMilliseconds(trace.start_time, trace.encoding_end_time)},
+           {"sync_ms", CountMilliseconds(trace.encoding_end_time, trace.quorum_time)},
+           {"coordinator_ms", CountMilliseconds(trace.quorum_time, end_time)}});
 }
 
 }  // namespace waybill

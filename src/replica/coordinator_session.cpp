@@ -1,9 +1,8 @@
 #include "replica/coordinator_session.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/topology_delta.h"
 
 namespace waybill {
@@ -182,8 +181,9 @@ void CoordinatorSession::FillSender(proto::Incarnation* sender) const {
 }
 
 void CoordinatorSession::RecordResult(const Status& status) {
-  if (last_error_.ok() && !status.ok()) spdlog::warn("no coordinator is available: {}", status);
-  if (!last_error_.ok() && status.ok()) spdlog::info("a coordinator is available again");
+  if (last_error_.ok() && !status.ok())
+    LogWarning("no coordinator is available", {{"error", status}});
+  if (!last_error_.ok() && status.ok()) LogInfo("a coordinator is available again");
   last_error_ = status;
   if (absl::IsAborted(status)) callbacks_.on_fatal_error(status);
 }

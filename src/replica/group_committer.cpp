@@ -1,7 +1,6 @@
 #include "replica/group_committer.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "runtime/backoff.h"
 
 namespace waybill {
@@ -113,7 +112,7 @@ Task<Status> GroupCommitter::PrepareToCommit() {
     co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is reconnecting",
                         state_.GetShardId());
   }
-  if (is_takeover) spdlog::info("shard {}: taking over as the writer", state_.GetShardId());
+  if (is_takeover) LogInfo("taking over as the writer", {{"shard", state_.GetShardId()}});
   co_return OkStatus();
 }
 
@@ -180,7 +179,8 @@ Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId e
     const Status status = co_await TryCommit(part, expected_head, expected_head_version);
     if (status.ok()) co_return true;
     if (state_.GetManifest().GetHead() != expected_head || state_.IsRetired()) break;
-    spdlog::debug("shard {}: part {}: {}", state_.GetShardId(), part->GetInfo().id, status);
+    LogDebug("a commit attempt failed",
+             {{"shard", state_.GetShardId()}, {"part", part->GetInfo().id}, {"error", status}});
     if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
     if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);
     co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());

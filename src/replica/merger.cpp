@@ -1,9 +1,8 @@
 #include "replica/merger.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/retention.h"
 #include "part/part_merger.h"
 #include "runtime/backoff.h"
@@ -98,7 +97,7 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
       backoff.Reset();
       continue;
     }
-    spdlog::warn("shard {}: merge failed: {}", state_.GetShardId(), status);
+    LogWarning("a merge failed", {{"shard", state_.GetShardId()}, {"error", status}});
     co_await SleepFor(clock, backoff.GetNextDelay());
   }
 }
@@ -262,8 +261,9 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
     status = co_await CheckOutputRows(merge);
   }
   if (!status.ok()) {
-    spdlog::warn("shard {}: refusing the merge of part {}: {}", state_.GetShardId(),
-                 merge.inputs.front().part.id, status);
+    LogWarning("refusing a peer's merge", {{"shard", state_.GetShardId()},
+                                           {"part", merge.inputs.front().part.id},
+                                           {"error", status}});
     co_return status;
   }
   co_return co_await CheckOutputsStored(merge.outputs);

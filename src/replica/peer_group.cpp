@@ -1,9 +1,8 @@
 #include "replica/peer_group.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -135,7 +134,7 @@ Status PeerGroup::CheckDiskSpace() const {
 
 void PeerGroup::MarkDegraded(std::string_view cause) {
   if (context_.GetTime() >= degradation_end_) {
-    spdlog::warn("shard {}: the replica is degraded: {}", state_.GetShardId(), cause);
+    LogWarning("the replica is degraded", {{"shard", state_.GetShardId()}, {"error", cause}});
     RequestAgreement();
   }
   degradation_end_ = context_.GetTime() + kDegradationDuration;

@@ -1,9 +1,8 @@
 #include "replica/reconciler.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "replica/reconciliation_plan.h"
 
 namespace waybill {
@@ -131,7 +130,8 @@ Task<> Reconciler::FetchPart(ManifestEntry entry, TransferClass transfer_class, 
   const Status status = co_await fetcher_.FetchPart(entry, transfer_class);
   load -= weight;
   if (!status.ok()) {
-    spdlog::debug("shard {}: {}", state_.GetShardId(), status);
+    LogDebug("cannot fetch a part",
+             {{"shard", state_.GetShardId()}, {"part", info.id}, {"error", status}});
     const bool is_unavailable = status.code() == StatusCode::kNotFound;
     if (is_unavailable) state_.MarkUnavailable(info.id);
     state_.GetChangeSignal().NotifyAll();

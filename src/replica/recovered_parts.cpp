@@ -1,9 +1,8 @@
 #include "replica/recovered_parts.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "replica/expiry_cleanup.h"
 
 namespace waybill {
@@ -27,7 +26,7 @@ Task<> RecoveredParts::AssignParts() {
     if (IsKnownPart(context_, id)) continue;
     const Status status = co_await AssignPart(id);
     if (status.ok()) continue;
-    spdlog::warn("leaving the unlisted part {} in place: {}", id, status);
+    LogWarning("leaving an unlisted part in place", {{"part", id}, {"error", status}});
     if (status.code() != StatusCode::kUnimplemented) unassigned_parts_.push_back(id);
   }
   context_.has_unassigned_parts = HasUnassignedParts();
@@ -37,7 +36,7 @@ Task<Status> RecoveredParts::AssignPart(PartId id) {
   const auto description = co_await context_.store.DescribePart(id);
   if (IsKnownPart(context_, id) || !context_.store.HasPart(id)) co_return OkStatus();
   const auto quarantine = [&](QuarantineReason reason, std::string detail) {
-    spdlog::warn("quarantining part {}: {}", id, detail);
+    LogWarning("quarantining a part", {{"part", id}, {"detail", detail}});
     context_.store.QuarantinePart(id, {0, reason, std::move(detail)});
   };
   if (!description.ok()) {

@@ -1,9 +1,8 @@
 #include "replica/replica_lifecycle.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/recovered_parts.h"
 #include "storage/file_operations.h"
@@ -56,7 +55,7 @@ Task<> ReplicaLifecycle::RunStartUp(std::vector<RecoveredJournal> journals) {
   // A new journal would list a file as retired whose bytes are still on their way to quarantine.
   while (discarded_journal_count > 0 && !co_await context_.store.WaitForQuarantineMoves(
                                             context_.GetTime() + kAssignmentRetryDelay)) {
-    spdlog::info("waiting for the unlisted parts to reach the quarantine");
+    LogInfo("waiting for the unlisted parts to reach the quarantine");
   }
   co_await RemoveUnreadJournals();
   is_serving_ = true;
@@ -77,7 +76,8 @@ Task<> ReplicaLifecycle::RemoveUnreadJournals() {
                             directory = context_.data_directory, kept_ids = std::move(kept_ids)] {
                              return RemoveOtherManifestJournals(file_system, directory, kept_ids);
                            });
-  if (!status.ok()) spdlog::warn("cannot remove the journals of released replicas: {}", status);
+  if (!status.ok())
+    LogWarning("cannot remove the journals of released replicas", {{"error", status}});
 }
 
 // The replica of a journal that is not assigned any more is retired from the start, so that a
@@ -123,7 +123,7 @@ void ReplicaLifecycle::AddReplica(const proto::Shard& shard, ReplicaId replica_i
   const std::shared_ptr<Replica> replica = assigned_.emplace_back(
       std::make_shared<Replica>(context_, session_, shard, replica_id, std::nullopt));
   if (!is_serving_) return;
-  spdlog::info("shard {}: creating replica {}", shard.id(), replica_id);
+  LogInfo("creating a replica", {{"shard", shard.id()}, {"replica", replica_id}});
   session_.RequestCurrentTime(context_.GetTime());
   const std::vector<Replica*> predecessors = FindPredecessors(shard);
   if (predecessors.empty()) {
@@ -173,8 +173,8 @@ Task<> ReplicaLifecycle::WaitUntilCurrent() {
 
 void ReplicaLifecycle::UnassignReplica(std::shared_ptr<Replica> replica) {
   ShardState& state = replica->GetState();
-  spdlog::info("shard {}: replica {} is not assigned any more", state.GetShardId(),
-               state.GetReplicaId());
+  LogInfo("the replica is not assigned any more",
+          {{"shard", state.GetShardId()}, {"replica", state.GetReplicaId()}});
   state.Retire();
   tasks_.Spawn(DisposeOfReplica(unassigned_.emplace_back(std::move(replica)).get()));
 }
@@ -239,7 +239,8 @@ std::vector<PartId> ReplicaLifecycle::ReleaseParts(Replica* replica, bool is_rep
     });
     if (is_replaced && !successors.empty() && part.state == UnlistedPart::State::kPendingInsert &&
         !IsKnownPart(context_, id)) {
-      spdlog::warn("shard {}: quarantining part {}: the shard was replaced", shard_id, id);
+      LogWarning("quarantining a part",
+                 {{"shard", shard_id}, {"part", id}, {"detail", "the shard was replaced"}});
       context_.store.QuarantinePart(
           id, {successors.back()->GetShardId(),
                part.has_seen_all_edits && has_final_edit ? QuarantineReason::kUncommitted
@@ -282,10 +283,10 @@ Task<> ReplicaLifecycle::RemoveJournal(ReplicaId replica_id, std::vector<PartId>
         [&file_system = context_.runtime.file_system, directory = context_.data_directory,
          replica_id] { return RemoveManifestJournal(file_system, directory, replica_id); });
     if (status.ok()) break;
-    spdlog::warn("cannot remove the journal of replica {}: {}", replica_id, status);
+    LogWarning("cannot remove a manifest journal", {{"replica", replica_id}, {"error", status}});
     co_await SleepFor(clock, kStorageRetryDelay);
   }
-  spdlog::info("removed replica {}", replica_id);
+  LogInfo("removed a replica", {{"replica", replica_id}});
 }
 
 }  // namespace waybill

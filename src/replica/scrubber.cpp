@@ -1,8 +1,8 @@
 #include "replica/scrubber.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -194,7 +194,7 @@ std::shared_ptr<Scrubber::Verification> Scrubber::StartVerification(uint64_t job
 }
 
 void Scrubber::StartSweep() {
-  spdlog::info("shard {}: checking every part, because one was damaged", state_.GetShardId());
+  LogInfo("checking every part, because one was damaged", {{"shard", state_.GetShardId()}});
   std::erase(verifications_, FindVerification(kSweepJobId));
   StartVerification(kSweepJobId);
 }
@@ -205,9 +205,11 @@ Task<> Scrubber::CompleteVerification(std::shared_ptr<Verification> job) {
   if (!status.ok()) progress.mutable_error()->assign(GetMessage(status));
   progress.set_is_finished(true);
   job->finished.NotifyAll();
-  spdlog::info("shard {}: verification {:016x} checked {} parts: {} damaged, {} missing",
-               state_.GetShardId(), job->job_id, progress.part_count(),
-               progress.damaged_part_count(), progress.missing_part_count());
+  LogInfo("finished a verification", {{"shard", state_.GetShardId()},
+                                      {"job", fmt::format("{:016x}", job->job_id)},
+                                      {"parts", progress.part_count()},
+                                      {"damaged_parts", progress.damaged_part_count()},
+                                      {"missing_parts", progress.missing_part_count()}});
 }
 
 Task<Status> Scrubber::CheckAndHeal(Verification& job) {
@@ -309,7 +311,10 @@ Task<> Scrubber::RunScrub() {
       next_id = (--part)->first;
       byte_count = part->second.entry.part.byte_count;
       const StatusOr<bool> is_damaged = co_await CheckPart(next_id, ReadPath::kDisk);
-      if (!is_damaged.ok()) spdlog::warn("cannot scrub part {}: {}", next_id, is_damaged.status());
+      if (!is_damaged.ok())
+        LogWarning(
+            "cannot scrub a part",
+            {{"shard", state_.GetShardId()}, {"part", next_id}, {"error", is_damaged.status()}});
     }
     co_await SleepFor(clock, std::max(get_part_interval(),
                                       ComputeReadTime(byte_count, options.bytes_per_second)));
@@ -323,7 +328,8 @@ Task<> Scrubber::RunDirectoryChecks() {
         context_.runtime.clock,
         std::max(kMinDirectoryCheckInterval, kDirectoryCheckIntervalPerPart * part_count));
     if (const Status status = co_await CheckDirectory(); !status.ok()) {
-      spdlog::warn("shard {}: cannot check the part files: {}", state_.GetShardId(), status);
+      LogWarning("cannot check the part files",
+                 {{"shard", state_.GetShardId()}, {"error", status}});
     }
   }
 }

@@ -1,9 +1,8 @@
 #include "replica/shard_state.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/log_record.h"
 
 namespace waybill {
@@ -117,7 +116,9 @@ void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
 bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
   const std::vector<PartId> expired_ids = manifest_.ListExpiredParts(ReadCutoff(edit));
   if (const Status status = manifest_.ApplyEdit(edit); !status.ok()) {
-    spdlog::error("shard {}: cannot apply edit {}: {}", shard_id_, edit.version(), status);
+    LogError("cannot apply an edit", {{"shard", shard_id_},
+                                      {"version", fmt::format("{:#x}", edit.version())},
+                                      {"error", status}});
     return false;
   }
   // Adding first keeps a day's statistics when a merge replaces all of its parts.
@@ -390,7 +391,7 @@ void ShardState::AddFetchedPart(const PartInfo& info) {
 void ShardState::MarkUnavailable(PartId id) {
   LivePart* part = index_.FindPart(id);
   if (part == nullptr || part->stored || part->is_unavailable) return;
-  spdlog::error("shard {}: no reachable replica can supply part {}", shard_id_, id);
+  LogError("no reachable replica can supply a part", {{"shard", shard_id_}, {"part", id}});
   part->is_unavailable = true;
   changed_.NotifyAll();
 }
@@ -425,7 +426,7 @@ void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string 
     return;
   }
   if (context_.store.HasPart(id)) {
-    spdlog::warn("shard {}: quarantining part {}: {}", shard_id_, id, detail);
+    LogWarning("quarantining a part", {{"shard", shard_id_}, {"part", id}, {"detail", detail}});
     context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});
     has_found_corruption_ |= reason == QuarantineReason::kCorrupt;
   }
@@ -456,8 +457,10 @@ LogIndex ShardState::GetCatchUpVersion() const {
 
 void ShardState::MarkCaughtUp() {
   if (std::exchange(IsSeeding() ? is_seeded_ : is_caught_up_, true)) return;
-  spdlog::info("shard {}: {} at version {:#x} with {} parts", shard_id_,
-               IsSeeding() ? "seeded" : "caught up", GetVersion(), index_.GetParts().size());
+  LogInfo("the replica has caught up", {{"shard", shard_id_},
+                                        {"seeding", IsSeeding()},
+                                        {"version", fmt::format("{:#x}", GetVersion())},
+                                        {"parts", index_.GetParts().size()}});
   changed_.NotifyAll();
 }
 

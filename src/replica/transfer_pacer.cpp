@@ -1,10 +1,9 @@
 #include "replica/transfer_pacer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <absl/cleanup/cleanup.h>
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/settings.h"
 
 namespace waybill {
@@ -158,8 +157,10 @@ void TransferPacer::AdjustRate(TimePoint now) {
   rate_ = now < probe_end_time_ ? min_rate : adaptive_rate_;
   has_delayed_chunk_ = false;
   adjustment_time_ = now;
-  spdlog::debug("bulk transfer rate: {:.0f} bytes/s; slow lookups: {}, syncs: {}, event loop: {}",
-                rate_, are_lookups_slow, are_syncs_slow, is_loop_slow);
+  LogDebug("adjusted the bulk transfer rate", {{"bytes_per_second", uint64_t(rate_)},
+                                               {"slow_lookups", are_lookups_slow},
+                                               {"slow_syncs", are_syncs_slow},
+                                               {"slow_event_loop", is_loop_slow}});
 }
 
 }  // namespace waybill

@@ -1,8 +1,8 @@
 #include "rpc/peer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "common/log.h"
 
 namespace waybill::internal {
 namespace {
@@ -177,7 +177,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
   failure_ = MakeError(StatusCode::kUnavailable, "{} is unreachable: {}", address_, cause);
   if (!was_reachable) return;
   ++context_.unreachable_count;
-  spdlog::debug("{}", failure_);
+  LogDebug("a peer is unreachable", {{"peer", address_}, {"error", cause}});
   FailCalls(failure_);
   probe_backoff_.Reset();
   ScheduleBackgroundProbe(context_.runtime.clock.GetTime());
@@ -186,7 +186,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
 void Peer::MarkReachable() {
   failure_ = OkStatus();
   --context_.unreachable_count;
-  spdlog::debug("{} is reachable again", address_);
+  LogDebug("a peer is reachable again", {{"peer", address_}});
 }
 
 void Peer::FailCalls(const Status& status) {

@@ -1,10 +1,9 @@
 #include "rpc/rpc_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <optional>
 
+#include "common/log.h"
 #include "common/version.h"
 
 namespace waybill {
@@ -65,7 +64,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
           return HandleFrame(header, payload);
         });
     if (status.ok()) return ReportProgress();
-    spdlog::warn("closing an RPC connection: {}", status);
+    LogWarning("closing an RPC connection", {{"error", status}});
     HandleClose(status);
   }
 

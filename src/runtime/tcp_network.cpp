@@ -2,13 +2,13 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 #include <system_error>
 
 #include "common/bytes.h"
+#include "common/log.h"
 #include "runtime/tls_stream.h"
 
 namespace waybill::internal {
@@ -62,8 +62,8 @@ class TcpListener final : public Listener, private EventSource {
   // After EMFILE the socket stays readable, so waiting on it would spin.
   void ScheduleRetry(int error) {
     if (!std::exchange(is_failing_, true)) {
-      spdlog::warn("cannot accept connections on port {}: {}", port_,
-                   std::generic_category().message(error));
+      LogWarning("cannot accept connections",
+                 {{"port", port_}, {"error", std::generic_category().message(error)}});
     }
     SetInterest(0);
     retry_timer_ = context_.clock.StartTimer(context_.clock.GetTime() + kAcceptRetryDelay, [this] {

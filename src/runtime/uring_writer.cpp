@@ -1,13 +1,13 @@
 #include "runtime/uring_writer.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <cerrno>
 #include <cstdlib>
 #include <memory>
 #include <system_error>
 
+#include "common/log.h"
 #include "runtime/signal.h"
 
 namespace waybill::internal {
@@ -16,8 +16,8 @@ namespace {
 constexpr unsigned kMaxPendingCount = 8;
 
 void LogRefusal(int error) {
-  spdlog::info("using worker threads for syncs, because io_uring is unavailable: {}",
-               std::generic_category().message(error));
+  LogInfo("using worker threads for syncs, because io_uring is unavailable",
+          {{"error", std::generic_category().message(error)}});
 }
 
 DurableWriteResult ClassifyResult(int result, size_t expected_size) {

@@ -1,10 +1,9 @@
 #include "storage/disk_space_monitor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "common/disk_reserve.h"
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -69,10 +68,10 @@ void DiskSpaceMonitor::SetAvailableBytes(uint64_t available_bytes) {
   const uint64_t reserve_bytes = ComputeReserveBytes(stored_bytes_);
   const bool was_full = is_full_;
   is_full_ = available_bytes < reserve_bytes + (was_full ? reserve_bytes / kMarginDivisor : 0);
-  if (is_full_ && !was_full) spdlog::warn("refusing new insert parts: {}", CheckNotFull());
+  if (is_full_ && !was_full) LogWarning("refusing new insert parts", {{"error", CheckNotFull()}});
   if (!is_full_ && was_full) {
-    spdlog::info("accepting insert parts again: {} has {} bytes available", directory_,
-                 available_bytes);
+    LogInfo("accepting insert parts again",
+            {{"path", directory_}, {"available_bytes", available_bytes}});
   }
 }
 

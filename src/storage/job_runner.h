@@ -1,10 +1,9 @@
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <functional>
 #include <memory>
 
+#include "common/log.h"
 #include "runtime/runtime.h"
 #include "storage/file_operations.h"
 
@@ -23,7 +22,7 @@ Task<std::invoke_result_t<Work&>> RunStartUpJob(Runtime& runtime, Work work) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     auto result = co_await RunOnWorker(runtime.workers, Lane::kMetadata, work);
     if (!absl::IsResourceExhausted(GetStatus(result))) co_return result;
-    if (is_first_attempt) spdlog::warn("waiting for space to start: {}", GetStatus(result));
+    if (is_first_attempt) LogWarning("waiting for space to start", {{"error", GetStatus(result)}});
     co_await SleepFor(runtime.clock, kStorageRetryDelay);
   }
 }

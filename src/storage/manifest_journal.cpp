@@ -1,11 +1,11 @@
 #include "storage/manifest_journal.h"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "common/log.h"
 #include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/journal_format.h"
@@ -38,7 +38,7 @@ StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_sy
     const auto bytes = RetryAfterIoError([&] { return ReadFileContents(file_system, path); });
     StatusOr<RecoveredJournal> journal = bytes.ok() ? DecodeJournal(*bytes) : bytes.status();
     if (IsDamage(journal.status())) {
-      spdlog::warn("ignoring manifest journal {}: {}", path, journal.status());
+      LogWarning("ignoring a manifest journal", {{"path", path}, {"error", journal.status()}});
       continue;
     }
     RETURN_IF_ERROR(AddContext(journal.status(), path));
@@ -165,8 +165,9 @@ Task<> ManifestJournal::RunWriteLoop() {
     is_writing_ = false;
     write_finished_.NotifyAll();
     if (status.ok()) continue;
-    spdlog::warn("cannot write the manifest journal of replica {}: {}", identity_.replica_id,
-                 status);
+    LogWarning(
+        "cannot write a manifest journal",
+        {{"shard", identity_.shard_id}, {"replica", identity_.replica_id}, {"error", status}});
     // The pending edits follow the pending snapshot, if there is one, and not the failed write.
     if (!pending_snapshot_) StopAppending();
     co_await SleepFor(clock, kStorageRetryDelay);

@@ -1,9 +1,8 @@
 #include "storage/part_files.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -156,7 +155,7 @@ Task<> PartFiles::RunRemovalLoop() {
     for (auto ids = SelectRemovalBatch(); !ids.empty(); ids = SelectRemovalBatch()) {
       const Status status = co_await RemoveFiles(std::move(ids));
       if (status.ok()) continue;
-      spdlog::warn("removing part files failed and will be retried: {}", status);
+      LogWarning("removing part files failed and will be retried", {{"error", status}});
       co_await SleepFor(runtime_.clock, kStorageRetryDelay);
     }
   }
@@ -244,7 +243,7 @@ Task<Status> PartFiles::RemoveQuarantineEntries(std::vector<QuarantineEntry> ent
   }));
   for (const QuarantineEntry& entry : entries) {
     ForgetEntry(entry.id);
-    spdlog::info("purged {} bytes in {:?}", entry.byte_count, entry.path);
+    LogInfo("purged a quarantine entry", {{"path", entry.path}, {"bytes", entry.byte_count}});
   }
   co_return OkStatus();
 }
@@ -292,10 +291,12 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
     const Status status = co_await AddQuarantineEntry(request);
     if (status.ok()) break;
     if (absl::IsNotFound(status)) {
-      spdlog::warn("part {} has no file to quarantine: {}", request.part_id, status);
+      LogWarning("a part has no file to quarantine",
+                 {{"part", request.part_id}, {"error", status}});
       break;
     }
-    spdlog::warn("quarantining part {} failed and will be retried: {}", request.part_id, status);
+    LogWarning("quarantining a part failed and will be retried",
+               {{"part", request.part_id}, {"error", status}});
     // Holding queue_ticket limits the total retry rate, however many requests are waiting.
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
   }
@@ -313,8 +314,10 @@ Task<Status> PartFiles::AddQuarantineEntry(const QuarantineRequest& request) {
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await jobs_.RunJob(Lane::kBackground, std::move(add_entry)));
   RememberEntry(entry);
-  spdlog::warn("quarantined {} bytes as {} in {}: {:?}", entry.byte_count,
-               GetQuarantineReasonName(request.cause.reason), entry.path, request.cause.detail);
+  LogWarning("quarantined a file", {{"path", entry.path},
+                                    {"bytes", entry.byte_count},
+                                    {"reason", GetQuarantineReasonName(request.cause.reason)},
+                                    {"detail", request.cause.detail}});
   co_return OkStatus();
 }
 

@@ -1,9 +1,8 @@
 #include "storage/part_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "storage/layout.h"
 #include "storage/part_files.h"
 #include "storage/part_store_state.h"
@@ -371,7 +370,7 @@ Task<> PartStore::RunSpillLoop() {
     for (auto states = SelectSpillBatch(); !states.empty(); states = SelectSpillBatch()) {
       const Status status = co_await SpillParts(std::move(states));
       if (status.ok()) continue;
-      spdlog::warn("moving segment parts to files failed and will be retried: {}", status);
+      LogWarning("moving segment parts to files failed and will be retried", {{"error", status}});
       co_await SleepFor(runtime_.clock, kStorageRetryDelay);
     }
   }

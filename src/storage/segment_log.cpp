@@ -1,9 +1,8 @@
 #include "storage/segment_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -246,7 +245,7 @@ Task<> SegmentLog::WriteBatch() {
   if (!status.ok() && (active_->is_preallocated || !active_->part_ids.empty())) {
     // The blocks may be bad, so the file is neither written again nor recycled. A new file that has
     // no records is retried instead, or a failing disk would collect one file per attempt.
-    spdlog::warn("closing a segment after a failed write: {}", status);
+    LogWarning("closing a segment after a failed write", {{"error", status}});
     active_->is_preallocated = false;
     SealActiveSegment();
   }
@@ -263,7 +262,7 @@ Task<> SegmentLog::RunMaintenanceLoop() {
     Status status = co_await ReclaimSegments();
     if (GetZeroFillTime() <= clock.GetTime()) status.Update(co_await ZeroFillChunk());
     if (status.ok()) continue;
-    spdlog::warn("segment maintenance failed and will be retried: {}", status);
+    LogWarning("segment maintenance failed and will be retried", {{"error", status}});
     co_await SleepFor(clock, kStorageRetryDelay);
   }
 }

@@ -1,7 +1,6 @@
 #include "storage/staging_area.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 
@@ -40,7 +39,7 @@ void StagingArea::DiscardPartialFile(PartId id) const { RemoveFile(GetPartialPat
 
 void StagingArea::RemoveFile(const std::string& path) const {
   if (const Status status = RemoveFileIfPresent(*file_system_, path); !status.ok()) {
-    spdlog::warn("a staged file remains until the next start: {}", status);
+    LogWarning("a staged file remains until the next start", {{"error", status}});
   }
 }
 

@@ -1,10 +1,9 @@
 #include "storage/store_recovery.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "common/log.h"
 #include "storage/layout.h"
 #include "storage/segment_format.h"
 
@@ -117,7 +116,7 @@ class StoreScanner {
   void RejectUnknownEntry(const std::string& directory, const DirectoryEntry& entry) {
     const std::string path = JoinPath(directory, entry.name);
     if (entry.is_directory) {
-      spdlog::warn("ignoring the unexpected directory {:?}", path);
+      LogWarning("ignoring an unexpected directory", {{"path", path}});
       return;
     }
     store_.rejected_files.push_back({.cause = {.detail = "unrecognized file name: " + path},
@@ -127,7 +126,7 @@ class StoreScanner {
 
   // The peers supply the parts whose records are lost.
   Status ReplaceSegment(const std::string& name, std::string_view bytes, const Status& error) {
-    spdlog::warn("replacing a segment with its readable blocks: {}", error);
+    LogWarning("replacing a segment with its readable blocks", {{"error", error}});
     const std::string staged_path = JoinPath(staging_directory_, name);
     RETURN_IF_ERROR(WriteAndSyncFile(file_system_, staged_path, bytes));
     RETURN_IF_ERROR(file_system_.SyncDirectory(staging_directory_));

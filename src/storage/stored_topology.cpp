@@ -2,8 +2,7 @@
 // disk is full store a release or a cutoff, by overwriting blocks that are already allocated.
 #include "storage/stored_topology.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
@@ -70,7 +69,7 @@ StatusOr<proto::StoredTopology> ReadStoredTopology(FileSystem& file_system,
   if (slot.ok()) return std::move(slot->contents);
   if (absl::IsNotFound(slot.status())) return proto::StoredTopology();
   if (!IsDamage(slot.status())) return AddContext(slot.status(), path);
-  spdlog::warn("ignoring {}: {}", path, slot.status());
+  LogWarning("ignoring the stored topology", {{"path", path}, {"error", slot.status()}});
   return proto::StoredTopology();
 }
 

@@ -1,6 +1,7 @@
 """Missing, corrupt, outdated and foreign data on a node's disk, under the recorded load."""
 
 import contextlib
+import json
 import random
 from pathlib import Path
 
@@ -310,7 +311,8 @@ def test_wrong_shard(cluster, tmp_path):
         cluster.start_processes(name)
         wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
 
-        message = cluster.read_log(name)[log_size:].replace(str(data_directory), "")
+        last_event = json.loads(cluster.read_log(name)[log_size:].splitlines()[-1])
+        message = last_event["error"].replace(str(data_directory), "")
         assert all(identity in message for identity in expected_identities), message
         wait_until(lambda: cluster.get_replica_state(name) == "halted", f"{name} halted")
         load.wait_for_service()

@@ -118,8 +118,9 @@ def test_forced_start_without_a_lost_member(cluster, members):
         members.wait_for_voters()
 
 
+# Only the lines of etcd itself have the key "caller".
 @pytest.mark.parametrize(
-    "step_message", ["which is removed", "as a learner", "joining as a learner", '"level"']
+    "step_message", ["which is removed", "as a learner", "joining as a learner", '"caller"']
 )
 def test_rejoin_is_interrupted_by_a_crash_of_every_member(cluster, members, step_message):
     with record_load(cluster) as load:

@@ -96,11 +96,16 @@ def test_cluster_from_config_files(tmp_path, addresses, exit_stack):
     nodes = run_waybill_json("status", "--endpoint", apis[2].url)["nodes"]
     assert {node["http_url"] for node in nodes} == {api.url for api in apis}
 
-    for server in servers:
+    for name, server in zip([*NODE_NAMES, "delta"], servers, strict=True):
         server.process.terminate()
         server.wait_for_exit(0)
         assert server.read_stdout() == ""
-        assert re.match(r"\d{4}-\d\d-\d\dT[\d:.]+Z info starting ", server.read_stderr())
+        log_events = [json.loads(line) for line in server.read_stderr().splitlines()]
+        assert re.fullmatch(r"\d{4}-\d\d-\d\dT[\d:.]+Z", log_events[0]["time"])
+        assert log_events[0]["level"] == "info"
+        assert log_events[0]["message"].startswith("starting ")
+        assert "stopping on a signal" in [event["message"] for event in log_events]
+        assert {event["process"] for event in log_events} == {name}
 
 
 def test_busy_port_is_fatal(tmp_path, addresses):

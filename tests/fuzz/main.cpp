@@ -1,6 +1,5 @@
 // waybill_fuzzer --target=NAME [LIBFUZZER_FLAGS] [CORPUS_DIRECTORY | INPUT_FILE...]
 // The target's seeds are added to CORPUS_DIRECTORY. libFuzzer ignores flags that start with "--".
-#include <spdlog/spdlog.h>
 
 #include <google/protobuf/stubs/logging.h>
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include <fstream>
 #include <span>
 
+#include "common/log.h"
 #include "fuzz/fuzz_target.h"
 
 namespace waybill {
@@ -44,7 +44,7 @@ void WriteSeeds(const std::filesystem::path& corpus_directory) {
 }  // namespace waybill
 
 extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
-  spdlog::set_level(spdlog::level::off);
+  SetLogLevel(LogLevel::kOff);
   google::protobuf::SetLogHandler(nullptr);
   const std::span<char*> arguments(*argv, *argc);
   waybill::selected_target = waybill::FindTarget(arguments);

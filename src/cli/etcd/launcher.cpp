@@ -1,6 +1,5 @@
 #include "cli/etcd/launcher.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -13,6 +12,7 @@
 #include "cli/local/process.h"
 #include "cli/run_task.h"
 #include "cli/servers.h"
+#include "common/log.h"
 #include "gateway/http_server.h"
 
 namespace waybill {
@@ -88,7 +88,7 @@ class Launcher {
         CO_ASSIGN_OR_RETURN(const bool can_start, co_await ExecutePlan(plan));
         if (can_start) co_return EtcdInitialCluster{std::move(plan.members), runtime_.random()};
       } else if (runtime_.clock.GetTime() >= report_time) {
-        spdlog::warn("waiting to start: {}", plan.reason);
+        LogWarning("waiting to start", {{"reason", plan.reason}});
         report_time = runtime_.clock.GetTime() + kReportInterval;
       }
       const Duration elapsed = runtime_.clock.GetTime() - start_time;
@@ -107,7 +107,7 @@ class Launcher {
 
   Status ReadDirectory() {
     ASSIGN_OR_RETURN(etcd::DirectorySummary summary, ReadMemberDirectory(config_.data_directory));
-    if (!summary.damage().empty()) spdlog::warn("the log is unusable: {}", summary.damage());
+    if (!summary.damage().empty()) LogWarning("the log is unusable", {{"error", summary.damage()}});
     input_.peers[input_.peer_url].directory = std::move(summary);
     return OkStatus();
   }
@@ -166,7 +166,7 @@ class Launcher {
       co_return MakeError(StatusCode::kFailedPrecondition, "{}: {}", config_.data_directory,
                           plan.reason);
     }
-    spdlog::info("{}", plan.reason);
+    LogInfo("taking a step towards the start", {{"step", plan.reason}});
     if (plan.needs_new_leader &&
         !CheckCallResult(co_await admin_.MoveLeader(leader_endpoint_, follower_id_))) {
       co_return false;
@@ -185,7 +185,7 @@ class Launcher {
   }
 
   static bool CheckCallResult(const Status& status) {
-    if (!status.ok()) spdlog::info("retrying: {}", status);
+    if (!status.ok()) LogInfo("retrying a call to etcd", {{"error", status}});
     return status.ok();
   }
 
@@ -243,14 +243,17 @@ Status RunEtcdLauncher(EtcdConfig config) {
   }
   RETURN_IF_ERROR(ResolveAddresses(config));
   ASSIGN_OR_RETURN(const std::string etcd_path, FindEtcd());
-  RETURN_IF_ERROR(PrepareProcess("info"));
-  spdlog::info("launching etcd member {}: pid={} peer={} data_dir={}", config.name, getpid(),
-               config.peer_advertised_address, config.data_directory);
-  ASSIGN_OR_RETURN(const EtcdInitialCluster initial_cluster, RunTask(PrepareStart, config));
+  RETURN_IF_ERROR(PrepareProcess(config.name, {}).status());
+  LogInfo("launching etcd member", {{"pid", getpid()},
+                                    {"peer_address", config.peer_advertised_address},
+                                    {"data_dir", config.data_directory}});
+  const StatusOr<EtcdInitialCluster> initial_cluster = RunTask(PrepareStart, config);
+  if (!initial_cluster.ok()) ExitOnFatalError(initial_cluster.status());
+  FlushLog();
   // Go's monitor thread polls with sleeps of 20 us while etcd works. exec keeps the setting.
   prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
-  return ReplaceProcess(etcd_path, BuildEtcdArguments(config, initial_cluster),
-                        BuildEtcdEnvironment(GetEnvironment()));
+  ExitOnFatalError(ReplaceProcess(etcd_path, BuildEtcdArguments(config, *initial_cluster),
+                                  BuildEtcdEnvironment(GetEnvironment())));
 }
 
 }  // namespace waybill

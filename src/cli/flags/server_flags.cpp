@@ -20,14 +20,42 @@ void AddMibFlag(CLI::App& command, const std::string& name, uint64_t& byte_count
       ->default_str(fmt::to_string(byte_count / kMiB));
 }
 
-void AddSharedServerFlags(CLI::App& command, ProbeOptions& probe, std::string& log_level) {
+template <typename Value>
+void AddChoiceFlag(CLI::App& command, const std::string& name, Value& value,
+                   const std::map<std::string, Value>& choices, const std::string& description) {
+  command
+      .add_option_function<std::string>(
+          name, [&value, choices](const std::string& choice) { value = choices.at(choice); },
+          description)
+      ->check(CLI::IsMember(choices))
+      ->default_str(
+          std::ranges::find(choices, value, &std::pair<const std::string, Value>::second)->first);
+}
+
+void AddLogFlags(CLI::App& command, LogOptions& log) {
+  AddChoiceFlag(command, "--log-level", log.level,
+                {{"debug", LogLevel::kDebug},
+                 {"info", LogLevel::kInfo},
+                 {"warning", LogLevel::kWarning},
+                 {"error", LogLevel::kError}},
+                "Least severity that is logged");
+  AddChoiceFlag(
+      command, "--log-format", log.format,
+      {{"auto", LogFormat::kAutomatic}, {"json", LogFormat::kJson}, {"text", LogFormat::kText}},
+      "Format of the log; auto is text on a terminal, and otherwise json");
+  command
+      .add_option("--rotate-log", log.rotated_paths,
+                  "File to copy to FILE.1 and truncate at --log-max-mib; may be repeated")
+      ->allow_extra_args(false);
+  AddMibFlag(command, "--log-max-mib", log.max_file_bytes, 1, "Size at which a log is rotated");
+}
+
+void AddSharedServerFlags(CLI::App& command, ProbeOptions& probe, LogOptions& log) {
   AddDurationFlag(command, "--probe-delay-ms", probe.probe_delay, 1ms, 1,
                   "Probe a peer that has left a request unanswered for this long");
   AddDurationFlag(command, "--probe-timeout-ms", probe.probe_timeout, 1ms, 1,
                   "Fail over from a peer that has left a probe unanswered for this long");
-  command.add_option("--log-level", log_level, "Least severity that is logged")
-      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
-      ->capture_default_str();
+  AddLogFlags(command, log);
 }
 
 void AddNodeCommand(CommandSet& commands) {
@@ -77,7 +105,7 @@ void AddNodeCommand(CommandSet& commands) {
                   "Least duration of one pass of the background scrub");
   AddMibFlag(command, "--verify-mib-per-second", scrub.verify_bytes_per_second, 1,
              "Highest read rate of a replica's verification");
-  AddSharedServerFlags(command, options.probe, config.log_level);
+  AddSharedServerFlags(command, options.probe, config.log);
 }
 
 void AddCoordinatorCommand(CommandSet& commands) {
@@ -100,7 +128,7 @@ void AddCoordinatorCommand(CommandSet& commands) {
                   "Threads that read and write the nodes' connections; use 4 above 100 shards")
       ->check(MakeRangeValidator(0, 32))
       ->capture_default_str();
-  AddSharedServerFlags(command, options.probe, config.log_level);
+  AddSharedServerFlags(command, options.probe, config.log);
 }
 
 void AddInitCommand(CommandSet& commands) {

@@ -326,6 +326,7 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
   } else {
     arguments.push_back("--rack=" + process.rack);
     arguments.push_back("--listen=" + process.GetRpcAddress());
+    arguments.push_back("--rotate-log=" + GetLogPath(process));
   }
   if (process.role == ProcessRole::kNode) {
     arguments.push_back("--http-listen=" + process.GetHttpAddress());
@@ -341,6 +342,10 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
       urls[index] = etcd_members[(first_index + index) % urls.size()].GetHttpUrl();
     }
     arguments.push_back(fmt::format("--etcd={}", fmt::join(urls, ",")));
+    // etcd cannot rotate its own log.
+    for (const LocalProcess& member : etcd_members) {
+      arguments.push_back("--rotate-log=" + GetLogPath(member));
+    }
   }
   if (process.uses_tls) {
     arguments.push_back("--tls-dir=" + GetLocalTlsDirectory(directory_, process.role));

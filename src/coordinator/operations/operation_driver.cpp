@@ -1,8 +1,7 @@
 #include "coordinator/operations/operation_driver.h"
 
-#include <spdlog/spdlog.h>
-
 #include "common/hash.h"
+#include "common/log.h"
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/operation_queries.h"
 #include "coordinator/operations/scheduler.h"
@@ -23,14 +22,17 @@ constexpr Duration kReplanInterval = 1s;
 void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
   const proto::ShardChange& change = command.shard_change();
   if (command.has_shard_change()) {
-    spdlog::info("operation {}: {} for shard {}, node {}", operation_id,
-                 proto::ShardChangeKind_Name(change.kind()), change.shard_id(), change.node_id());
+    LogInfo("an operation changed a shard", {{"operation", operation_id},
+                                             {"change", proto::ShardChangeKind_Name(change.kind())},
+                                             {"shard", change.shard_id()},
+                                             {"node_id", change.node_id()}});
   } else {
     const proto::Operation& operation = command.operation();
-    spdlog::info("operation {}: {} is in {} with {} steps and error {:?}", operation_id,
-                 proto::OperationKind_Name(operation.spec().kind()),
-                 proto::OperationState_Name(operation.state()), operation.steps_size(),
-                 operation.error());
+    LogInfo("updated an operation", {{"operation", operation_id},
+                                     {"kind", proto::OperationKind_Name(operation.spec().kind())},
+                                     {"state", proto::OperationState_Name(operation.state())},
+                                     {"steps", operation.steps_size()},
+                                     {"error", operation.error()}});
   }
 }
 
@@ -186,7 +188,8 @@ Task<bool> OperationDriver::SubmitCommand(proto::TopologyCommand command) {
   const Status& error = operation_id.status();
   if (IsRetryable(error) || absl::IsFailedPrecondition(error)) co_return false;
   // The command breaks a rule or a limit, so repeating it cannot help.
-  spdlog::warn("a command of operation {} was refused: {}", command.operation().id(), error);
+  LogWarning("a command of an operation was refused",
+             {{"operation", command.operation().id()}, {"error", error}});
   const auto found = state_.GetOperations().find(command.operation().id());
   if (found == state_.GetOperations().end() ||
       found->second.state() != proto::OPERATION_STATE_RUNNING) {

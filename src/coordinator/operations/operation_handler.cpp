@@ -1,8 +1,8 @@
 #include "coordinator/operations/operation_handler.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
+#include "common/log.h"
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/operation_queries.h"
 #include "manifest/api_keys.h"
@@ -111,7 +111,7 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
     proto::TopologyCommand command;
     *command.mutable_settings() = request.changes();
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
-    spdlog::info("changed the settings: {}", request.changes().ShortDebugString());
+    LogInfo("changed the settings", {{"changes", request.changes().ShortDebugString()}});
   }
   proto::UpdateSettingsResponse response;
   ToProto(FromProto(state_.GetTopology()->GetMessage().settings()), response.mutable_settings());

@@ -35,8 +35,22 @@ SimulationLogger::SimulationLogger(const Scheduler& scheduler, bool is_verbose)
   logger->set_level(is_verbose ? spdlog::level::trace : spdlog::level::off);
   logger->flush_on(spdlog::level::trace);  // The last lines before an abort matter most.
   spdlog::set_default_logger(std::move(logger));
+  SetLogSink(this);
+  SetLogLevel(is_verbose ? LogLevel::kDebug : LogLevel::kOff);
 }
 
-SimulationLogger::~SimulationLogger() { spdlog::set_default_logger(previous_logger_); }
+SimulationLogger::~SimulationLogger() {
+  SetLogSink(nullptr);
+  spdlog::set_default_logger(previous_logger_);
+}
+
+void SimulationLogger::WriteEvent(const LogEvent& event) {
+  if (event.level == LogLevel::kCritical) {  // A failed check, which ends the process.
+    fmt::print(stderr, "{}\n", FormatLogText(event));
+    return;
+  }
+  spdlog::log(spdlog::level::from_str(std::string(GetLogLevelName(event.level))), "{}",
+              FormatLogText(event));
+}
 
 }  // namespace waybill

@@ -4,16 +4,21 @@
 
 #include <memory>
 
+#include "common/log.h"
 #include "simulation/world/scheduler.h"
 
 namespace waybill {
 
-// While it exists, spdlog's default logger prints each line to standard output with the simulated
-// time and the running process, or prints nothing unless is_verbose.
-class SimulationLogger {
+// While it exists, the servers' log and the simulator's own trace, which is spdlog's default
+// logger, go to standard output with the simulated time and the running process. Nothing is printed
+// unless is_verbose.
+class SimulationLogger final : public LogSink {
  public:
   SimulationLogger(const Scheduler& scheduler, bool is_verbose);
-  ~SimulationLogger();
+  ~SimulationLogger() override;
+
+  void WriteEvent(const LogEvent& event) override;
+  void Flush() override {}
 
  private:
   std::shared_ptr<spdlog::logger> previous_logger_;

@@ -1,7 +1,6 @@
 #include "unit/coordinator/coordinator_fixture.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "manifest/commit_rules.h"
 
 namespace waybill {
@@ -27,7 +26,7 @@ CoordinatorFixture::CoordinatorFixture(uint64_t seed)
       node_process_(world_.AddProcess("nodes")),
       rpc_(node_process_.GetRuntime()),
       client_(node_process_.GetRuntime(), rpc_, {"first:1", "second:1", "third:1"}) {
-  spdlog::set_level(spdlog::level::off);
+  SetLogLevel(LogLevel::kOff);
   options_.checkpoint_interval_records = 40;
   for (const char* name : {"first", "second", "third"}) {
     hosts_.emplace_back(store_, world_.AddProcess(name));

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include <deque>
 
+#include "common/log.h"
 #include "manifest/placement.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/simulated_log.h"
@@ -73,7 +73,7 @@ struct FakeNode {
 class TopologyChangerTest : public testing::Test {
  protected:
   TopologyChangerTest() {
-    spdlog::set_level(spdlog::level::off);
+    SetLogLevel(LogLevel::kOff);
     world_.RunFor(1s);
     AppendRecord(host_, [](RecordBuilder& builder) {
       builder.AddInitialTopology(*PlanTopology(MakeInitRequest(2, 3)));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/log.h"
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "storage/file_operations.h"
@@ -13,6 +14,7 @@ class HealingTest : public testing::Test {
  protected:
   HealingTest() {
     spdlog::set_level(spdlog::level::critical);
+    SetLogLevel(LogLevel::kCritical);
     for (Server& server : cluster_.GetServers()) cluster_.StartServer(server);
     world_.RunTask(cluster_.InitializeCluster());
     WaitUntilReady();

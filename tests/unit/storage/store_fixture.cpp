@@ -1,7 +1,6 @@
 #include "unit/storage/store_fixture.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "part/part_writer.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
@@ -35,7 +34,7 @@ Status StageTestPart(const StagingArea& staging, const Part& part) {
 }
 
 StoreFixture::StoreFixture(uint64_t seed) : world(seed) {
-  spdlog::set_level(spdlog::level::err);  // Injected faults cause thousands of warnings.
+  SetLogLevel(LogLevel::kError);  // Injected faults cause thousands of warnings.
 }
 
 Status StoreFixture::TryOpenStore() {
