@@ -104,7 +104,7 @@ Task<> RunShards(Runtime& runtime, LoadRun& run, size_t thread_index) {
   co_await WaitForFlag(runtime.clock, run.has_finished);
 }
 
-nlohmann::json DescribeLatencies(const LatencyHistogram& histogram, int duration_seconds) {
+nlohmann::json DescribeLatencies(const PercentileHistogram& histogram, int duration_seconds) {
   return {{"per_second", histogram.GetSampleCount() / duration_seconds},
           {"p50_ms", histogram.GetPercentileMs(50)},
           {"p99_ms", histogram.GetPercentileMs(99)},
@@ -117,7 +117,7 @@ void ReportLatencies(LoadRun& run) {
   struct Series {
     const char* name;
     RequestRecorder& recorder;
-    LatencyHistogram window;
+    PercentileHistogram window;
   };
   std::array all_series{Series{"inserts", run.statistics.inserts},
                         Series{"merges", run.statistics.merges},
@@ -130,7 +130,7 @@ void ReportLatencies(LoadRun& run) {
     if (second == run.options.rack_restart_second) run.should_restart_rack = true;
     nlohmann::json line = {{"second", second}};
     for (Series& series : all_series) {
-      const LatencyHistogram latencies = series.recorder.CloseSecond();
+      const PercentileHistogram latencies = series.recorder.CloseSecond();
       line[series.name] = DescribeLatencies(latencies, 1);
       series.window.Merge(latencies);
       if (second % kWindowSeconds != 0) continue;

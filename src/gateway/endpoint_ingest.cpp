@@ -132,6 +132,13 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
       document);
 }
 
+void CountEvents(const ParsedBatch& batch, const WriteResult& result, RequestMetrics& metrics) {
+  metrics.inserted_event_count += result.inserted_count;
+  metrics.duplicate_event_count += result.duplicate_count;
+  metrics.unsaved_event_count += result.unsaved_indexes.size();
+  metrics.rejected_event_count += batch.rejected.size();
+}
+
 }  // namespace
 
 Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(call).status(); }
@@ -147,6 +154,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   WriteResult result;
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
   if (result.was_refused) co_return result.error;
+  CountEvents(*batch, result, call.metrics);
   co_return MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
 }
 

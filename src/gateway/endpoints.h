@@ -8,6 +8,7 @@
 #include "event/decompressor.h"
 #include "gateway/http_message.h"
 #include "gateway/parameters.h"
+#include "gateway/request_metrics.h"
 #include "gateway/router.h"
 
 namespace waybill {
@@ -21,6 +22,7 @@ inline constexpr size_t kMaxParseCount = 2;
 struct EndpointCall {
   Runtime& runtime;
   Router& router;
+  RequestMetrics& metrics;
   const Budget& export_budget;
   const Budget& parse_budget;
   ClusterId cluster_id = 0;

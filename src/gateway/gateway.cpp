@@ -129,6 +129,7 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
 
   EndpointCall call{.runtime = runtime_,
                     .router = router_,
+                    .metrics = server_.GetMetrics(),
                     .export_budget = export_budget_,
                     .parse_budget = parse_budget_,
                     .request = request,

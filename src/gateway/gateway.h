@@ -22,6 +22,8 @@ class Gateway {
   // Makes /readyz fail, and returns once every request has been answered. See HttpServer::Drain.
   Task<> Drain() { return server_.Drain(); }
 
+  const RequestMetrics& GetRequestMetrics() { return server_.GetMetrics(); }
+
  private:
   std::optional<ServerResponse> CheckHeader(const ServerRequest& request, bool has_body) const;
   std::optional<ServerResponse> CheckKey(const ServerRequest& request,

@@ -7,6 +7,7 @@
 
 #include "gateway/http_message.h"
 #include "gateway/http_options.h"
+#include "gateway/request_metrics.h"
 #include "gateway/retry_pacer.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
@@ -27,6 +28,7 @@ struct HttpServerContext {
                         options.small_request_allowance_bytes};
   Budget response_budget{options.response_budget_bytes};
   RetryPacer retry_pacer;
+  RequestMetrics metrics;
   std::optional<TimePoint> drain_start_time;
   TimePoint overload_time = TimePoint::min();  // Of a recent 429 for a request with a body.
   Signal deadlines_changed;                    // By either of those times.
@@ -45,6 +47,8 @@ class HttpServer {
   // request that has arrived is answered, and a connection's last response says that it closes.
   Task<> Drain();
   bool IsDraining() const { return context_.drain_start_time.has_value(); }
+
+  RequestMetrics& GetMetrics() { return context_.metrics; }
 
  private:
   Task<> ServeConnection(std::unique_ptr<Connection> connection);

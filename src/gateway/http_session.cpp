@@ -137,6 +137,7 @@ size_t HttpSession::ParseInput(std::string_view bytes) {
   received_size_ = std::max<size_t>(received_size_ + size, 1);
   if (parser_->TakeContinueExpectation()) connection_->SendBytes("HTTP/1.1 100 Continue\r\n\r\n");
   if (parser_->IsFinished()) {
+    request_end_time_ = last_activity_time_;
     SetState(parser_->GetRefusal() ? State::kDiscarding : State::kResponding);
   }
   return size;
@@ -264,6 +265,8 @@ Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
 }
 
 void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep_alive) {
+  context_.metrics.RecordResponse(ClassifyTarget(request_.target), response.status_code,
+                                  clock_.GetTime() - request_end_time_);
   fmt::memory_buffer header;
   fmt::format_to(fmt::appender(header), FMT_COMPILE("{}{} {}\r\nContent-Type: {}\r\n{}{}"),
                  kStatusLinePrefix.substr(std::exchange(sent_prefix_size_, 0)),

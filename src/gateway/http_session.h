@@ -57,7 +57,8 @@ class HttpSession final : private ConnectionHandler {
   size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.
   TimePoint last_activity_time_;
-  TimePoint progress_time_;   // Until when the request's input has kept up the minimum rate.
+  TimePoint progress_time_;  // Until when the request's input has kept up the minimum rate.
+  TimePoint request_end_time_;
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.
   Signal stopped_;            // The state has become kDiscarding or kClosed, or a deadline moved.

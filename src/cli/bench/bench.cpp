@@ -310,8 +310,8 @@ class BenchRun {
   }
 
   void CloseSecond(std::chrono::seconds second) {
-    const LatencyHistogram write_latencies = writes_.CloseSecond();
-    const LatencyHistogram lookup_latencies = lookups_.CloseSecond();
+    const PercentileHistogram write_latencies = writes_.CloseSecond();
+    const PercentileHistogram lookup_latencies = lookups_.CloseSecond();
     const RequestSummary writes = writes_.GetSummary();
     const RequestSummary lookups = lookups_.GetSummary();
     PrintProgress(

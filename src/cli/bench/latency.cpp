@@ -6,7 +6,7 @@
 
 namespace waybill {
 
-void LatencyHistogram::AddSample(Duration latency) {
+void PercentileHistogram::AddSample(Duration latency) {
   const auto latency_us =
       uint32_t(std::clamp<int64_t>(latency / 1us, 0, std::numeric_limits<uint32_t>::max()));
   // As in a floating-point number, the index is an exponent followed by the leading bits.
@@ -16,7 +16,7 @@ void LatencyHistogram::AddSample(Duration latency) {
   max_us_ = std::max(max_us_, latency_us);
 }
 
-void LatencyHistogram::Merge(const LatencyHistogram& other) {
+void PercentileHistogram::Merge(const PercentileHistogram& other) {
   for (size_t index = 0; index < bucket_counts_.size(); ++index) {
     bucket_counts_[index] += other.bucket_counts_[index];
   }
@@ -24,7 +24,7 @@ void LatencyHistogram::Merge(const LatencyHistogram& other) {
   max_us_ = std::max(max_us_, other.max_us_);
 }
 
-double LatencyHistogram::GetPercentileMs(uint32_t percent) const {
+double PercentileHistogram::GetPercentileMs(uint32_t percent) const {
   const uint64_t rank = (sample_count_ * percent + 99) / 100;
   size_t index = 0;
   for (uint64_t count = bucket_counts_[0]; count < rank;) count += bucket_counts_[++index];
@@ -49,14 +49,14 @@ void RequestRecorder::RecordRefusal(Duration latency) {
   refusals_.AddSample(latency);
 }
 
-LatencyHistogram RequestRecorder::CloseSecond() {
+PercentileHistogram RequestRecorder::CloseSecond() {
   const std::lock_guard lock(mutex_);
   total_.Merge(current_second_);
   window_.push_back(std::exchange(current_second_, {}));
   if (window_.size() > kWindowSeconds) window_.pop_front();
   if (window_.size() == kWindowSeconds) {
-    LatencyHistogram window;
-    for (const LatencyHistogram& second : window_) window.Merge(second);
+    PercentileHistogram window;
+    for (const PercentileHistogram& second : window_) window.Merge(second);
     summary_.worst_10s_p99_ms = std::max(summary_.worst_10s_p99_ms, window.GetPercentileMs(99));
   }
   return window_.back();

@@ -10,10 +10,10 @@
 namespace waybill {
 
 // Counts latencies in buckets whose width is at most 1/64 of their value, from 1 us to 71 minutes.
-class LatencyHistogram {
+class PercentileHistogram {
  public:
   void AddSample(Duration latency);
-  void Merge(const LatencyHistogram& other);
+  void Merge(const PercentileHistogram& other);
 
   uint64_t GetSampleCount() const { return sample_count_; }
   double GetMaxMs() const { return double(max_us_) / 1000; }
@@ -39,17 +39,17 @@ class RequestRecorder {
   void RecordRefusal(Duration latency);
 
   // Ends the current second, and returns its latencies.
-  LatencyHistogram CloseSecond();
+  PercentileHistogram CloseSecond();
   // The latencies cover the closed seconds. A run of less than a window counts as one window.
   RequestSummary GetSummary() const;
 
  private:
   mutable std::mutex mutex_;
   RequestSummary summary_;
-  LatencyHistogram current_second_;
-  std::deque<LatencyHistogram> window_;
-  LatencyHistogram total_;
-  LatencyHistogram refusals_;
+  PercentileHistogram current_second_;
+  std::deque<PercentileHistogram> window_;
+  PercentileHistogram total_;
+  PercentileHistogram refusals_;
 };
 
 }  // namespace waybill

@@ -25,10 +25,10 @@ RequestSummary SummarizeTwoBursts(int first_second, int second_second) {
   return recorder.GetSummary();
 }
 
-TEST(LatencyHistogramTest, PercentilesAreWithinOneBucketAboveTheExactValue) {
+TEST(PercentileHistogramTest, PercentilesAreWithinOneBucketAboveTheExactValue) {
   std::mt19937_64 random(1);
   std::vector<int64_t> samples_us(10'000);
-  LatencyHistogram histogram;
+  PercentileHistogram histogram;
   for (int64_t& sample_us : samples_us) {
     sample_us = int64_t(std::exp2(std::uniform_real_distribution(0.0, 32.0)(random)));
     histogram.AddSample(std::chrono::microseconds(sample_us));
@@ -42,8 +42,8 @@ TEST(LatencyHistogramTest, PercentilesAreWithinOneBucketAboveTheExactValue) {
   EXPECT_EQ(histogram.GetMaxMs(), double(samples_us.back()) / 1000);
 }
 
-TEST(LatencyHistogramTest, HandlesNoSamplesAndExtremeSamples) {
-  LatencyHistogram histogram;
+TEST(PercentileHistogramTest, HandlesNoSamplesAndExtremeSamples) {
+  PercentileHistogram histogram;
   EXPECT_EQ(histogram.GetPercentileMs(99), 0);
   histogram.AddSample(-1ms);
   histogram.AddSample(1000h);
