@@ -9,6 +9,8 @@
 #include <cstdlib>
 
 #include "cli/addresses.h"
+#include "cli/etcd/etcd_monitor.h"
+#include "cli/process_metrics.h"
 #include "cli/system.h"
 #include "common/log.h"
 #include "common/url.h"
@@ -98,7 +100,7 @@ Status RunNode(NodeConfig config) {
   for (const std::string& address : options.coordinator_addresses) {
     RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
   }
-  RETURN_IF_ERROR(PrepareProcess(options.name, config.log).status());
+  ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(options.name, config.log));
   LogInfo("starting the node", {{"version", GetBinaryVersion()},
                                 {"pid", getpid()},
                                 {"rack", options.rack},
@@ -116,6 +118,8 @@ Status RunNode(NodeConfig config) {
   TlsRuntime rpc_runtime(loop.GetRuntime(), rpc_tls);
   TlsRuntime http_runtime(loop.GetRuntime(), http_tls);
   options.http_network = &http_runtime.GetRuntime().network;
+  options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
+                            std::bind_front(&TlsReloader::AddMetrics, &reloader)};
   bool is_stopping = false;
   Node node(rpc_runtime.GetRuntime(), std::move(options), [&is_stopping](const Status& error) {
     is_stopping ? ExitOnFatalError(error) : RestartOrExit(error);
@@ -140,7 +144,7 @@ Status RunCoordinator(CoordinatorConfig config) {
                                             options.advertised_address));
   RETURN_IF_ERROR(config.security.CheckListener("--listen", options.listen_address));
   RETURN_IF_ERROR(ValidateEtcdEndpoints(config.etcd_endpoints, config.security.UsesTls()));
-  RETURN_IF_ERROR(PrepareProcess(options.name, config.log).status());
+  ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(options.name, config.log));
   LogInfo("starting the coordinator",
           {{"version", GetBinaryVersion()},
            {"pid", getpid()},
@@ -157,6 +161,10 @@ Status RunCoordinator(CoordinatorConfig config) {
                                          .own_role_name = kAdminRoleName}));
   TlsRuntime runtime(loop.GetRuntime(), tls);
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints, {.tls = tls});
+  EtcdMonitor etcd_monitor(loop.GetRuntime(), log, tls);
+  options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
+                            std::bind_front(&TlsReloader::AddMetrics, &reloader),
+                            std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
   loop.SetTerminationHandler([&loop] {
     LogInfo("stopping on a signal");

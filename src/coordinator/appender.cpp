@@ -142,11 +142,14 @@ Task<Status> Appender::AppendBatch() {
   const uint64_t checksum = ComputeChecksum(append.record);
   const bool was_active = IsActive();
 
+  const TimePoint start_time = runtime_.clock.GetTime();
   const StatusOr<AppendResult> result = co_await log_.Append(std::move(append));
   if (!result.ok()) {
+    ++failed_append_count_;
     RequeueBatch();  // The next guarded write settles the outcome.
     co_return result.status();
   }
+  append_latencies_.Record(runtime_.clock.GetTime() - start_time);
   unanswered_since_.reset();
   last_log_error_ = OkStatus();
   const bool is_head_unchanged = std::exchange(latest_head_, result->head) == result->head;
@@ -163,7 +166,10 @@ Task<Status> Appender::AppendBatch() {
     co_return OkStatus();
   }
 
-  if (!was_active) LogInfo("started to append", {{"record", record.index()}});
+  if (!was_active) {
+    ++takeover_count_;
+    LogInfo("started to append", {{"record", record.index()}});
+  }
   has_unread_records_ = false;
   checkpoint_writer_.ConfirmAppend();
   follower_.ApplyAppendedRecord(record, checksum);

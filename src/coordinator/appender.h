@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <optional>
 
+#include "common/latency_histogram.h"
 #include "coordinator/checkpoint.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/log_follower.h"
@@ -39,6 +40,12 @@ class Appender {
   // the appender that the state names now, if necessary. Fails with kAborted if another
   // coordinator turns out to be appending, and with kDeadlineExceeded if the log does not answer.
   Task<Status> SubmitCommand(Urgency urgency, Command command);
+
+  size_t GetWaiterCount() const { return waiter_count_; }
+  // Of the appends that the log has answered.
+  const LatencyHistogram& GetAppendLatencies() const { return append_latencies_; }
+  uint64_t GetFailedAppendCount() const { return failed_append_count_; }
+  uint64_t GetTakeoverCount() const { return takeover_count_; }
 
  private:
   struct Waiter : internal::AutoUnlinkHook {
@@ -87,6 +94,9 @@ class Appender {
   // The start of the oldest attempt to append since the log last answered one.
   std::optional<TimePoint> unanswered_since_;
   Status last_log_error_;
+  LatencyHistogram append_latencies_;
+  uint64_t failed_append_count_ = 0;
+  uint64_t takeover_count_ = 0;
   Signal wake_up_;
   TaskScope tasks_;
 };

@@ -54,6 +54,8 @@ class Coordinator::Implementation {
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
     AddMethod(kSyncMethod, &RequestHandler::HandleSync);
     AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
+    server_.AddMethod(kMetricsMethod,
+                      [this](const proto::MetricsRequest&) { return CollectMetrics(); });
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
@@ -74,6 +76,26 @@ class Coordinator::Implementation {
   }
 
   const SharedTopology& GetTopology() const { return follower_.GetState().GetTopology(); }
+
+  Task<StatusOr<proto::Metrics>> CollectMetrics() {
+    MetricSet metrics;
+    metrics.AddGauge("waybill_coordinator_appending",
+                     "1 if this coordinator wrote the last record that it knows.",
+                     appender_.IsActive());
+    metrics.AddGauge("waybill_coordinator_log_index",
+                     "The last record that it has applied in this epoch.",
+                     follower_.GetState().GetIndex() & ((LogIndex{1} << kEpochShift) - 1));
+    metrics.AddGauge("waybill_coordinator_waiting_requests", "Requests that wait for an append.",
+                     appender_.GetWaiterCount());
+    metrics.AddHistogram("waybill_coordinator_append_duration_seconds",
+                         "Time until etcd answered an append.", appender_.GetAppendLatencies());
+    metrics.AddCounter("waybill_coordinator_append_failures_total",
+                       "Appends that failed or timed out.", appender_.GetFailedAppendCount());
+    metrics.AddCounter("waybill_coordinator_takeovers_total", "Times that it became the appender.",
+                       appender_.GetTakeoverCount());
+    for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
+    co_return metrics.GetMessage();
+  }
 
   proto::Process DescribeProcess() {
     proto::Process process;

@@ -3,8 +3,10 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "coordinator/coordination_log.h"
+#include "metrics/metric_set.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 
@@ -23,6 +25,8 @@ struct CoordinatorOptions {
   uint64_t checkpoint_interval_records = 2000;
   // A replica that is further behind than this receives a snapshot.
   size_t retained_edits_per_shard = 8192;
+  // The metrics of what lies outside the Runtime, such as the process and etcd.
+  std::vector<MetricSource> metric_sources;
 };
 
 // One coordinator process. Destroying it at any moment is equivalent to a crash.

@@ -264,6 +264,8 @@ class EtcdLog::Implementation {
     co_return checkpoint;
   }
 
+  internal::EtcdClient& GetClient() { return client_; }
+
  private:
   Task<> RunNextRead(PageScan& scan) {
     etcd::RangeRequest request = std::move(scan.requests.back());
@@ -310,5 +312,15 @@ Task<StatusOr<std::vector<StoredRecord>>> EtcdLog::ReadRecords(LogIndex first_in
 }
 
 Task<StatusOr<Checkpoint>> EtcdLog::ReadCheckpoint() { return implementation_->ReadCheckpoint(); }
+
+std::vector<std::string> EtcdLog::ListEndpoints() const {
+  return implementation_->GetClient().ListEndpoints();
+}
+
+Task<StatusOr<etcd::StatusResponse>> EtcdLog::GetMemberStatus(std::string endpoint,
+                                                              Duration timeout) {
+  EtcdAdmin admin(implementation_->GetClient());
+  co_return co_await admin.GetStatus(std::move(endpoint), timeout);
+}
 
 }  // namespace waybill

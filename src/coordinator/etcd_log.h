@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/coordination_log.h"
+#include "proto/etcd.pb.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -33,6 +34,11 @@ class EtcdLog : public CoordinationLog {
   Task<StatusOr<AppendResult>> Append(LogAppend append) override;
   Task<StatusOr<std::vector<StoredRecord>>> ReadRecords(LogIndex first_index) override;
   Task<StatusOr<Checkpoint>> ReadCheckpoint() override;
+
+  // The client URLs of the voters, as far as they are known.
+  std::vector<std::string> ListEndpoints() const;
+  // As EtcdAdmin::GetStatus.
+  Task<StatusOr<etcd::StatusResponse>> GetMemberStatus(std::string endpoint, Duration timeout);
 
  private:
   class Implementation;

@@ -1,7 +1,6 @@
 #include "coordinator/retention_driver.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/log.h"
 #include "event/timestamp.h"
 #include "manifest/retention.h"
 
@@ -78,7 +77,7 @@ Task<> RetentionDriver::RunLoop() {
     Status status;
     if (IsAppender()) status = co_await AdvanceCutoff();
     if (IsAppender()) status.Update(co_await ExpireShards());
-    if (!status.ok()) spdlog::debug("retention will continue later: {}", status);
+    if (!status.ok()) LogDebug("retention will continue later", {{"error", status}});
     co_await cutoff_changed_.WaitUntil(clock_, clock_.GetTime() + kPollInterval);
   }
 }
@@ -146,7 +145,7 @@ Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest
   const bool is_allowed = request.is_confirmed() || plan.warning().empty();
   if (request.is_dry_run() || !is_allowed) co_return OkStatus();
   CO_RETURN_IF_ERROR(co_await SubmitRetention(plan.retention()));
-  spdlog::info("changed the retention: {}", plan.ShortDebugString());
+  LogInfo("changed the retention", {{"plan", plan.ShortDebugString()}});
   response.set_is_applied(true);
   co_return OkStatus();
 }

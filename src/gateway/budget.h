@@ -14,6 +14,9 @@ class Budget {
   explicit Budget(size_t limit, size_t small_amount = 0, size_t small_allowance = 0)
       : state_(std::make_shared<State>(limit, small_amount, small_allowance)) {}
 
+  size_t GetLimit() const { return state_->limit; }
+  size_t GetReservedAmount() const { return state_->reserved; }
+
  private:
   friend class Reservation;
 

@@ -4,12 +4,14 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "event/decompressor.h"
 #include "gateway/http_message.h"
 #include "gateway/parameters.h"
 #include "gateway/request_metrics.h"
 #include "gateway/router.h"
+#include "metrics/metric_set.h"
 
 namespace waybill {
 
@@ -23,6 +25,7 @@ struct EndpointCall {
   Runtime& runtime;
   Router& router;
   RequestMetrics& metrics;
+  const std::vector<MetricSource>& metric_sources;
   const Budget& export_budget;
   const Budget& parse_budget;
   ClusterId cluster_id = 0;
@@ -43,6 +46,9 @@ EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);
 EndpointResult ExportEvents(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
+EndpointResult ReadNodeMetrics(EndpointCall& call);
+EndpointResult ReadClusterMetrics(EndpointCall& call);
+EndpointResult ListScrapeTargets(EndpointCall& call);
 EndpointResult DescribeParts(EndpointCall& call);
 EndpointResult VerifyReplicas(EndpointCall& call);
 EndpointResult ListQuarantine(EndpointCall& call);

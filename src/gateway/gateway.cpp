@@ -4,6 +4,7 @@
 #include <boost/beast/core/string.hpp>
 
 #include "event/json_text.h"
+#include "gateway/gateway_metrics.h"
 #include "gateway/routes.h"
 
 namespace waybill {
@@ -130,6 +131,7 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   EndpointCall call{.runtime = runtime_,
                     .router = router_,
                     .metrics = server_.GetMetrics(),
+                    .metric_sources = metric_sources_,
                     .export_budget = export_budget_,
                     .parse_budget = parse_budget_,
                     .request = request,
@@ -142,8 +144,9 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
     co_return MakeErrorResponse(status);
   }
   if (route->handler == nullptr) co_return AnswerProbe(path);
-  // The cluster status explains why a node cannot register, so it must not need a registration.
-  if (route->handler != DescribeCluster) {
+  // The status and the metrics explain why a node cannot register, so they need no registration.
+  if (route->handler != DescribeCluster && route->handler != ReadNodeMetrics &&
+      route->handler != ReadClusterMetrics) {
     if (const Status status = CheckTopology(topology_); !status.ok()) {
       co_return MakeErrorResponse(status);
     }
@@ -167,6 +170,13 @@ ServerResponse Gateway::AnswerProbe(std::string_view path) const {
     return MakeErrorResponse(503, "this node has not registered, or its replicas are catching up");
   }
   return {.body = "{\"status\":\"ok\"}\n"};
+}
+
+Task<> Gateway::AddMetrics(MetricSet& metrics) const {
+  metrics.AddGauge("waybill_node_ready", "1 if /readyz succeeds.",
+                   AnswerProbe("/readyz").status_code == 200);
+  AddHttpMetrics(server_, metrics);
+  co_return;
 }
 
 }  // namespace waybill

@@ -6,6 +6,7 @@
 #include "gateway/access_policy.h"
 #include "gateway/http_server.h"
 #include "gateway/router.h"
+#include "metrics/metric_set.h"
 
 namespace waybill {
 
@@ -23,6 +24,8 @@ class Gateway {
   Task<> Drain() { return server_.Drain(); }
 
   const RequestMetrics& GetRequestMetrics() { return server_.GetMetrics(); }
+  // Extends /metrics. Call it before Listen.
+  void AddMetricSource(MetricSource source) { metric_sources_.push_back(std::move(source)); }
 
  private:
   std::optional<ServerResponse> CheckHeader(const ServerRequest& request, bool has_body) const;
@@ -30,6 +33,7 @@ class Gateway {
                                          proto::KeyRole required_role) const;
   Task<ServerResponse> HandleRequest(ServerRequest& request);
   ServerResponse AnswerProbe(std::string_view path) const;
+  Task<> AddMetrics(MetricSet& metrics) const;
 
   Runtime& runtime_;
   Router& router_;
@@ -38,6 +42,7 @@ class Gateway {
   const AccessPolicy access_;
   Budget export_budget_;
   Budget parse_budget_;
+  std::vector<MetricSource> metric_sources_ = {std::bind_front(&Gateway::AddMetrics, this)};
   HttpServer server_;
 };
 

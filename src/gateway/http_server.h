@@ -49,6 +49,8 @@ class HttpServer {
   bool IsDraining() const { return context_.drain_start_time.has_value(); }
 
   RequestMetrics& GetMetrics() { return context_.metrics; }
+  const HttpServerContext& GetContext() const { return context_; }
+  const Budget& GetConnectionBudget() const { return served_connections_; }
 
  private:
   Task<> ServeConnection(std::unique_ptr<Connection> connection);

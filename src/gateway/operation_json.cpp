@@ -18,23 +18,6 @@ std::string_view GetKindName(proto::OperationKind kind) {
   return signature == kOperationSignatures.end() ? "unknown" : signature->name;
 }
 
-std::string_view GetStateName(proto::OperationState state) {
-  switch (state) {
-    case proto::OPERATION_STATE_RUNNING:
-      return "running";
-    case proto::OPERATION_STATE_CANCELLING:
-      return "cancelling";
-    case proto::OPERATION_STATE_DONE:
-      return "done";
-    case proto::OPERATION_STATE_CANCELLED:
-      return "cancelled";
-    case proto::OPERATION_STATE_FAILED:
-      return "failed";
-    default:
-      return "unknown";
-  }
-}
-
 Json RenderOptionalTime(int64_t time_us) {
   return time_us == 0 ? Json() : Json(FormatTimestamp(time_us));
 }
@@ -59,13 +42,30 @@ Json RenderRemainingSeconds(const proto::OperationStatus& status) {
 
 }  // namespace
 
+std::string_view GetOperationStateName(proto::OperationState state) {
+  switch (state) {
+    case proto::OPERATION_STATE_RUNNING:
+      return "running";
+    case proto::OPERATION_STATE_CANCELLING:
+      return "cancelling";
+    case proto::OPERATION_STATE_DONE:
+      return "done";
+    case proto::OPERATION_STATE_CANCELLED:
+      return "cancelled";
+    case proto::OPERATION_STATE_FAILED:
+      return "failed";
+    default:
+      return "unknown";
+  }
+}
+
 Json RenderOperation(const proto::OperationStatus& status) {
   const proto::Operation& operation = status.operation();
   const proto::OperationSpec& spec = operation.spec();
   const bool is_plan = operation.id() == 0;
   return {{"id", is_plan ? Json() : Json(operation.id())},
           {"kind", GetKindName(spec.kind())},
-          {"state", is_plan ? "planned" : GetStateName(operation.state())},
+          {"state", is_plan ? "planned" : GetOperationStateName(operation.state())},
           {"shards", spec.shard_ids()},
           {"node", MakeOptionalText(spec.node_name())},
           {"target_node", MakeOptionalText(spec.target_node_name())},

@@ -34,4 +34,6 @@ inline constexpr auto kOperationSignatures = std::to_array<OperationSignature>({
 // An operation with id 0 is the plan of a dry run.
 nlohmann::ordered_json RenderOperation(const proto::OperationStatus& status);
 
+std::string_view GetOperationStateName(proto::OperationState state);
+
 }  // namespace waybill

@@ -59,6 +59,13 @@ class Router {
   Task<StatusOr<Response>> CallCoordinator(Method<Request, Response> method, Request request) {
     return coordinators_.Call(method, std::move(request));
   }
+  // Calls one coordinator, without failover. It too sends request before it returns.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallOneCoordinator(Method<Request, Response> method,
+                                              const proto::Process& coordinator,
+                                              const Request& request, Duration timeout) {
+    return rpc_.Call(method, {coordinator.rpc_address()}, request, timeout);
+  }
 
  private:
   template <typename Response>

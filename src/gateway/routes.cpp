@@ -65,6 +65,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/keys", "", kAdmin, ListKeys, {}, {}},
     {"POST", "/v1/keys", "", kAdmin, CreateKey, kCreateKeyParameters, kJsonMediaTypes},
     {"POST", "/v1/keys/", "/revoke", kAdmin, RevokeKey, kRevokeKeyParameters, {}},
+    {"GET", "/metrics", "", kRead, ReadNodeMetrics, {}, {}},
+    {"GET", "/metrics/cluster", "", kRead, ReadClusterMetrics, {}, {}},
+    {"GET", "/metrics/targets", "", kRead, ListScrapeTargets, {}, {}},
     {"GET", "/healthz", "", kNoKey, nullptr, {}, {}},
     {"GET", "/readyz", "", kNoKey, nullptr, {}, {}},
 });

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/log.h"
+
 namespace waybill {
 namespace {
 
@@ -131,11 +133,15 @@ StatusOr<proto::KeySet> ApplyKeyChange(proto::KeySet keys, const proto::KeyChang
   return keys;
 }
 
-std::string DescribeKeyChange(const proto::KeyChange& change) {
-  if (!change.has_added()) return "revoked API key " + FormatKeyId(change.revoked_id());
+void LogKeyChange(const proto::KeyChange& change) {
+  if (!change.has_added()) {
+    LogInfo("revoked API key", {{"key_id", FormatKeyId(change.revoked_id())}});
+    return;
+  }
   const proto::ApiKey& key = change.added();
-  return fmt::format("created API key {} with role {} and name {:?}",
-                     FormatKeyId(GetKeyId(key.digest())), GetKeyRoleName(key.role()), key.name());
+  LogInfo("created API key", {{"key_id", FormatKeyId(GetKeyId(key.digest()))},
+                              {"role", GetKeyRoleName(key.role())},
+                              {"name", key.name()}});
 }
 
 void MergeKeySets(const proto::KeySet& source, proto::KeySet& target) {

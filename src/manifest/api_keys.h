@@ -42,8 +42,8 @@ bool IsRevoked(const proto::KeySet& keys, uint64_t id);
 // unknown id, and with kOutOfRange above kMaxKeyCount.
 StatusOr<proto::KeySet> ApplyKeyChange(proto::KeySet keys, const proto::KeyChange& change,
                                        LogIndex index);
-// For the log. change must be valid.
-std::string DescribeKeyChange(const proto::KeyChange& change);
+// change must be valid.
+void LogKeyChange(const proto::KeyChange& change);
 
 // For a recovery: target becomes the newer of the two sets, less what either has revoked.
 void MergeKeySets(const proto::KeySet& source, proto::KeySet& target);

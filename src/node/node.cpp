@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "gateway/gateway.h"
 #include "manifest/api_keys.h"
+#include "node/node_metrics.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
@@ -106,6 +107,7 @@ class Node::Implementation {
           runtime_, router_, topology_, [this] { return IsReady(); },
           AccessPolicy(options_.access, [this] { return CheckKeysAreCurrent(); }),
           HttpServerOptions{.network = options_.http_network});
+      gateway_->AddMetricSource(std::bind_front(&Implementation::AddMetrics, this));
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
     }
     tasks_.Spawn(RunStartUp());
@@ -133,6 +135,11 @@ class Node::Implementation {
   Router& GetRouter() { return router_; }
 
  private:
+  Task<> AddMetrics(MetricSet& metrics) {
+    if (context_) AddStorageMetrics(*context_, replicas_, metrics);
+    for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
+  }
+
   Task<> RunStartUp() {
     const Status status = co_await JoinCluster();
     if (status.ok()) co_return;

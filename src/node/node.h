@@ -7,6 +7,7 @@
 
 #include "gateway/access_options.h"
 #include "gateway/router.h"
+#include "metrics/metric_set.h"
 #include "replica/replica_options.h"
 #include "storage/part_store.h"
 
@@ -26,6 +27,8 @@ struct NodeOptions {
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;
+  // The metrics of what lies outside the Runtime, such as the process.
+  std::vector<MetricSource> metric_sources;
 };
 
 // One storage node process: a gateway and the replicas that the topology assigns to it. Destroying

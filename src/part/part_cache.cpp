@@ -18,7 +18,7 @@ void PartCache::EvictValue(CacheSlot& slot) {
 
 PartCacheUsage PartCache::GetUsage() {
   const auto lock = AcquireLock();
-  return {pages_.total_cost, files_.total_cost};
+  return {pages_.total_cost, files_.total_cost, insertion_count_, eviction_count_};
 }
 
 void PartCache::InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count) {
@@ -43,6 +43,8 @@ void PartCache::InsertValue(EvictionQueue& queue, CacheSlot& slot,
       evicted_values.push_back(RemoveValue(oldest));
     }
   }
+  ++insertion_count_;
+  eviction_count_ += evicted_values.size();
   slot.value_ = std::move(value);
   slot.is_referenced_ = false;
   slot.is_file_ = &queue == &files_;

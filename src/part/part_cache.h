@@ -18,6 +18,8 @@ struct PartCacheLimits {
 struct PartCacheUsage {
   size_t byte_count = 0;
   size_t open_file_count = 0;
+  uint64_t insertion_count = 0;
+  uint64_t eviction_count = 0;  // Only those that made room for an insertion.
 };
 
 class PartCache;
@@ -90,6 +92,8 @@ class PartCache {
   std::mutex mutex_;
   EvictionQueue pages_;
   EvictionQueue files_;
+  uint64_t insertion_count_ = 0;
+  uint64_t eviction_count_ = 0;
 };
 
 }  // namespace waybill

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <string_view>
+
 #include "common/ids.h"
 #include "runtime/clock.h"
 
@@ -7,6 +10,16 @@ namespace waybill {
 
 // When the oldest request of one group commit passed each stage.
 struct CommitTrace {
+  static constexpr auto kStageNames =
+      std::to_array<std::string_view>({"check", "queue", "encode", "sync", "coordinator"});
+
+  // In the order of kStageNames.
+  std::array<Duration, kStageNames.size()> GetStageDurations(TimePoint end_time) const {
+    return {submission_time - arrival_time, start_time - submission_time,
+            encoding_end_time - start_time, quorum_time - encoding_end_time,
+            end_time - quorum_time};
+  }
+
   TimePoint arrival_time;
   TimePoint submission_time;  // After its duplicate check.
   TimePoint start_time;

@@ -112,7 +112,10 @@ Task<Status> GroupCommitter::PrepareToCommit() {
     co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is reconnecting",
                         state_.GetShardId());
   }
-  if (is_takeover) LogInfo("taking over as the writer", {{"shard", state_.GetShardId()}});
+  if (is_takeover) {
+    ++context_.counters.writer_takeover_count;
+    LogInfo("taking over as the writer", {{"shard", state_.GetShardId()}});
+  }
   co_return OkStatus();
 }
 
@@ -161,7 +164,9 @@ Task<> GroupCommitter::CommitGroup() {
 
   if (co_await CommitPart(built->part, head, head_version)) {
     schedule_.RecordSync(trace_.quorum_time - trace_.encoding_end_time);
-    slow_commits_.RecordCommit(trace_, context_.GetTime());
+    const TimePoint end_time = context_.GetTime();
+    slow_commits_.RecordCommit(trace_, end_time);
+    context_.counters.RecordCommit(trace_, end_time);
     for (size_t index = 0; index < group_.size(); ++index) {
       group_[index]->result.SetValue(built->inserted_counts[index]);
     }

@@ -167,6 +167,23 @@ PartIndex::PartList MergePlanner::PlanExpiryRewrite(MergeClass merge_class, cons
   return {};
 }
 
+uint64_t MergePlanner::ComputeBacklogBytes(const PartIndex& index, TimePoint now) {
+  std::erase_if(day_backlogs_,
+                [&](const auto& entry) { return !index.GetDays().contains(entry.first); });
+  uint64_t byte_count = 0;
+  for (const auto& [day_key, day] : index.GetDays()) {
+    DayBacklog& backlog = day_backlogs_[day_key];
+    if (const DayStamp stamp{day.revision, IsIdle(day, policy_, now)}; backlog.stamp != stamp) {
+      backlog = {stamp};
+      for (const PartIndex::PartList& group : GroupParts(day.parts, policy_)) {
+        if (IsDue(group, stamp.is_idle, policy_)) backlog.byte_count += SumPartBytes(group);
+      }
+    }
+    byte_count += backlog.byte_count;
+  }
+  return byte_count;
+}
+
 PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index,
                                                   const std::set<PartId>& busy_parts,
                                                   TimePoint now) const {

@@ -32,12 +32,19 @@ class MergePlanner {
   void SetCutoff(int64_t cutoff_us, Duration cleanup_delay, TimePoint now);
   // The age of the oldest insert part at which they are all merged.
   Duration GetInsertMergeDelay(const PartIndex& index) const;
+  // The size of the merged parts whose next merge is due. Visits only the days that have changed.
+  uint64_t ComputeBacklogBytes(const PartIndex& index, TimePoint now);
 
  private:
   struct DayStamp {
     uint64_t revision = 0;
     bool is_idle = false;
     bool operator==(const DayStamp&) const = default;
+  };
+
+  struct DayBacklog {
+    DayStamp stamp;
+    uint64_t byte_count = 0;
   };
 
   PartIndex::PartList PlanInsertMerge(const PartIndex& index, const std::set<PartId>& busy_parts,
@@ -54,6 +61,7 @@ class MergePlanner {
   int64_t cutoff_us_ = kNoCutoff;
   TimePoint cutoff_time_;                 // When cutoff_us_ last changed.
   int64_t rewrite_limit_us_ = kNoCutoff;  // A part with a row below it is rewritten.
+  std::map<int64_t, DayBacklog> day_backlogs_;
 };
 
 }  // namespace waybill

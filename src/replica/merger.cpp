@@ -92,11 +92,15 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
       co_await SleepUntil(clock, now + interval - phase % interval);
       continue;
     }
+    const uint64_t byte_count = SumPartBytes(inputs);
     const Status status = co_await RunMerge(merge_class, std::move(inputs));
     if (status.ok()) {
+      ++context_.counters.merge_count;
+      context_.counters.merged_byte_count += byte_count;
       backoff.Reset();
       continue;
     }
+    ++context_.counters.failed_merge_count;
     LogWarning("a merge failed", {{"shard", state_.GetShardId()}, {"error", status}});
     co_await SleepFor(clock, backoff.GetNextDelay());
   }

@@ -20,6 +20,10 @@ class Merger {
   // Succeeds if this replica has synced the outputs and has checked their rows.
   Task<Status> AdoptMerge(proto::AdoptMergeRequest request);
 
+  uint64_t ComputeBacklogBytes() {
+    return planner_.ComputeBacklogBytes(state_.GetIndex(), context_.GetTime());
+  }
+
  private:
   struct Merge {
     std::vector<ManifestEntry> inputs;

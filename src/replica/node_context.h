@@ -7,6 +7,7 @@
 
 #include "manifest/topology.h"
 #include "replica/node_transfers.h"
+#include "replica/replica_counters.h"
 #include "replica/replica_options.h"
 #include "rpc/rpc_client.h"
 #include "storage/part_store.h"
@@ -48,6 +49,7 @@ struct NodeContext {
   std::vector<ShardState*> shard_states;
   // Whether a part from an earlier run is neither known to a replica nor quarantined yet.
   bool has_unassigned_parts = false;
+  ReplicaCounters counters;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
 };

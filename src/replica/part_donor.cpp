@@ -33,7 +33,9 @@ Task<Status> PartDonor::FillResponse(proto::FetchPartRequest request,
     response.set_is_throttled(true);
     co_return OkStatus();
   }
+  const bool is_index = request.is_index();
   CO_ASSIGN_OR_RETURN(*response.mutable_chunk(), co_await ReadChunk(std::move(request)));
+  if (!is_index) context_.counters.donated_byte_count += response.chunk().size();
   co_return OkStatus();
 }
 

@@ -232,6 +232,7 @@ Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer* donor, const Transfe
     co_return MakeError(StatusCode::kDataLoss, "received {} bytes at offset {}, expected {}",
                         chunk.size(), offset, request.size());
   }
+  context_.counters.fetched_byte_count += chunk.size();
   if (!state_.IsCaughtUp() && state_.PredatesStart(transfer.entry)) {
     state_.AddCopiedBytes(chunk.size());
   }

@@ -26,6 +26,8 @@ class Replica {
 
   ShardState& GetState() { return state_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
+  size_t GetWriteQueueBytes() const { return writer_.GetAdmittedBytes(); }
+  uint64_t ComputeMergeBacklogBytes() { return merger_.ComputeBacklogBytes(); }
 
   // As in SnapshotProvider.
   Task<Status> WaitUntilFresh(const proto::ReadOptions& options);

@@ -36,6 +36,10 @@ class ReplicaSet : public SnapshotProvider {
   bool IsReady() const;
   // Those of the assigned replicas. They may be destroyed at the next suspension.
   std::vector<ShardState*> ListStates() const;
+  // The assigned replicas.
+  ReplicaLifecycle::ReplicaList ListReplicas() const {
+    return lifecycle_ ? lifecycle_->GetAssignedReplicas() : ReplicaLifecycle::ReplicaList();
+  }
   // Why the last request to the coordinators failed, or OK.
   Status GetCoordinatorError() const { return session_ ? session_->GetLastError() : OkStatus(); }
   // See CoordinatorSession::GetCurrentTime.

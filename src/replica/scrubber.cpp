@@ -69,6 +69,7 @@ Task<StatusOr<bool>> Scrubber::CheckPart(PartId id, ReadPath path) {
   const auto stored = state_.FindStoredPart(id);
   for (int attempt = 1; stored != nullptr; ++attempt) {
     const Status status = co_await ReadPart(stored, path);
+    if (status.ok()) context_.counters.checked_byte_count += stored->part->GetInfo().byte_count;
     if (status.ok() || state_.FindStoredPart(id) != stored) break;
     if (absl::IsDataLoss(status) || (IsDamage(status) && attempt == kMaxReadAttempts)) {
       RecordDamage(id, status);
@@ -93,6 +94,7 @@ void Scrubber::RecordDamage(PartId id, const Status& error) {
   const std::string detail(GetMessage(error));
   state_.QuarantinePart(id, QuarantineReason::kCorrupt, detail);
   peers_.MarkDegraded(detail);
+  ++context_.counters.damaged_part_count;
   bool is_checking = false;
   for (const auto& job : verifications_) {
     proto::VerifyResponse& progress = job->progress;

@@ -51,6 +51,8 @@ class TransferPacer {
 
   // Waits, in arrival order, until byte_count bytes may be sent. Returns false at deadline.
   Task<bool> AcquireBytes(uint64_t byte_count, TimePoint deadline);
+  // In bytes per second.
+  double GetRate() const { return rate_; }
 
  private:
   bool IsIdle(TimePoint now) const;

@@ -74,12 +74,14 @@ Status Writer::CheckCapacity(size_t byte_count) const {
   }
   const size_t queued_bytes = GetQueuedBytes();
   if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
+    ++context_.counters.queue_refusal_count;
     return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
                      state_.GetShardId(), admitted_bytes_);
   }
   const PartIndex& index = state_.GetIndex();
   if (index.GetInsertParts().size() >= options.max_unmerged_parts ||
       index.GetInsertPartBytes() >= kMaxUnmergedBytes) {
+    ++context_.counters.merge_backlog_refusal_count;
     return MakeError(StatusCode::kResourceExhausted,
                      "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),
                      index.GetInsertParts().size(), index.GetInsertPartBytes());

@@ -15,6 +15,7 @@ class Writer {
   void Start() { committer_.Start(); }
 
   GroupCommitter& GetCommitter() { return committer_; }
+  size_t GetAdmittedBytes() const { return admitted_bytes_; }
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
 

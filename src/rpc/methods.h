@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "proto/coordinator.pb.h"
+#include "proto/metrics.pb.h"
 #include "proto/node.pb.h"
 #include "proto/query.pb.h"
 #include "proto/recovery.pb.h"
@@ -41,6 +42,7 @@ inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinato
 inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUpdateKeysMethod{410};
 inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
     kUpdateRetentionMethod{450};
+inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};

@@ -62,6 +62,7 @@ class EventLoop::Implementation {
 
   Runtime& GetRuntime() { return runtime_; }
   internal::Reactor& GetReactor() { return reactor_; }
+  const internal::ThreadPool& GetWorkers() const { return workers_; }
 
   void SetTerminationHandler(Callback handler) { signals_.emplace(reactor_, std::move(handler)); }
 
@@ -90,6 +91,14 @@ void EventLoop::RequestStop() { implementation_->GetReactor().RequestStop(); }
 
 void EventLoop::SetTerminationHandler(Callback handler) {
   implementation_->SetTerminationHandler(std::move(handler));
+}
+
+const LatencyHistogram& EventLoop::GetTimerDelays() const {
+  return implementation_->GetReactor().GetClock().GetTimerDelays();
+}
+
+std::vector<LaneLoad> EventLoop::ListLaneLoads() const {
+  return implementation_->GetWorkers().ListLaneLoads();
 }
 
 }  // namespace waybill

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "common/latency_histogram.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -36,6 +38,10 @@ class EventLoop {
 
   // Runs handler on the event loop at each SIGTERM or SIGINT.
   void SetTerminationHandler(Callback handler);
+
+  // A timer is as late as a request that arrives at its deadline, so these are the loop's delays.
+  const LatencyHistogram& GetTimerDelays() const;
+  std::vector<LaneLoad> ListLaneLoads() const;
 
  private:
   class Implementation;

@@ -77,7 +77,7 @@ class Reactor {
  public:
   Reactor();
 
-  Clock& GetClock() { return clock_; }
+  SystemClock& GetClock() { return clock_; }
 
   void Run();
   // Thread-safe.

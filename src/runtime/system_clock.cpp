@@ -40,9 +40,13 @@ void SystemClock::RunDueTimers() {
   while (!callbacks_.empty()) {
     const TimerId timer = callbacks_.begin()->first;
     if (timer.deadline > last_run_time_ || timer.sequence > last_due_sequence) break;
+    // A later timer may have been overdue when it was started.
+    if (timer.sequence <= last_waiting_sequence_)
+      timer_delays_.Record(last_run_time_ - timer.deadline);
     callbacks_.extract(callbacks_.begin()).mapped()();
     RunReadyCoroutines();
   }
+  last_waiting_sequence_ = last_sequence_;
 }
 
 }  // namespace waybill::internal

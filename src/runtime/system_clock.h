@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "common/latency_histogram.h"
 #include "runtime/clock.h"
 
 namespace waybill::internal {
@@ -18,11 +19,15 @@ class SystemClock final : public Clock {
   // TimePoint::max() if there is no timer.
   TimePoint GetNextDeadline() const;
   void RunDueTimers();
+  // How late each timer that had to wait has run.
+  const LatencyHistogram& GetTimerDelays() const { return timer_delays_; }
 
  private:
   TimePoint last_run_time_;
   uint64_t last_sequence_ = 0;
   std::map<TimerId, Callback> callbacks_;
+  uint64_t last_waiting_sequence_ = 0;  // last_sequence_ at the end of RunDueTimers.
+  LatencyHistogram timer_delays_;
 };
 
 }  // namespace waybill::internal

@@ -48,6 +48,8 @@ class ThreadPool::LaneThreads {
     condition_.notify_one();
   }
 
+  LaneLoad GetLoad() const { return {settings_.thread_name, unfinished_job_count_}; }
+
   void RequestStop() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
@@ -113,6 +115,13 @@ Task<DurableWriteResult> ThreadPool::TryWriteDurably(const std::shared_ptr<File>
                                                      uint64_t offset, std::string_view bytes) {
   if (uring_writer_ == nullptr) uring_writer_ = std::make_unique<UringWriter>(reactor_);
   return uring_writer_->TryWriteDurably(file, offset, bytes);
+}
+
+std::vector<LaneLoad> ThreadPool::ListLaneLoads() const {
+  std::vector<LaneLoad> loads;
+  loads.reserve(lanes_.size());
+  for (const auto& lane : lanes_) loads.push_back(lane->GetLoad());
+  return loads;
 }
 
 void ThreadPool::QueueCompletion(std::unique_ptr<Job> job) {

@@ -22,6 +22,8 @@ class ThreadPool final : public WorkerPool {
   Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
                                            std::string_view bytes) override;
 
+  std::vector<LaneLoad> ListLaneLoads() const;
+
  private:
   struct Job {
     Callback work;

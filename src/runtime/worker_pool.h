@@ -25,6 +25,11 @@ enum class Lane : uint8_t {
   kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
 };
 
+struct LaneLoad {
+  std::string_view thread_name;
+  size_t job_count = 0;  // Queued or running.
+};
+
 enum class DurableWriteResult : uint8_t {
   kDurable,
   kNotWritten,  // Unsupported, refused or incomplete.

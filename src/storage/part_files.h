@@ -71,6 +71,8 @@ class PartFiles {
   // Until this call, scheduled quarantine requests only wait.
   void StartMaintenance();
 
+  PartCacheUsage GetCacheUsage() const { return cache_->GetUsage(); }
+
  private:
   struct Removal {
     Readers readers;

@@ -68,6 +68,8 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
 
 PartStore::~PartStore() = default;
 
+PartCacheUsage PartStore::GetCacheUsage() const { return files_->GetCacheUsage(); }
+
 void PartStore::AdoptSegment(RecoveredSegment segment) {
   const auto pin = segments_->AddRecoveredSegment(segment.generation, segment.size,
                                                   segment.is_reusable, std::move(segment.part_ids));
@@ -305,7 +307,9 @@ Task<> PartStore::WriteToSegment(std::shared_ptr<PartState> state,
                                  std::shared_ptr<MemoryCopy> copy) {
   const auto record = co_await segments_->AppendPart(copy->part);
   if (record.ok()) copy->segment_record = *record;
-  if (sync_observer_) sync_observer_(runtime_.clock.GetTime() - copy->add_time);
+  const Duration latency = runtime_.clock.GetTime() - copy->add_time;
+  sync_latencies_.Record(latency);
+  if (sync_observer_) sync_observer_(latency);
   CompleteWrite(*state, record.status());
 }
 

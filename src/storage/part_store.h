@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/latency_histogram.h"
 #include "common/version.h"
 #include "part/part.h"
 #include "runtime/runtime.h"
@@ -147,6 +148,11 @@ class PartStore {
   void QuarantineStrayFile(const StrayFile& file, QuarantineCause cause);
 
   DiskSpaceMonitor& GetDiskSpace() { return disk_space_; }
+  uint64_t GetFileBytes() const { return file_bytes_; }
+  size_t GetMemoryBytes() const { return memory_bytes_; }
+  // The durations that the sync observer receives.
+  const LatencyHistogram& GetSyncLatencies() const { return sync_latencies_; }
+  PartCacheUsage GetCacheUsage() const;
 
  private:
   struct PartState;
@@ -195,6 +201,7 @@ class PartStore {
   const PartStoreOptions options_;
   const JobRunner jobs_;
   std::function<void(Duration)> sync_observer_;
+  LatencyHistogram sync_latencies_;
   absl::btree_map<PartId, uint64_t> recovered_partial_files_;
   bool is_maintenance_started_ = false;
   size_t memory_bytes_ = 0;

@@ -5,6 +5,7 @@
 #include "cli/flags/command_line.h"
 #include "cli/flags/config_file.h"
 #include "cli/system.h"
+#include "common/log.h"
 #include "common/version.h"
 
 namespace waybill {
@@ -89,6 +90,7 @@ int CommandSet::Run(int argument_count, const char* const* arguments) {
   Status status = command->action(is_json_ ? OutputFormat::kJson : OutputFormat::kText);
   status.Update(FlushOutput());
   if (status.ok()) return EXIT_SUCCESS;
+  FlushLog();
   PrintError(status);
   return EXIT_FAILURE;
 }

@@ -1,9 +1,8 @@
 #include "cli/tls/server_tls.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "common/log.h"
 #include "runtime/certificate.h"
 #include "runtime/socket_address.h"
 
@@ -19,15 +18,21 @@ bool WarnAboutExpiry(std::string_view purpose, int64_t expiry_time, const Clock&
   const auto remaining =
       std::chrono::seconds(expiry_time) - std::chrono::microseconds(clock.GetWallTimeUs());
   if (remaining > kExpiryWarningPeriod) return false;
-  spdlog::log(remaining > 0s ? spdlog::level::warn : spdlog::level::err,
-              "the {} certificate or its CA {} at {}; renew it", purpose,
-              remaining > 0s ? "expires" : "expired", FormatExpiryTime(expiry_time));
+  const std::string time = FormatExpiryTime(expiry_time);
+  const LogFields fields = {{"purpose", purpose}, {"expiry_time", time}};
+  if (remaining > 0s) {
+    LogWarning("a certificate or its CA expires soon; renew it", fields);
+  } else {
+    LogError("a certificate or its CA has expired; renew it", fields);
+  }
   return true;
 }
 
 void LogCredentials(std::string_view purpose, const TlsFiles& files, const TlsContext& context) {
-  spdlog::info("loaded the {} certificate from {}: expires={}", purpose, files.FormatPaths(),
-               FormatExpiryTime(context.GetSnapshot()->expiry_time));
+  LogInfo("loaded the certificate",
+          {{"purpose", purpose},
+           {"path", files.FormatPaths()},
+           {"expiry_time", FormatExpiryTime(context.GetSnapshot()->expiry_time)}});
 }
 
 }  // namespace
@@ -46,9 +51,12 @@ Status ServerSecurity::CheckListener(std::string_view flag, const std::string& a
 
 StatusOr<std::shared_ptr<TlsContext>> TlsReloader::LoadContext(std::string_view purpose,
                                                                TlsFiles files, TlsPolicy policy) {
-  policy.on_handshake_failure = [](const Status& cause) { spdlog::warn("{}", cause); };
+  policy.on_handshake_failure = [](const Status& cause) {
+    LogWarning("a TLS handshake failed", {{"error", cause}});
+  };
   ASSIGN_OR_RETURN(auto context, LoadTlsContext(files, std::move(policy)));
   LogCredentials(purpose, files, *context);
+  contexts_.emplace_back(purpose, context);
   tasks_.Spawn(WatchFiles(std::string(purpose), std::move(files), context));
   return context;
 }
@@ -58,6 +66,15 @@ StatusOr<std::shared_ptr<TlsContext>> TlsReloader::LoadInternalContext(
   if (!security.UsesTls()) return nullptr;
   return LoadContext("internal", TlsFiles::FromDirectory(security.tls_directory),
                      std::move(policy));
+}
+
+Task<> TlsReloader::AddMetrics(MetricSet& metrics) const {
+  for (const auto& [purpose, context] : contexts_) {
+    metrics.AddGauge("waybill_certificate_expiry_timestamp_seconds",
+                     "When the certificate in use, or its CA, expires.",
+                     context->GetSnapshot()->expiry_time, {{"purpose", purpose}});
+  }
+  co_return;
 }
 
 Task<> TlsReloader::WatchFiles(std::string purpose, TlsFiles files,
@@ -84,8 +101,8 @@ Task<> TlsReloader::WatchFiles(std::string purpose, TlsFiles files,
       if (status.ok()) LogCredentials(purpose, files, *context);
     }
     if (std::exchange(last_error, status) != status && !status.ok()) {
-      spdlog::error("keeping the previous {} certificate, because {} cannot be used: {}", purpose,
-                    files.FormatPaths(), status);
+      LogError("keeping the previous certificate, because the new files cannot be used",
+               {{"purpose", purpose}, {"path", files.FormatPaths()}, {"error", status}});
     }
   }
 }

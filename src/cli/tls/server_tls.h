@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/tls/tls_files.h"
+#include "metrics/metric_set.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -31,10 +32,13 @@ class TlsReloader {
   StatusOr<std::shared_ptr<TlsContext>> LoadInternalContext(const ServerSecurity& security,
                                                             TlsPolicy policy);
 
+  Task<> AddMetrics(MetricSet& metrics) const;
+
  private:
   Task<> WatchFiles(std::string purpose, TlsFiles files, std::shared_ptr<TlsContext> context);
 
   Runtime& runtime_;
+  std::vector<std::pair<std::string, std::shared_ptr<TlsContext>>> contexts_;  // With the purposes.
   TaskScope tasks_;
 };
 

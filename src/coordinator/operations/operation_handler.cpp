@@ -128,7 +128,7 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
       command.mutable_key_change()->mutable_added()->set_creation_time_us(clock.GetWallTimeUs());
     }
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
-    spdlog::info("{}", DescribeKeyChange(request.change()));
+    LogKeyChange(request.change());
   }
   proto::UpdateKeysResponse response;
   *response.mutable_keys() = state_.GetTopology()->GetMessage().api_keys();

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "gateway/http_server.h"
+#include "metrics/metric_set.h"
+
+namespace waybill {
+
+void AddHttpMetrics(const HttpServer& server, MetricSet& metrics);
+
+}  // namespace waybill

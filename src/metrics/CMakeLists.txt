@@ -1,0 +1,1 @@
+waybill_add_layer(metrics waybill_runtime waybill_proto PkgConfig::prometheus)
