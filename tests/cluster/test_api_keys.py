@@ -183,7 +183,8 @@ def test_keys_appear_in_no_file_and_no_response(secured_cluster):
     matches = [name for name, text in texts.items() if re.search(rb"wbk_[0-9a-f]{8}", text)]
     assert matches == [secured_cluster.admin_key_path]
     assert not any(key["key"][4:].encode() in text for text in texts.values())
-    assert any(f"revoked API key {key['id']}".encode() in text for text in texts.values())
+    log_text = f'"message":"revoked API key","key_id":"{key["id"]}"'
+    assert any(log_text.encode() in text for text in texts.values())
 
 
 def test_first_key_closes_a_cluster_without_tls(cluster):
