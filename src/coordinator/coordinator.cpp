@@ -30,7 +30,7 @@ class Coordinator::Implementation {
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         topology_changer_(follower_.GetState(), appender_, rpc_),
         node_tracker_(runtime.clock),
-        operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
+        operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_, rpc_),
         retention_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
         handler_(runtime, follower_, dispatcher_, node_tracker_, operation_driver_),
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,

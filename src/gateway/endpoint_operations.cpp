@@ -47,11 +47,11 @@ StatusOr<const OperationSignature*> FindSignature(const Parameters& parameters) 
                    kind == nullptr ? "missing" : QuoteText(*kind), fmt::join(names, ", "));
 }
 
-StatusOr<std::string> GetNodeName(const Parameters& parameters, std::string_view kind,
+StatusOr<std::string> GetArgument(const Parameters& parameters, std::string_view kind,
                                   std::string_view parameter_name, bool is_required) {
   const std::string* const value = parameters.FindValue(parameter_name);
-  std::string node_name = value == nullptr ? "" : *value;
-  if (is_required != node_name.empty()) return node_name;
+  std::string text = value == nullptr ? "" : *value;
+  if (is_required != text.empty()) return text;
   return MakeError(StatusCode::kInvalidArgument, R"({} {} "{}")", kind,
                    is_required ? "requires" : "does not take", parameter_name);
 }
@@ -70,10 +70,13 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
                      signature->name, signature->shard_count, spec.shard_ids_size());
   }
   ASSIGN_OR_RETURN(*spec.mutable_node_name(),
-                   GetNodeName(parameters, signature->name, "node", signature->has_node));
+                   GetArgument(parameters, signature->name, "node", signature->has_node));
   ASSIGN_OR_RETURN(
       *spec.mutable_target_node_name(),
-      GetNodeName(parameters, signature->name, "target_node", signature->has_target_node));
+      GetArgument(parameters, signature->name, "target_node", signature->has_target_node));
+  ASSIGN_OR_RETURN(*spec.mutable_directory(),
+                   GetArgument(parameters, signature->name, "directory", signature->has_directory));
+  if (const std::string* const name = parameters.FindValue("backup")) spec.set_backup_name(*name);
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

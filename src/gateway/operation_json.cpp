@@ -40,6 +40,33 @@ Json RenderRemainingSeconds(const proto::OperationStatus& status) {
   return rate == 0 ? Json() : Json((status.remaining_byte_count() + rate - 1) / rate);
 }
 
+Json RenderBackup(const proto::BackupProgress& progress) {
+  const auto render_total = [&](uint64_t value) {
+    return progress.has_totals() ? Json(value) : Json();
+  };
+  return {{"name", MakeOptionalText(progress.name())},
+          {"events", render_total(progress.totals().row_count())},
+          {"parts", render_total(progress.totals().part_count())},
+          {"bytes", render_total(progress.totals().byte_count())}};
+}
+
+// Adds the members that only a backup or a restore has.
+void AddBackupMembers(const proto::Operation& operation, Json& result) {
+  const proto::BackupCounts& counts = operation.backup().counts();
+  result["directory"] = operation.spec().directory();
+  Json& details = result[std::string(GetKindName(operation.spec().kind()))] =
+      RenderBackup(operation.backup());
+  if (operation.spec().kind() == proto::OPERATION_KIND_BACKUP) {
+    details["copied_parts"] = counts.copied_part_count();
+    details["reused_parts"] = counts.reused_part_count();
+    details["reused_bytes"] = counts.reused_byte_count();
+  } else {
+    details["inserted"] = counts.inserted_count();
+    details["duplicates"] = counts.duplicate_count();
+    details["expired"] = counts.expired_count();
+  }
+}
+
 }  // namespace
 
 std::string_view GetOperationStateName(proto::OperationState state) {
@@ -63,22 +90,24 @@ Json RenderOperation(const proto::OperationStatus& status) {
   const proto::Operation& operation = status.operation();
   const proto::OperationSpec& spec = operation.spec();
   const bool is_plan = operation.id() == 0;
-  return {{"id", is_plan ? Json() : Json(operation.id())},
-          {"kind", GetKindName(spec.kind())},
-          {"state", is_plan ? "planned" : GetOperationStateName(operation.state())},
-          {"shards", spec.shard_ids()},
-          {"node", MakeOptionalText(spec.node_name())},
-          {"target_node", MakeOptionalText(spec.target_node_name())},
-          {"steps", RenderSteps(status)},
-          {"activity", MakeOptionalText(status.activity())},
-          {"error", MakeOptionalText(operation.error())},
-          {"created_shards", operation.created_shard_ids()},
-          {"copied_bytes", status.copied_byte_count()},
-          {"remaining_bytes", status.remaining_byte_count()},
-          {"bytes_per_second", status.bytes_per_second()},
-          {"remaining_seconds", RenderRemainingSeconds(status)},
-          {"start_time", RenderOptionalTime(is_plan ? 0 : operation.start_time_us())},
-          {"finish_time", RenderOptionalTime(is_plan ? 0 : operation.finish_time_us())}};
+  Json result = {{"id", is_plan ? Json() : Json(operation.id())},
+                 {"kind", GetKindName(spec.kind())},
+                 {"state", is_plan ? "planned" : GetOperationStateName(operation.state())},
+                 {"shards", spec.shard_ids()},
+                 {"node", MakeOptionalText(spec.node_name())},
+                 {"target_node", MakeOptionalText(spec.target_node_name())},
+                 {"steps", RenderSteps(status)},
+                 {"activity", MakeOptionalText(status.activity())},
+                 {"error", MakeOptionalText(operation.error())},
+                 {"created_shards", operation.created_shard_ids()},
+                 {"copied_bytes", status.copied_byte_count()},
+                 {"remaining_bytes", status.remaining_byte_count()},
+                 {"bytes_per_second", status.bytes_per_second()},
+                 {"remaining_seconds", RenderRemainingSeconds(status)},
+                 {"start_time", RenderOptionalTime(is_plan ? 0 : operation.start_time_us())},
+                 {"finish_time", RenderOptionalTime(is_plan ? 0 : operation.finish_time_us())}};
+  if (operation.has_backup()) AddBackupMembers(operation, result);
+  return result;
 }
 
 }  // namespace waybill

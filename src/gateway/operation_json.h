@@ -16,6 +16,7 @@ struct OperationSignature {
   int shard_count = 0;
   bool has_node = false;
   bool has_target_node = false;
+  bool has_directory = false;
 };
 
 // The kinds that a client can submit.
@@ -29,6 +30,8 @@ inline constexpr auto kOperationSignatures = std::to_array<OperationSignature>({
     {proto::OPERATION_KIND_SPLIT_SHARD, "split_shard", 1},
     {proto::OPERATION_KIND_MERGE_SHARDS, "merge_shards", 2},
     {proto::OPERATION_KIND_REBALANCE, "rebalance"},
+    {.kind = proto::OPERATION_KIND_BACKUP, .name = "backup", .has_directory = true},
+    {.kind = proto::OPERATION_KIND_RESTORE, .name = "restore", .has_directory = true},
 });
 
 // An operation with id 0 is the plan of a dry run.

@@ -27,8 +27,8 @@ constexpr std::string_view kQuarantineParameters[] = {"node"};
 constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
 constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
 constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
-constexpr std::string_view kOperationParameters[] = {"kind",        "shards",  "node",
-                                                     "target_node", "dry_run", "request_id"};
+constexpr std::string_view kOperationParameters[] = {
+    "kind", "shards", "node", "target_node", "directory", "backup", "dry_run", "request_id"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
 constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "backup/backup_service.h"
 #include "common/log.h"
 #include "gateway/gateway.h"
 #include "manifest/api_keys.h"
@@ -89,6 +90,7 @@ class Node::Implementation {
         restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
         repair_(replicas_, router_),
+        backups_(runtime, replicas_, topology_watcher_, options_.backup),
         keeper_(runtime, options_.data_directory),
         survey_(runtime, keeper_, options_.name, options_.rpc_advertised_address,
                 {[this] { return replicas_.GetCoordinatorError(); },
@@ -99,6 +101,7 @@ class Node::Implementation {
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
+    backups_.AddMethods(server_);
     survey_.AddMethods(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
@@ -132,6 +135,7 @@ class Node::Implementation {
   }
 
   bool IsReady() const { return replicas_.IsReady(); }
+  bool IsUsingBackupFileSystem() const { return backups_.IsUsingFileSystem(); }
   Router& GetRouter() { return router_; }
 
  private:
@@ -193,6 +197,7 @@ class Node::Implementation {
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
     repair_.Start(*context_);
+    backups_.Start(*context_);
     replicas_.Start(
         *context_, coordinators_,
         {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
@@ -300,6 +305,7 @@ class Node::Implementation {
   WriteRouter restore_writer_;
   QueryService queries_;
   RepairService repair_;
+  BackupService backups_;
   TopologyKeeper keeper_;
   SurveyService survey_;
   RpcServer server_;
@@ -318,6 +324,8 @@ Status Node::Start() { return implementation_->Start(); }
 Task<> Node::Stop() { return implementation_->Stop(); }
 
 bool Node::IsReady() const { return implementation_->IsReady(); }
+
+bool Node::IsUsingBackupFileSystem() const { return implementation_->IsUsingBackupFileSystem(); }
 
 Router& Node::GetRouter() { return implementation_->GetRouter(); }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/backup_options.h"
 #include "gateway/access_options.h"
 #include "gateway/router.h"
 #include "metrics/metric_set.h"
@@ -27,6 +28,7 @@ struct NodeOptions {
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;
+  BackupOptions backup;
   // The metrics of what lies outside the Runtime, such as the process.
   std::vector<MetricSource> metric_sources;
 };
@@ -52,6 +54,8 @@ class Node {
 
   // True once the node is registered and each of its replicas has caught up.
   bool IsReady() const;
+  // If so, destruction may wait forever for a backup file system that hangs.
+  bool IsUsingBackupFileSystem() const;
   Router& GetRouter();
 
  private:

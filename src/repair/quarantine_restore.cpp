@@ -34,8 +34,10 @@ std::string SelectRows(std::string_view rows, HashRange hash_range) {
   return selected_rows;
 }
 
-Task<Status> WriteBatch(Clock& clock, std::string rows, const RestoreOptions& options,
-                        const RowWriter& write_rows, RestoreCounts& counts) {
+}  // namespace
+
+Task<Status> WriteRowsWithRetries(Clock& clock, std::string rows, const RestoreOptions& options,
+                                  const RowWriter& write_rows, RestoreCounts& counts) {
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;
   while (true) {
     counts.expired_count += RemoveExpiredRows(rows, options.get_cutoff());
@@ -52,8 +54,6 @@ Task<Status> WriteBatch(Clock& clock, std::string rows, const RestoreOptions& op
     co_await SleepFor(clock, kRetryDelay);
   }
 }
-
-}  // namespace
 
 Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
                                                      RestoreOptions options, RowWriter write_rows) {
@@ -78,7 +78,7 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
     rows = SelectRows(rows, options.hash_range);
     if (rows.empty()) continue;
     CO_RETURN_IF_ERROR(
-        co_await WriteBatch(runtime.clock, std::move(rows), options, write_rows, counts));
+        co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
     if (options.on_progress) options.on_progress(counts);
   }
   counts.unreadable_count = salvager->GetUnreadableRowCount();

@@ -36,6 +36,11 @@ struct RestoreOptions {
   std::function<void(const RestoreCounts&)> on_progress;
 };
 
+// Sends the unsaved rows again after each retryable error, and skips the expired ones. Adds to
+// counts.
+Task<Status> WriteRowsWithRetries(Clock& clock, std::string rows, const RestoreOptions& options,
+                                  const RowWriter& write_rows, RestoreCounts& counts);
+
 // Inserts the rows of entry that still verify, in bounded batches, and leaves the entry unchanged.
 // It is safe to repeat, also after an error. Fails before any insert with kFailedPrecondition for
 // rows that need options.allows_foreign, and with kUnimplemented for an unknown part format.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "proto/backup.pb.h"
 #include "proto/coordinator.pb.h"
 #include "proto/metrics.pb.h"
 #include "proto/node.pb.h"
@@ -60,6 +61,8 @@ inline constexpr Method<proto::PauseCommitsRequest, proto::PauseCommitsResponse>
     kPauseCommitsMethod{150};
 inline constexpr Method<proto::AnnounceTopologyRequest, proto::AnnounceTopologyResponse>
     kAnnounceTopologyMethod{151};
+inline constexpr Method<proto::BackupTaskRequest, proto::BackupTaskResponse> kRunBackupTaskMethod{
+    440};
 
 // Served by nodes, for the other replicas of a shard.
 inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeatMethod{200};

@@ -83,6 +83,8 @@ class FileSystem {
     return nullptr;
   }
 
+  // Returns the absolute path without symbolic links, "." or "..". It need not exist.
+  virtual StatusOr<std::string> ResolvePath(const std::string& path) { return path; }
   // Creates path and its missing parents durably. An existing directory is not an error.
   virtual Status CreateDirectories(const std::string& path) = 0;
   // Sorted by name.

@@ -291,6 +291,17 @@ StatusOr<std::unique_ptr<UnlinkedFile>> PosixFileSystem::UnlinkFile(const std::s
   return std::make_unique<PosixUnlinkedFile>(*std::move(descriptor), attributes.st_size);
 }
 
+StatusOr<std::string> PosixFileSystem::ResolvePath(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path resolved = std::filesystem::absolute(path, error);
+  // The first pass removes every "..", but may then leave a link that followed a missing directory.
+  for (int pass = 0; pass < 2 && !error; ++pass) {
+    resolved = std::filesystem::weakly_canonical(resolved, error);
+  }
+  if (error) return MakeSystemError("resolve", path, error.value());
+  return (resolved.has_filename() ? resolved : resolved.parent_path()).string();
+}
+
 Status PosixFileSystem::CreateDirectories(const std::string& path) {
   std::filesystem::path directory;
   for (const std::filesystem::path& component : std::filesystem::path(path)) {

@@ -12,6 +12,7 @@ class PosixFileSystem final : public FileSystem {
   Status RemoveFile(const std::string& path) override;
   StatusOr<std::unique_ptr<UnlinkedFile>> UnlinkFile(const std::string& path) override;
 
+  StatusOr<std::string> ResolvePath(const std::string& path) override;
   Status CreateDirectories(const std::string& path) override;
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;

@@ -27,9 +27,9 @@ constexpr std::array kLaneSettings = {
     LaneSettings{"wb-backfill", 8},     LaneSettings{"wb-handshake", 2},
     LaneSettings{"wb-metadata", 2},     LaneSettings{"wb-scan", 4, 10},
     LaneSettings{"wb-query", 2, 10},    LaneSettings{"wb-background", 4, 10},
-    LaneSettings{"wb-transfer", 4, 10},
+    LaneSettings{"wb-transfer", 4, 10}, LaneSettings{"wb-backup", 8, 10},
 };
-static_assert(kLaneSettings.size() == size_t(Lane::kTransfer) + 1);
+static_assert(kLaneSettings.size() == size_t(Lane::kBackup) + 1);
 
 }  // namespace
 

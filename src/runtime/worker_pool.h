@@ -23,6 +23,7 @@ enum class Lane : uint8_t {
   kQuery,       // Short slices of filtered scans and aggregates, at a low CPU priority.
   kBackground,  // Merges, live transfers and verification, at a low CPU priority.
   kTransfer,    // The reads and writes of bulk transfers, at a low CPU priority.
+  kBackup,      // Calls to the backup file system, which may hang, at a low CPU priority.
 };
 
 struct LaneLoad {

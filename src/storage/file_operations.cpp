@@ -40,8 +40,14 @@ Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::s
 
 Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
                           std::string_view name, std::string_view bytes) {
+  return ReplaceFileDurably(file_system, directory, name, bytes,
+                            JoinPath(directory, name).append(kTemporarySuffix));
+}
+
+Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
+                          std::string_view name, std::string_view bytes,
+                          const std::string& temporary_path) {
   const std::string path = JoinPath(directory, name);
-  const std::string temporary_path = path + std::string(kTemporarySuffix);
   Status status = WriteAndSyncFile(file_system, temporary_path, bytes);
   if (status.ok()) status = file_system.RenameFile(temporary_path, path);
   if (!status.ok()) {

@@ -37,6 +37,11 @@ Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::s
 // Creates or replaces the file name in directory, atomically and durably.
 Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
                           std::string_view name, std::string_view bytes);
+// The same, for a file that several writers may replace at once, each through its own
+// temporary_path.
+Status ReplaceFileDurably(FileSystem& file_system, const std::string& directory,
+                          std::string_view name, std::string_view bytes,
+                          const std::string& temporary_path);
 
 Status RemoveFileIfPresent(FileSystem& file_system, const std::string& path);
 

@@ -11,6 +11,7 @@
 namespace waybill {
 
 enum class MetadataMagic : uint32_t {
+  kBackup = 0x4b424257,      // "WBBK"
   kJournal = 0x4e4a4257,     // "WBJN"
   kQuarantine = 0x52514257,  // "WBQR"
   kTopology = 0x50544257,    // "WBTP"

@@ -7,15 +7,14 @@
 namespace waybill {
 
 StagingArea::StagingArea(FileSystem& file_system, std::shared_ptr<PartCache> cache,
-                         std::string directory, ClusterId cluster_id)
+                         const std::string& directory, ClusterId cluster_id,
+                         std::string_view name_prefix)
     : file_system_(&file_system),
       cache_(std::move(cache)),
-      directory_(std::move(directory)),
+      path_prefix_(JoinPath(directory, name_prefix)),
       cluster_id_(cluster_id) {}
 
-std::string StagingArea::GetPath(PartId id) const {
-  return JoinPath(directory_, FormatPartFileName(id));
-}
+std::string StagingArea::GetPath(PartId id) const { return path_prefix_ + FormatPartFileName(id); }
 
 StatusOr<std::unique_ptr<File>> StagingArea::CreateFile(PartId id) const {
   return file_system_->OpenFile(GetPath(id), OpenMode::kTruncate);

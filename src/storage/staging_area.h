@@ -10,8 +10,10 @@ namespace waybill {
 // Creates files for parts that are still being written. Copyable, thread-safe and blocking.
 class StagingArea {
  public:
-  StagingArea(FileSystem& file_system, std::shared_ptr<PartCache> cache, std::string directory,
-              ClusterId cluster_id);
+  // name_prefix separates the files of several writers in one directory.
+  StagingArea(FileSystem& file_system, std::shared_ptr<PartCache> cache,
+              const std::string& directory, ClusterId cluster_id,
+              std::string_view name_prefix = "");
 
   std::string GetPath(PartId id) const;
   StatusOr<std::unique_ptr<File>> CreateFile(PartId id) const;
@@ -32,7 +34,7 @@ class StagingArea {
 
   FileSystem* file_system_;
   std::shared_ptr<PartCache> cache_;
-  std::string directory_;
+  std::string path_prefix_;
   ClusterId cluster_id_;
 };
 

@@ -131,6 +131,8 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
                                           {"shards", options.shard_ids},
                                           {"node", options.node_name},
                                           {"target_node", options.target_node_name},
+                                          {"directory", options.directory},
+                                          {"backup", options.backup_name},
                                           {"dry_run", options.is_dry_run},
                                           {"request_id", request_id}});
   const std::string retry_hint =

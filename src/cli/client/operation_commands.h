@@ -12,6 +12,8 @@ struct SubmitOptions {
   std::vector<ShardId> shard_ids;
   std::string node_name;
   std::string target_node_name;
+  std::string directory;
+  std::string backup_name;
   std::string request_id;  // Empty: a random one.
   bool is_dry_run = false;
   bool should_wait = false;

@@ -24,7 +24,7 @@ size_t CountDoneSteps(const Json& operation) {
 std::string FormatRequest(const Json& operation) {
   std::string text = FormatCell(operation, "kind");
   for (const Json& shard_id : GetArray(operation, "shards")) text += ' ' + shard_id.dump();
-  for (const char* key : {"node", "target_node"}) {
+  for (const char* key : {"node", "target_node", "directory"}) {
     if (HasValue(operation, key)) text += ' ' + FormatCell(operation, key);
   }
   return text;
@@ -57,6 +57,26 @@ std::string FormatSteps(const Json& operation, bool is_plan) {
     if (!is_plan) rows.back().emplace_back(IsTrue(step, "done") ? "yes" : "no");
   }
   return rows.size() == 1 ? "" : FormatTable(rows);
+}
+
+// Empty for the other kinds of operation.
+std::string FormatBackupResult(const Json& operation) {
+  if (HasValue(operation, "restore")) {
+    const Json& restore = operation["restore"];
+    if (!HasValue(restore, "events")) return "";
+    return fmt::format(
+        "Of the {} events of backup {}: {} inserted, {} already present, {} expired.\n",
+        GetCount(restore, "events"), EscapeText(FormatCell(restore, "name")),
+        GetCount(restore, "inserted"), GetCount(restore, "duplicates"),
+        GetCount(restore, "expired"));
+  }
+  if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";
+  const Json& backup = operation["backup"];
+  return fmt::format(
+      "Backup {} has {} events in {} parts, {}; {} parts, {}, were already present.\n",
+      EscapeText(FormatCell(backup, "name")), GetCount(backup, "events"), GetCount(backup, "parts"),
+      FormatByteCount(GetCount(backup, "bytes")), GetCount(backup, "reused_parts"),
+      FormatByteCount(GetCount(backup, "reused_bytes")));
 }
 
 std::string FormatPlan(const Json& plan) {
@@ -104,7 +124,7 @@ std::string FormatOperation(const Json& operation) {
     shard_ids += ' ' + shard_id.dump();
   }
   if (!shard_ids.empty()) text += "New shards:" + EscapeText(shard_ids) + '\n';
-  return text;
+  return text + FormatBackupResult(operation);
 }
 
 std::string FormatOperationTable(const Json& operations) {

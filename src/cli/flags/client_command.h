@@ -32,4 +32,9 @@ CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
   return command;
 }
 
+struct SubmitOptions;
+
+// Adds the flags of a command that starts an operation.
+void AddSubmitFlags(CLI::App& command, SubmitOptions& options);
+
 }  // namespace waybill

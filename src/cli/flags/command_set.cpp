@@ -134,6 +134,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddOperationCommands(commands);
   AddKeyCommands(commands);
   AddCompletionCommand(commands);
+  AddBackupCommands(commands);
   return commands.Run(argument_count, arguments);
 }
 

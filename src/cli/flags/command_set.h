@@ -73,6 +73,7 @@ void AddEtcdCommands(CommandSet& commands);       // After AddServerCommands.
 void AddOperationCommands(CommandSet& commands);  // After AddServerCommands.
 void AddCertsCommands(CommandSet& commands);
 void AddCompletionCommand(CommandSet& commands);
+void AddBackupCommands(CommandSet& commands);
 void AddKeyCommands(CommandSet& commands);
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);

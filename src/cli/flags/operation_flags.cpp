@@ -33,12 +33,9 @@ SubmitCommand AddSubmitCommand(CommandSet& commands, CLI::App& parent, const std
   options.kind = kind;
   CLI::App& command =
       AddClientCommand(commands, name, description, options, RunSubmitOperation, &parent);
-  CLI::Option* const wait =
-      command.add_flag("--wait", options.should_wait, "Show the progress until the operation ends");
+  AddSubmitFlags(command, options);
   command.add_flag("--dry-run", options.is_dry_run, "Print the plan, and change nothing")
-      ->excludes(wait);
-  command.add_option("--request-id", options.request_id,
-                     "Repeating a command with the same text returns the first one's operation");
+      ->excludes("--wait");
   return {command, options};
 }
 
@@ -137,6 +134,12 @@ void AddRetentionCommands(CommandSet& commands) {
 }
 
 }  // namespace
+
+void AddSubmitFlags(CLI::App& command, SubmitOptions& options) {
+  command.add_flag("--wait", options.should_wait, "Show the progress until the operation ends");
+  command.add_option("--request-id", options.request_id,
+                     "Repeating a command with the same text returns the first one's operation");
+}
 
 void AddOperationCommands(CommandSet& commands) {
   AddReplicaCommands(commands);

@@ -67,6 +67,8 @@ void AddNodeCommand(CommandSet& commands) {
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
   command.add_option("--data-dir", options.data_directory, "Data directory");
+  command.add_option("--backup-root", options.backup.root,
+                     "Directory within which backups may be written and read; by default, none");
   AddListFlag(command, "--coordinators", options.coordinator_addresses,
               "HOST:PORT of each coordinator");
   command.add_option("--listen", options.rpc_listen_address, "HOST:PORT for internal traffic")

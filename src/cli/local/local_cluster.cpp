@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "cli/etcd/etcd_command.h"
+#include "cli/flags/config_file.h"
 #include "cli/init.h"
 #include "cli/key_file.h"
 #include "cli/local/local_tls.h"
@@ -58,6 +59,15 @@ std::vector<std::string> ListRpcAddresses(const LocalCluster::ProcessList& proce
   std::vector<std::string> addresses;
   std::ranges::transform(processes, std::back_inserter(addresses), &LocalProcess::GetRpcAddress);
   return addresses;
+}
+
+// The process reports an unreadable file itself.
+bool HasConfigKey(const std::string& path, std::string_view key) {
+  const StatusOr<std::vector<ConfigEntry>> entries = ReadConfigFile(path);
+  return entries.ok() && std::ranges::any_of(*entries, [&](ConfigEntry entry) {
+           std::ranges::replace(entry.key, '-', '_');
+           return entry.key == key;
+         });
 }
 
 std::string FormatLogTail(const std::string& path) {
@@ -352,6 +362,9 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
   }
   const std::string config_path = fmt::format("{}/{}.toml", directory_, role);
   if (access(config_path.c_str(), F_OK) == 0) arguments.push_back("--config=" + config_path);
+  if (process.role == ProcessRole::kNode && !HasConfigKey(config_path, "backup_root")) {
+    arguments.emplace_back("--backup-root=/");
+  }
   return arguments;
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/operations/admission.h"
 
+#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
 #include "manifest/lookup_errors.h"
 #include "manifest/quorum.h"
@@ -18,11 +19,13 @@ constexpr SpecFields kSpecFields[] = {
     {proto::OPERATION_KIND_REPLACE_NODE, 0, 2}, {proto::OPERATION_KIND_DRAIN_NODE, 0, 1},
     {proto::OPERATION_KIND_UNDRAIN_NODE, 0, 1}, {proto::OPERATION_KIND_FORGET_NODE, 0, 1},
     {proto::OPERATION_KIND_SPLIT_SHARD, 1, 0},  {proto::OPERATION_KIND_MERGE_SHARDS, 2, 0},
-    {proto::OPERATION_KIND_REBALANCE, 0, 0}};
+    {proto::OPERATION_KIND_REBALANCE, 0, 0},    {proto::OPERATION_KIND_BACKUP, 0, 0},
+    {proto::OPERATION_KIND_RESTORE, 0, 0}};
 
 bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec& right) {
   return left.kind() == right.kind() && left.node_name() == right.node_name() &&
          left.target_node_name() == right.target_node_name() &&
+         left.directory() == right.directory() && left.backup_name() == right.backup_name() &&
          std::ranges::is_permutation(left.shard_ids(), right.shard_ids());
 }
 
@@ -66,6 +69,7 @@ bool AffectsShards(const ClusterView& view, const proto::Operation& operation,
 bool HasConflict(const ClusterView& view, const proto::OperationSpec& spec,
                  const proto::Operation& other) {
   const proto::OperationSpec& other_spec = other.spec();
+  if (IsBackupOrRestore(spec) || IsBackupOrRestore(other_spec)) return false;
   if (spec.kind() == proto::OPERATION_KIND_REBALANCE) return true;
   if (!spec.shard_ids().empty()) return AffectsShards(view, other, spec);
   if (DrainsNode(other_spec) && (other_spec.node_name() == spec.node_name() ||
@@ -140,6 +144,9 @@ Status AdmitKind(const ClusterView& view, NodeId node_id, proto::TopologyCommand
       return CheckHasNoReplicas(view, node_id);
     case proto::OPERATION_KIND_REBALANCE:
       return CheckAllHostsAreUp(view);
+    case proto::OPERATION_KIND_BACKUP:
+    case proto::OPERATION_KIND_RESTORE:
+      return AdmitBackupOrRestore(view, operation);
     default:
       return OkStatus();
   }
@@ -165,7 +172,7 @@ Status CheckSpecFields(const proto::OperationSpec& spec) {
     return MakeError(StatusCode::kInvalidArgument, "node {:?} cannot replace itself",
                      spec.node_name());
   }
-  return OkStatus();
+  return CheckBackupFields(spec);
 }
 
 StatusOr<const proto::Operation*> FindRepeatedOperation(const OperationMap& operations,
@@ -179,7 +186,10 @@ StatusOr<const proto::Operation*> FindRepeatedOperation(const OperationMap& oper
       return MakeError(StatusCode::kInvalidArgument,
                        "the request_id belongs to operation {}, which has other parameters", id);
     }
-    if (is_equal && !HasFinished(operation)) running_operation = &operation;
+    // A running backup may lack the events that were acknowledged before this request.
+    if (is_equal && !HasFinished(operation) && spec.kind() != proto::OPERATION_KIND_BACKUP) {
+      running_operation = &operation;
+    }
   }
   return running_operation;
 }

@@ -125,6 +125,8 @@ struct ClusterView {
   Settings settings;
   // Why no rebuild may start, or empty.
   std::string rebuild_suspension_reason;
+  // The current progress of the unfinished backups and restores, by operation id.
+  std::map<uint64_t, proto::BackupProgress> backup_summaries;
 };
 
 }  // namespace waybill

@@ -3,6 +3,7 @@
 #include "common/hash.h"
 #include "common/log.h"
 #include "coordinator/operations/admission.h"
+#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
 #include "coordinator/operations/scheduler.h"
 #include "coordinator/operations/step_planner.h"
@@ -28,6 +29,9 @@ void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
                                              {"node_id", change.node_id()}});
   } else {
     const proto::Operation& operation = command.operation();
+    // A backup's checkpoints follow each other within seconds.
+    if (!operation.backup().ranges().empty() && operation.state() == proto::OPERATION_STATE_RUNNING)
+      return;
     LogInfo("updated an operation", {{"operation", operation_id},
                                      {"kind", proto::OperationKind_Name(operation.spec().kind())},
                                      {"state", proto::OperationState_Name(operation.state())},
@@ -38,13 +42,14 @@ void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
 
 OperationDriver::OperationDriver(Runtime& runtime, const LogFollower& follower,
                                  const Appender& appender, const NodeTracker& node_tracker,
-                                 TopologyChanger& topology_changer)
+                                 TopologyChanger& topology_changer, RpcClient& rpc)
     : runtime_(runtime),
       follower_(follower),
       state_(follower.GetState()),
       appender_(appender),
       node_tracker_(node_tracker),
-      topology_changer_(topology_changer) {}
+      topology_changer_(topology_changer),
+      rpc_(rpc) {}
 
 bool OperationDriver::IsAppender() const {
   return state_.IsInitialized() && appender_.IsActive() && follower_.GetStopStatus().ok();
@@ -67,6 +72,7 @@ ClusterView OperationDriver::MakeView(TimePoint min_heartbeat_time) const {
   if (run_.history_id == state_.GetHistoryId()) {
     for (const NodeId id : run_.outage_monitor.GetLostNodeIds()) view.nodes[id].is_lost = true;
     view.rebuild_suspension_reason = run_.outage_monitor.GetSuspensionReason();
+    for (const auto& [id, run] : run_.backup_runs) view.backup_summaries[id] = run->MakeSummary();
   }
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
@@ -143,10 +149,29 @@ Task<> OperationDriver::StartRebuilds() {
   run_.rebuild_refusal = std::move(refusal);
 }
 
+std::vector<proto::TopologyCommand> OperationDriver::AdvanceBackups() {
+  std::vector<proto::TopologyCommand> commands;
+  auto previous_runs = std::exchange(run_.backup_runs, {});
+  for (const auto& [id, operation] : state_.GetOperations()) {
+    if (HasFinished(operation) || !IsBackupOrRestore(operation.spec())) continue;
+    std::unique_ptr<BackupRun>& run = run_.backup_runs[id] = std::move(previous_runs[id]);
+    if (run == nullptr) {
+      run = std::make_unique<BackupRun>(
+          runtime_.clock, rpc_, [this] { return MakeView(); }, operation);
+    }
+    if (const std::optional<proto::Operation> updated = run->Advance(operation)) {
+      commands.push_back(MakeCommand(*state_.GetTopology(), *updated));
+    }
+  }
+  return commands;
+}
+
 Task<bool> OperationDriver::AdvanceOperations() {
   const ClusterView view = MakeView();
   run_.progress_tracker.SampleProgress(view, runtime_.clock.GetTime());
   OperationSchedule schedule = ScheduleOperations(view, runtime_.clock.GetWallTimeUs());
+  const std::vector<proto::TopologyCommand> backup_commands = AdvanceBackups();
+  schedule.commands.insert(schedule.commands.end(), backup_commands.begin(), backup_commands.end());
   for (proto::TopologyCommand& command : schedule.commands) {
     // A cancelled or failed evacuation of a lost node must not be followed by a rebuild at once.
     if (const proto::Operation& operation = command.operation();
@@ -215,7 +240,7 @@ Task<StatusOr<proto::TopologyCommand>> OperationDriver::PlanOperation(proto::Ope
   const ClusterView view = MakeView();
   CO_ASSIGN_OR_RETURN(proto::TopologyCommand command,
                       AdmitOperation(view, spec, runtime_.clock.GetWallTimeUs()));
-  if (HasFinished(command.operation())) co_return command;
+  if (HasFinished(command.operation()) || IsBackupOrRestore(spec)) co_return command;
   const bool has_replicas_to_evacuate = HasReplicasToEvacuate(view, spec);
   CO_ASSIGN_OR_RETURN(const StepList steps, co_await RunPlanner(view, spec, 0));
   AddPlan(steps, has_replicas_to_evacuate, *command.mutable_operation());

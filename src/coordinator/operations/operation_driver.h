@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/node_tracker.h"
+#include "coordinator/operations/backup_run.h"
 #include "coordinator/operations/layout.h"
 #include "coordinator/operations/outage_monitor.h"
 #include "coordinator/operations/progress.h"
@@ -18,7 +19,8 @@ void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id);
 class OperationDriver {
  public:
   OperationDriver(Runtime& runtime, const LogFollower& follower, const Appender& appender,
-                  const NodeTracker& node_tracker, TopologyChanger& topology_changer);
+                  const NodeTracker& node_tracker, TopologyChanger& topology_changer,
+                  RpcClient& rpc);
 
   void Start() { tasks_.Spawn(RunLoop()); }
   // Ends an idle wait, after an operation has changed.
@@ -50,6 +52,7 @@ class OperationDriver {
     TimePoint next_replan_time = TimePoint::min();
     // Why a lost node's replicas cannot be rebuilt.
     std::string rebuild_refusal;
+    std::map<uint64_t, std::unique_ptr<BackupRun>> backup_runs;  // By operation id.
   };
 
   bool IsAppender() const;
@@ -58,6 +61,8 @@ class OperationDriver {
   Task<> StartRebuilds();
   // The lost nodes that have replicas, and no operation that moves them.
   std::vector<NodeId> ListNodesToRebuild();
+  // Returns the commands that record the progress of the backups and restores.
+  std::vector<proto::TopologyCommand> AdvanceBackups();
   // Each returns whether it has appended a command.
   Task<bool> AdvanceOperations();
   Task<bool> ReplanOperation(uint64_t operation_id);
@@ -71,6 +76,7 @@ class OperationDriver {
   const Appender& appender_;
   const NodeTracker& node_tracker_;
   TopologyChanger& topology_changer_;
+  RpcClient& rpc_;
   RunState run_;
   Signal wake_up_;
   TaskScope tasks_;

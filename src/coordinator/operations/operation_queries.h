@@ -6,6 +6,11 @@
 
 namespace waybill {
 
+struct ByteCounts {
+  uint64_t copied_byte_count = 0;
+  uint64_t remaining_byte_count = 0;
+};
+
 inline bool IsInProgress(const proto::OperationStep& step) {
   return step.is_started() && !step.is_done();
 }

@@ -1,5 +1,6 @@
 #include "coordinator/operations/progress.h"
 
+#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
 
 namespace waybill {
@@ -8,12 +9,8 @@ namespace {
 constexpr Duration kSampleInterval = 250ms;
 constexpr size_t kMaxSampleCount = 16;
 
-struct ByteCounts {
-  uint64_t copied_byte_count = 0;
-  uint64_t remaining_byte_count = 0;
-};
-
 ByteCounts CountBytes(const ClusterView& view, const proto::Operation& operation) {
+  if (IsBackupOrRestore(operation.spec())) return CountBackupBytes(view, operation);
   ByteCounts counts;
   for (const proto::OperationStep& step : operation.steps()) {
     const ReplicaView* target =
@@ -107,6 +104,7 @@ proto::OperationStatus ProgressTracker::MakeStatus(const ClusterView& view,
   for (const proto::OperationStep& step : operation.steps()) {
     status.add_step_descriptions(DescribeStep(view, operation, step));
   }
+  if (IsBackupOrRestore(operation.spec())) DescribeBackupPhases(view, status);
   const ByteCounts counts = CountBytes(view, operation);
   status.set_copied_byte_count(counts.copied_byte_count);
   status.set_remaining_byte_count(counts.remaining_byte_count);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/move_step.h"
 #include "coordinator/operations/operation_queries.h"
 #include "manifest/quorum.h"
@@ -33,7 +34,12 @@ class Scheduler {
   OperationSchedule MakeSchedule() && {
     std::vector<const proto::Operation*> operations;
     for (const auto& [id, operation] : view_.operations) {
-      if (!HasFinished(operation)) operations.push_back(&operation);
+      if (HasFinished(operation)) continue;
+      if (IsBackupOrRestore(operation.spec())) {
+        SetActivity(operation, GetBackupProgress(view_, operation).activity());
+      } else {
+        operations.push_back(&operation);
+      }
     }
     std::ranges::stable_partition(
         operations, [&](const proto::Operation* entry) { return IsUrgent(view_, entry->spec()); });

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "backup/backup_directory.h"
+
+namespace waybill {
+
+struct DeletionOptions {
+  std::vector<std::string> names;
+  // If set, every backup but this many of the latest is deleted too.
+  std::optional<size_t> kept_count;
+  bool should_break_locks = false;
+  uint64_t nonce = 0;  // Random.
+};
+
+struct DeletionResult {
+  std::vector<std::string> deleted_names;
+  uint64_t removed_file_count = 0;
+  uint64_t removed_byte_count = 0;
+};
+
+// Deletes backups, and then every part and manifest that no remaining backup refers to. Deletes
+// nothing if a backup is running, or if one that would remain is unreadable. After a crash every
+// listed backup is intact. Blocks.
+StatusOr<DeletionResult> DeleteBackups(const BackupDirectory& directory,
+                                       const DeletionOptions& options);
+
+}  // namespace waybill

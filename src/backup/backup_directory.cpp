@@ -1,0 +1,293 @@
+#include "backup/backup_directory.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/hash.h"
+#include "storage/file_operations.h"
+#include "storage/layout.h"
+#include "storage/metadata_record.h"
+
+namespace waybill {
+namespace {
+
+constexpr std::string_view kDescriptorSuffix = ".backup";
+// A manifest of this size has over a million entries.
+constexpr uint64_t kMaxRecordFileBytes = 128 * kMiB;
+
+// Returns the checksum of the file.
+StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& path,
+                                  google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  if (size > kMaxRecordFileBytes) {
+    return MakeError(StatusCode::kDataLoss, "{} has {} bytes, expected at most {}", path, size,
+                     kMaxRecordFileBytes);
+  }
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
+  ByteReader reader(bytes);
+  const Status status = ReadMetadataRecord(MetadataMagic::kBackup, reader, message);
+  if (!status.ok()) return AddContext(status, path);
+  return ComputeChecksum(bytes);
+}
+
+std::string FormatManifestFileName(std::string_view name,
+                                   const proto::BackupManifestReference& reference) {
+  return fmt::format("{}-{:016x}-{:016x}{}", name, reference.hash_range().first(),
+                     reference.checksum(), BackupDirectory::kManifestSuffix);
+}
+
+Status CheckIsEmpty(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(path));
+  for (const DirectoryEntry& entry : entries) {
+    // The second is the identity file of an interrupted or concurrent initialization.
+    if (entry.name == "lost+found" || entry.name.starts_with(BackupDirectory::kIdentityName)) {
+      continue;
+    }
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "{} is neither empty nor a backup directory: it contains {:?}", path,
+                     entry.name);
+  }
+  return OkStatus();
+}
+
+Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range) {
+  for (const proto::ManifestEntry& message : manifest.entries()) {
+    const ManifestEntry entry = FromProto(message);
+    if (entry.visible_range.IsEmpty() || !hash_range.Contains(entry.visible_range)) {
+      return MakeError(StatusCode::kDataLoss, "part {} is visible outside the manifest's range",
+                       entry.part.id);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status CheckBackupName(std::string_view name) {
+  constexpr std::string_view kPattern = "00000000T000000.000Z";
+  const auto matches = [](char actual, char expected) {
+    return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
+  };
+  if (std::ranges::equal(name, kPattern, matches)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{:?} is not a backup name, such as 20260305T131800.250Z", name);
+}
+
+std::string EncodeBackupRecord(const google::protobuf::MessageLite& message,
+                               uint16_t format_version) {
+  std::string bytes;
+  AppendMetadataRecord(MetadataMagic::kBackup, format_version, message, bytes);
+  return bytes;
+}
+
+Status CheckCoverage(const proto::BackupDescriptor& descriptor) {
+  std::optional<uint64_t> next_hash = 0;
+  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    const HashRange range = FromProto(reference.hash_range());
+    if (range.IsEmpty() || range.first != next_hash) {
+      return MakeError(StatusCode::kDataLoss, "the hash ranges have a gap or an overlap at {:016x}",
+                       range.first);
+    }
+    next_hash = range.last == HashRange().last ? std::nullopt : std::optional(range.last + 1);
+  }
+  if (!next_hash) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "the hash ranges end before {:016x}", *next_hash);
+}
+
+StatusOr<BackupDirectory> BackupDirectory::Open(FileSystem& file_system, std::string path) {
+  proto::BackupDirectoryIdentity identity;
+  const Status status =
+      ReadRecordFile(file_system, JoinPath(path, kIdentityName), identity).status();
+  if (absl::IsNotFound(status)) {
+    return MakeError(StatusCode::kNotFound, "{} is not a backup directory: it has no file {}", path,
+                     kIdentityName);
+  }
+  RETURN_IF_ERROR(status);
+  return BackupDirectory(file_system, std::move(path), identity.cluster_id());
+}
+
+StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
+                                                        const std::string& path,
+                                                        ClusterId cluster_id,
+                                                        uint16_t format_version, uint64_t nonce) {
+  if (absl::IsNotFound(Open(file_system, path).status())) {
+    RETURN_IF_ERROR(file_system.CreateDirectories(path));
+    RETURN_IF_ERROR(CheckIsEmpty(file_system, path));
+    proto::BackupDirectoryIdentity identity;
+    identity.set_cluster_id(cluster_id);
+    RETURN_IF_ERROR(ReplaceFileDurably(
+        file_system, path, kIdentityName, EncodeBackupRecord(identity, format_version),
+        fmt::format("{}/{}.{:016x}{}", path, kIdentityName, nonce, kTemporarySuffix)));
+  }
+  ASSIGN_OR_RETURN(BackupDirectory directory, Open(file_system, path));
+  RETURN_IF_ERROR(directory.CheckOwner(cluster_id));
+  // Its writer may have crashed, and subdirectories without an identity would look foreign.
+  RETURN_IF_ERROR(file_system.SyncDirectory(path));
+  for (const std::string_view name :
+       {kDescriptorsName, kManifestsName, kPartsName, kLocksName, kStagingName}) {
+    RETURN_IF_ERROR(file_system.CreateDirectories(directory.GetPath(name)));
+  }
+  return directory;
+}
+
+std::string BackupDirectory::GetPath(std::string_view subdirectory, std::string_view name) const {
+  std::string path = JoinPath(path_, subdirectory);
+  return name.empty() ? path : JoinPath(path, name);
+}
+
+Status BackupDirectory::CheckOwner(ClusterId cluster_id) const {
+  if (cluster_id == cluster_id_) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} holds the backups of cluster {:016x}, and this is cluster {:016x}", path_,
+                   cluster_id_, cluster_id);
+}
+
+StatusOr<std::vector<DirectoryEntry>> BackupDirectory::ListFiles(
+    std::string_view subdirectory) const {
+  auto entries = file_system_->ListDirectory(GetPath(subdirectory));
+  if (absl::IsNotFound(entries.status())) return std::vector<DirectoryEntry>();
+  return entries;
+}
+
+StatusOr<std::vector<std::string>> BackupDirectory::ListBackups() const {
+  ASSIGN_OR_RETURN(const auto entries, ListFiles(kDescriptorsName));
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    const auto name = RemoveSuffix(entry.name, kDescriptorSuffix);
+    if (name && CheckBackupName(*name).ok()) names.emplace_back(*name);
+  }
+  return names;
+}
+
+StatusOr<std::string> BackupDirectory::FindBackup(const std::string& name) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListBackups());
+  if (names.empty()) return MakeError(StatusCode::kNotFound, "{} has no complete backup", path_);
+  if (name.empty()) return names.back();
+  if (std::ranges::binary_search(names, name)) return name;
+  return MakeError(StatusCode::kNotFound, "{} has no backup named {:?}; the latest is {}", path_,
+                   name, names.back());
+}
+
+std::string BackupDirectory::GetDescriptorPath(std::string_view name) const {
+  return GetPath(kDescriptorsName, fmt::format("{}{}", name, kDescriptorSuffix));
+}
+
+StatusOr<proto::BackupDescriptor> BackupDirectory::ReadDescriptor(const std::string& name) const {
+  RETURN_IF_ERROR(CheckBackupName(name));
+  const std::string path = GetDescriptorPath(name);
+  proto::BackupDescriptor descriptor;
+  RETURN_IF_ERROR(ReadRecordFile(*file_system_, path, descriptor).status());
+  Status status = CheckCoverage(descriptor);
+  status.Update(CheckOwner(descriptor.cluster_id()));
+  if (!status.ok()) return AddContext(status, path);
+  return descriptor;
+}
+
+std::string BackupDirectory::GetManifestPath(
+    std::string_view name, const proto::BackupManifestReference& reference) const {
+  return GetPath(kManifestsName, FormatManifestFileName(name, reference));
+}
+
+StatusOr<proto::BackupManifest> BackupDirectory::ReadManifest(
+    std::string_view name, const proto::BackupManifestReference& reference) const {
+  const std::string path = GetManifestPath(name, reference);
+  proto::BackupManifest manifest;
+  const StatusOr<uint64_t> checksum = ReadRecordFile(*file_system_, path, manifest);
+  if (absl::IsNotFound(checksum.status())) {
+    return MakeError(StatusCode::kDataLoss, "manifest file {} is missing", path);
+  }
+  RETURN_IF_ERROR(checksum.status());
+  const HashRange hash_range = FromProto(reference.hash_range());
+  if (*checksum != reference.checksum() || FromProto(manifest.hash_range()) != hash_range) {
+    return MakeError(StatusCode::kDataLoss, "{} is not the manifest that its name says", path);
+  }
+  if (const Status status = CheckEntries(manifest, hash_range); !status.ok()) {
+    return AddContext(status, path);
+  }
+  return manifest;
+}
+
+StatusOr<uint64_t> BackupDirectory::WriteManifest(std::string_view name,
+                                                  const proto::BackupManifest& manifest,
+                                                  uint16_t format_version, uint64_t nonce) const {
+  // Also for the reused parts: their writer may have crashed before this step.
+  std::set<std::string> subdirectories = {std::string(kPartsName)};
+  for (const proto::ManifestEntry& entry : manifest.entries()) {
+    subdirectories.insert(GetPartSubdirectory(FromProto(entry).part));
+  }
+  for (const std::string& subdirectory : subdirectories) {
+    RETURN_IF_ERROR(file_system_->SyncDirectory(GetPath(subdirectory)));
+  }
+  const std::string bytes = EncodeBackupRecord(manifest, format_version);
+  proto::BackupManifestReference reference;
+  *reference.mutable_hash_range() = manifest.hash_range();
+  reference.set_checksum(ComputeChecksum(bytes));
+  RETURN_IF_ERROR(ReplaceFileDurably(
+      *file_system_, GetPath(kManifestsName), FormatManifestFileName(name, reference), bytes,
+      GetPath(kStagingName, MakeStagingPrefix(name, nonce) + "manifest")));
+  return reference.checksum();
+}
+
+// By hash, so that the parts of one shard are in few subdirectories.
+std::string BackupDirectory::GetPartSubdirectory(const PartInfo& info) {
+  return fmt::format("{}/{:02x}", kPartsName, info.hash_range.first >> 56);
+}
+
+std::string BackupDirectory::GetPartFileName(const PartInfo& info) {
+  return fmt::format("{:016x}-{}", info.checksum, FormatPartFileName(info.id));
+}
+
+bool BackupDirectory::IsPartFileName(std::string_view name) {
+  const size_t separator_index = name.find('-');
+  return separator_index != std::string_view::npos && ParseHex64(name.substr(0, separator_index)) &&
+         ParsePartFileName(name.substr(separator_index + 1));
+}
+
+std::string BackupDirectory::GetPartPath(const PartInfo& info) const {
+  return GetPath(GetPartSubdirectory(info), GetPartFileName(info));
+}
+
+StatusOr<bool> BackupDirectory::HasPart(const PartInfo& info) const {
+  const auto file = file_system_->OpenFile(GetPartPath(info), OpenMode::kRead);
+  if (absl::IsNotFound(file.status())) return false;
+  RETURN_IF_ERROR(file.status());
+  ASSIGN_OR_RETURN(const uint64_t size, (*file)->GetSize());
+  return size == info.byte_count;
+}
+
+Status BackupDirectory::CheckPartsPresent(const proto::BackupManifest& manifest) const {
+  std::set<std::string> listed_subdirectories;
+  absl::flat_hash_map<std::string, uint64_t> sizes_by_path;
+  for (const proto::ManifestEntry& entry : manifest.entries()) {
+    const PartInfo info = FromProto(entry).part;
+    const std::string subdirectory = GetPartSubdirectory(info);
+    if (listed_subdirectories.insert(subdirectory).second) {
+      ASSIGN_OR_RETURN(const auto files, ListFiles(subdirectory));
+      for (const auto& file : files) sizes_by_path[GetPath(subdirectory, file.name)] = file.size;
+    }
+    const std::string path = GetPartPath(info);
+    const auto found = sizes_by_path.find(path);
+    if (found == sizes_by_path.end()) {
+      return MakeError(StatusCode::kDataLoss, "part file {} is missing", path);
+    }
+    if (found->second != info.byte_count) {
+      return MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}", path,
+                       found->second, info.byte_count);
+    }
+  }
+  return OkStatus();
+}
+
+std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info) const {
+  return Part::OpenFromFile(*file_system_, std::make_shared<PartCache>(PartCacheLimits{}),
+                            GetPartPath(info), cluster_id_, info);
+}
+
+std::string BackupDirectory::MakeStagingPrefix(std::string_view name, uint64_t nonce) {
+  return fmt::format("{}-{:016x}-", name, nonce);
+}
+
+}  // namespace waybill

@@ -1,0 +1,89 @@
+// The files of a directory of backups. See docs/formats/backup.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "manifest/manifest.h"
+#include "part/part.h"
+#include "proto/backup.pb.h"
+
+namespace waybill {
+
+// A backup is named after its start time, so names sort by time.
+Status CheckBackupName(std::string_view name);
+
+// Copyable, thread-safe and blocking. A missing or damaged file of a backup is kDataLoss.
+class BackupDirectory {
+ public:
+  static constexpr std::string_view kIdentityName = "WAYBILL_BACKUP";
+  static constexpr std::string_view kDescriptorsName = "backups";
+  static constexpr std::string_view kManifestsName = "manifests";
+  static constexpr std::string_view kPartsName = "parts";
+  static constexpr std::string_view kLocksName = "locks";
+  static constexpr std::string_view kStagingName = "staging";
+  static constexpr std::string_view kManifestSuffix = ".manifest";
+
+  // Changes nothing. Fails with kNotFound unless path is a backup directory.
+  static StatusOr<BackupDirectory> Open(FileSystem& file_system, std::string path);
+  // Initializes path if it is absent or empty. Fails unless it then belongs to cluster_id.
+  static StatusOr<BackupDirectory> OpenOrCreate(FileSystem& file_system, const std::string& path,
+                                                ClusterId cluster_id, uint16_t format_version,
+                                                uint64_t nonce);
+
+  FileSystem& GetFileSystem() const { return *file_system_; }
+  const std::string& GetPath() const { return path_; }
+  std::string GetPath(std::string_view subdirectory, std::string_view name = "") const;
+  ClusterId GetClusterId() const { return cluster_id_; }
+  Status CheckOwner(ClusterId cluster_id) const;
+  // A copy of the directory may lack the subdirectories that were empty.
+  StatusOr<std::vector<DirectoryEntry>> ListFiles(std::string_view subdirectory) const;
+
+  // The complete backups, oldest first.
+  StatusOr<std::vector<std::string>> ListBackups() const;
+  // Returns name, or the latest backup if name is empty. Fails with kNotFound if there is none.
+  StatusOr<std::string> FindBackup(const std::string& name) const;
+  std::string GetDescriptorPath(std::string_view name) const;
+  StatusOr<proto::BackupDescriptor> ReadDescriptor(const std::string& name) const;
+
+  std::string GetManifestPath(std::string_view name,
+                              const proto::BackupManifestReference& reference) const;
+  StatusOr<proto::BackupManifest> ReadManifest(
+      std::string_view name, const proto::BackupManifestReference& reference) const;
+  // First makes the names of the manifest's parts durable. Returns the checksum of the file.
+  StatusOr<uint64_t> WriteManifest(std::string_view name, const proto::BackupManifest& manifest,
+                                   uint16_t format_version, uint64_t nonce) const;
+
+  // Relative to the directory.
+  static std::string GetPartSubdirectory(const PartInfo& info);
+  static std::string GetPartFileName(const PartInfo& info);
+  static bool IsPartFileName(std::string_view name);
+  std::string GetPartPath(const PartInfo& info) const;
+  // Whether the part's file is present, with the right size.
+  StatusOr<bool> HasPart(const PartInfo& info) const;
+  // Fails unless that holds for every part of manifest.
+  Status CheckPartsPresent(const proto::BackupManifest& manifest) const;
+  // Performs no I/O. A read of the result keeps its file open.
+  std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
+
+  // Begins the name of each file that one writer stages for a backup.
+  static std::string MakeStagingPrefix(std::string_view name, uint64_t nonce);
+
+ private:
+  BackupDirectory(FileSystem& file_system, std::string path, ClusterId cluster_id)
+      : file_system_(&file_system), path_(std::move(path)), cluster_id_(cluster_id) {}
+
+  FileSystem* file_system_;
+  std::string path_;
+  ClusterId cluster_id_;
+};
+
+// The contents of a descriptor, manifest or identity file.
+std::string EncodeBackupRecord(const google::protobuf::MessageLite& message,
+                               uint16_t format_version);
+
+// Fails with kDataLoss unless the ranges ascend and cover every hash once.
+Status CheckCoverage(const proto::BackupDescriptor& descriptor);
+
+}  // namespace waybill

@@ -1,0 +1,69 @@
+#include "backup/backup_reader.h"
+
+namespace waybill {
+namespace {
+
+// Bounds the duration of a call if the parts are tiny.
+constexpr size_t kMaxPartsPerBatch = 256;
+
+}  // namespace
+
+BackupReader::BackupReader(BackupDirectory directory, std::string name,
+                           proto::BackupDescriptor descriptor, HashRange hash_range,
+                           proto::RestorePosition position)
+    : directory_(std::move(directory)),
+      name_(std::move(name)),
+      descriptor_(std::move(descriptor)),
+      hash_range_(hash_range),
+      position_(std::move(position)) {}
+
+StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits) {
+  RestoreBatch batch;
+  batch.rows.reserve(limits.byte_count + limits.byte_count / 8);
+  for (size_t read_byte_count = 0, part_count = 0; read_byte_count < limits.byte_count;) {
+    if (!cursor_) RETURN_IF_ERROR(OpenNextPart());
+    if (!cursor_) {
+      batch.position = position_;
+      batch.is_last = true;
+      break;
+    }
+    const auto rows = cursor_->ReadNextRows();
+    if (!rows.ok()) return source_->AnnotateError(rows.status());
+    for (const RowView row : *rows) {
+      read_byte_count += row.GetBytes().size();
+      if (row.GetTime() >= manifest_->cutoff_us()) batch.rows += row.GetBytes();
+    }
+    if (!rows->empty()) continue;
+    cursor_.reset();
+    if (limits.should_end_with_part || ++part_count == kMaxPartsPerBatch) {
+      batch.position = position_;
+      break;
+    }
+  }
+  return batch;
+}
+
+Status BackupReader::OpenNextPart() {
+  while (position_.manifest_index() < uint32_t(descriptor_.manifests_size())) {
+    const auto& reference = descriptor_.manifests(int(position_.manifest_index()));
+    if (!manifest_ && hash_range_.Overlaps(FromProto(reference.hash_range()))) {
+      ASSIGN_OR_RETURN(manifest_, directory_.ReadManifest(name_, reference));
+    }
+    while (manifest_ && position_.entry_index() < uint32_t(manifest_->entries_size())) {
+      const ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
+      position_.set_entry_index(position_.entry_index() + 1);
+      const HashRange visible_range = entry.visible_range.Intersect(hash_range_);
+      if (visible_range.IsEmpty()) continue;
+      source_ =
+          directory_.OpenPart(entry.part)->GetPageSource().MakeUncachedCopy(OpenMode::kReadDirect);
+      cursor_.emplace(*source_, visible_range, std::nullopt, kMaxReadAheadBytes);
+      return OkStatus();
+    }
+    manifest_.reset();
+    position_.set_manifest_index(position_.manifest_index() + 1);
+    position_.set_entry_index(0);
+  }
+  return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,163 @@
+#include "backup/backup_tasks.h"
+
+#include "backup/backup_locks.h"
+#include "backup/directory_policy.h"
+#include "backup/range_backup.h"
+#include "backup/range_restore.h"
+
+namespace waybill {
+namespace {
+
+// For a file that another node has written or read.
+Status AddMountHint(const Status& status) {
+  if (!absl::IsNotFound(status)) return status;
+  return MakeError(StatusCode::kNotFound,
+                   "{}; every node must see the same file system at this path", status);
+}
+
+// Runs function(directory, name) as a job.
+template <typename Function>
+auto RunOnDirectory(const BackupTaskContext& context, Function function) {
+  return context.worker.RunJob([directory = context.directory, name = context.name, function] {
+    return function(directory, name);
+  });
+}
+
+Task<Status> CheckLock(const BackupTaskContext& context) {
+  co_return AddMountHint(co_await RunOnDirectory(context, CheckBackupLock));
+}
+
+Task<StatusOr<proto::BackupDescriptor>> ReadDescriptor(const BackupTaskContext& context) {
+  return RunOnDirectory(context, std::mem_fn(&BackupDirectory::ReadDescriptor));
+}
+
+// Checks that this node sees every manifest and part of descriptor.
+Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
+                                               const proto::BackupDescriptor& descriptor) {
+  proto::BackupTotals totals;
+  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    const auto add_manifest = [totals, reference](
+                                  const BackupDirectory& directory,
+                                  const std::string& name) -> StatusOr<proto::BackupTotals> {
+      ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
+      RETURN_IF_ERROR(directory.CheckPartsPresent(manifest));
+      proto::BackupTotals sum = totals;
+      sum.set_part_count(sum.part_count() + manifest.entries_size());
+      sum.set_row_count(sum.row_count() + manifest.row_count());
+      for (const proto::ManifestEntry& entry : manifest.entries()) {
+        sum.set_byte_count(sum.byte_count() + entry.byte_count());
+      }
+      return sum;
+    };
+    CO_ASSIGN_OR_RETURN(totals, co_await RunOnDirectory(context, add_manifest));
+  }
+  co_return totals;
+}
+
+Task<Status> CopyRange(const BackupTaskContext& context) {
+  CO_RETURN_IF_ERROR(co_await CheckLock(context));
+  CO_RETURN_IF_ERROR(co_await BackUpRange(context));
+  co_return co_await CheckLock(context);
+}
+
+Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& context,
+                                                       const proto::BackupTaskRequest& request) {
+  proto::BackupDescriptor descriptor;
+  descriptor.set_cluster_id(context.directory.GetClusterId());
+  descriptor.set_start_time_us(request.start_time_us());
+  *descriptor.mutable_manifests() = request.manifests();
+  CO_RETURN_IF_ERROR(CheckCoverage(descriptor));
+  CO_ASSIGN_OR_RETURN(*descriptor.mutable_totals(), co_await CheckFiles(context, descriptor));
+  descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
+  co_return descriptor;
+}
+
+Task<Status> CommitBackup(const BackupTaskContext& context,
+                          const proto::BackupTaskRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto descriptor, co_await MakeDescriptor(context, request));
+  *context.response.mutable_totals() = descriptor.totals();
+  const auto commit =
+      [bytes = EncodeBackupRecord(descriptor, context.node.topology->GetFormats().metadata),
+       nonce = context.node.runtime.random()](const BackupDirectory& directory,
+                                              const std::string& name) {
+        RETURN_IF_ERROR(PublishDescriptor(directory, name, bytes, nonce));
+        return EndBackup(directory, name);
+      };
+  co_return AddMountHint(co_await RunOnDirectory(context, commit));
+}
+
+Task<Status> BeginRestore(BackupTaskContext& context) {
+  CO_ASSIGN_OR_RETURN(context.name,
+                      co_await RunOnDirectory(context, std::mem_fn(&BackupDirectory::FindBackup)));
+  CO_ASSIGN_OR_RETURN(const auto descriptor, co_await ReadDescriptor(context));
+  CO_RETURN_IF_ERROR((co_await CheckFiles(context, descriptor)).status());
+  context.response.set_name(context.name);
+  *context.response.mutable_totals() = descriptor.totals();
+  co_return OkStatus();
+}
+
+Task<Status> RunRestoreTask(const BackupTaskContext& context, bool should_insert) {
+  StatusOr<proto::BackupDescriptor> descriptor = co_await ReadDescriptor(context);
+  if (!descriptor.ok() || !should_insert) co_return AddMountHint(descriptor.status());
+  co_return co_await RestoreRange(context, *std::move(descriptor));
+}
+
+}  // namespace
+
+Task<StatusOr<BackupDirectory>> BackupTaskRunner::OpenDirectory(
+    const proto::BackupTaskRequest& request) const {
+  return worker_.RunJob([&file_system = node_.runtime.file_system,
+                         policy = DirectoryPolicy{options_.root, node_.data_directory},
+                         requested_path = request.directory(), kind = request.kind(),
+                         topology = node_.topology,
+                         nonce = node_.runtime.random()]() -> StatusOr<BackupDirectory> {
+    ASSIGN_OR_RETURN(const std::string path,
+                     ResolveBackupDirectory(file_system, policy, requested_path));
+    if (kind == proto::BACKUP_TASK_KIND_BEGIN_BACKUP) {
+      return BackupDirectory::OpenOrCreate(file_system, path, topology->GetClusterId(),
+                                           topology->GetFormats().metadata, nonce);
+    }
+    StatusOr<BackupDirectory> directory = BackupDirectory::Open(file_system, path);
+    if (!directory.ok()) return AddMountHint(directory.status());
+    const bool is_restore = kind == proto::BACKUP_TASK_KIND_BEGIN_RESTORE ||
+                            kind == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR ||
+                            kind == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
+    if (!is_restore) RETURN_IF_ERROR(directory->CheckOwner(topology->GetClusterId()));
+    return directory;
+  });
+}
+
+Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
+                                       proto::BackupTaskResponse& response) const {
+  if (request.kind() == proto::BACKUP_TASK_KIND_ABORT_RESTORE) co_return OkStatus();
+  if (request.kind() != proto::BACKUP_TASK_KIND_BEGIN_RESTORE) {
+    CO_RETURN_IF_ERROR(CheckBackupName(request.name()));
+  }
+  CO_ASSIGN_OR_RETURN(BackupDirectory directory, co_await OpenDirectory(request));
+  BackupTaskContext context{node_,          replicas_, topology_,
+                            worker_,        options_,  std::move(directory),
+                            request.name(), response};
+  switch (request.kind()) {
+    case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:
+      co_return co_await RunOnDirectory(context, BeginBackup);
+    case proto::BACKUP_TASK_KIND_CHECK_LOCK:
+      co_return co_await CheckLock(context);
+    case proto::BACKUP_TASK_KIND_COPY_RANGE:
+      co_return co_await CopyRange(context);
+    case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
+      co_return co_await CommitBackup(context, request);
+    case proto::BACKUP_TASK_KIND_ABORT_BACKUP:
+      co_return co_await RunOnDirectory(context, EndBackup);
+    case proto::BACKUP_TASK_KIND_BEGIN_RESTORE:
+      co_return co_await BeginRestore(context);
+    case proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR:
+      co_return co_await RunRestoreTask(context, /*should_insert=*/false);
+    case proto::BACKUP_TASK_KIND_RESTORE_RANGE:
+      co_return co_await RunRestoreTask(context, /*should_insert=*/true);
+    default:
+      co_return MakeError(StatusCode::kUnimplemented, "backup task kind {} is unknown",
+                          int(request.kind()));
+  }
+}
+
+}  // namespace waybill

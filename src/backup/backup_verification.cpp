@@ -1,0 +1,62 @@
+#include "backup/backup_verification.h"
+
+#include "runtime/task_group.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kConcurrentPartCount = 8;
+
+struct Verifier {
+  void AddResult(Status status) {
+    if (status.ok()) return;
+    if (++result.error_count <= BackupVerification::kMaxListedErrorCount) {
+      result.errors.push_back(std::move(status));
+    }
+  }
+
+  Task<> VerifyParts(const proto::BackupManifest& manifest, int& next_index) {
+    while (next_index < manifest.entries_size()) {
+      const PartInfo info = FromProto(manifest.entries(next_index++)).part;
+      AddResult(co_await RunOnWorker(workers, Lane::kBackup, [part = directory.OpenPart(info)] {
+        return part->VerifyChecksums(OpenMode::kReadDirect);
+      }));
+      ++result.checked_part_count;
+      result.checked_byte_count += info.byte_count;
+      on_progress(result);
+    }
+  }
+
+  WorkerPool& workers;
+  const BackupDirectory& directory;
+  std::function<void(const BackupVerification&)> on_progress;
+  BackupVerification result;
+};
+
+}  // namespace
+
+Task<StatusOr<BackupVerification>> VerifyBackup(
+    WorkerPool& workers, BackupDirectory directory, std::string name,
+    std::function<void(const BackupVerification&)> on_progress) {
+  CO_ASSIGN_OR_RETURN(const proto::BackupDescriptor descriptor,
+                      co_await RunOnWorker(workers, Lane::kBackup, [directory, name] {
+                        return directory.ReadDescriptor(name);
+                      }));
+  Verifier verifier{workers, directory, std::move(on_progress), {.totals = descriptor.totals()}};
+  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    const StatusOr<proto::BackupManifest> manifest = co_await RunOnWorker(
+        workers, Lane::kBackup,
+        [directory, name, reference] { return directory.ReadManifest(name, reference); });
+    verifier.AddResult(manifest.status());
+    if (!manifest.ok()) continue;
+    int next_index = 0;
+    TaskGroup tasks;
+    for (int count = 0; count < kConcurrentPartCount; ++count) {
+      tasks.Spawn(verifier.VerifyParts(*manifest, next_index));
+    }
+    co_await tasks.WaitForAll();
+  }
+  co_return std::move(verifier.result);
+}
+
+}  // namespace waybill

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "backup/backup_directory.h"
+#include "runtime/worker_pool.h"
+
+namespace waybill {
+
+struct BackupVerification {
+  static constexpr size_t kMaxListedErrorCount = 1000;
+
+  proto::BackupTotals totals;
+  uint64_t checked_part_count = 0;
+  uint64_t checked_byte_count = 0;
+  // One for each missing or damaged file, which it names.
+  uint64_t error_count = 0;
+  std::vector<Status> errors;
+};
+
+// Reads every byte of the backup from the disk, and checks it against the checksum chain that ends
+// in the descriptor. Fails only if the descriptor is unreadable. Calls on_progress after each part.
+Task<StatusOr<BackupVerification>> VerifyBackup(
+    WorkerPool& workers, BackupDirectory directory, std::string name,
+    std::function<void(const BackupVerification&)> on_progress);
+
+}  // namespace waybill

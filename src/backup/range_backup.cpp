@@ -1,0 +1,296 @@
+#include "backup/range_backup.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "backup/part_upload.h"
+#include "replica/merge_planner.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kConcurrentPartCount = 4;
+constexpr size_t kPresenceBatchSize = 256;
+// After this many rounds that did not halve the missing bytes, merges are outrunning the copy.
+constexpr int kMaxSlowRoundCount = 2;
+// With more insert parts than this, waiting for their merge is cheaper than a file for each.
+constexpr int64_t kMaxInsertPartCount = 8;
+constexpr Duration kInsertMergeTimeout = 8s;
+constexpr Duration kMissingPartTimeout = 5s;
+constexpr Duration kPollInterval = 100ms;
+
+bool IsInsertPart(const LivePart* part) { return part->entry.level == 0; }
+
+class RangeBackup {
+ public:
+  explicit RangeBackup(const BackupTaskContext& context)
+      : context_(context),
+        clock_(context.node.runtime.clock),
+        response_(context.response),
+        hash_range_(FromProto(context.response.range().hash_range())) {}
+
+  Task<Status> Run() {
+    proto::ReadOptions options;
+    options.set_consistency(proto::CONSISTENCY_STRONG);
+    CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
+    CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+    start_version_ = state->GetVersion();
+    CO_RETURN_IF_ERROR(co_await FollowManifest());
+    CO_RETURN_IF_ERROR(co_await WaitForInsertMerge());
+    CO_RETURN_IF_ERROR(co_await PinSnapshot());
+    CO_RETURN_IF_ERROR(co_await SkipPresentParts());
+    CO_RETURN_IF_ERROR(co_await CopyQueuedParts());
+    co_return co_await WriteManifest();
+  }
+
+ private:
+  enum class Origin : uint8_t { kCopied, kReused };
+
+  struct QueuedPart {
+    PartInfo info;
+    std::shared_ptr<const Part> pinned_part;  // If null, the part is skipped once it is retired.
+  };
+
+  // The result may be destroyed at the next suspension.
+  StatusOr<const ShardState*> FindState() const {
+    for (const ShardState* state : context_.replicas.ListStates()) {
+      if (state->GetHashRange().Contains(hash_range_) && state->CheckServing().ok() &&
+          state->GetVersion() >= start_version_) {
+        return state;
+      }
+    }
+    return absl::UnavailableError("the shard has been split or moved");
+  }
+
+  // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
+  Task<Status> FollowManifest() {
+    uint64_t previous_byte_count = std::numeric_limits<uint64_t>::max();
+    for (int slow_round_count = 0;;) {
+      CO_RETURN_IF_ERROR(QueueMergedParts());
+      CO_RETURN_IF_ERROR(co_await SkipPresentParts());
+      const uint64_t byte_count = response_.remaining_byte_count();
+      if (byte_count > std::exchange(previous_byte_count, byte_count) / 2) ++slow_round_count;
+      if (byte_count <= context_.options.max_pinned_bytes ||
+          slow_round_count > kMaxSlowRoundCount) {
+        co_return OkStatus();
+      }
+      CO_RETURN_IF_ERROR(co_await CopyQueuedParts());
+    }
+  }
+
+  Status QueueMergedParts() {
+    ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+    PartIndex::PartList parts = SelectSnapshot(state->GetIndex(), hash_range_, 0).parts;
+    std::erase_if(parts, [this](const LivePart* part) {
+      return IsInsertPart(part) || origins_.contains(part->entry.part.id);
+    });
+    SortByStability(parts, state->GetIndex(), context_.node.options.merge, clock_.GetTime());
+    for (const LivePart* part : parts) queue_.push_back({part->entry.part});
+    return OkStatus();
+  }
+
+  Task<Status> WaitForInsertMerge() {
+    const auto is_required = [this](const auto& element) {
+      return element.second->entry.insert_versions.last <= start_version_;
+    };
+    for (const TimePoint deadline = clock_.GetTime() + kInsertMergeTimeout;
+         clock_.GetTime() < deadline;) {
+      CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+      const PartIndex::InsertPartMap& parts = state->GetIndex().GetInsertParts();
+      if (std::ranges::count_if(parts, is_required) <= kMaxInsertPartCount) break;
+      co_await SleepFor(clock_, kPollInterval);
+    }
+    co_return OkStatus();
+  }
+
+  // A merge output is missing for a moment if this replica was slow to fetch it.
+  Task<Status> PinSnapshot() {
+    for (const TimePoint deadline = clock_.GetTime() + kMissingPartTimeout;;) {
+      CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+      const RangeSnapshot snapshot = SelectSnapshot(state->GetIndex(), hash_range_, start_version_);
+      const auto missing = std::ranges::find_if(snapshot.parts, [this](const LivePart* part) {
+        return !part->stored && !origins_.contains(part->entry.part.id);
+      });
+      if (missing == snapshot.parts.end()) {
+        cutoff_us_ = state->GetCutoff();
+        co_return QueueSnapshot(snapshot);
+      }
+      if (clock_.GetTime() >= deadline) {
+        co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} lacks part {}",
+                            state->GetShardId(), (*missing)->entry.part.id);
+      }
+      co_await SleepFor(clock_, kPollInterval);
+    }
+  }
+
+  Status QueueSnapshot(const RangeSnapshot& snapshot) {
+    version_ = snapshot.version;
+    queue_.clear();
+    for (const LivePart* live_part : snapshot.parts) {
+      ManifestEntry& entry = entries_.emplace_back(live_part->entry);
+      entry.visible_range = entry.visible_range.Intersect(hash_range_);
+      if (origins_.contains(entry.part.id)) continue;
+      std::shared_ptr<const Part> part = live_part->stored->part;
+      // A pin would hold a segment, and memory that counts against new writes.
+      if (!part->GetMemoryBytes().empty()) {
+        ASSIGN_OR_RETURN(part, Part::OpenFromMemory(std::string(part->GetMemoryBytes())));
+      }
+      queue_.push_back({entry.part, std::move(part)});
+    }
+    return OkStatus();
+  }
+
+  // Removes from the queue the parts that the directory has.
+  Task<Status> SkipPresentParts() {
+    for (size_t offset = 0; offset < queue_.size(); offset += kPresenceBatchSize) {
+      std::vector<PartInfo> parts;
+      for (size_t index = offset; index < std::min(offset + kPresenceBatchSize, queue_.size());) {
+        parts.push_back(queue_[index++].info);
+      }
+      auto find_parts = [directory = context_.directory,
+                         parts = std::move(parts)]() -> StatusOr<std::vector<PartId>> {
+        std::vector<PartId> ids;
+        for (const PartInfo& part : parts) {
+          ASSIGN_OR_RETURN(const bool is_present, directory.HasPart(part));
+          if (is_present) ids.push_back(part.id);
+        }
+        return ids;
+      };
+      CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.worker.RunJob(std::move(find_parts)));
+      for (const PartId id : ids) origins_.emplace(id, Origin::kReused);
+    }
+    std::erase_if(queue_, [this](const auto& part) { return origins_.contains(part.info.id); });
+    uint64_t byte_count = 0;
+    for (const QueuedPart& part : queue_) byte_count += part.info.byte_count;
+    response_.set_remaining_byte_count(byte_count);
+    co_return OkStatus();
+  }
+
+  Task<Status> CopyQueuedParts() {
+    const Future<Status> result;
+    int running_count = kConcurrentPartCount;
+    TaskScope copiers;
+    for (int count = 0; count < kConcurrentPartCount; ++count) {
+      copiers.Spawn(RunCopier(result, running_count));
+    }
+    co_return co_await result.TakeValue();
+  }
+
+  // The first error, or the end of the last copier, sets result.
+  Task<> RunCopier(Future<Status> result, int& running_count) {
+    Status status;
+    while (status.ok() && !queue_.empty()) {
+      QueuedPart part = std::move(queue_.front());
+      queue_.pop_front();
+      status = co_await CopyPart(std::move(part));
+    }
+    if (--running_count == 0 || !status.ok()) result.SetValue(status);
+  }
+
+  Task<Status> CopyPart(QueuedPart part) {
+    if (!part.pinned_part) {
+      CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+      const LivePart* const live_part = state->GetIndex().FindPart(part.info.id);
+      if (live_part == nullptr || !live_part->stored) {
+        ReduceRemainingBytes(part.info.byte_count);
+        co_return OkStatus();
+      }
+      part.pinned_part = live_part->stored->part;
+    }
+    proto::BackupCounts& counts = *response_.mutable_counts();
+    CO_RETURN_IF_ERROR(
+        co_await UploadPart(context_, std::move(part.pinned_part), [&](uint64_t byte_count) {
+          counts.set_copied_byte_count(counts.copied_byte_count() + byte_count);
+          ReduceRemainingBytes(byte_count);
+        }));
+    counts.set_copied_part_count(counts.copied_part_count() + 1);
+    origins_.emplace(part.info.id, Origin::kCopied);
+    co_return OkStatus();
+  }
+
+  void ReduceRemainingBytes(uint64_t byte_count) {
+    response_.set_remaining_byte_count(response_.remaining_byte_count() - byte_count);
+  }
+
+  // Reads only the index of a part that the hash range or the time range cuts.
+  Task<StatusOr<uint64_t>> CountRows(TimeRange time_range) {
+    uint64_t row_count = 0;
+    for (const ManifestEntry& entry : entries_) {
+      if (entry.IsWhollyVisible() && time_range.Contains(entry.part.time_range)) {
+        row_count += entry.part.row_count;
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(
+          const uint64_t count,
+          co_await context_.worker.RunJob([directory = context_.directory, entry, time_range] {
+            return directory.OpenPart(entry.part)->CountRows(entry.visible_range, time_range);
+          }));
+      row_count += count;
+    }
+    co_return row_count;
+  }
+
+  Task<Status> WriteManifest() {
+    proto::BackupManifest manifest;
+    ToProto(hash_range_, manifest.mutable_hash_range());
+    manifest.set_version(version_);
+    manifest.set_cutoff_us(cutoff_us_);
+    CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({.first = cutoff_us_}));
+    manifest.set_row_count(row_count);
+    proto::BackupCounts& counts = *response_.mutable_counts();
+    for (const ManifestEntry& entry : entries_) {
+      if (origins_.at(entry.part.id) != Origin::kReused) continue;
+      counts.set_reused_part_count(counts.reused_part_count() + 1);
+      counts.set_reused_byte_count(counts.reused_byte_count() + entry.part.byte_count);
+    }
+    auto write = [directory = context_.directory, name = context_.name, manifest,
+                  entries = std::move(entries_), nonce = context_.node.runtime.random(),
+                  format_version = context_.node.topology->GetFormats().metadata]() mutable {
+      // A restore then fills one day after the other, as the merge planner expects.
+      std::ranges::stable_sort(entries, {},
+                               [](const auto& entry) { return entry.part.time_range; });
+      for (const ManifestEntry& entry : entries) ToProto(entry, manifest.add_entries());
+      return directory.WriteManifest(name, manifest, format_version, nonce);
+    };
+    CO_ASSIGN_OR_RETURN(const uint64_t checksum, co_await context_.worker.RunJob(std::move(write)));
+    response_.mutable_range()->set_manifest_checksum(checksum);
+    co_return OkStatus();
+  }
+
+  const BackupTaskContext& context_;
+  Clock& clock_;
+  proto::BackupTaskResponse& response_;
+  const HashRange hash_range_;
+  LogIndex start_version_ = 0;
+  // Of the parts that are known to be in the directory.
+  absl::flat_hash_map<PartId, Origin> origins_;
+  std::deque<QueuedPart> queue_;
+  // The snapshot.
+  LogIndex version_ = 0;
+  int64_t cutoff_us_ = kNoCutoff;
+  std::vector<ManifestEntry> entries_;
+};
+
+}  // namespace
+
+// A row of a version up to the result's is in a merged part or in its own insert part, and no
+// merged part has a later row.
+RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIndex min_version) {
+  RangeSnapshot snapshot{.version = min_version};
+  for (const auto& [id, part] : index.GetParts()) {
+    if (!part.entry.visible_range.Overlaps(hash_range)) continue;
+    snapshot.parts.push_back(&part);
+    if (IsInsertPart(&part)) continue;
+    snapshot.version = std::max(snapshot.version, part.entry.insert_versions.last);
+  }
+  std::erase_if(snapshot.parts, [&](const LivePart* part) {
+    return part->entry.insert_versions.last > snapshot.version;
+  });
+  return snapshot;
+}
+
+Task<Status> BackUpRange(const BackupTaskContext& context) {
+  co_return co_await RangeBackup(context).Run();
+}
+
+}  // namespace waybill

@@ -1,0 +1,104 @@
+#include "backup/range_restore.h"
+
+#include "backup/backup_reader.h"
+#include "repair/quarantine_restore.h"
+
+namespace waybill {
+namespace {
+
+// A live write waits for the commit in progress and shares the next, so these bound its delay.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr int kMaxBatchesInFlight = 4;
+// Far below the backlog of insert parts at which a shard refuses all writes.
+constexpr uint64_t kMaxUnmergedBytes = 32 * kMiB;
+constexpr Duration kMergePollInterval = 10ms;
+constexpr Duration kCheckpointInterval = 1s;
+
+class RangeRestore {
+ public:
+  explicit RangeRestore(const BackupTaskContext& context)
+      : context_(context),
+        clock_(context.node.runtime.clock),
+        hash_range_(FromProto(context.response.range().hash_range())),
+        counts_(*context.response.mutable_counts()),
+        // With connections and congestion windows that no client's batch shares.
+        router_(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology) {}
+
+  Task<Status> Run(proto::BackupDescriptor descriptor) {
+    proto::RangeProgress& checkpoint = *context_.response.mutable_range();
+    const auto reader = context_.worker.MakeShared<BackupReader>(context_.directory, context_.name,
+                                                                 std::move(descriptor), hash_range_,
+                                                                 checkpoint.position());
+    for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
+      const RestoreBatchLimits limits{.byte_count = kBatchBytes,
+                                      .should_end_with_part = clock_.GetTime() >= checkpoint_time};
+      CO_ASSIGN_OR_RETURN(RestoreBatch batch, co_await context_.worker.RunJob([reader, limits] {
+        return reader->ReadBatch(limits);
+      }));
+      if (!batch.rows.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
+      if (!batch.position) continue;
+      CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
+      *checkpoint.mutable_position() = *batch.position;
+      *checkpoint.mutable_counts() = counts_;
+      if (batch.is_last) co_return OkStatus();
+      checkpoint_time = clock_.GetTime() + kCheckpointInterval;
+    }
+  }
+
+ private:
+  Task<Status> StartWrite(std::string rows) {
+    co_await context_.AcquireBytes(rows.size());
+    while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
+    CO_RETURN_IF_ERROR(co_await WaitForWrites(kMaxBatchesInFlight - 1));
+    writes_.Spawn(WriteBatch(std::move(rows)));
+    co_return OkStatus();
+  }
+
+  bool HasMergeBacklog() const {
+    return std::ranges::any_of(context_.replicas.ListStates(), [this](const ShardState* state) {
+      return state->GetHashRange().Overlaps(hash_range_) &&
+             state->GetIndex().GetInsertPartBytes() >= kMaxUnmergedBytes;
+    });
+  }
+
+  // Waits until at most max_count batches are in flight, or one has failed.
+  Task<Status> WaitForWrites(int max_count) {
+    while (error_.ok() && write_count_ > max_count) co_await write_ended_.Wait();
+    co_return error_;
+  }
+
+  Task<> WriteBatch(std::string rows) {
+    ++write_count_;
+    RestoreCounts counts;
+    const RowWriter write_rows = [this](std::string unsaved_rows) {
+      return router_.WriteRows(std::move(unsaved_rows));
+    };
+    const RestoreOptions options{
+        .get_cutoff = [this] { return context_.node.topology->GetCutoff(); }};
+    error_.Update(
+        co_await WriteRowsWithRetries(clock_, std::move(rows), options, write_rows, counts));
+    counts_.set_inserted_count(counts_.inserted_count() + counts.inserted_count);
+    counts_.set_duplicate_count(counts_.duplicate_count() + counts.duplicate_count);
+    counts_.set_expired_count(counts_.expired_count() + counts.expired_count);
+    --write_count_;
+    write_ended_.NotifyAll();
+  }
+
+  const BackupTaskContext& context_;
+  Clock& clock_;
+  const HashRange hash_range_;
+  proto::BackupCounts& counts_;
+  WriteRouter router_;
+  int write_count_ = 0;
+  Status error_;
+  Signal write_ended_;
+  TaskScope writes_;
+};
+
+}  // namespace
+
+Task<Status> RestoreRange(const BackupTaskContext& context, proto::BackupDescriptor descriptor) {
+  co_return co_await RangeRestore(context).Run(std::move(descriptor));
+}
+
+}  // namespace waybill

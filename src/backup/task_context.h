@@ -1,0 +1,32 @@
+#pragma once
+
+#include "backup/backup_directory.h"
+#include "backup/backup_options.h"
+#include "backup/directory_worker.h"
+#include "gateway/topology_watcher.h"
+#include "replica/replica_set.h"
+
+namespace waybill {
+
+// What one task of a backup or a restore uses. The references outlive the task.
+struct BackupTaskContext {
+  // Waits for the node's transfer pacer.
+  Task<> AcquireBytes(uint64_t byte_count) const {
+    TransferPacer& pacer = node.transfers->GetPacer();
+    for (bool is_acquired = false; !is_acquired;) {
+      is_acquired = co_await pacer.AcquireBytes(byte_count, node.GetTime() + 1h);
+    }
+  }
+
+  NodeContext& node;
+  ReplicaSet& replicas;
+  TopologyWatcher& topology;
+  DirectoryWorker& worker;
+  const BackupOptions& options;
+  BackupDirectory directory;
+  std::string name;
+  // The task's progress. Its range is where the task begins.
+  proto::BackupTaskResponse& response;
+};
+
+}  // namespace waybill

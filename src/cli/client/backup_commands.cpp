@@ -1,0 +1,157 @@
+#include "cli/client/backup_commands.h"
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "backup/backup_deletion.h"
+#include "backup/backup_locks.h"
+#include "backup/backup_verification.h"
+#include "cli/client/job_polling.h"
+#include "cli/run_task.h"
+#include "event/timestamp.h"
+#include "runtime/posix_file_system.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kProgressInterval = 200ms;
+
+Json DescribeBackup(const BackupDirectory& directory, const std::string& name) {
+  const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
+  if (!descriptor.ok()) return {{"name", name}, {"error", GetMessage(descriptor.status())}};
+  return {{"name", name},
+          {"start_time", FormatTimestamp(descriptor->start_time_us())},
+          {"finish_time", FormatTimestamp(descriptor->finish_time_us())},
+          {"hash_ranges", descriptor->manifests_size()},
+          {"events", descriptor->totals().row_count()},
+          {"parts", descriptor->totals().part_count()},
+          {"bytes", descriptor->totals().byte_count()},
+          {"error", nullptr}};
+}
+
+std::string FormatBackupList(const Json& list) {
+  std::vector<TableRow> rows = {{"NAME", "FINISHED", "EVENTS", "PARTS", "SIZE"}};
+  std::string notes;
+  for (const Json& backup : list["backups"]) {
+    const bool is_readable = backup["error"].is_null();
+    rows.push_back({FormatCell(backup, "name"), FormatCell(backup, "finish_time"),
+                    FormatCell(backup, "events"), FormatCell(backup, "parts"),
+                    is_readable ? FormatByteCount(GetCount(backup, "bytes")) : "-"});
+    if (!is_readable) notes += EscapeText("Unreadable: " + FormatCell(backup, "error")) + '\n';
+  }
+  for (const Json& lock : list["locks"]) {
+    notes += EscapeText("Running or interrupted: " + lock.get<std::string>()) + '\n';
+  }
+  return FormatTable(rows) + notes;
+}
+
+Task<StatusOr<BackupVerification>> VerifyWithProgress(Runtime& runtime,
+                                                      const BackupDirectory& directory,
+                                                      const std::string& name) {
+  TimePoint next_time = runtime.clock.GetTime();
+  const auto show_progress = [&](const BackupVerification& progress) {
+    if (runtime.clock.GetTime() < next_time) return;
+    next_time = runtime.clock.GetTime() + kProgressInterval;
+    ShowProgressLine(fmt::format("backup {}: checked {} of {}", name,
+                                 FormatByteCount(progress.checked_byte_count),
+                                 FormatByteCount(progress.totals.byte_count())));
+  };
+  auto result = co_await VerifyBackup(runtime.workers, directory, name, show_progress);
+  ClearProgressLine();
+  co_return result;
+}
+
+Json RenderVerification(const std::string& name, const BackupVerification& verification) {
+  Json errors = Json::array();
+  for (const Status& error : verification.errors) errors.push_back(GetMessage(error));
+  return {{"name", name},
+          {"ok", verification.error_count == 0},
+          {"events", verification.totals.row_count()},
+          {"checked_parts", verification.checked_part_count},
+          {"checked_bytes", verification.checked_byte_count},
+          {"error_count", verification.error_count},
+          {"errors", std::move(errors)}};
+}
+
+std::string FormatVerification(const std::string& name, const BackupVerification& verification) {
+  std::string text;
+  for (const Status& error : verification.errors) text += EscapeText(GetMessage(error)) + '\n';
+  return text + fmt::format("Backup {} is {}: {} events in {} parts, {}.\n", name,
+                            verification.error_count == 0 ? "intact" : "DAMAGED",
+                            verification.totals.row_count(), verification.totals.part_count(),
+                            FormatByteCount(verification.totals.byte_count()));
+}
+
+}  // namespace
+
+// The nodes resolve symbolic links, because this machine need not see the directory.
+Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format) {
+  if (options.directory.empty()) return absl::InvalidArgumentError("the directory is empty");
+  SubmitOptions absolute_options = options;
+  std::error_code error;
+  absolute_options.directory = std::filesystem::absolute(options.directory, error);
+  if (error) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot resolve {:?}: {}", options.directory,
+                     error.message());
+  }
+  return RunSubmitOperation(absolute_options, format);
+}
+
+Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format) {
+  PosixFileSystem file_system;
+  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
+  Json list = {{"cluster_id", fmt::format("{:016x}", directory.GetClusterId())},
+               {"backups", Json::array()},
+               {"locks", lock_names}};
+  for (const std::string& name : names) list["backups"].push_back(DescribeBackup(directory, name));
+  format == OutputFormat::kJson ? PrintJson(list) : PrintText(FormatBackupList(list));
+  return OkStatus();
+}
+
+Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format) {
+  PosixFileSystem file_system;
+  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  std::vector<std::string> names = options.names;
+  if (names.empty()) names.emplace_back();
+  for (std::string& name : names) {
+    ASSIGN_OR_RETURN(name, directory.FindBackup(name));
+  }
+  Json reports = Json::array();
+  uint64_t error_count = 0;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const auto verification, RunTask(VerifyWithProgress, directory, name));
+    error_count += verification.error_count;
+    reports.push_back(RenderVerification(name, verification));
+    if (format == OutputFormat::kText) PrintText(FormatVerification(name, verification));
+  }
+  if (format == OutputFormat::kJson) PrintJson({{"ok", error_count == 0}, {"backups", reports}});
+  if (error_count == 0) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "{} file(s) are missing, damaged or unreadable",
+                   error_count);
+}
+
+Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat format) {
+  PosixFileSystem file_system;
+  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  std::random_device device;
+  ASSIGN_OR_RETURN(const DeletionResult result,
+                   DeleteBackups(directory, {.names = options.names,
+                                             .kept_count = options.kept_count,
+                                             .should_break_locks = options.should_force,
+                                             .nonce = uint64_t{device()} << 32 | device()}));
+  if (format == OutputFormat::kJson) {
+    PrintJson({{"deleted", result.deleted_names},
+               {"removed_files", result.removed_file_count},
+               {"removed_bytes", result.removed_byte_count}});
+    return OkStatus();
+  }
+  for (const std::string& name : result.deleted_names) PrintText("Deleted backup " + name + ".\n");
+  PrintText(fmt::format("Removed {} unreferenced file(s), {}.\n", result.removed_file_count,
+                        FormatByteCount(result.removed_byte_count)));
+  return OkStatus();
+}
+
+}  // namespace waybill

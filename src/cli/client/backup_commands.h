@@ -1,0 +1,26 @@
+// The commands that start a backup or a restore, and those that work on a backup directory without
+// a cluster.
+#pragma once
+
+#include <optional>
+
+#include "cli/client/operation_commands.h"
+
+namespace waybill {
+
+struct BackupDirectoryOptions {
+  std::string directory;
+  std::vector<std::string> names;
+  std::optional<size_t> kept_count;
+  bool should_force = false;
+};
+
+// As RunSubmitOperation, after it has made options.directory absolute.
+Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format);
+
+Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format);
+// Verifies the named backups, or else the latest. Fails unless every file is intact.
+Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format);
+Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat format);
+
+}  // namespace waybill

@@ -1,0 +1,70 @@
+// The flags of backup and restore.
+#include "cli/client/backup_commands.h"
+#include "cli/flags/client_command.h"
+
+namespace waybill {
+namespace {
+
+constexpr int64_t kMaxKeptCount = 1'000'000;
+
+CLI::App& AddOperationCommand(CommandSet& commands, SubmitOptions& options, const std::string& kind,
+                              const std::string& description) {
+  options.kind = kind;
+  CLI::App& command = AddClientCommand(commands, kind, description, options, RunBackupOrRestore);
+  command.add_option("directory", options.directory,
+                     "Backup directory, which every node sees at this path");
+  AddSubmitFlags(command, options);
+  return command;
+}
+
+void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
+  auto& options = commands.CreateOptions<BackupDirectoryOptions>();
+  const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
+    CLI::App& command =
+        commands.AddCommand(parent, name, description,
+                            [&options, run](OutputFormat format) { return run(options, format); });
+    command.add_option("directory", options.directory, "Backup directory")->required();
+    return &command;
+  };
+  add_command("list", "List the backups in a directory", RunListBackups);
+  add_command("verify", "Read a backup and check every checksum", RunVerifyBackups)
+      ->add_option("name", options.names, "Backups; by default, the latest");
+  CLI::App* const remove =
+      add_command("delete", "Delete backups, and the parts that no other needs", RunDeleteBackups);
+  remove->add_option("name", options.names, "Backups")->required();
+  CLI::App* const prune =
+      add_command("prune", "Delete the parts that no backup needs", RunDeleteBackups);
+  prune
+      ->add_option_function<size_t>(
+          "--keep", [&options](size_t count) { options.kept_count = count; },
+          "First delete all backups but this many of the latest")
+      ->check(MakeRangeValidator(1, kMaxKeptCount));
+  for (CLI::App* const command : {remove, prune}) {
+    command->add_flag("--force", options.should_force,
+                      "Remove the locks of other backups and deletions, which then fail");
+  }
+}
+
+}  // namespace
+
+void AddBackupCommands(CommandSet& commands) {
+  CLI::App& backup =
+      AddOperationCommand(commands, commands.CreateOptions<SubmitOptions>(), "backup",
+                          "Back up every event, or manage a backup directory");
+  backup.require_subcommand(0, 1);
+  // CLI11 would also require the directory of the subcommands' parent.
+  backup.callback([&backup] {
+    if (backup.get_subcommands().empty() == (backup.count("directory") == 0)) {
+      throw CLI::RequiredError("either a directory or a subcommand");
+    }
+  });
+  AddDirectoryCommands(commands, backup);
+
+  auto& options = commands.CreateOptions<SubmitOptions>();
+  CLI::App& restore =
+      AddOperationCommand(commands, options, "restore", "Insert the events of a backup");
+  restore.get_option("directory")->required();
+  restore.add_option("name", options.backup_name, "Backup; by default, the latest");
+}
+
+}  // namespace waybill

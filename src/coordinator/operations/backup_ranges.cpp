@@ -1,0 +1,149 @@
+#include "coordinator/operations/backup_ranges.h"
+
+#include <algorithm>
+
+#include "coordinator/operations/backup_status.h"
+#include "manifest/quorum.h"
+
+namespace waybill {
+namespace {
+
+constexpr int kMaxTasksPerNode = 2;
+constexpr Duration kSchedulingInterval = 200ms;
+
+}  // namespace
+
+BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client, const Messages& ranges)
+    : clock_(clock), client_(client) {
+  if (ranges.empty()) ToProto(HashRange(), ranges_[0].report.mutable_range()->mutable_hash_range());
+  for (const proto::RangeProgress& range : ranges) {
+    proto::BackupTaskResponse& report = ranges_[range.hash_range().first()].report;
+    *report.mutable_range() = range;
+    *report.mutable_counts() = range.counts();
+  }
+}
+
+Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& last_error) {
+  TaskScope tasks;
+  while (error_.ok() && CountDoneRanges() < ranges_.size()) {
+    StartTasks(request, last_error, tasks);
+    co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
+  }
+  co_return error_;
+}
+
+void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& last_error,
+                              TaskScope& tasks) {
+  const auto is_pending = [](const auto& element) {
+    return element.second.node_id == 0 && !element.second.report.range().is_done();
+  };
+  unavailable_shard_id_ = 0;
+  if (std::ranges::none_of(ranges_, is_pending)) return;
+  const ClusterView view = client_.MakeView();
+  const bool is_restore = request.kind() == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
+  // CutRange adds the element that the loop visits next.
+  for (auto& element : ranges_) {
+    if (!is_pending(element)) continue;
+    auto& [first_hash, range] = element;
+    const ShardView& shard = view.GetShardOfHash(first_hash);
+    CutRange(range, shard.message->hash_range().last());
+    range.shard_byte_count = shard.totals.byte_count;
+    const size_t ready_count = shard.ListNodes(&ReplicaView::IsReady).size();
+    if ((is_restore ? !HasWriteQuorum(ready_count) : ready_count == 0) ||
+        !shard.message->restoring_replica_ids().empty()) {
+      unavailable_shard_id_ = shard.GetId();
+    } else if (clock_.GetTime() >= range.retry_time) {
+      range.node_id = ChooseNode(shard, range);
+      if (range.node_id == 0) continue;
+      tasks.Spawn(RunTask(range, *view.nodes[range.node_id].process, request, last_error));
+    }
+  }
+}
+
+// A restore's position does not depend on the hash range, so both halves can resume from it.
+void BackupRanges::CutRange(RangeState& range, uint64_t last_hash) {
+  proto::RangeProgress& lower = *range.report.mutable_range();
+  if (lower.hash_range().last() <= last_hash) return;
+  proto::RangeProgress& upper = *ranges_[last_hash + 1].report.mutable_range();
+  ToProto(HashRange{last_hash + 1, lower.hash_range().last()}, upper.mutable_hash_range());
+  if (lower.has_position()) *upper.mutable_position() = lower.position();
+  lower.mutable_hash_range()->set_last(last_hash);
+  range.failure_count = 0;
+}
+
+// Returns 0 if the range has to wait.
+NodeId BackupRanges::ChooseNode(const ShardView& shard, const RangeState& range) const {
+  const auto count_tasks = [this](NodeId id) {
+    const auto found = task_counts_.find(id);
+    return found == task_counts_.end() ? 0 : found->second;
+  };
+  // The first replica is usually the writer.
+  NodeSet nodes = shard.ListNodes(&ReplicaView::IsReady);
+  std::ranges::reverse(nodes);
+  const NodeId id = range.failure_count == 0 ? std::ranges::min(nodes, {}, count_tasks)
+                                             : nodes[range.failure_count % nodes.size()];
+  return count_tasks(id) < kMaxTasksPerNode ? id : 0;
+}
+
+Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
+                             proto::BackupTaskRequest request, Status& last_error) {
+  *request.mutable_range() = range.report.range();
+  const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
+  ++task_counts_[node.id()];
+  const Status status = co_await client_.RunTask(node, std::move(request), range.report);
+  --task_counts_[node.id()];
+  range.node_id = 0;
+  task_ended_.NotifyAll();
+  if (status.ok()) co_return;
+
+  last_error = status;
+  proto::BackupTaskResponse& report = range.report;
+  // The parts that a backup has copied stay in the directory, but a restore repeats its last rows.
+  if (report.counts().copied_byte_count() > 0) {
+    *report.mutable_range()->mutable_counts() = report.counts();
+  }
+  *report.mutable_counts() = report.range().counts();
+  if (CountRestoredEvents(report.counts()) > initial_event_count) {
+    range.failure_count = 0;
+    range.backoff.Reset();
+  }
+  range.retry_time = clock_.GetTime() + range.backoff.GetNextDelay();
+  if (!IsRetryable(status)) {
+    error_.Update(status);
+  } else if (++range.failure_count >= BackupTaskClient::kMaxAttemptCount) {
+    error_.Update(BackupTaskClient::MakeExhaustedError(status));
+  }
+}
+
+size_t BackupRanges::CountDoneRanges() const {
+  return std::ranges::count_if(
+      ranges_, [](const auto& element) { return element.second.report.range().is_done(); });
+}
+
+void BackupRanges::FillCheckpoint(proto::BackupProgress& progress) const {
+  for (const auto& [first_hash, range] : ranges_) {
+    *progress.add_ranges() = range.report.range();
+    AddCounts(range.report.range().counts(), *progress.mutable_counts());
+  }
+}
+
+void BackupRanges::FillSummary(proto::BackupProgress& progress) const {
+  uint64_t remaining_byte_count = 0;
+  for (const auto& [first_hash, range] : ranges_) {
+    const proto::BackupTaskResponse& report = range.report;
+    AddCounts(report.counts(), *progress.mutable_counts());
+    if (report.range().is_done()) continue;
+    remaining_byte_count +=
+        report.has_remaining_byte_count() ? report.remaining_byte_count() : range.shard_byte_count;
+  }
+  progress.set_remaining_byte_count(remaining_byte_count);
+  if (progress.phase() != proto::BACKUP_PHASE_COPYING) return;
+  progress.set_activity(
+      fmt::format("{} of {} hash ranges are done", CountDoneRanges(), ranges_.size()));
+  if (unavailable_shard_id_ != 0) {
+    *progress.mutable_activity() +=
+        fmt::format("; waiting for the replicas of shard {}", unavailable_shard_id_);
+  }
+}
+
+}  // namespace waybill

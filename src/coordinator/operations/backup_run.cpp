@@ -1,0 +1,169 @@
+#include "coordinator/operations/backup_run.h"
+
+#include <absl/strings/escaping.h>
+#include <simdjson.h>
+
+#include "coordinator/operations/backup_status.h"
+#include "coordinator/operations/scheduler.h"
+
+namespace waybill {
+namespace {
+
+// A node that is slower is checked when it gets a range.
+constexpr Duration kCheckTimeout = 10s;
+// A task that is not reached ends with its lease, and the next backup removes the lock.
+constexpr Duration kAbortTimeout = 3s;
+constexpr Duration kCheckpointInterval = 2s;
+constexpr size_t kMaxErrorSize = 4 * kKiB;
+
+// A path in an error may hold any bytes, but a Protobuf string must be UTF-8.
+std::string FormatError(const Status& error) {
+  std::string text(GetMessage(error).substr(0, kMaxErrorSize));
+  return simdjson::validate_utf8(text) ? text : absl::CHexEscape(text);
+}
+
+}  // namespace
+
+BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
+                     const proto::Operation& operation)
+    : clock_(clock),
+      spec_(operation.spec()),
+      request_id_(operation.request_id()),
+      start_time_us_(operation.start_time_us()),
+      progress_(operation.backup()),
+      client_(clock, rpc, std::move(make_view)),
+      ranges_(clock, client_, operation.backup().ranges()),
+      logged_phase_(progress_.phase()) {
+  progress_.clear_ranges();
+  progress_.clear_counts();
+}
+
+std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& operation) {
+  const bool is_cancelling = operation.state() == proto::OPERATION_STATE_CANCELLING;
+  if (std::exchange(task_state_, operation.state()) != operation.state()) {
+    task_.CancelTasks();
+    result_.reset();
+    task_.Spawn(StoreResult(is_cancelling ? AbortTasks()
+                            : IsBackup()  ? RunBackup()
+                                          : RunRestore()));
+  }
+  if (std::exchange(logged_phase_, operation.backup().phase()) != operation.backup().phase()) {
+    phase_logged_.NotifyAll();
+  }
+  if (is_cancelling) {
+    if (!result_) return std::nullopt;
+    return MakeFinishedOperation(operation, operation.error().empty()
+                                                ? proto::OPERATION_STATE_CANCELLED
+                                                : proto::OPERATION_STATE_FAILED);
+  }
+  if (result_ && result_->ok())
+    return MakeFinishedOperation(operation, proto::OPERATION_STATE_DONE);
+  if (!result_ && progress_.phase() == logged_phase_ && clock_.GetTime() < next_checkpoint_time_) {
+    return std::nullopt;
+  }
+  next_checkpoint_time_ = clock_.GetTime() + kCheckpointInterval;
+  proto::Operation updated = operation;
+  *updated.mutable_backup() = MakeCheckpoint();
+  if (result_) FailOperation(updated, FormatError(*result_));
+  if (updated.SerializeAsString() == operation.SerializeAsString()) return std::nullopt;
+  return updated;
+}
+
+proto::BackupProgress BackupRun::MakeCheckpoint() const {
+  proto::BackupProgress progress = progress_;
+  if (progress.phase() != proto::BACKUP_PHASE_CHECKING) ranges_.FillCheckpoint(progress);
+  return progress;
+}
+
+proto::BackupProgress BackupRun::MakeSummary() const {
+  proto::BackupProgress progress = progress_;
+  ranges_.FillSummary(progress);
+  std::string& activity = *progress.mutable_activity();
+  if (task_state_ == proto::OPERATION_STATE_CANCELLING) {
+    activity = "stopping the nodes' tasks";
+    return progress;
+  }
+  if (activity.empty()) activity = "checking the files";
+  if (!last_error_.ok()) activity += "; an attempt failed on " + FormatError(last_error_);
+  return progress;
+}
+
+proto::Operation BackupRun::MakeFinishedOperation(proto::Operation operation,
+                                                  proto::OperationState state) const {
+  proto::BackupProgress& progress = *operation.mutable_backup() = MakeSummary();
+  progress.clear_activity();
+  progress.clear_remaining_byte_count();
+  operation.set_state(state);
+  operation.set_finish_time_us(clock_.GetWallTimeUs());
+  return operation;
+}
+
+proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) const {
+  proto::BackupTaskRequest request;
+  request.set_request_id(request_id_);
+  request.set_kind(kind);
+  request.set_directory(spec_.directory());
+  request.set_name(progress_.name());
+  return request;
+}
+
+Task<> BackupRun::StoreResult(Task<Status> task) { result_ = co_await task; }
+
+Task<Status> BackupRun::RunBackup() {
+  if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
+    const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
+    CO_RETURN_IF_ERROR((co_await client_.RunOnAnyNode(begin_request, last_error_)).status());
+    CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
+        MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
+    progress_.set_phase(proto::BACKUP_PHASE_COPYING);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_COPY_RANGE), last_error_));
+  co_return co_await CommitBackup();
+}
+
+// The log gets the ranges first, so that every coordinator commits the same ones, and none copies a
+// range after the commit has removed the lock.
+Task<Status> BackupRun::CommitBackup() {
+  progress_.set_phase(proto::BACKUP_PHASE_COMMITTING);
+  while (logged_phase_ != proto::BACKUP_PHASE_COMMITTING) co_await phase_logged_.Wait();
+  proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_COMMIT_BACKUP);
+  request.set_start_time_us(start_time_us_);
+  for (const auto checkpoint = MakeCheckpoint(); const auto& range : checkpoint.ranges()) {
+    proto::BackupManifestReference& reference = *request.add_manifests();
+    *reference.mutable_hash_range() = range.hash_range();
+    reference.set_checksum(range.manifest_checksum());
+  }
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client_.RunOnAnyNode(request, last_error_));
+  *progress_.mutable_totals() = response.totals();
+  co_return OkStatus();
+}
+
+Task<Status> BackupRun::RunRestore() {
+  if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
+    const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await client_.RunOnAnyNode(begin_request, last_error_));
+    progress_.set_name(response.name());
+    *progress_.mutable_totals() = response.totals();
+    CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
+        MakeRequest(proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR), kCheckTimeout));
+    progress_.set_phase(proto::BACKUP_PHASE_COPYING);
+  }
+  // A successor must not choose a later backup once an event of this one has been inserted.
+  while (logged_phase_ != proto::BACKUP_PHASE_COPYING) co_await phase_logged_.Wait();
+  CO_RETURN_IF_ERROR(
+      co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE), last_error_));
+  const uint64_t event_count = CountRestoredEvents(MakeCheckpoint().counts());
+  if (event_count == progress_.totals().row_count()) co_return OkStatus();
+  co_return MakeError(StatusCode::kDataLoss, "{} events were read, but backup {} should have {}",
+                      event_count, progress_.name(), progress_.totals().row_count());
+}
+
+Task<Status> BackupRun::AbortTasks() {
+  return client_.RunOnAllNodes(MakeRequest(IsBackup() ? proto::BACKUP_TASK_KIND_ABORT_BACKUP
+                                                      : proto::BACKUP_TASK_KIND_ABORT_RESTORE),
+                               kAbortTimeout);
+}
+
+}  // namespace waybill
