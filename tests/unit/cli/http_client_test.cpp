@@ -197,6 +197,22 @@ TEST_F(HttpClientTest, BrokenStreamIsAnErrorAndIsNotRepeated) {
   EXPECT_EQ(streamed_, "hello worldhello world");
 }
 
+TEST_F(HttpClientTest, SendsAKeyInPlaintextOnlyToLoopback) {
+  const auto create_client = [this](const char* url, const char* api_key = "secret") {
+    return HttpClient::Create(runtime_, {.endpoints = {url}, .api_key = api_key});
+  };
+  for (const char* url :
+       {"http://127.0.0.1:80", "127.9.9.9:80", "http://[::1]:80", "localhost:80"}) {
+    EXPECT_EQ(create_client(url).value()->CheckKeyTransport(), OkStatus()) << url;
+  }
+  for (const char* url : {"http://first:80", "first:80", "192.0.2.1:80", "[2001:db8::1]:80",
+                          "localhost.first:80", "127.0.0.1.first:80"}) {
+    EXPECT_THAT(GetMessage(create_client(url).status()), HasSubstr("https")) << url;
+    EXPECT_FALSE(create_client("localhost:80").value()->AddEndpoint(url).ok()) << url;
+    EXPECT_FALSE(create_client(url, "").value()->CheckKeyTransport().ok()) << url;
+  }
+}
+
 TEST_F(HttpClientTest, RejectsMalformedEndpoints) {
   EXPECT_FALSE(HttpClient::Create(runtime_, {}).ok());
   for (const char* url : {"", "80", "first", ":80", "first:", "first:0", "first:65536",

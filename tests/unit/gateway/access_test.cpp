@@ -119,8 +119,9 @@ TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
   for (const Route& route : GetRoutes()) paths[route.required_role].emplace(route.path);
   EXPECT_THAT(paths[proto::KEY_ROLE_NONE], testing::ElementsAre("/healthz", "/readyz"));
   EXPECT_THAT(paths[proto::KEY_ROLE_READ],
-              testing::ElementsAre("/v1/cluster", "/v1/export", "/v1/query", "/v1/shipments/",
-                                   "/v1/shipments/latest"));
+              testing::ElementsAre("/metrics", "/metrics/cluster", "/metrics/targets",
+                                   "/v1/cluster", "/v1/export", "/v1/query", "/v1/retention",
+                                   "/v1/shipments/", "/v1/shipments/latest"));
   EXPECT_THAT(paths[proto::KEY_ROLE_WRITE], testing::ElementsAre("/v1/events"));
 }
 
