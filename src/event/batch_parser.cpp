@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/large_buffer.h"
 #include "event/event_renderer.h"
 #include "event/utf8.h"
 
@@ -48,13 +49,11 @@ BatchParser::BatchParser(std::string_view body, const BatchOptions& options)
       reader_(options.format, options.encoding, kMaxZstdWindowSize),
       event_parser_(options.time_zone, options.cutoff_us) {}
 
+BatchParser::~BatchParser() { FreeBuffer(batch_.rows); }
+
 StatusOr<bool> BatchParser::ParseStep() {
   RETURN_IF_ERROR(CheckBodySize(body_.size()));
-  if (const size_t capacity = PlanRowCapacity(); capacity > batch_.rows.capacity()) {
-    std::string rows;  // reserve on the old string would double its capacity.
-    rows.reserve(capacity);
-    batch_.rows.swap(rows.append(batch_.rows));
-  }
+  ReserveBuffer(batch_.rows, PlanRowCapacity());
   StatusOr<bool> is_complete = ParseRecords();
   // Damaged or oversized compressed data mostly shows as an invalid event first.
   if (options_.encoding != ContentEncoding::kIdentity &&

@@ -57,6 +57,7 @@ class BatchParser {
 
   // body must outlive the parser.
   BatchParser(std::string_view body, const BatchOptions& options);
+  ~BatchParser();
 
   // Returns whether the batch is complete. Fails with kOutOfRange past a limit of event_limits.h,
   // and otherwise with kInvalidArgument.

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "common/large_buffer.h"
 #include "event/batch_parser.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
@@ -59,8 +60,9 @@ struct ParseJob {
       : body(std::move(request_body)),
         reservation(std::move(body_reservation)),
         parser(body, options) {}
+  ~ParseJob() { FreeBuffer(body); }
 
-  const std::string body;
+  std::string body;
   const std::shared_ptr<Reservation> reservation;
   BatchParser parser;
 };

@@ -3,6 +3,7 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/error.hpp>
 
+#include "common/large_buffer.h"
 #include "event/json_text.h"
 
 namespace waybill {
@@ -104,7 +105,8 @@ void HttpRequestParser::on_header_impl(ErrorCode&) {
 }
 
 void HttpRequestParser::on_chunk_header_impl(uint64_t size, StringView, ErrorCode&) {
-  AdmitBodyBytes(size);
+  if (!AdmitBodyBytes(size) || body_size_ <= request_.body.capacity()) return;
+  ReserveBuffer(request_.body, std::min(2 * body_size_, options_.max_body_size));
 }
 
 size_t HttpRequestParser::on_body_impl(StringView bytes, ErrorCode&) {

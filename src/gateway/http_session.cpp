@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/large_buffer.h"
 #include "common/log.h"
 
 namespace waybill {
@@ -27,6 +28,11 @@ constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 HttpSession::HttpSession(HttpServerContext& context, std::unique_ptr<Connection> connection)
     : context_(context), clock_(context.clock), connection_(std::move(connection)) {
   connection_->SetHandler(this);
+}
+
+HttpSession::~HttpSession() {
+  tasks_.CancelTasks();
+  ReleaseRequestBody();
 }
 
 // Enforces the read timeouts with one lazily renewed timer, so that a request starts none.
@@ -149,7 +155,7 @@ void HttpSession::ParseBufferedInput() {
 }
 
 void HttpSession::ReleaseRequestBody() {
-  std::string().swap(request_.body);
+  FreeBuffer(request_.body);
   request_.body_reservation = {};
 }
 

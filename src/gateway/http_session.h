@@ -13,6 +13,7 @@ namespace waybill {
 class HttpSession final : private ConnectionHandler {
  public:
   HttpSession(HttpServerContext& context, std::unique_ptr<Connection> connection);
+  ~HttpSession() override;
 
   // Each returns when the connection should be closed.
   Task<> ServeRequests();

@@ -1,5 +1,7 @@
 #include "gateway/routing_batch.h"
 
+#include "common/large_buffer.h"
+
 namespace waybill {
 
 PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
@@ -21,6 +23,8 @@ PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
     piece.byte_count += row_size;
   }
 }
+
+PartitionedBatch::~PartitionedBatch() { FreeBuffer(bytes_); }
 
 size_t PartitionedBatch::GetByteCount(size_t shard_index) const {
   size_t byte_count = 0;

@@ -29,6 +29,7 @@ class PartitionedBatch {
   PartitionedBatch(std::string rows, const Topology& topology);
   PartitionedBatch(const PartitionedBatch&) = delete;
   PartitionedBatch& operator=(const PartitionedBatch&) = delete;
+  ~PartitionedBatch();
 
   // shard_index is an index into the topology's shards.
   std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
