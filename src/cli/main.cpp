@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "common/large_buffer.h"
+
 namespace {
 
 // Grows the heap by transparent huge pages, which shorten the page table walks after a wake-up.
@@ -24,6 +26,15 @@ class HugePageAllocator final : public SysAllocator {
 };
 
 }  // namespace
+
+void waybill::TrimHeap() {
+  // Enough that a steady stream of large requests causes few page faults.
+  constexpr size_t kMaxFreeBytes = size_t{32} << 20;
+  size_t free_bytes = 0;
+  MallocExtension* const heap = MallocExtension::instance();
+  heap->GetNumericProperty("tcmalloc.pageheap_free_bytes", &free_bytes);
+  if (free_bytes > kMaxFreeBytes) heap->ReleaseFreeMemory();
+}
 #endif
 
 int main(int argc, char** argv) {

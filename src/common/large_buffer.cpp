@@ -1,28 +1,16 @@
 #include "common/large_buffer.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
-#include <cstdint>
-
 #include "common/bytes.h"
 
 namespace waybill {
-namespace {
 
-// Above a batch of `waybill ingest`, which therefore causes no page faults.
-constexpr size_t kMinDecommitSize = 3 * kMiB;
-
-}  // namespace
+// The C library's allocator unmaps large blocks by itself.
+[[gnu::weak]] void TrimHeap() {}
 
 void FreeBuffer(std::string& buffer) {
-  if (buffer.capacity() >= kMinDecommitSize) {
-    const auto page_size = size_t(getpagesize());
-    const size_t offset = -reinterpret_cast<uintptr_t>(buffer.data()) % page_size;
-    madvise(buffer.data() + offset, (buffer.capacity() - offset) / page_size * page_size,
-            MADV_DONTNEED);
-  }
+  const bool is_large = buffer.capacity() >= kMiB;
   std::string().swap(buffer);
+  if (is_large) TrimHeap();
 }
 
 void ReserveBuffer(std::string& buffer, size_t capacity) {

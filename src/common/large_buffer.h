@@ -1,11 +1,14 @@
 // Strings whose size a client chooses. The allocator keeps freed pages resident, and buffers of
-// varying sizes rarely fit each other's gaps, so these return large ones to the kernel first.
+// varying sizes rarely fit each other's gaps, so these trim the heap after a large one.
 #pragma once
 
 #include <cstddef>
 #include <string>
 
 namespace waybill {
+
+// Returns excess free memory to the kernel. An executable with its own allocator defines it.
+void TrimHeap();
 
 // Leaves buffer empty, without capacity.
 void FreeBuffer(std::string& buffer);
