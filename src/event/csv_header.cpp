@@ -36,6 +36,17 @@ CsvHeader MakeHeader(const CsvRow& row, std::string_view text, char delimiter) {
   return header;
 }
 
+// Capitals in a required name show that the header's letter case is a matter of style, so the extra
+// fields then get the same names as from a header in lower case.
+void NormalizeExtraNames(const CsvRow& row, std::vector<CsvColumn>& columns) {
+  const bool is_capitalized = std::ranges::any_of(columns, [&](const CsvColumn& column) {
+    return column.field_index < kFirstStringIndex &&
+           std::ranges::any_of(row.GetCells()[column.cell_index], absl::ascii_isupper);
+  });
+  if (!is_capitalized) return;
+  for (CsvColumn& column : columns) absl::AsciiStrToLower(&column.name);
+}
+
 bool HasField(const CsvHeader& header, size_t field_index) {
   return std::ranges::count(header.columns, field_index, &CsvColumn::field_index) > 0;
 }
@@ -87,6 +98,7 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
     const bool has_id = HasField(header, kShipmentIdIndex);
     const bool has_time = HasField(header, kEventTimeIndex);
     if (has_id && has_time) {
+      NormalizeExtraNames(row, header.columns);
       RETURN_IF_ERROR(SortColumns(header.columns));
       return header;
     }

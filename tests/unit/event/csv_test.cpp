@@ -41,11 +41,11 @@ std::string ParseNumberCell(std::string_view field, std::string_view cell,
 
 TEST(CsvTest, SpellingsOfOneTableEqualItsJson) {
   const std::string expected = RenderBatch(ParseBatch(
-      R"({"shipment_id":"007","event_time":1772716680000,"weight_kg":1.5,"Zip":"02108","a":"1"})"
+      R"({"shipment_id":"007","event_time":1772716680000,"weight_kg":1.5,"zip":"02108","a":"1"})"
       "\n"
       R"({"shipment_id":"b","event_time":"2026-03-05T13:18:00Z","city":"A \"B\",\n C "})"));
   const std::string clean =
-      "shipment_id|event_time|Zip|weight_kg|city|a$007|1772716680000|02108|1.5||1$"
+      "shipment_id|event_time|zip|weight_kg|city|a$007|1772716680000|02108|1.5||1$"
       "b|2026-03-05T13:18:00Z|\"\"||\"A \"\"B\"\",\n C \"|$";
   for (const char* delimiter : {",", ";", "\t", "|", " , ", "\t;\t", " \t "}) {
     for (const char* line_end : {"\n", "\r\n", "\r", "\n\n \n"}) {
@@ -57,12 +57,25 @@ TEST(CsvTest, SpellingsOfOneTableEqualItsJson) {
            {"shipment_id", "\ufeff\"SHIPMENT_ID \""},
            {"shipment_id", "SEP=|\nShipment ID"},
            {"shipment_id", "\"sep=|\"\n|||\nshipment-id"},
+           {"event_time|zip|weight_kg", "Event_Time|ZIP|WEIGHT KG"},
            {"$", "|$"},
-           {"$b", "$|||||$\ufeffshipment_id|event_time|Zip|weight_kg|city|a$b"}}) {
+           {"$b", "$|||||$\ufeffshipment_id|event_time|zip|weight_kg|city|a$b"}}) {
     const std::string text =
         absl::StrReplaceAll(absl::StrReplaceAll(clean, {{from, to}}), {{"$", "\n"}});
     EXPECT_EQ(RenderBatch(ParseBatch(text, kCsv)), expected) << text;
   }
+}
+
+TEST(CsvTest, ExtraNamesKeepTheirCaseBesideLowerCaseRequiredNames) {
+  EXPECT_THAT(
+      RenderBatch(ParseBatch("shipment_id,event_time,AT701,at701\na,1772716680000,x,y", kCsv)),
+      HasSubstr(R"("AT701":"x","at701":"y")"));
+}
+
+TEST(CsvTest, RetentionCutoffApplies) {
+  const BatchOptions options{.format = BatchFormat::kCsv, .cutoff_us = 1772716680001000};
+  EXPECT_THAT(RenderBatch(ParseBatch(kHeader + "a,1772716680001,\nb,1772716680000,", options)),
+              AllOf(StartsWith("line 3: "), HasSubstr("retention cutoff")));
 }
 
 TEST(CsvTest, AnyQuotedTextSurvives) {
