@@ -112,7 +112,7 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
   if (!failure_) return OkStatus();
   const InputPosition position = failure_->position;
   std::string detail = "Sending the input again is safe: each event is stored once.";
-  if (position > InputPosition()) {
+  if (position > InputPosition() && GetSavedCount() > 0) {
     detail =
         fmt::format("Every valid event before line {} of {} is saved, and later ones may be.\n{}",
                     position.line_number, EscapeText(file_names_.at(position.file_index)), detail);
