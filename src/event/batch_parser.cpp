@@ -126,7 +126,7 @@ Status BatchParser::ParseJsonRecord(const Record& record) {
 Status BatchParser::ParseCsvRecord(const Record& record) {
   const CsvHeader& header = reader_.GetCsvHeader();
   if (record.size > kMaxEventSize) return RejectEvent(record, record.MakeSizeError());
-  if (const Status status = csv_row_.SplitCells(record.text, header.delimiter); !status.ok()) {
+  if (const Status status = csv_cells_.SplitCells(record.text, header.delimiter); !status.ok()) {
     if (record.line_count == 1) return RejectEvent(record, status);
     // A stray quote may have joined valid rows, which one rejection would not account for.
     return AddContext(record.AddLineCount(status), record.position.FormatText());
@@ -134,14 +134,14 @@ Status BatchParser::ParseCsvRecord(const Record& record) {
   if (const Status status = ValidateUtf8(record.text); !status.ok()) {
     return RejectEvent(record, status);
   }
-  if (const size_t count = csv_row_.GetCellCount(); count != header.columns.size()) {
+  if (const size_t count = csv_cells_.GetCellCount(); count != header.columns.size()) {
     const Status error = MakeError(
         StatusCode::kInvalidArgument, "the row has {} cells, but the header has {} columns{}",
         count, header.columns.size(),
         count > header.columns.size() ? "; a cell that contains the delimiter needs quotes" : "");
     return RejectEvent(record, record.AddLineCount(error));
   }
-  return FinishEvent(record, event_parser_.ParseCells(header.columns, csv_row_.GetCells(),
+  return FinishEvent(record, event_parser_.ParseCells(header.columns, csv_cells_.GetCells(),
                                                       options_.has_decimal_comma, batch_.rows));
 }
 

@@ -11,7 +11,7 @@
 
 #include "common/range.h"
 #include "common/status.h"
-#include "event/csv_row.h"
+#include "event/csv_cells.h"
 #include "event/event_limits.h"
 #include "event/event_parser.h"
 #include "event/record_reader.h"
@@ -81,7 +81,7 @@ class BatchParser {
   std::string_view unread_body_;
   BatchOptions options_;
   RecordReader reader_;
-  CsvRow csv_row_;
+  CsvCells csv_cells_;
   EventParser event_parser_;
   ParsedBatch batch_;
   uint64_t parsed_size_ = 0;  // Of the records.

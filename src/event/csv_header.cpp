@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "event/csv_row.h"
+#include "event/csv_cells.h"
 #include "event/event_parser.h"
 #include "event/utf8.h"
 
@@ -22,7 +22,7 @@ size_t FindColumnField(std::string_view name) {
   return FindEventField(key);
 }
 
-CsvHeader MakeHeader(const CsvRow& row, std::string_view text, char delimiter) {
+CsvHeader MakeHeader(const CsvCells& row, std::string_view text, char delimiter) {
   CsvHeader header{.delimiter = delimiter, .text = std::string(text)};
   for (std::string_view name : row.GetCells()) {
     name = TrimTrailingWhitespace(name);
@@ -38,7 +38,7 @@ CsvHeader MakeHeader(const CsvRow& row, std::string_view text, char delimiter) {
 
 // Capitals in a required name show that the header's letter case is a matter of style, so the extra
 // fields then get the same names as from a header in lower case.
-void NormalizeExtraNames(const CsvRow& row, std::vector<CsvColumn>& columns) {
+void NormalizeExtraNames(const CsvCells& row, std::vector<CsvColumn>& columns) {
   const bool is_capitalized = std::ranges::any_of(columns, [&](const CsvColumn& column) {
     return column.field_index < kFirstStringIndex &&
            std::ranges::any_of(row.GetCells()[column.cell_index], absl::ascii_isupper);
@@ -86,7 +86,7 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter) {
   RETURN_IF_ERROR(ValidateUtf8(text));
   std::string_view missing_columns = "shipment_id and event_time";
-  CsvRow row;
+  CsvCells row;
   for (const char delimiter : kCsvDelimiters) {
     if (declared_delimiter.value_or(delimiter) != delimiter) continue;
     if (!row.SplitCells(text, delimiter).ok()) continue;

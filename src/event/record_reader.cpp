@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "event/csv_row.h"
+#include "event/csv_cells.h"
 #include "event/event_limits.h"
 #include "event/json_text.h"
 #include "event/utf8.h"

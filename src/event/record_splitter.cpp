@@ -1,7 +1,7 @@
 #include "event/record_splitter.h"
 
 #include "event/byte_search.h"
-#include "event/csv_row.h"
+#include "event/csv_cells.h"
 #include "event/event_limits.h"
 #include "event/json_text.h"
 
@@ -50,10 +50,11 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
 bool RecordSplitter::SkipBlankLines(std::string_view& text) {
   // A tab can delimit an empty first cell.
   const bool skips_tabs = format_ != BatchFormat::kCsv;
-  while (!text.empty() && IsJsonWhitespace(text[0]) && (skips_tabs || text[0] != '\t')) {
-    CountLineEnd(text[0]);
-    text.remove_prefix(1);
-  }
+  const auto* const end = std::ranges::find_if_not(text, [skips_tabs](char character) {
+    return IsJsonWhitespace(character) && (skips_tabs || character != '\t');
+  });
+  CountLineEnds({text.begin(), end});
+  text = {end, text.end()};
   return !text.empty();
 }
 
@@ -166,21 +167,22 @@ Status RecordSplitter::CheckUnterminatedRecord(std::string_view text) const {
 }
 
 void RecordSplitter::RemoveScannedText(std::string_view& text) {
-  std::string_view scanned = text.substr(0, std::exchange(scan_.offset, 0));
+  const std::string_view scanned = text.substr(0, std::exchange(scan_.offset, 0));
   text.remove_prefix(scanned.size());
-  while (!scanned.empty()) {
-    const size_t index =
-        scan_.may_span_lines ? FindAnyByte(scanned, 0, '\n', '\r') : scanned.size();
-    if (index > 0) is_after_carriage_return_ = false;
-    if (index == scanned.size()) break;
-    CountLineEnd(scanned[index]);
-    scanned.remove_prefix(index + 1);
-  }
+  const size_t index = scan_.may_span_lines ? FindAnyByte(scanned, 0, '\n', '\r') : scanned.size();
+  if (index > 0) is_after_carriage_return_ = false;
+  CountLineEnds(scanned.substr(index));
 }
 
-void RecordSplitter::CountLineEnd(char character) {
-  line_ += character == '\r' || (character == '\n' && !is_after_carriage_return_);
-  is_after_carriage_return_ = character == '\r';
+void RecordSplitter::CountLineEnds(std::string_view text) {
+  if (text.empty()) return;
+  // In a form that the compiler vectorizes.
+  uint32_t count = text[0] == '\r' || (text[0] == '\n' && !is_after_carriage_return_);
+  for (size_t index = 1; index < text.size(); ++index) {
+    count += int(text[index] == '\r') | (int(text[index] == '\n') & int(text[index - 1] != '\r'));
+  }
+  line_ += count;
+  is_after_carriage_return_ = text.back() == '\r';
 }
 
 }  // namespace waybill

@@ -50,7 +50,7 @@ class RecordSplitter {
   Status DiscardIfTooLarge(std::string_view& text);
   Status CheckUnterminatedRecord(std::string_view text) const;
   void RemoveScannedText(std::string_view& text);
-  void CountLineEnd(char character);
+  void CountLineEnds(std::string_view text);
 
   BatchFormat format_;
   char csv_delimiter_ = 0;

@@ -19,7 +19,7 @@ constexpr bool IsCsvPadding(char character, char delimiter) {
 }
 
 // The cells of one CSV row. Reuse one for many rows.
-class CsvRow {
+class CsvCells {
  public:
   // Fails if a quoted cell does not end at a delimiter. The cells borrow from text and this object.
   Status SplitCells(std::string_view text, char delimiter);

@@ -1,4 +1,4 @@
-#include "event/csv_row.h"
+#include "event/csv_cells.h"
 
 #include "event/byte_search.h"
 #include "event/json_text.h"
@@ -13,7 +13,7 @@ size_t SkipPadding(std::string_view text, size_t offset, char delimiter) {
 
 }  // namespace
 
-Status CsvRow::SplitCells(std::string_view text, char delimiter) {
+Status CsvCells::SplitCells(std::string_view text, char delimiter) {
   cells_.clear();
   cell_count_ = 0;
   unescaped_cells_.clear();
@@ -32,8 +32,8 @@ Status CsvRow::SplitCells(std::string_view text, char delimiter) {
   return OkStatus();
 }
 
-Status CsvRow::ReadQuotedCell(std::string_view text, char delimiter, size_t& offset,
-                              std::string_view& cell) {
+Status CsvCells::ReadQuotedCell(std::string_view text, char delimiter, size_t& offset,
+                                std::string_view& cell) {
   const size_t cell_start = offset;
   const size_t unescaped_start = unescaped_cells_.size();
   size_t start = offset + 1;
