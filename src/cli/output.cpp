@@ -52,8 +52,11 @@ bool IsFormula(std::string_view text) {
 
 std::string FormatCsvCell(std::string text) {
   if (IsFormula(text)) text.insert(0, 1, '\'');
-  // A semicolon or a tab separates cells for some spreadsheets.
-  if (!text.empty() && text.find_first_of(",;\t\"\r\n") == std::string::npos) return text;
+  // A semicolon or a tab separates cells for some spreadsheets, and ingestion trims spaces.
+  if (!text.empty() && text.find_first_of(",;\t\"\r\n") == std::string::npos &&
+      !text.starts_with(' ') && !text.ends_with(' ')) {
+    return text;
+  }
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
 

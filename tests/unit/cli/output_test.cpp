@@ -41,6 +41,7 @@ TEST(OutputTest, QuotesCsvCellsAndDisarmsFormulas) {
   EXPECT_EQ(FormatCsvRow({"=1+1", "+1", "-1+1", "@A1", " =1", "\tx", "a;=1", "a-b", "-1.5"}),
             "'=1+1,'+1,'-1+1,'@A1,' =1,\"'\tx\",\"a;=1\",a-b,-1.5\r\n");
   EXPECT_EQ(FormatCsvRow({std::nullopt}), "\"\"\r\n");
+  EXPECT_EQ(FormatCsvRow({" a", "b ", "c d"}), "\" a\",\"b \",c d\r\n");
 }
 
 }  // namespace
