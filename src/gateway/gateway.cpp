@@ -104,14 +104,20 @@ Gateway::~Gateway() = default;
 
 Status Gateway::Listen(const std::string& address) { return server_.Listen(address); }
 
-std::optional<ServerResponse> Gateway::CheckHeader(const ServerRequest& request,
-                                                   bool has_body) const {
-  const Route* const route = MatchRoute(request).route;
+std::optional<ServerResponse> Gateway::CheckHeader(ServerRequest& request, bool has_body) {
+  const RouteMatch match = MatchRoute(request);
+  const Route* const route = match.route;
   proto::KeyRole role = route != nullptr ? route->required_role : proto::KEY_ROLE_NONE;
   if (auto refusal = access_.CheckOrigin(request, role)) return refusal;
   // A client without a key must not occupy the budget for request bodies.
   if (has_body) role = std::max(role, proto::KEY_ROLE_READ);
-  return CheckKey(request, role);
+  if (auto refusal = CheckKey(request, role)) return refusal;
+  // Another client is already sending its body, and keeps its connection if the refusal waits.
+  if (!has_body || !request.expects_continue) return std::nullopt;
+  std::optional<EndpointCall> call;
+  if (auto refusal = PrepareCall(match, request, call)) return refusal;
+  const Status status = route->handler == IngestEvents ? CheckIngestParameters(*call) : OkStatus();
+  return status.ok() ? std::nullopt : std::optional(MakeErrorResponse(status));
 }
 
 std::optional<ServerResponse> Gateway::CheckKey(const ServerRequest& request,
@@ -119,40 +125,47 @@ std::optional<ServerResponse> Gateway::CheckKey(const ServerRequest& request,
   return access_.CheckKey(request, required_role, router_.GetLastKnownTopology());
 }
 
-Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
-  const auto [path, query, path_argument, path_routes, route] = MatchRoute(request);
-  if (path_routes.empty()) co_return MakeNotFoundResponse(path);
-  if (route == nullptr) co_return MakeMethodRefusal(path_routes, request.method);
+std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, ServerRequest& request,
+                                                   std::optional<EndpointCall>& call) {
+  const auto [path, query, path_argument, path_routes, route] = match;
+  if (path_routes.empty()) return MakeNotFoundResponse(path);
+  if (route == nullptr) return MakeMethodRefusal(path_routes, request.method);
   // An upload can outlast its key.
   if (!request.body.empty()) {
-    if (auto refusal = CheckKey(request, route->required_role)) co_return std::move(*refusal);
+    if (auto refusal = CheckKey(request, route->required_role)) return refusal;
   }
 
-  EndpointCall call{.runtime = runtime_,
-                    .router = router_,
-                    .metrics = server_.GetMetrics(),
-                    .metric_sources = metric_sources_,
-                    .export_budget = export_budget_,
-                    .parse_budget = parse_budget_,
-                    .request = request,
-                    .path_argument = path_argument,
-                    .parameters = Parameters(route->parameter_names)};
-  if (auto refusal = CheckBodyFormat(*route, call)) {
-    co_return std::move(*refusal);
+  call.emplace(EndpointCall{.runtime = runtime_,
+                            .router = router_,
+                            .metrics = server_.GetMetrics(),
+                            .metric_sources = metric_sources_,
+                            .export_budget = export_budget_,
+                            .parse_budget = parse_budget_,
+                            .request = request,
+                            .path_argument = path_argument,
+                            .parameters = Parameters(route->parameter_names)});
+  if (auto refusal = CheckBodyFormat(*route, *call)) return refusal;
+  if (const Status status = call->parameters.AddQueryString(query); !status.ok()) {
+    return MakeErrorResponse(status);
   }
-  if (const Status status = call.parameters.AddQueryString(query); !status.ok()) {
-    co_return MakeErrorResponse(status);
-  }
-  if (route->handler == nullptr) co_return AnswerProbe(path);
+  if (route->handler == nullptr) return AnswerProbe(path);
   // The status and the metrics explain why a node cannot register, so they need no registration.
   if (route->handler != DescribeCluster && route->handler != ReadNodeMetrics &&
       route->handler != ReadClusterMetrics) {
     if (const Status status = CheckTopology(topology_); !status.ok()) {
-      co_return MakeErrorResponse(status);
+      return MakeErrorResponse(status);
     }
-    call.cluster_id = topology_->GetClusterId();
+    call->cluster_id = topology_->GetClusterId();
   }
-  StatusOr<ServerResponse> response = co_await route->handler(call);
+  return std::nullopt;
+}
+
+Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
+  const RouteMatch match = MatchRoute(request);
+  const Route* const route = match.route;
+  std::optional<EndpointCall> call;
+  if (auto response = PrepareCall(match, request, call)) co_return std::move(*response);
+  StatusOr<ServerResponse> response = co_await route->handler(*call);
   if (!response.ok()) co_return MakeErrorResponse(response.status());
   if (response->stream) {
     response->stream = std::make_unique<AuthorizedStream>(

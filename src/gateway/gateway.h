@@ -10,6 +10,9 @@
 
 namespace waybill {
 
+struct EndpointCall;
+struct RouteMatch;
+
 // The public HTTP API of one node.
 class Gateway {
  public:
@@ -28,9 +31,12 @@ class Gateway {
   void AddMetricSource(MetricSource source) { metric_sources_.push_back(std::move(source)); }
 
  private:
-  std::optional<ServerResponse> CheckHeader(const ServerRequest& request, bool has_body) const;
+  std::optional<ServerResponse> CheckHeader(ServerRequest& request, bool has_body);
   std::optional<ServerResponse> CheckKey(const ServerRequest& request,
                                          proto::KeyRole required_role) const;
+  // Makes the checks that need no body. Returns a response, or sets call for the route's handler.
+  std::optional<ServerResponse> PrepareCall(const RouteMatch& match, ServerRequest& request,
+                                            std::optional<EndpointCall>& call);
   Task<ServerResponse> HandleRequest(ServerRequest& request);
   ServerResponse AnswerProbe(std::string_view path) const;
   Task<> AddMetrics(MetricSet& metrics) const;

@@ -34,6 +34,7 @@ struct ServerRequest {
   std::string origin;
   std::string fetch_site;         // The Sec-Fetch-Site header.
   std::string fetch_destination;  // The Sec-Fetch-Dest header.
+  bool expects_continue = false;  // The client waits for "100 Continue" to send the body.
   std::string body;
   Reservation body_reservation;
 };
@@ -57,8 +58,7 @@ struct ServerResponse {
 
 // Sees each request once its header is complete, before any of its body is read or invited with
 // "100 Continue". A response that it returns refuses the request, and ends the connection.
-using HeaderCheck =
-    std::function<std::optional<ServerResponse>(const ServerRequest&, bool has_body)>;
+using HeaderCheck = std::function<std::optional<ServerResponse>(ServerRequest&, bool has_body)>;
 
 std::string_view GetReasonPhrase(int status_code);
 

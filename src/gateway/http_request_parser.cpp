@@ -28,6 +28,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
         &request.fetch_destination, &request.body}) {
     text->clear();
   }
+  request.expects_continue = false;
   header_limit(uint32_t(options.max_header_size));
   body_limit(boost::none);
 }
@@ -56,7 +57,7 @@ size_t HttpRequestParser::ParseBytes(std::string_view bytes) {
 }
 
 bool HttpRequestParser::TakeContinueExpectation() {
-  return is_header_done() && !IsFinished() && std::exchange(expects_continue_, false);
+  return is_header_done() && !IsFinished() && std::exchange(request_.expects_continue, false);
 }
 
 void HttpRequestParser::on_request_impl(http::verb, StringView method, StringView target,
@@ -76,7 +77,7 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
   } else if (field == http::field::transfer_encoding) {
     AppendHeaderValue(value, transfer_encoding_);
   } else if (field == http::field::expect) {
-    expects_continue_ = is_http_11_ && iequals(value, "100-continue");
+    request_.expects_continue = is_http_11_ && iequals(value, "100-continue");
   } else if (field == http::field::authorization) {
     AppendHeaderValue(value, request_.authorization);
   } else if (field == http::field::host) {

@@ -60,7 +60,6 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   size_t header_size_ = 0;
   size_t body_size_ = 0;
   bool is_http_11_ = true;
-  bool expects_continue_ = false;
 };
 
 }  // namespace waybill

@@ -178,7 +178,7 @@ TEST_F(AccessTest, RefusesAShortSecretWhoseDigestWasRegistered) {
 
 TEST_F(AccessTest, RefusesABodyBeforeItIsSent) {
   CreateKeys();
-  const std::string expectation = "Expect: 100-continue\r\n";
+  const std::string expectation = "Expect: 100-continue\r\nContent-Type: text/csv\r\n";
   for (const char* const target : {"/v1/events", "/healthz", "/unknown"}) {
     CheckRefusal(SendRequest(FormatPostHeader(target, kMaxBatchSize, expectation)), 401);
   }
