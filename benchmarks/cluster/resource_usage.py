@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.memory import read_memory_mib
 
 MIB = 1 << 20
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-PEAK_RSS_PATTERN = re.compile(r"^VmHWM:\s*(\d+) kB", re.MULTILINE)
 WRITTEN_BYTES_PATTERN = re.compile(r"^write_bytes: (\d+)", re.MULTILINE)
 
 
@@ -22,8 +22,7 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def read_peak_rss_mib(pid: int) -> float:
-    match = PEAK_RSS_PATTERN.search(Path(f"/proc/{pid}/status").read_text())
-    return int(match[1]) / 1024 if match else 0  # A zombie has no VmHWM.
+    return read_memory_mib(pid, "VmHWM")
 
 
 def read_written_bytes(pid: int) -> int:
