@@ -266,8 +266,11 @@ void RecordBuilder::AddSync(const proto::SyncRequest& request) {
     if (!report.has_restored_quarantine()) continue;
     const proto::Shard* shard = state_.GetTopology()->FindShard(report.shard_id());
     const auto* replica = shard == nullptr ? nullptr : FindAssignment(*shard, sender.node_id());
-    // A report that does not fit is repeated with the next sync.
-    if (replica != nullptr && IsRestoringReplica(*shard, replica->replica_id()) &&
+    if (replica == nullptr || !IsRestoringReplica(*shard, replica->replica_id())) continue;
+    // The restore has skipped the rows below the topology's cutoff, so no read may expect them.
+    const int64_t shard_cutoff_us = state_.FindShard(shard->id())->GetManifest().GetCutoff();
+    // A report that has no effect is repeated with the next sync.
+    if (shard_cutoff_us == state_.GetTopology()->GetCutoff() &&
         IsCurrent(sender.node_id(), sender.incarnation()) && ReserveBytes(kMaxReplicaIdSize)) {
       record_->add_restored_replica_ids(replica->replica_id());
     }

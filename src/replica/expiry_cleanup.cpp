@@ -30,8 +30,9 @@ bool DeletePartIfExpired(NodeContext& context, const PartInfo& part) {
   return true;
 }
 
-void DeleteExpiredParts(NodeContext& context, const ShardState& retired) {
+void DeleteExpiredParts(NodeContext& context, ShardState& retired) {
   if (context.topology->GetCutoff() == kNoCutoff) return;
+  retired.ReleaseExpiredMergeInputs(context.topology->GetCutoff());
   std::vector<PartInfo> parts;
   for (const auto& [id, part] : retired.GetUnlistedParts()) parts.push_back(part.entry.part);
   for (const auto& [id, part] : retired.GetIndex().GetParts()) parts.push_back(part.entry.part);

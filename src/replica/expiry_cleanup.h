@@ -11,7 +11,7 @@ bool DeletePartIfExpired(NodeContext& context, const PartInfo& part);
 
 // The same for each part of a retired replica. It keeps its parts until its successors have written
 // their journals, which on a full disk needs this space.
-void DeleteExpiredParts(NodeContext& context, const ShardState& retired);
+void DeleteExpiredParts(NodeContext& context, ShardState& retired);
 
 // Replaces the used segment files some time after each advance of the cutoff. Never returns.
 Task<> RunSegmentCleanup(NodeContext& context, Signal& topology_changed);

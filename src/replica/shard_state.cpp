@@ -110,7 +110,7 @@ void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
   for (const auto& [id, entry] : manifest_.GetEntries()) {
     if (previous.FindEntry(id) == nullptr) ListPart(entry);
   }
-  ReleaseExpiredMergeInputs();
+  ReleaseExpiredMergeInputs(GetCutoff());
 }
 
 bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
@@ -132,7 +132,7 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
   for (const PartId id : expired_ids) RetirePart(id);
-  if (edit.has_cutoff_us()) ReleaseExpiredMergeInputs();
+  if (edit.has_cutoff_us()) ReleaseExpiredMergeInputs(GetCutoff());
   has_final_edit_ = edit.is_final();
   is_retired_ |= has_final_edit_;
   recent_edits_.push_back(edit);
@@ -153,12 +153,10 @@ void ShardState::KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit)
   output.merge_inputs = std::move(inputs);
 }
 
-// They pin their files, whose space the fetch of the output may be waiting for.
-void ShardState::ReleaseExpiredMergeInputs() {
+void ShardState::ReleaseExpiredMergeInputs(int64_t cutoff_us) {
   for (const PartId id : incomplete_parts_) {
-    std::erase_if(index_.FindPart(id)->merge_inputs, [this](const LivePart& input) {
-      return input.entry.part.IsExpired(GetCutoff());
-    });
+    std::erase_if(index_.FindPart(id)->merge_inputs,
+                  [&](const LivePart& input) { return input.entry.part.IsExpired(cutoff_us); });
   }
 }
 

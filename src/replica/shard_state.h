@@ -130,6 +130,8 @@ class ShardState {
   bool HasFoundCorruption() const { return has_found_corruption_; }
   // Gives up the local copy, but leaves it in the store. A live part becomes missing.
   void DetachPart(PartId id);
+  // The inputs that a missing merge output keeps pin their files, whose space its fetch may need.
+  void ReleaseExpiredMergeInputs(int64_t cutoff_us);
   // Whether entry may hold rows that were inserted before StartJournal.
   bool PredatesStart(const ManifestEntry& entry) const {
     return entry.insert_versions.first <= start_version_;
@@ -167,7 +169,6 @@ class ShardState {
   void ApplySnapshot(const proto::ManifestSnapshot& snapshot);
   bool ApplyEdit(const proto::ShardEdit& edit);
   void KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const;
-  void ReleaseExpiredMergeInputs();
   void ListPart(const ManifestEntry& entry);
   void RetirePart(PartId id);
   void SetIncomplete(const LivePart& part, bool is_incomplete);
