@@ -44,3 +44,7 @@ waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
 waybill_add_mutation(early_release replica shard_state.cpp
   "report->set_complete_version(ComputeCompleteVersion());"
   "report->set_complete_version(UINT64_MAX);")
+waybill_add_mutation(no_read_cutoff replica replica.cpp
+  "time_range.first = std::max(time_range.first, state_.GetCutoff());" "")
+waybill_add_mutation(no_write_cutoff replica writer.cpp
+  "CheckNotExpired(batch.GetMinTime(), cutoff_us)" "OkStatus()")

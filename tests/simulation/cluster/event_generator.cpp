@@ -5,7 +5,6 @@ namespace {
 
 constexpr size_t kEventIdIndex = 0;
 constexpr size_t kStatusIndex = 1;
-constexpr size_t kDescriptionIndex = 7;
 constexpr size_t kRecentEventCount = 30;
 
 std::string MakeShipmentId(uint64_t number) { return fmt::format("shipment-{}", number); }
@@ -89,7 +88,12 @@ ModelEvent& EventGenerator::CreateEvent(std::string_view shipment_id, int64_t ti
 }
 
 int64_t EventGenerator::DrawEventTime() {
-  const int64_t current_time_us = kSimulatedEpochUs + world_.GetElapsedTime() / 1us;
+  const int64_t cutoff_us = model_.GetIngestCutoff();
+  if (cutoff_us != kNoCutoff && random_.DrawBool(0.05))
+    return cutoff_us + random_.DrawInteger(-1, 1);
+  // Wrong wall clocks can put the cutoff in the future.
+  const int64_t current_time_us =
+      std::max(kSimulatedEpochUs + world_.GetElapsedTime() / 1us, cutoff_us);
   if (random_.DrawBool(0.7)) return current_time_us - random_.DrawInteger(0, 100'000);
   if (random_.DrawBool(0.1)) {
     const int64_t day = GetDay(current_time_us) + random_.DrawInteger(-1, 1);

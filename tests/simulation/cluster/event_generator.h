@@ -6,6 +6,9 @@
 
 namespace waybill {
 
+// The string field that holds random text.
+inline constexpr size_t kDescriptionIndex = 7;
+
 // Draws current, late, future, tied and resent events, and adds the new ones to the model.
 class EventGenerator {
  public:
@@ -13,8 +16,9 @@ class EventGenerator {
       : world_(world), random_(world.GetRandom()), options_(options), model_(model) {}
 
   EventList DrawBatch();
+  // The event is not below the present cutoff.
   ModelEvent& CreateEventInRange(HashRange hash_range) {
-    return CreateEventAt(hash_range, DrawEventTime());
+    return CreateEventAt(hash_range, std::max(DrawEventTime(), model_.GetIngestCutoff()));
   }
   ModelEvent& CreateEventAt(HashRange hash_range, int64_t time_us);
   std::string DrawShipmentId();

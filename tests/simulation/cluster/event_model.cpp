@@ -28,4 +28,12 @@ ModelEvent* EventModel::FindEvent(RowView row) const {
   return event == events_by_bytes_.end() ? nullptr : event->second;
 }
 
+const Expiry* EventModel::FindExpiry(const ModelEvent& event) const {
+  const RowView row = event.GetRow();
+  const auto expiry = std::ranges::find_if(expiries_, [row](const Expiry& candidate) {
+    return row.GetTime() < candidate.cutoff_us && candidate.hash_range.Contains(row.GetHash());
+  });
+  return expiry == expiries_.end() ? nullptr : &*expiry;
+}
+
 }  // namespace waybill

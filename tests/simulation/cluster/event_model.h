@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/range.h"
 #include "event/row.h"
 #include "runtime/clock.h"
 
@@ -27,8 +28,16 @@ struct ModelEvent {
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
-  int visible_entry_count = 0;
+  int visible_entry_count = 0;   // Meaningless once the event has expired.
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
+};
+
+// A log record that has raised the cutoff of one shard.
+struct Expiry {
+  HashRange hash_range;
+  int64_t cutoff_us = 0;
+  LogIndex version = 0;
+  Duration time;
 };
 
 using EventList = std::vector<ModelEvent*>;
@@ -47,11 +56,23 @@ class EventModel {
     return shipment_events_[std::string(shipment_id)];
   }
 
+  // The highest cutoff that any topology has had. A write of an earlier event may be refused.
+  int64_t GetIngestCutoff() const { return ingest_cutoff_us_; }
+  void RaiseIngestCutoff(int64_t cutoff_us) {
+    ingest_cutoff_us_ = std::max(ingest_cutoff_us_, cutoff_us);
+  }
+  void AddExpiry(const Expiry& expiry) { expiries_.push_back(expiry); }
+  // The first one that covers event, or null. The pointer is valid until the next AddExpiry.
+  const Expiry* FindExpiry(const ModelEvent& event) const;
+  bool HasExpired(const ModelEvent& event) const { return FindExpiry(event) != nullptr; }
+
  private:
   std::deque<ModelEvent> events_;
   absl::flat_hash_map<std::string_view, ModelEvent*> events_by_bytes_;
   OrderedEvents ordered_events_;
   std::map<std::string, OrderedEvents> shipment_events_;
+  int64_t ingest_cutoff_us_ = kNoCutoff;
+  std::vector<Expiry> expiries_;
 };
 
 std::string DescribeRow(RowView row);

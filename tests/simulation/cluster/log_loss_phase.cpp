@@ -158,6 +158,10 @@ void CheckLogLoss(SimulationRun& run) {
   std::vector<Action> actions = run.scenario.operations.actions;
   std::erase_if(actions, [](Action action) { return action > Action::kRebalance; });
   run.operation_client.StartRandomActions(actions);
+  if (run.scenario.has_retention) {
+    run.retention_client.StartRandomChanges();
+    run.RunFor(run.random.DrawDuration(kLostDuration));
+  }
   LoseLog(run);
   const bool loses_node = run.random.DrawBool(0.5);
   const Server* const absent_node = loses_node ? LoseNode(run) : nullptr;

@@ -70,8 +70,10 @@ void ManifestChecker::ApplyRecord(const LogAppend& append) {
   }
   for (const proto::Process& process : record.initial_topology().processes()) ApplyProcess(process);
   for (const proto::Process& process : record.processes()) ApplyProcess(process);
+  ApplyRetention(record);
   if (is_log_lost_) {
-    if (record.shards().empty()) return;
+    const auto is_expiry = std::bind_front(&ManifestChecker::IsExpiryEdit, this);
+    if (std::ranges::all_of(record.shards(), is_expiry)) return;
     return verdict_.ReportSafetyViolation(
         "log loss", "version {:#x} was committed on a regressed log", log_index_);
   }
@@ -86,6 +88,7 @@ void ManifestChecker::ApplyRecord(const LogAppend& append) {
                                      log_index_, effect.shard_id());
     }
     if (verdict_.GetViolation()) return;
+    if (effect.edit().has_cutoff_us()) ApplyExpiry(shard->second, effect.edit().cutoff_us());
     record.freeze_reason().empty() ? ApplyEdit(shard->second, effect.edit())
                                    : RelistParts(shard->second, effect.edit());
   }
@@ -107,9 +110,9 @@ void ManifestChecker::RelistParts(ShardModel& shard, const proto::ShardEdit& edi
     const ManifestEntry entry = FromProto(added);
     const PartId id = entry.part.id;
     const auto part = parts_.find(id);
-    if (part == parts_.end()) {
-      return verdict_.ReportSafetyViolation("log loss", "a recovery lists the uncommitted part {}",
-                                            id);
+    if (part == parts_.end() || entry.part.time_range.last < shard.cutoff_us) {
+      return verdict_.ReportSafetyViolation(
+          "log loss", "a recovery lists the uncommitted or expired part {}", id);
     }
     if (entry.visible_range != entry.part.hash_range.Intersect(shard.hash_range)) {
       return verdict_.ReportSafetyViolation(
@@ -119,7 +122,7 @@ void ManifestChecker::RelistParts(ShardModel& shard, const proto::ShardEdit& edi
     part->second.is_relisted = true;
     shard.live_parts.emplace(id, &part->second);
     for (ModelEvent* event : part->second.events) {
-      if (!shard.Contains(*event) || ++event->visible_entry_count == 1) continue;
+      if (!shard.Shows(*event) || ++event->visible_entry_count == 1) continue;
       verdict_.ReportSafetyViolation("exactly once", "a recovery lists {} twice",
                                      event->Describe());
     }
@@ -130,7 +133,9 @@ void ManifestChecker::FinishRestore(ReplicaId replica_id) {
   restoring_replica_ids_.erase(replica_id);
   if (IsRecovering()) return;
   for (const ModelEvent& event : model_.GetEvents()) {
-    if (event.acknowledgements.empty() || event.visible_entry_count == 1) continue;
+    if (event.acknowledgements.empty() || event.visible_entry_count == 1 ||
+        model_.HasExpired(event))
+      continue;
     verdict_.ReportSafetyViolation("log loss", "a recovery has finished without {}",
                                    event.Describe());
   }
@@ -169,7 +174,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   EventList changed_events;
   const auto change_visibility = [&](const CommittedPart& part, int change) {
     for (ModelEvent* event : part.events) {
-      if (!shard.Contains(*event)) continue;
+      if (!shard.Shows(*event)) continue;
       event->visible_entry_count += change;
       changed_events.push_back(event);
     }
@@ -182,6 +187,9 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
                                             log_index_, FromProto(id));
     }
     change_visibility(*removed.mapped(), -1);
+    if (removed.mapped()->entry.part.time_range.first < shard.cutoff_us) {
+      world_.IncrementCounter("retention.partly_expired_input");
+    }
     if (!shard.hash_range.Contains(removed.mapped()->entry.part.hash_range)) {
       world_.IncrementCounter("merge.shared_input");
     }
@@ -194,6 +202,10 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   for (const proto::ManifestEntry& added : edit.added()) {
     const CommittedPart* const part = LoadPart(shard, FromProto(added), disks);
     if (part == nullptr) return;
+    if (part->entry.part.time_range.last < shard.cutoff_us) {
+      verdict_.ReportSafetyViolation("retention", "version {:#x} adds the expired part {}",
+                                     log_index_, part->entry.part.id);
+    }
     CheckPartIsDurable(*part, active_disks);
     shard.live_parts.emplace(part->entry.part.id, part);
     change_visibility(*part, 1);
@@ -205,6 +217,10 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
                                      log_index_, event->visible_entry_count, event->Describe());
     }
     if (!event->IsCommitted()) event->commit_version = log_index_;
+  }
+  if (edit.has_head() && shard.writer != nullptr &&
+      (edit.added().empty() || edit.added(0).time_range().first() < shard.cutoff_us)) {
+    world_.IncrementCounter("retention.commit_after_expiry");
   }
   if (edit.added().empty()) return;
   world_.IncrementCounter(edit.removed().empty() ? "commit.insert" : "commit.merge");

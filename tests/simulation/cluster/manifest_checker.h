@@ -12,8 +12,9 @@
 namespace waybill {
 
 // Follows the log with a topology and manifests of its own, and compares them with the disks and
-// the model. manifest_checker_topology.cpp applies the changes of shards and replicas, and
-// manifest_checker_disks.cpp reads the disks.
+// the model. manifest_checker_topology.cpp applies the changes of shards and replicas,
+// manifest_checker_retention.cpp those of the cutoffs, and manifest_checker_disks.cpp reads the
+// disks.
 class ManifestChecker {
  public:
   struct Observers {
@@ -44,6 +45,11 @@ class ManifestChecker {
   LogIndex GetMembershipVersion() const { return membership_version_; }
   // The coordinator that appended the last record, or null.
   Server* FindAppender() const;
+
+  // Whether row is that of a sent event below its shard's cutoff.
+  bool HasExpired(RowView row) const;
+  // Describes a shard that is below the topology's cutoff, or returns nothing.
+  std::optional<std::string> FindPendingExpiry() const;
 
   // From now until a recovery starts an epoch, no commit may succeed.
   void RecordLogLoss() { is_log_lost_ = true; }
@@ -83,6 +89,10 @@ class ManifestChecker {
   std::optional<std::string> FindMissingPart(
       const Server& node, LogIndex max_version = std::numeric_limits<LogIndex>::max()) const;
   std::optional<std::string> FindGarbage(const Server& node) const;
+  // A file of a part that has no unexpired event.
+  std::optional<std::string> FindExpiredPart(const Server& node) const;
+  // A live part of a shard on node that still has an expired event.
+  std::optional<std::string> FindPartlyExpiredPart(const Server& node) const;
 
  private:
   struct DiskWipe {
@@ -119,6 +129,11 @@ class ManifestChecker {
   void InheritParts(ShardModel& successor);
   void CheckPlacement();
 
+  void ApplyRetention(const proto::LogRecord& record);
+  void CheckAutomaticAdvance(const proto::Retention& retention);
+  void ApplyExpiry(ShardModel& shard, int64_t cutoff_us);
+  bool IsExpiryEdit(const proto::ShardEffect& effect) const;
+
   // Those of the active and the leaving replicas.
   static ReplicaDisks ReadDisks(const ShardModel& shard);
   static bool HasCopy(const DurableParts& parts, const CommittedPart& part);
@@ -151,6 +166,9 @@ class ManifestChecker {
   LogIndex log_index_ = 0;
   LogIndex membership_version_ = 0;
   std::string appender_address_;
+  proto::Retention retention_;
+  Duration cutoff_time_{};                       // When the cutoff of retention_ was logged.
+  int64_t highest_shard_cutoff_us_ = kNoCutoff;  // In any epoch.
 };
 
 }  // namespace waybill

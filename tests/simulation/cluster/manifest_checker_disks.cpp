@@ -38,6 +38,7 @@ void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration st
   if ((last_wipes_.empty() && damaged_copies_.empty()) || overlaps_wipe) return;
   std::map<ShardId, ReplicaDisks> disks_by_shard;
   for (const ModelEvent* event : events) {
+    if (model_.HasExpired(*event)) continue;
     const ShardModel& shard = GetShardForHash(event->GetRow().GetHash());
     ReplicaDisks& disks = disks_by_shard[shard.id];
     if (disks.empty()) disks = ReadDisks(shard);
@@ -116,7 +117,8 @@ std::set<PartId> ManifestChecker::FilterHealthyParts(const Server& node,
     return std::ranges::any_of(part->events, [&](const ModelEvent* event) {
       const ShardModel& shard = GetShardForHash(event->GetRow().GetHash());
       if (!shard.HasReplicaOn(node)) return false;
-      return shard.live_parts.contains(id) ||
+      if (shard.live_parts.contains(id)) return true;
+      return shard.Shows(*event) &&
              std::none_of(std::ranges::find(event->part_ids, id), event->part_ids.end(),
                           [&](PartId output_id) { return stored_ids.contains(output_id); });
     });
@@ -238,7 +240,7 @@ void ManifestChecker::CheckReplicaIsComplete(std::string_view check, const Shard
     if (HasCopy(disk.parts, *part) || HasUnhealedDamage(node, id)) continue;
     // A later merge output may be missing, as long as its inputs are there.
     const auto is_missing = [&](const ModelEvent* event) {
-      return shard.Contains(*event) && event->commit_version <= version &&
+      return shard.Shows(*event) && event->commit_version <= version &&
              !HasEvent(disk.parts, *event) && !HasUnhealedDamage(node, *event);
     };
     if (part->version > version && std::ranges::none_of(part->events, is_missing)) continue;

@@ -114,6 +114,7 @@ void ManifestChecker::ChangeReplicas(const ShardModel& previous, ShardModel& sha
                                      std::vector<Step>& steps) {
   shard.version = previous.version;
   shard.writer = previous.writer;
+  shard.cutoff_us = previous.cutoff_us;
   shard.live_parts = previous.live_parts;
   for (Server* node : cluster_.GetNodes()) {
     const ReplicaModel* const before = previous.FindReplica(*node);
@@ -139,6 +140,8 @@ void ManifestChecker::ChangeReplicas(const ShardModel& previous, ShardModel& sha
 }
 
 void ManifestChecker::InheritParts(ShardModel& successor) {
+  successor.cutoff_us = GetShardForHash(successor.hash_range.first).cutoff_us;
+  if (successor.cutoff_us != kNoCutoff) world_.IncrementCounter("retention.inherited_cutoff");
   for (const auto& [predecessor_id, predecessor] : shards_) {
     if (!predecessor.hash_range.Overlaps(successor.hash_range)) continue;
     const std::set<std::string> names = ListActiveNames(successor);
@@ -148,6 +151,10 @@ void ManifestChecker::InheritParts(ShardModel& successor) {
                                      DescribeShard(predecessor), DescribeShard(successor));
     }
     if (successor.writer == nullptr) successor.writer = predecessor.writer;
+    if (successor.cutoff_us != predecessor.cutoff_us) {
+      verdict_.ReportSafetyViolation("retention", "shard {} replaces shards with different cutoffs",
+                                     successor.id);
+    }
     for (const auto& [id, part] : predecessor.live_parts) {
       const HashRange visible_range = part->entry.part.hash_range.Intersect(successor.hash_range);
       if (visible_range.IsEmpty()) continue;

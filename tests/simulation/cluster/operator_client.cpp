@@ -111,12 +111,20 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   const std::vector<RowView> row_list = SplitRows(rows);
   // An I/O error may make a row unreadable, and the response must then say so.
   if (response.unreadable_count() != 0 || !response.has_part()) return;
-  if (response.inserted_count() + response.duplicate_count() != row_list.size()) {
+  const auto may_be_skipped = [this](RowView row) {
+    return row.GetTime() < model_.GetIngestCutoff();
+  };
+  if (response.inserted_count() + response.duplicate_count() + response.expired_count() !=
+          row_list.size() ||
+      std::cmp_greater(response.expired_count(), std::ranges::count_if(row_list, may_be_skipped))) {
     verdict_.ReportSafetyViolation(
-        "restore", "{} rows gave inserted_count {} and duplicate_count {}", row_list.size(),
-        response.inserted_count(), response.duplicate_count());
+        "restore", "{} rows gave inserted_count {}, duplicate_count {} and expired_count {}",
+        row_list.size(), response.inserted_count(), response.duplicate_count(),
+        response.expired_count());
   }
+  world_.IncrementCounter("retention.skipped_by_restore", response.expired_count());
   for (const RowView row : row_list) {
+    if (response.expired_count() > 0 && may_be_skipped(row)) continue;
     ModelEvent* const event = model_.FindEvent(row);
     if (event == nullptr || !event->IsCommitted() ||
         event->commit_version > response.token_index()) {

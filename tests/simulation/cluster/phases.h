@@ -30,6 +30,9 @@ void CheckDuplicateProcess(SimulationRun& run);
 void CheckLogLoss(SimulationRun& run);
 // A node is lost for good. A rebuild or a replacement finishes without it, under aimed faults.
 void CheckNodeLoss(SimulationRun& run);
+// With every disk full, expired parts are deleted, also by nodes that were down or restart. With
+// space again, no file outside the quarantine keeps an expired event.
+void CheckExpiryOnFullDisks(SimulationRun& run);
 // Each sampled entry can be restored, twice, and a purge removes every entry of its node.
 void CheckQuarantineCommands(SimulationRun& run);
 

@@ -122,6 +122,9 @@ void QuarantineChecker::CheckStrayFiles(const Server& node, const FileMap& files
     };
     const auto file = std::ranges::find_if(files, is_copy);
     if (file == files.end()) {
+      // A stray part has one row.
+      const std::optional<std::string> rows = DecodePartRows(stray.bytes);
+      if (rows && manifest_checker_.HasExpired(RowView(rows->data()))) return true;
       verdict_.ReportSafetyViolation("quarantine", "{} deleted or changed {}", node.GetName(),
                                      stray.path);
       return true;

@@ -12,22 +12,28 @@ constexpr Duration kStalenessBound = 1s;
 }  // namespace
 
 ReadChecker::ReadChecker(EventModel& model, Verdict& verdict, const proto::ReadOptions& options,
-                         Duration start_time, std::string description)
+                         Duration start_time, std::string description, bool has_faults)
     : model_(model),
       verdict_(verdict),
       options_(options),
       time_range_(options.has_time_range() ? FromProto(options.time_range()) : TimeRange{}),
       start_time_(start_time),
-      description_(fmt::format("{} ({}, token_index {:#x}, started at {} us)",
-                               std::move(description),
-                               proto::Consistency_Name(options.consistency()),
-                               options.token_index(), start_time / 1us)) {}
+      description_(fmt::format(
+          "{} ({}, token_index {:#x}, started at {} us)", std::move(description),
+          proto::Consistency_Name(options.consistency()), options.token_index(), start_time / 1us)),
+      has_faults_(has_faults) {}
 
 void ReadChecker::CheckPage(const OrderedEvents& scope, bool is_descending, std::string_view rows,
                             bool is_last_page) {
   const std::vector<const ModelEvent*> page = ResolveRows(rows);
   LogIndex page_version = 0;
   for (const ModelEvent* event : page) page_version = std::max(page_version, event->commit_version);
+  for (const ModelEvent* event : page) {
+    const Expiry* const expiry = model_.FindExpiry(*event);
+    if (expiry == nullptr || expiry->version > page_version) continue;
+    verdict_.ReportSafetyViolation("expired read", "{} saw version {:#x} and returned {}",
+                                   description_, page_version, event->Describe());
+  }
 
   std::vector<const ModelEvent*> candidates;
   candidates.reserve(scope.size());
@@ -49,7 +55,7 @@ void ReadChecker::CheckPage(const OrderedEvents& scope, bool is_descending, std:
       CheckOmission(*omitted);
       // A page comes from one version of one shard.
       if (event != page.front() && omitted->IsCommitted() &&
-          omitted->commit_version <= page_version) {
+          omitted->commit_version <= page_version && !model_.HasExpired(*omitted)) {
         verdict_.ReportSafetyViolation("read snapshot", "{} saw version {:#x} and omitted {}",
                                        description_, page_version, omitted->Describe());
       }
@@ -84,7 +90,9 @@ void ReadChecker::CheckCount(uint64_t row_count) {
   uint64_t max_count = 0;
   for (const ModelEvent& event : model_.GetEvents()) {
     if (IsRequired(event)) ++min_count;
-    if (event.IsCommitted() && time_range_.Contains(event.GetRow().GetTime())) ++max_count;
+    if (event.IsCommitted() && time_range_.Contains(event.GetRow().GetTime()) &&
+        !IsForbidden(event))
+      ++max_count;
   }
   if (row_count < min_count || row_count > max_count) {
     verdict_.ReportSafetyViolation("read count", "{} returned {}; expected {} to {}", description_,
@@ -93,7 +101,7 @@ void ReadChecker::CheckCount(uint64_t row_count) {
 }
 
 bool ReadChecker::IsRequired(const ModelEvent& event) const {
-  if (!time_range_.Contains(event.GetRow().GetTime())) return false;
+  if (!time_range_.Contains(event.GetRow().GetTime()) || model_.HasExpired(event)) return false;
   return std::ranges::any_of(event.acknowledgements, [&](const Acknowledgement& acknowledgement) {
     if (acknowledgement.time >= start_time_) return false;
     return acknowledgement.token_index <= options_.token_index() ||
@@ -101,6 +109,15 @@ bool ReadChecker::IsRequired(const ModelEvent& event) const {
            (options_.consistency() == proto::CONSISTENCY_BOUNDED &&
             start_time_ - acknowledgement.time > kStalenessBound);
   });
+}
+
+bool ReadChecker::IsForbidden(const ModelEvent& event) const {
+  const Expiry* const expiry = model_.FindExpiry(event);
+  if (expiry == nullptr || expiry->time >= start_time_) return false;
+  if (options_.consistency() == proto::CONSISTENCY_STRONG) return true;
+  // Without a coordinator, the replicas may agree on a version that precedes the expiry.
+  return !has_faults_ && options_.consistency() == proto::CONSISTENCY_BOUNDED &&
+         start_time_ - expiry->time > kStalenessBound;
 }
 
 std::vector<const ModelEvent*> ReadChecker::ResolveRows(std::string_view rows) {
@@ -112,6 +129,10 @@ std::vector<const ModelEvent*> ReadChecker::ResolveRows(std::string_view rows) {
   }
   for (const RowView row : *parsed_rows) {
     const ModelEvent* const event = model_.FindEvent(row);
+    if (event != nullptr && IsForbidden(*event)) {
+      verdict_.ReportSafetyViolation("expired read", "{} returned {}", description_,
+                                     event->Describe());
+    }
     if (event != nullptr && event->IsCommitted() && time_range_.Contains(row.GetTime())) {
       events.push_back(event);
     } else {

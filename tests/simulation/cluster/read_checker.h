@@ -12,7 +12,7 @@ namespace waybill {
 class ReadChecker {
  public:
   ReadChecker(EventModel& model, Verdict& verdict, const proto::ReadOptions& options,
-              Duration start_time, std::string description);
+              Duration start_time, std::string description, bool has_faults);
 
   // The next page of a timeline or an export of scope. After the last page, nothing that is
   // required may remain.
@@ -24,6 +24,8 @@ class ReadChecker {
  private:
   // Whether the consistency level or the token obliges the read to see event.
   bool IsRequired(const ModelEvent& event) const;
+  // Whether the read's version provably has a cutoff above event.
+  bool IsForbidden(const ModelEvent& event) const;
   // Reports each row that the read must not return, and omits it.
   std::vector<const ModelEvent*> ResolveRows(std::string_view rows);
   void CheckOmission(const ModelEvent& event);
@@ -34,6 +36,7 @@ class ReadChecker {
   const TimeRange time_range_;
   const Duration start_time_;
   const std::string description_;
+  const bool has_faults_;
   const ModelEvent* previous_event_ = nullptr;
 };
 

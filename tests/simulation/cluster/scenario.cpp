@@ -9,6 +9,7 @@ constexpr double kFaultFreeProbability = 0.08;
 
 constexpr double kPhaseProbability = 0.15;
 constexpr double kOperationProbability = 0.65;
+constexpr double kRetentionProbability = 0.3;
 // A bounded read leaves 1% of its second for clocks that run at different rates.
 constexpr int64_t kMaxClockDriftPpm = 9000;
 
@@ -197,6 +198,14 @@ Scenario AddOperations(Random& random, Scenario scenario) {
   return scenario;
 }
 
+Scenario AddRetention(Random& random, Scenario scenario) {
+  scenario.has_retention = random.DrawBool(kRetentionProbability);
+  if (scenario.has_retention && scenario.HasFaults() && random.DrawBool(kPhaseProbability)) {
+    scenario.faults.phases.push_back(Phase::kExpiryOnFullDisks);
+  }
+  return scenario;
+}
+
 std::string DescribeScenario(const Scenario& scenario) {
   std::vector<std::string_view> fault_names;
   fault_names.reserve(scenario.faults.kinds.size());
@@ -207,13 +216,15 @@ std::string DescribeScenario(const Scenario& scenario) {
       "shard_count={} node_count={} spare_node_count={} rack_count={} action_count={} "
       "step_fault_probability={} segment_bytes={} max_segment_part_bytes={} spill_delay_ms={} "
       "insert_merge_delay_ms={} fan_in={} target_part_bytes={} min_day_row_count={} "
-      "checkpoint_interval_records={} retained_edits_per_shard={} faults=[{}]",
+      "checkpoint_interval_records={} retained_edits_per_shard={} has_retention={} "
+      "faults=[{}]",
       scenario.shard_count, scenario.node_count, scenario.spare_node_count, scenario.rack_count,
       scenario.operations.actions.size(), scenario.faults.step_fault_probability,
       store.segment_bytes, store.max_segment_part_bytes, store.spill_delay / 1ms,
       merge.insert_merge_delay / 1ms, merge.fan_in, merge.target_part_bytes,
       merge.min_day_row_count, scenario.coordinator.checkpoint_interval_records,
-      scenario.coordinator.retained_edits_per_shard, fmt::join(fault_names, " "));
+      scenario.coordinator.retained_edits_per_shard, scenario.has_retention,
+      fmt::join(fault_names, " "));
 }
 
 }  // namespace waybill

@@ -53,9 +53,10 @@ enum class Phase : uint8_t {
   kUnavailablePart,
   kDuplicateProcess,
   kLogLoss,
-  kNodeLoss,  // Only with operations.
+  kNodeLoss,           // Only with operations.
+  kExpiryOnFullDisks,  // Only with retention.
 };
-inline constexpr size_t kPhaseCount = size_t(Phase::kNodeLoss) + 1;
+inline constexpr size_t kPhaseCount = size_t(Phase::kExpiryOnFullDisks) + 1;
 
 // What the operator does while the clients run.
 enum class Action : uint8_t {
@@ -137,12 +138,15 @@ struct Scenario {
   WorkloadOptions workload;
   FaultOptions faults;
   OperationOptions operations;
+  // Whether an operator changes the retention while the clients run.
+  bool has_retention = false;
 };
 
 // The result has no operations.
 Scenario DrawScenario(Random& random);
 // Gives most scenarios spare nodes, further racks, operations and faults that are aimed at them.
 Scenario AddOperations(Random& random, Scenario scenario);
+Scenario AddRetention(Random& random, Scenario scenario);
 std::string DescribeScenario(const Scenario& scenario);
 
 }  // namespace waybill

@@ -44,14 +44,18 @@ struct ShardModel {
   bool Contains(const ModelEvent& event) const {
     return hash_range.Contains(event.GetRow().GetHash());
   }
+  bool Shows(const ModelEvent& event) const {
+    return Contains(event) && event.GetRow().GetTime() >= cutoff_us;
+  }
 
   ShardId id = 0;
   HashRange hash_range;
   LogIndex version = 0;
+  int64_t cutoff_us = kNoCutoff;
   // The creator of the last insert part, or null.
   Server* writer = nullptr;
   std::vector<ReplicaModel> replicas;
-  // Of each part, the events within hash_range are visible.
+  // Of each part, the events within hash_range are visible, unless they are below cutoff_us.
   std::map<PartId, const CommittedPart*> live_parts;
 };
 

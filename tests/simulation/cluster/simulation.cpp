@@ -11,7 +11,7 @@ namespace {
 // Indexed by Phase.
 constexpr std::array<void (*)(SimulationRun&), kPhaseCount> kPhaseFunctions = {
     CheckCoordinatorOutage, CheckFullDisks, CheckReplicaLoss, CheckUnavailablePart,
-    CheckDuplicateProcess,  CheckLogLoss,   CheckNodeLoss};
+    CheckDuplicateProcess,  CheckLogLoss,   CheckNodeLoss,    CheckExpiryOnFullDisks};
 
 void StartCluster(SimulationRun& run) {
   for (Server& server : run.cluster.GetServers()) {
@@ -27,6 +27,7 @@ void RunWorkload(SimulationRun& run) {
   run.workload.StartClients();
   if (run.scenario.faults.has_operator) run.operator_client.StartRandomRequests();
   run.operation_client.StartRandomActions(run.scenario.operations.actions);
+  if (run.scenario.has_retention) run.retention_client.StartRandomChanges();
   run.RunFor(run.scenario.workload.duration);
   run.StopClients();
   run.Require(
@@ -40,7 +41,7 @@ void ConvergeReplicas(SimulationRun& run) {
 }
 
 void CheckFinalContents(SimulationRun& run) {
-  // Every event is acknowledged by now, so a strong export must equal the model.
+  // Every unexpired event is acknowledged by now, so a strong export must equal the model.
   run.RequireExport("recovery", nullptr, proto::CONSISTENCY_STRONG);
   run.CheckDisks();
   const bool has_faults = run.scenario.HasFaults();
@@ -56,11 +57,7 @@ void CheckFinalContents(SimulationRun& run) {
                                           node->GetName());
     }
   }
-  if (!has_faults && run.workload.GetInsertedCount() != run.model.GetEvents().size()) {
-    run.verdict.ReportSafetyViolation("write result", "inserted_count totals {} for {} events",
-                                      run.workload.GetInsertedCount(),
-                                      run.model.GetEvents().size());
-  }
+  if (!has_faults) run.workload.CheckInsertedCount();
 }
 
 std::vector<void (*)(SimulationRun&)> ListSteps(const FaultOptions& faults) {

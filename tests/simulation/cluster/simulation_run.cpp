@@ -28,21 +28,6 @@ Task<Status> ExportAllEvents(Workload& workload, Server* node, proto::Consistenc
   co_return is_complete ? OkStatus() : absl::UnavailableError("an export is refused");
 }
 
-void WaitUntilNoNodeHas(
-    SimulationRun& run,
-    const std::function<std::optional<std::string>(const Server&)>& find_defect) {
-  const Duration deadline = run.world.GetElapsedTime() + kConvergenceTimeout;
-  for (const Server* node : run.cluster.GetNodes()) {
-    while (const auto defect = find_defect(*node)) {
-      if (run.world.GetElapsedTime() >= deadline) {
-        run.verdict.ReportLivenessViolation("convergence", "{} {}", node->GetName(), *defect);
-      }
-      if (run.HasFailed()) return;
-      run.RunFor(kDiskCheckInterval);
-    }
-  }
-}
-
 // A successful verification means that the node holds every earlier part intact.
 void VerifyNode(SimulationRun& run, Server& node) {
   const LogIndex version = run.manifest_checker.GetLogIndex();
@@ -61,7 +46,7 @@ void VerifyNode(SimulationRun& run, Server& node) {
 SimulationRun::SimulationRun(World& world)
     : world(world),
       random(world.GetRandom()),
-      scenario(AddOperations(random, DrawScenario(random))),
+      scenario(AddRetention(random, AddOperations(random, DrawScenario(random)))),
       cluster(world, scenario, verdict),
       manifest_checker(world, scenario, cluster, model, verdict),
       replica_checker(cluster, manifest_checker, model, verdict),
@@ -71,6 +56,7 @@ SimulationRun::SimulationRun(World& world)
       operation_client(world, scenario, cluster, manifest_checker, operation_checker, verdict),
       operator_client(world, cluster, model, manifest_checker, replica_checker, quarantine_checker,
                       verdict),
+      retention_client(world, cluster),
       damage_injector(world, cluster, workload.GetGenerator(), manifest_checker, replica_checker,
                       quarantine_checker),
       duplicate_process(world, cluster, manifest_checker, verdict),
@@ -147,6 +133,7 @@ void SimulationRun::StopClients() {
   workload.StopClients();
   operator_client.StopRandomRequests();
   operation_client.StopRandomActions();
+  retention_client.StopRandomChanges();
   fault_injector.StopFaults();
   // The default settings end a throttled copy, and start no rebuild during a later phase.
   if (scenario.HasOperations()) {
@@ -159,9 +146,33 @@ void SimulationRun::StopClients() {
     RequireSuccess("operation", reset_settings);
   }
   WaitUntilReady();
+  StopRetention();
   Require(
       "request duration", [&] { return workload.IsIdle(); }, kRecoveryTimeout,
       "a client request has not finished");
+}
+
+void SimulationRun::StopRetention() {
+  if (!scenario.has_retention) return;
+  Require(
+      "request duration", [&] { return retention_client.IsIdle(); }, kRecoveryTimeout,
+      "a change of the retention has not finished");
+  RequireSuccess("expiry", [this] { return retention_client.SetDuration(0s); });
+  WaitUntilNoNodeHas([this](const Server&) { return manifest_checker.FindPendingExpiry(); });
+}
+
+void SimulationRun::WaitUntilNoNodeHas(
+    const std::function<std::optional<std::string>(const Server&)>& find_defect) {
+  const Duration deadline = world.GetElapsedTime() + kConvergenceTimeout;
+  for (const Server* node : cluster.GetNodes()) {
+    while (const auto defect = find_defect(*node)) {
+      if (world.GetElapsedTime() >= deadline) {
+        verdict.ReportLivenessViolation("convergence", "{} {}", node->GetName(), *defect);
+      }
+      if (HasFailed()) return;
+      RunFor(kDiskCheckInterval);
+    }
+  }
 }
 
 void SimulationRun::CheckFinalWrites() {
@@ -194,8 +205,9 @@ void SimulationRun::CheckConvergence() {
       world.IncrementCounter("recovery.awaited_scrub");
     }
   }
-  WaitUntilNoNodeHas(*this,
-                     [this](const Server& node) { return manifest_checker.FindMissingPart(node); });
+  WaitUntilNoNodeHas(
+      [this](const Server& node) { return manifest_checker.FindPartlyExpiredPart(node); });
+  WaitUntilNoNodeHas([this](const Server& node) { return manifest_checker.FindMissingPart(node); });
   // A file that could not be read or removed is left for the next start. So is a stray file on a
   // node whose last replica was released before it examined its parts.
   bool has_restarted_node = false;
@@ -213,8 +225,7 @@ void SimulationRun::CheckConvergence() {
     // A recovered insert part stays until the next commit decides its outcome.
     CheckFinalWrites();
   }
-  WaitUntilNoNodeHas(*this,
-                     [this](const Server& node) { return manifest_checker.FindGarbage(node); });
+  WaitUntilNoNodeHas([this](const Server& node) { return manifest_checker.FindGarbage(node); });
   CheckDisks();
 }
 

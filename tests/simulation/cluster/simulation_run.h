@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/operation_client.h"
 #include "simulation/cluster/operator_client.h"
+#include "simulation/cluster/retention_client.h"
 #include "simulation/cluster/step_fault_injector.h"
 #include "simulation/cluster/workload.h"
 
@@ -30,9 +31,15 @@ struct SimulationRun {
   // Waits until Init has finished and every node is ready.
   void WaitUntilReady();
   void StopClients();
+  // Turns retention off, and waits until every shard has the last cutoff.
+  void StopRetention();
+  // find_defect describes what a node has yet to repair or remove, or returns nothing.
+  void WaitUntilNoNodeHas(
+      const std::function<std::optional<std::string>(const Server&)>& find_defect);
   // Every node accepts writes for every shard, and resending each unconfirmed event succeeds.
   void CheckFinalWrites();
-  // Every replica gets an intact copy of each live part, and no node keeps any other file.
+  // Every replica gets an intact copy of each live part, no live part has an expired event, and no
+  // node keeps any other file.
   void CheckConvergence();
 
   World& world;
@@ -48,6 +55,7 @@ struct SimulationRun {
   Workload workload;
   OperationClient operation_client;
   OperatorClient operator_client;
+  RetentionClient retention_client;
   DamageInjector damage_injector;
   DuplicateProcess duplicate_process;
   FaultInjector fault_injector;

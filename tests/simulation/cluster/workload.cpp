@@ -2,7 +2,7 @@
 
 #include "support/event_count.h"
 
-#include <set>
+#include "event/expiry.h"
 
 namespace waybill {
 namespace {
@@ -13,6 +13,7 @@ constexpr DurationRange kRetryDelay = {1ms, 300ms};
 // Without faults, the third replica has synced a part this long after the acknowledgement.
 constexpr Duration kReplicationDelay = 10ms;
 constexpr int kMaxReadAttemptCount = 2;
+constexpr double kUncheckedBatchProbability = 0.2;
 
 }  // namespace
 
@@ -33,6 +34,14 @@ void Workload::StartClients() {
 }
 
 Task<EventList> Workload::WriteBatch(Server& node, EventList batch) {
+  // The HTTP endpoint's parser makes this check. Without it, the gateway seems to lack the cutoff.
+  if (model_.GetIngestCutoff() != kNoCutoff && node.IsRunning() &&
+      !random_.DrawBool(kUncheckedBatchProbability)) {
+    const SharedTopology& topology = node.node->GetRouter().GetTopology();
+    std::erase_if(batch, [&](const ModelEvent* event) {
+      return topology != nullptr && event->GetRow().GetTime() < topology->GetCutoff();
+    });
+  }
   std::string rows;
   for (const ModelEvent* event : batch) rows += event->bytes;
   const Duration start_time = world_.GetElapsedTime();
@@ -43,8 +52,10 @@ Task<EventList> Workload::WriteBatch(Server& node, EventList batch) {
     world_.IncrementCounter("write.outcome_lost");
     co_return batch;
   }
+  const EventList unsaved_events = RecordWriteResult(batch, *result, start_time);
+  if (IsOutdatedCutoffError(result->error)) RecordCutoffRefusal(unsaved_events, result->error);
   CheckOutcome("write", node, result->error, start_time);
-  co_return RecordWriteResult(batch, *result, start_time);
+  co_return unsaved_events;
 }
 
 Task<EventList> Workload::WriteWithRetries(Server* node, EventList batch, Duration retry_window) {
@@ -57,7 +68,7 @@ Task<EventList> Workload::WriteWithRetries(Server* node, EventList batch, Durati
 }
 
 Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
-  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "export");
+  ReadChecker checker = MakeReadChecker(options, "export");
   proto::ExportRequest request;
   *request.mutable_options() = options;
   while (!verdict_.GetViolation()) {
@@ -138,8 +149,7 @@ Task<> Workload::ReadBack(Server* node, const ModelEvent& event, ReadBackKind ki
 
 Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::ReadOptions options) {
   const OrderedEvents& scope = model_.GetShipmentEvents(shipment_id);
-  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(),
-                      "timeline of " + shipment_id);
+  ReadChecker checker = MakeReadChecker(options, "timeline of " + shipment_id);
   proto::TimelineRequest request;
   *request.mutable_options() = options;
   request.set_shipment_id(shipment_id);
@@ -167,7 +177,7 @@ Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::Read
 }
 
 Task<> Workload::ReadLatestRows(proto::ReadOptions options) {
-  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "latest");
+  ReadChecker checker = MakeReadChecker(options, "latest");
   std::set<std::string> unique_ids;
   for (int64_t count = random_.DrawInteger(1, 6); count > 0; --count) {
     unique_ids.insert(generator_.DrawShipmentId());
@@ -181,7 +191,7 @@ Task<> Workload::ReadLatestRows(proto::ReadOptions options) {
 }
 
 Task<> Workload::CountRows(proto::ReadOptions options) {
-  ReadChecker checker(model_, verdict_, options, world_.GetElapsedTime(), "count");
+  ReadChecker checker = MakeReadChecker(options, "count");
   const auto row_count = co_await SendRead<uint64_t>(
       "count", nullptr, [options](Router& router) { return CountEvents(router, options); });
   if (row_count) checker.CheckCount(*row_count);
@@ -218,13 +228,7 @@ EventList Workload::RecordWriteResult(const EventList& batch, const WriteResult&
         fmt::join(result.unsaved_indexes, " "), result.error);
   }
   for (ModelEvent* event : saved_events) {
-    // A recovery may have yet to bring back an event that an earlier epoch acknowledges late.
-    const bool is_listed = event->visible_entry_count == 1 ||
-                           GetEpoch(result.token_index) < GetEpoch(manifest_checker_.GetLogIndex());
-    if (!event->IsCommitted() || event->commit_version > result.token_index || !is_listed) {
-      verdict_.ReportSafetyViolation("acknowledgement", "token_index {:#x} does not cover {}",
-                                     result.token_index, event->Describe());
-    }
+    CheckAcknowledgement(*event, result.token_index, start_time);
     event->acknowledgements.push_back({world_.GetElapsedTime(), result.token_index});
   }
   manifest_checker_.CheckEventsAreDurable(saved_events, start_time);
@@ -236,13 +240,63 @@ EventList Workload::RecordWriteResult(const EventList& batch, const WriteResult&
   return unsaved_events;
 }
 
+ReadChecker Workload::MakeReadChecker(const proto::ReadOptions& options, std::string description) {
+  return {model_,
+          verdict_,
+          options,
+          world_.GetElapsedTime(),
+          std::move(description),
+          scenario_.HasFaults()};
+}
+
+void Workload::CheckAcknowledgement(const ModelEvent& event, LogIndex token_index,
+                                    Duration start_time) {
+  const Expiry* const expiry = model_.FindExpiry(event);
+  // An event that was committed after its expiry has no commit_version.
+  if (expiry != nullptr && (expiry->time < start_time || !event.IsCommitted())) {
+    verdict_.ReportSafetyViolation("expired write",
+                                   "{} was acknowledged, but expired in version {:#x}",
+                                   event.Describe(), expiry->version);
+  }
+  // A recovery may have yet to bring back an event that an earlier epoch acknowledges late.
+  const bool is_listed = event.visible_entry_count == 1 || expiry != nullptr ||
+                         GetEpoch(token_index) < GetEpoch(manifest_checker_.GetLogIndex());
+  if (!event.IsCommitted() || event.commit_version > token_index || !is_listed) {
+    verdict_.ReportSafetyViolation("acknowledgement", "token_index {:#x} does not cover {}",
+                                   token_index, event.Describe());
+  }
+}
+
+void Workload::RecordCutoffRefusal(const EventList& unsaved_events, const Status& error) {
+  world_.IncrementCounter("retention.refused_write");
+  bool has_expired_event = false;
+  for (const ModelEvent* event : unsaved_events) {
+    refused_event_indexes_.insert(event->index);
+    has_expired_event |= event->GetRow().GetTime() < model_.GetIngestCutoff();
+  }
+  if (has_expired_event) return;
+  verdict_.ReportSafetyViolation("retention", "a batch without expired events got: {}", error);
+}
+
+void Workload::CheckInsertedCount() {
+  const size_t event_count = model_.GetEvents().size();
+  const size_t min_count = std::ranges::count_if(model_.GetEvents(), [&](const ModelEvent& event) {
+    return !refused_event_indexes_.contains(event.index) &&
+           (!event.acknowledgements.empty() || !model_.HasExpired(event));
+  });
+  if (inserted_count_ >= min_count && inserted_count_ <= event_count) return;
+  verdict_.ReportSafetyViolation("write result", "inserted_count totals {}; expected {} to {}",
+                                 inserted_count_, min_count, event_count);
+}
+
 void Workload::CheckOutcome(std::string_view name, const Server& node, const Status& status,
                             Duration start_time) {
   const Duration duration = world_.GetElapsedTime() - start_time;
   spdlog::debug("client: {} through {} took {} us: {}", name, node.GetName(), duration / 1us,
                 status.ToString());
   world_.IncrementCounter(fmt::format("{}.{}", name, status.ok() ? "succeeded" : "refused"));
-  if (!status.ok() && (!IsRetryable(status) || !scenario_.HasFaults())) {
+  if (!status.ok() && !IsOutdatedCutoffError(status) &&
+      (!IsRetryable(status) || !scenario_.HasFaults())) {
     verdict_.ReportLivenessViolation("request error", "{} through {}: {}", name, node.GetName(),
                                      status.ToString());
   }

@@ -1,6 +1,8 @@
 // The clients: they write and read through random nodes, and check every answer.
 #pragma once
 
+#include <set>
+
 #include "simulation/cluster/event_generator.h"
 #include "simulation/cluster/manifest_checker.h"
 #include "simulation/cluster/read_checker.h"
@@ -18,9 +20,10 @@ class Workload {
   bool IsIdle() const { return requests_.IsEmpty(); }
 
   EventGenerator& GetGenerator() { return generator_; }
-  uint64_t GetInsertedCount() const { return inserted_count_; }
+  // In a run without faults, after every unexpired event has been acknowledged.
+  void CheckInsertedCount();
 
-  // Sends batch once, and returns the events that were not acknowledged.
+  // Sends batch once, and returns the events that were neither acknowledged nor found invalid.
   Task<EventList> WriteBatch(Server& node, EventList batch);
   // Resends the unacknowledged events until none is left or retry_window has passed, and returns
   // those left. Each attempt goes through node, or through a random one if it is null.
@@ -48,6 +51,9 @@ class Workload {
                                          std::function<Task<StatusOr<Response>>(Router&)> request);
   EventList RecordWriteResult(const EventList& batch, const WriteResult& result,
                               Duration start_time);
+  ReadChecker MakeReadChecker(const proto::ReadOptions& options, std::string description);
+  void CheckAcknowledgement(const ModelEvent& event, LogIndex token_index, Duration start_time);
+  void RecordCutoffRefusal(const EventList& unsaved_events, const Status& error);
   void CheckOutcome(std::string_view name, const Server& node, const Status& status,
                     Duration start_time);
   Server& SelectNode(Server* node);
@@ -63,6 +69,8 @@ class Workload {
   EventGenerator generator_;
   std::vector<LogIndex> tokens_;
   uint64_t inserted_count_ = 0;
+  // The indexes of the events that a writer may have inserted before it refused their request.
+  std::set<size_t> refused_event_indexes_;
   TaskScope requests_;
   TaskScope clients_;
 };
