@@ -83,6 +83,50 @@ BENCHMARK(BenchmarkCutover)
     ->Iterations(50)
     ->Unit(benchmark::kMillisecond);
 
+// Raises every shard's cutoff, and reports the slowest record. Arguments: the shard count, and the
+// number of days that expire, of 30 with 700 parts each.
+void BenchmarkExpiry(benchmark::State& state) {
+  constexpr size_t kPartsPerDay = 700;
+  const auto shard_count = uint32_t(state.range(0));
+  TestCluster cluster(shard_count, 3, /*retained_edit_count=*/8);
+  for (int64_t day = 0; day < 30; ++day) {
+    const TimeRange time_range{day * kMicrosecondsPerDay, (day + 1) * kMicrosecondsPerDay - 1};
+    const auto commit_parts = [&](proto::CommitRequest request) {
+      for (auto& entry : *request.mutable_added()) ToProto(time_range, entry.mutable_time_range());
+      WAYBILL_CHECK(**cluster.GetBuilder().AddCommit(request) == proto::COMMIT_OUTCOME_COMMITTED);
+      cluster.ApplyRecord(cluster.FinishRecord().SerializeAsString());
+      return GetAddedId(request);
+    };
+    for (ShardId id = 1; id <= shard_count; ++id) {
+      commit_parts(cluster.MakeMerge({commit_parts(cluster.MakeInsert(id, kPartsPerDay))}, id,
+                                     kPartsPerDay));
+    }
+  }
+  const int64_t cutoff_us = state.range(1) * kMicrosecondsPerDay;
+  WAYBILL_CHECK(
+      cluster.SubmitTopologyCommand(MakeCutoffCommand(cluster.GetTopology(), cutoff_us)).ok());
+  std::vector<double> record_times_ms;
+  while (state.KeepRunning()) {
+    while (cluster.GetState().FindLowestCutoff() < cutoff_us) {
+      const auto start_time = std::chrono::steady_clock::now();
+      cluster.GetBuilder().AddExpiries(cutoff_us);
+      cluster.AppendRecord();
+      const std::chrono::duration<double, std::milli> time =
+          std::chrono::steady_clock::now() - start_time;
+      record_times_ms.push_back(time.count());
+    }
+  }
+  std::ranges::sort(record_times_ms);
+  state.counters["records"] = double(record_times_ms.size());
+  state.counters["record_bytes"] = double(cluster.GetRecords().back().size());
+  state.counters["median_record_ms"] = record_times_ms[record_times_ms.size() / 2];
+  state.counters["max_record_ms"] = record_times_ms.back();
+}
+BENCHMARK(BenchmarkExpiry)
+    ->ArgsProduct({{48, 480}, {0, 1, 30}})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
 }  // namespace
 }  // namespace waybill
 

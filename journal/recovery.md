@@ -63,7 +63,8 @@ make that harmless:
   replica that answers without the range has never been a holder, and is dropped. One that has the
   range, or does not answer, counts as a possible holder.
 - A released replica deletes parts only after it has stored the release. So a node that claims a range
-  has the data. The cost: a node with no free byte at all cannot free a released replica's space.
+  has the data. The cost was that a node with no free byte at all could not free a released replica's
+  space, until the file got a spare slot ([retention](retention.md)).
 
 One case stays undetectable: both holders are absent, one is new, and no answering node stored its
 addition. Requiring two old replicas to store an addition before the promotion would close it, but

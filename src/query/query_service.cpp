@@ -257,7 +257,7 @@ StatusOr<RangeScan> QueryService::SelectExportWindow(HashRange hash_range, TimeR
     if (!part.visible_range.Contains(hash_range.first)) continue;
     scan.hash_range.last = std::min(scan.hash_range.last, part.visible_range.last);
   }
-  ASSIGN_OR_RETURN(scan.parts, snapshots_.SelectParts(scan.hash_range, time_range));
+  ASSIGN_OR_RETURN(scan.parts, snapshots_.SelectParts(scan.hash_range, scan.time_range));
   NarrowWindow(scan);
   return scan;
 }

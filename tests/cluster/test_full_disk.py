@@ -7,7 +7,7 @@ import os
 import pytest
 
 from harness.cluster import reserve_cluster
-from harness.events import assert_stored_once, make_batch
+from harness.events import assert_stored_once, make_batch, sort_events
 from harness.operations import (
     add_node_beside,
     assert_settled,
@@ -20,6 +20,7 @@ from harness.operations import (
     wait_for_replica_state,
 )
 from harness.power_loss import find_skip_reason, run_tool, unmount_when_unused
+from harness.retention import DAY, make_aged_events, save_merged_events
 from harness.scenarios import wait_for_empty_directories
 from harness.waiting import wait_until
 
@@ -182,6 +183,44 @@ def test_nodes_restart_on_full_disks_and_serve_reads(cluster):
         free_disk(cluster, name)
     assert_recovers(cluster, events)
     assert cluster.get_pids() == pids
+
+
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_expiry_needs_no_free_space_and_writes_resume(cluster, should_restart):
+    # These free more than the reserve.
+    save_merged_events(cluster, make_aged_events(3000, 20 * DAY, random_byte_count=5 * 1024))
+    events = make_aged_events(100, DAY)
+    cluster.get_api().save_events(events)
+    cluster.run_command("verify")
+    if should_restart:
+        cluster.kill_processes(*NODE_NAMES)
+    for name in NODE_NAMES:
+        fill_disk(cluster, name)
+        assert os.statvfs(cluster.get_data_directory(name)).f_bavail == 0
+    if should_restart:
+        cluster.start_processes(*NODE_NAMES)
+    pids = cluster.get_pids()
+    wait_for_full_nodes(cluster, NODE_NAMES)
+    refused_events = make_aged_events(100, DAY)
+    response = cluster.get_api().post_events(refused_events)
+    assert response.parse_error(response.status_code)["retryable"]
+
+    cluster.run_command("retention", "set", "10d", "--yes")
+    cluster.get_api().save_events(refused_events)
+    wait_for_full_nodes(cluster, [])
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+    assert sort_events(cluster.get_api().export_events()) == sort_events(events + refused_events)
+    assert cluster.get_pids() == pids
+
+
+def test_node_without_a_free_byte_frees_a_released_replica(cluster):
+    events = save_bulk_events(cluster)
+    new_node = add_node_beside(cluster, "node-0")
+    fill_disk(cluster, "node-0")
+    run_operation(cluster, "node", "replace", "node-0", new_node)
+    wait_for_empty_directories(cluster, ["node-0"])
+    assert_stored_once(cluster.get_api().export_events(), events)
 
 
 def test_new_directory_on_a_full_disk_waits_for_space(cluster):

@@ -5,17 +5,10 @@ import signal
 from harness import disk_faults, rack_restart
 from harness.api import build_timeline_path
 from harness.commands import run_waybill_json, start_waybill
+from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
-
-
-def erase_etcd(cluster):
-    members = cluster.list_processes("etcd")
-    cluster.kill_processes(*cluster.get_pids().keys() & members)
-    for name in members:
-        disk_faults.wipe_directory(cluster.get_data_directory(name))
-    cluster.start_processes(*members)
 
 
 def wait_for_advice(cluster, member):

@@ -9,6 +9,7 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+from harness import disk_faults
 from harness.api import Api
 from harness.cluster import Cluster
 from harness.waiting import wait_until
@@ -136,3 +137,11 @@ class EtcdMembers:
 
     def wait_for_message(self, name: str, expected_text: str) -> None:
         wait_until(lambda: expected_text in self.read_last_run_log(name), f"{expected_text!r}")
+
+
+def erase_etcd(cluster):
+    members = cluster.list_processes("etcd")
+    cluster.kill_processes(*cluster.get_pids().keys() & members)
+    for name in members:
+        disk_faults.wipe_directory(cluster.get_data_directory(name))
+    cluster.start_processes(*members)

@@ -5,12 +5,13 @@ import json
 import uuid
 
 START_TIME = datetime.datetime(2026, 3, 5, tzinfo=datetime.UTC)
+TIME_FORMAT = "%Y-%m-%dT%H:%M:%S.%fZ"
 
 
 def format_time(offset_seconds):
     """Return START_TIME + offset_seconds as the API renders it."""
     time = START_TIME + datetime.timedelta(seconds=offset_seconds)
-    return time.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return time.strftime(TIME_FORMAT)
 
 
 def make_shipment_id():

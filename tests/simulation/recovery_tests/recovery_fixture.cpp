@@ -153,7 +153,7 @@ Task<StatusOr<uint64_t>> RecoveryFixture::StartCount(Server& gateway,
   const size_t acknowledged_count = acknowledged_rows_.size();
   const StatusOr<uint64_t> count =
       UnwrapReply(co_await SimulatedCluster::CallRouter<StatusOr<uint64_t>>(
-          gateway, [options](Router& router) { return CountEvents(router, options); }));
+          gateway, [options](Router& router) { return waybill::CountEvents(router, options); }));
   if (count.ok()) {
     EXPECT_GE(*count, acknowledged_count);
     EXPECT_LE(*count, sent_rows_.size());

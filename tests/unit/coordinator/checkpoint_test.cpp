@@ -223,6 +223,31 @@ void AddRandomTopologyChanges(TestCluster& cluster, std::mt19937_64& random) {
   }
 }
 
+// The parts end up to 40 records ahead of the cutoff, and each shard splits once.
+void AddRandomExpiries(TestCluster& cluster, std::mt19937_64& random) {
+  const Topology& topology = cluster.GetTopology();
+  RecordBuilder& builder = cluster.GetBuilder();
+  const auto now_us = int64_t(cluster.GetState().GetIndex());
+  if (random() % 20 == 0) {
+    builder.AddTopologyCommand(
+        MakeShardCommand(topology, proto::SHARD_CHANGE_KIND_SPLIT, 1 + random() % 6));
+  }
+  if (random() % 4 == 0) builder.AddTopologyCommand(MakeCutoffCommand(topology, now_us));
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    if (random() % 20 == 0) builder.AddExpiries(now_us);
+    const Manifest::EntryMap& entries = cluster.GetManifest(shard.id()).GetEntries();
+    // Repeated rewrites move an entry from the header page to a hashed one.
+    const bool is_rewrite = !entries.empty() && random() % 4 != 0;
+    proto::CommitRequest request = is_rewrite
+                                       ? cluster.MakeMerge({entries.rbegin()->first}, shard.id())
+                                       : cluster.MakeInsert(shard.id());
+    ToProto(is_rewrite ? entries.rbegin()->second.part.time_range
+                       : TimeRange{0, now_us - 5 + int64_t(random() % 45)},
+            request.mutable_added(0)->mutable_time_range());
+    if (const auto decision = builder.AddCommit(request)) ASSERT_EQ(decision->status(), OkStatus());
+  }
+}
+
 // Two appenders take turns, lose replies and appends, and restart from the checkpoint.
 class CheckpointRestoreTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -305,6 +330,11 @@ TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossTopologyChanges) {
     cluster_.AppendRecord();
   }
   EXPECT_EQ(cluster_.GetState().CountReplacedEntries(), 0);
+}
+
+TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossExpiries) {
+  ASSERT_NO_FATAL_FAILURE(RunAppends(200, AddRandomExpiries));
+  EXPECT_GT(cluster_.GetState().FindLowestCutoff(), int64_t{kFirstLogIndex} + 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CheckpointRestoreTest, testing::Range<uint64_t>(1, 21));

@@ -160,6 +160,8 @@ Task<> CoordinatorFixture::RunHeartbeats(NodeId node_id) {
   while (true) {
     proto::SyncRequest request = MakeSync(proto::SYNC_MODE_PERIODIC, node_id);
     request.add_reports()->set_is_caught_up(true);
+    const Duration clock_error = node_clock_errors_[node_id];
+    request.set_wall_time_us(node_process_.GetRuntime().clock.GetWallTimeUs() + clock_error / 1us);
     const bool has_succeeded = (co_await client_.Call(kSyncMethod, request)).ok();
     co_await SleepFor(node_process_.GetRuntime().clock, has_succeeded ? 200ms : 20ms);
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 #include "coordinator/coordinator.h"
 #include "coordinator/coordinator_client.h"
@@ -81,6 +82,7 @@ class CoordinatorFixture : public testing::Test {
   CoordinatorClient client_;
   SharedTopology topology_;
   std::vector<ShardView> shards_;
+  std::map<NodeId, Duration> node_clock_errors_;  // Of the wall times in the heartbeats.
   size_t insert_count_ = 0;
   Duration longest_commit_{};  // In simulated time.
   TaskScope tasks_;

@@ -32,6 +32,14 @@ inline proto::TopologyCommand MakeShardCommand(const Topology& topology,
   return command;
 }
 
+inline proto::TopologyCommand MakeCutoffCommand(const Topology& topology, int64_t cutoff_us) {
+  proto::TopologyCommand command;
+  command.set_expected_topology_version(topology.GetVersion());
+  command.mutable_retention()->set_duration_us(kMicrosecondsPerDay);
+  command.mutable_retention()->set_cutoff_us(cutoff_us);
+  return command;
+}
+
 inline proto::TopologyCommand MakeOperationCommand(uint64_t request_id) {
   proto::TopologyCommand command;
   command.mutable_operation()->set_request_id(request_id);

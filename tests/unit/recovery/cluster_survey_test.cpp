@@ -185,5 +185,23 @@ TEST_F(ClusterSurveyTest, KeepsTheNewestKeysAndEveryRevocation) {
   EXPECT_THAT(keys.revoked_ids(), ElementsAre(MakeKeyRevocation('b').revoked_id()));
 }
 
+TEST_F(ClusterSurveyTest, KeepsTheLastDurationAndTheHighestCutoffOfAnyTopology) {
+  const auto add_node = [this](NodeId id, uint64_t revision, int64_t duration_us,
+                               int64_t cutoff_us) {
+    topology_.set_version(topology_.version() + 1);
+    proto::Retention& retention = *topology_.mutable_retention();
+    retention.set_revision(revision);
+    retention.set_duration_us(duration_us);
+    retention.set_cutoff_us(cutoff_us);
+    AddNode(id);
+  };
+  add_node(1, 2, 0, 100);
+  add_node(2, 1, kMicrosecondsPerDay, 200);
+  add_node(3, 1, kMicrosecondsPerDay, 50);
+  const proto::Retention retention = survey_.MakeRecoveredTopology(2).retention();
+  EXPECT_EQ(retention.duration_us(), 0);
+  EXPECT_EQ(retention.cutoff_us(), 200);
+}
+
 }  // namespace
 }  // namespace waybill

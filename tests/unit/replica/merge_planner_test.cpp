@@ -51,6 +51,27 @@ class MergePlannerTest : public testing::Test {
   uint64_t version_ = 0;
 };
 
+TEST_F(MergePlannerTest, RewritesAPartWhoseRowsExpiredOneCleanupDelayAgo) {
+  const LivePart* const idle_part = AddParts(1, {.level = 0}).front();
+  AddParts(1, {.day = 2});
+  planner_.SetCutoff(kMicrosecondsPerDay, 24h, now_);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  planner_.SetCutoff(kMicrosecondsPerDay + 1, 24h, now_);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), ElementsAre(idle_part));
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), IsEmpty());
+  busy_parts_.insert(idle_part->entry.part.id);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+}
+
+TEST_F(MergePlannerTest, RewritesAPartlyExpiredPartWhenTheCutoffHasStopped) {
+  const LivePart* const part = AddParts(1, {}).front();
+  planner_.SetCutoff(1, 24h, now_);
+  planner_.SetCutoff(1, 24h, now_ + 23h);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  planner_.SetCutoff(1, 24h, now_ + 24h);
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), ElementsAre(part));
+}
+
 TEST_F(MergePlannerTest, MergesInsertPartsAfterTheDelay) {
   AddParts(20, {.level = 0});
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), IsEmpty());
