@@ -34,6 +34,7 @@ from harness.commands import BackgroundCommand, start_waybill
 from harness.credentials import get_credentials
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
+from machine_usage import MachineSampler
 from resource_usage import ResourceSampler
 
 STANDARD_EVENTS_PER_SECOND = 500_000 / 48  # For each shard.
@@ -198,7 +199,8 @@ class Scenario:
         with self.start_bench(str(self.run_count), *arguments) as bench:
             start_time = wait_for_timed_phase(bench)
             end_time = start_time + duration
-            with sample_resources(self.cluster, end_time) as sampler:
+            sampler, machine = ResourceSampler(self.cluster), MachineSampler(self.directory)
+            with sample_until(end_time, sampler, machine):
                 step_records = [run_step(step, start_time, end_time) for step in steps]
                 wait_until(
                     lambda: time.monotonic() >= end_time or not bench.is_running(),
@@ -214,6 +216,7 @@ class Scenario:
             **result,
             **sampler.get_summary(),
             "parts_per_shard": {"min": min(part_counts), "max": max(part_counts)},
+            "machine": machine.list_intervals(),
             "steps": step_records,
             "timeline": timeline,
         }
@@ -288,16 +291,18 @@ def run_in_background(function: Callable[[threading.Event], None]) -> Iterator[N
 
 
 @contextlib.contextmanager
-def sample_resources(cluster: Cluster, end_time: float) -> Iterator[ResourceSampler]:
-    sampler = ResourceSampler(cluster)
+def sample_until(end_time: float, *samplers: ResourceSampler | MachineSampler) -> Iterator[None]:
+    def take_samples() -> None:
+        for sampler in samplers:
+            sampler.take_sample()
 
     def sample_until_stopped(stop_event: threading.Event) -> None:
         while not stop_event.wait(SAMPLE_INTERVAL_SECONDS) and time.monotonic() < end_time:
-            sampler.take_sample()
+            take_samples()
 
     with run_in_background(sample_until_stopped):
-        yield sampler
-    sampler.take_sample()
+        yield
+    take_samples()
 
 
 @contextlib.contextmanager
