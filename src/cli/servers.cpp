@@ -166,6 +166,7 @@ Status RunCoordinator(CoordinatorConfig config) {
   options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
                             std::bind_front(&TlsReloader::AddMetrics, &reloader),
                             std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
+  options.add_log_status = std::bind_front(&EtcdMonitor::AddClusterStatus, &etcd_monitor);
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
   loop.SetTerminationHandler([&loop] {
     LogInfo("stopping on a signal");

@@ -9,6 +9,7 @@
 namespace waybill {
 
 // Counts durations in fixed buckets, so that the histograms of several processes can be summed.
+// The bounds are part of the format of proto::TrafficCounts.
 struct LatencyHistogram {
   static constexpr auto kUpperBounds = [] {
     using namespace std::chrono_literals;

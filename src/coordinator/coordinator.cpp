@@ -4,6 +4,7 @@
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
+#include "coordinator/standby_monitor.h"
 #include "coordinator/topology_changer.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
@@ -30,9 +31,13 @@ class Coordinator::Implementation {
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         topology_changer_(follower_.GetState(), appender_, rpc_),
         node_tracker_(runtime.clock),
+        traffic_tracker_(runtime.clock),
+        standby_monitor_(runtime.clock, follower_, rpc_, traffic_tracker_,
+                         options_.advertised_address),
         operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_, rpc_),
         retention_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_),
-        handler_(runtime, follower_, dispatcher_, node_tracker_, operation_driver_),
+        handler_(runtime, follower_, dispatcher_, node_tracker_, traffic_tracker_,
+                 operation_driver_, std::bind_front(&Implementation::AddHostStatus, this)),
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
                            operation_driver_, node_tracker_, retention_driver_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
@@ -58,9 +63,11 @@ class Coordinator::Implementation {
                       [this](const proto::MetricsRequest&) { return CollectMetrics(); });
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
+    standby_monitor_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
     dispatcher_.Start();
+    standby_monitor_.Start();
     operation_driver_.Start();
     retention_driver_.Start();
     tasks_.Spawn(RunRegistration(std::move(process)));
@@ -95,6 +102,11 @@ class Coordinator::Implementation {
                        appender_.GetTakeoverCount());
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
     co_return metrics.GetMessage();
+  }
+
+  void AddHostStatus(proto::ClusterStatusResponse& status) const {
+    standby_monitor_.FillClusterStatus(status);
+    options_.add_log_status(status);
   }
 
   proto::Process DescribeProcess() {
@@ -177,6 +189,8 @@ class Coordinator::Implementation {
   Dispatcher dispatcher_;
   TopologyChanger topology_changer_;
   NodeTracker node_tracker_;
+  TrafficTracker traffic_tracker_;
+  StandbyMonitor standby_monitor_;
   OperationDriver operation_driver_;
   RetentionDriver retention_driver_;
   RequestHandler handler_;

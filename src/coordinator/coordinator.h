@@ -27,6 +27,8 @@ struct CoordinatorOptions {
   size_t retained_edits_per_shard = 8192;
   // The metrics of what lies outside the Runtime, such as the process and etcd.
   std::vector<MetricSource> metric_sources;
+  // Adds the state of the log's servers to each cluster status.
+  std::function<void(proto::ClusterStatusResponse&)> add_log_status = [](auto&) {};
 };
 
 // One coordinator process. Destroying it at any moment is equivalent to a crash.

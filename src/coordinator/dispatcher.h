@@ -15,6 +15,7 @@ class Dispatcher {
              std::string address);
 
   void Start() { tasks_.Spawn(MonitorAppender()); }
+  bool HasRemoteAppender() const;
 
   // Returns the response of the coordinator that request was forwarded to, or nullopt after this
   // coordinator has appended a record with command.
@@ -49,7 +50,6 @@ class Dispatcher {
   // Longer than the appender's own timeouts together.
   static constexpr Duration kForwardTimeout = 1500ms;
 
-  bool HasRemoteAppender() const;
   Status CheckHopCount(uint32_t hop_count) const;
   static bool IsAppenderFailure(const Status& status);
   // Returns forward_error if it is too early to take over.

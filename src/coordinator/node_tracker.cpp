@@ -101,7 +101,8 @@ StatusOr<int64_t> NodeTracker::EstimateWallTimeUs(const Topology& topology) cons
   return std::max<int64_t>(std::min(*median, clock_.GetWallTimeUs()), 0);
 }
 
-proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) const {
+proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state,
+                                                     TimePoint run_start_time) const {
   const proto::Topology& topology = state.GetTopology()->GetMessage();
   proto::ClusterStatusResponse response;
   *response.mutable_topology() = topology;
@@ -117,6 +118,9 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state) 
       node.set_topology_version(heartbeat->topology_version);
       *node.mutable_reports() = heartbeat->reports;
       *node.mutable_disk() = heartbeat->disk;
+    } else if (const auto last = heartbeats_.find(process.id());
+               last != heartbeats_.end() && last->second.time >= run_start_time) {
+      node.set_down_duration_ms((clock_.GetTime() - last->second.time) / 1ms);
     }
     const auto reason = halt_reasons_.find(process.id());
     if (reason != halt_reasons_.end() && reason->second.incarnation == process.incarnation()) {

@@ -38,7 +38,8 @@ class NodeTracker {
   Task<> WaitForNewHeartbeats(TimePoint start_time) const;
   // The names of the registered nodes that have not recently reported version or a later one.
   std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
-  proto::ClusterStatusResponse MakeStatus(const ClusterState& state) const;
+  proto::ClusterStatusResponse MakeStatus(const ClusterState& state,
+                                          TimePoint run_start_time) const;
   // The lower of this process's wall time and the median of the running nodes', so that neither a
   // coordinator's clock nor half of the nodes' can move it ahead. Fails if no node has reported.
   StatusOr<int64_t> EstimateWallTimeUs(const Topology& topology) const;

@@ -15,12 +15,16 @@ constexpr size_t kMaxSyncUpdateSize = 16384;
 }  // namespace
 
 RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
-                               NodeTracker& node_tracker, const OperationDriver& operation_driver)
+                               NodeTracker& node_tracker, TrafficTracker& traffic_tracker,
+                               const OperationDriver& operation_driver,
+                               StatusSource add_host_status)
     : follower_(follower),
       state_(follower.GetState()),
       dispatcher_(dispatcher),
       node_tracker_(node_tracker),
+      traffic_tracker_(traffic_tracker),
       operation_driver_(operation_driver),
+      add_host_status_(std::move(add_host_status)),
       update_pacer_(runtime.clock) {}
 
 Task<StatusOr<proto::InitResponse>> RequestHandler::HandleInit(proto::InitRequest request) {
@@ -127,6 +131,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   // Before the write, so that liveness is known while etcd is unreachable.
   if (const proto::Process* sender = FindSender(request.sender()); sender && is_periodic) {
     node_tracker_.RecordHeartbeat(*sender, request);
+    if (request.has_traffic() && !dispatcher_.HasRemoteAppender()) {
+      traffic_tracker_.RecordReport(request.sender(), request.traffic(),
+                                    follower_.GetRunStartTime());
+    }
   }
   const auto command = [&](RecordBuilder& builder) {
     builder.AddSync(request);
@@ -153,7 +161,10 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
     co_return status;
 
   co_await operation_driver_.WaitForHeartbeats();
-  proto::ClusterStatusResponse response = node_tracker_.MakeStatus(state_);
+  proto::ClusterStatusResponse response =
+      node_tracker_.MakeStatus(state_, follower_.GetRunStartTime());
+  traffic_tracker_.FillClusterStatus(request.history_seconds(), response);
+  add_host_status_(response);
   operation_driver_.FillClusterStatus(response);
   FillHeader(response.mutable_header());
   (is_frozen ? response.mutable_freeze_reason() : response.mutable_coordinator_error())

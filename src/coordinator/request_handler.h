@@ -3,6 +3,7 @@
 #include "coordinator/dispatcher.h"
 #include "coordinator/node_tracker.h"
 #include "coordinator/operations/operation_driver.h"
+#include "coordinator/traffic_tracker.h"
 #include "coordinator/update_pacer.h"
 
 namespace waybill {
@@ -10,8 +11,11 @@ namespace waybill {
 // Turns each request into a command, and the state after its record into the response.
 class RequestHandler {
  public:
+  using StatusSource = std::function<void(proto::ClusterStatusResponse&)>;
+
   RequestHandler(Runtime& runtime, LogFollower& follower, Dispatcher& dispatcher,
-                 NodeTracker& node_tracker, const OperationDriver& operation_driver);
+                 NodeTracker& node_tracker, TrafficTracker& traffic_tracker,
+                 const OperationDriver& operation_driver, StatusSource add_host_status);
 
   Task<StatusOr<proto::InitResponse>> HandleInit(proto::InitRequest request);
   Task<StatusOr<proto::RegisterResponse>> HandleRegister(proto::RegisterRequest request);
@@ -41,7 +45,9 @@ class RequestHandler {
   const ClusterState& state_;
   Dispatcher& dispatcher_;
   NodeTracker& node_tracker_;
+  TrafficTracker& traffic_tracker_;
   const OperationDriver& operation_driver_;
+  const StatusSource add_host_status_;
   UpdatePacer update_pacer_;
 };
 

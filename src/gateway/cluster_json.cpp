@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "event/timestamp.h"
 #include "gateway/operation_json.h"
 #include "gateway/retention_json.h"
+#include "gateway/traffic_json.h"
+#include "manifest/operation_table.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
 #include "manifest/settings.h"
@@ -15,6 +19,8 @@ namespace waybill {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr size_t kRecentOperationCount = 5;
 
 bool CanCommit(const proto::ClusterStatusResponse& status) {
   return status.freeze_reason().empty() && status.coordinator_error().empty();
@@ -40,13 +46,44 @@ const proto::ReplicaReport& FindReport(const proto::NodeStatus& node, const prot
   return report == node.reports().end() ? proto::ReplicaReport::default_instance() : *report;
 }
 
+// Null for 0.
+Json MakeOptionalCount(uint64_t count) { return count == 0 ? Json() : Json(count); }
+
+const char* GetCoordinatorState(const proto::ClusterStatusResponse& status, NodeId id) {
+  if (!CanCommit(status)) return "unknown";
+  return std::ranges::count(status.down_coordinator_ids(), id) > 0 ? "down" : "up";
+}
+
+Json RenderEtcdMembers(const proto::ClusterStatusResponse& status) {
+  Json members = Json::array();
+  for (const proto::EtcdMemberStatus& member : status.etcd_members()) {
+    members.push_back({{"name", member.endpoint()}, {"state", member.is_up() ? "up" : "down"}});
+  }
+  return members;
+}
+
 Json RenderUnfinishedOperations(const proto::ClusterStatusResponse& status) {
   Json operations = Json::array();
   for (const proto::OperationStatus& entry : status.operations()) {
-    const proto::OperationState state = entry.operation().state();
-    if (state == proto::OPERATION_STATE_RUNNING || state == proto::OPERATION_STATE_CANCELLING) {
-      operations.push_back(RenderOperation(entry));
-    }
+    if (!HasFinished(entry.operation())) operations.push_back(RenderOperation(entry));
+  }
+  return operations;
+}
+
+// The last few, and the last successful one of each kind, such as the last backup. The latest comes
+// first. The steps are omitted, because they can number thousands.
+Json RenderFinishedOperations(const proto::ClusterStatusResponse& status) {
+  std::multimap<int64_t, const proto::OperationStatus*, std::greater<>> entries;
+  for (const proto::OperationStatus& entry : status.operations()) {
+    if (HasFinished(entry.operation())) entries.emplace(entry.operation().finish_time_us(), &entry);
+  }
+  Json operations = Json::array();
+  std::set<proto::OperationKind> done_kinds;
+  for (const auto& [time_us, entry] : entries) {
+    const bool is_last_of_kind = entry->operation().state() == proto::OPERATION_STATE_DONE &&
+                                 done_kinds.insert(entry->operation().spec().kind()).second;
+    if (operations.size() >= kRecentOperationCount && !is_last_of_kind) continue;
+    operations.emplace_back(RenderOperation(*entry)).erase("steps");
   }
   return operations;
 }
@@ -88,18 +125,23 @@ class StatusRenderer {
       if (role == proto::ROLE_NODE) {
         const proto::NodeStatus& node = nodes_.FindMessage(process.id());
         entry["state"] = node.is_up() ? "up" : GetDownState(node);
+        entry["down_seconds"] = MakeOptionalCount(node.down_duration_ms() / 1000);
         entry["http_url"] = MakeOptionalText(process.http_url());
         entry["halt_reason"] = MakeOptionalText(node.halt_reason());
         entry["load"] = status_.coordinator_error().empty() ? Json(node.load()) : Json();
         entry["drained"] =
             std::ranges::count(status_.topology().drained_node_ids(), process.id()) > 0;
         entry["disk_full"] = node.disk().is_full();
+        const uint64_t capacity = node.disk().capacity_byte_count();
+        entry["disk_capacity_bytes"] = MakeOptionalCount(capacity);
+        entry["disk_available_bytes"] =
+            capacity == 0 ? Json() : Json(node.disk().available_byte_count());
         uint64_t entry_count = node.disk().unowned_entry_count();
         for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
         entry["quarantined_parts"] = entry_count;
-        const uint64_t request_count = node.sent_request_count();
-        entry["coordinator_requests"] = request_count == 0 ? Json() : Json(request_count);
+        entry["coordinator_requests"] = MakeOptionalCount(node.sent_request_count());
       } else {
+        entry["state"] = GetCoordinatorState(status_, process.id());
         entry["active"] = process.rpc_address() == status_.header().rpc_address();
       }
       list.push_back(std::move(entry));
@@ -185,16 +227,27 @@ Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
   }
   return {{"cluster_id", FormatHex(status.topology().cluster_id())},
           {"cluster_version", status.topology().cluster_version()},
+          {"time", status.time_us() == 0 ? Json() : Json(FormatTimestamp(status.time_us()))},
           {"healthy", is_healthy},
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},
           {"coordinator_error", MakeOptionalText(status.coordinator_error())},
           {"maintenance_mode", FromProto(status.topology().settings()).is_maintenance_mode},
           {"retention", RenderRetention(status.topology().retention(), ReadCutoff(status))},
           {"rebuild_suspension_reason", MakeOptionalText(status.rebuild_suspension_reason())},
+          {"traffic", status.has_traffic() ? RenderTrafficSample(status.traffic()) : Json()},
           {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
           {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},
+          {"etcd_members", RenderEtcdMembers(status)},
           {"shards", std::move(shards)},
           {"operations", RenderUnfinishedOperations(status)}};
+}
+
+void AddClusterHistory(const proto::ClusterStatusResponse& status, Json& document) {
+  Json samples = Json::array();
+  for (const auto& sample : status.traffic_history())
+    samples.push_back(RenderTrafficSample(sample));
+  document["traffic_history"] = std::move(samples);
+  document["finished_operations"] = RenderFinishedOperations(status);
 }
 
 Json RenderPartList(const proto::ListPartsResponse& list, bool has_node) {

@@ -14,6 +14,9 @@ std::string FormatHex(uint64_t value);
 nlohmann::ordered_json MakeOptionalText(const std::string& text);
 
 nlohmann::ordered_json RenderClusterStatus(const proto::ClusterStatusResponse& status);
+// Adds the traffic samples and the last finished operations.
+void AddClusterHistory(const proto::ClusterStatusResponse& status,
+                       nlohmann::ordered_json& document);
 
 // Paths appear only if has_node, that is, if the client chose the node that listed the parts.
 nlohmann::ordered_json RenderPartList(const proto::ListPartsResponse& list, bool has_node);

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "coordinator/traffic_tracker.h"
 #include "gateway/cluster_json.h"
 #include "gateway/endpoints.h"
 #include "gateway/shard_lookup.h"
@@ -7,8 +8,14 @@
 namespace waybill {
 
 EndpointResult DescribeCluster(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(const auto status, co_await call.router.GetClusterStatus());
-  co_return MakeJsonResponse(RenderClusterStatus(status));
+  CO_ASSIGN_OR_RETURN(
+      const auto history_seconds,
+      call.parameters.GetInteger("history", 0, TrafficTracker::kHistoryDuration.count()));
+  CO_ASSIGN_OR_RETURN(const auto status,
+                      co_await call.router.GetClusterStatus(history_seconds.value_or(0)));
+  nlohmann::ordered_json document = RenderClusterStatus(status);
+  if (history_seconds) AddClusterHistory(status, document);
+  co_return MakeJsonResponse(document);
 }
 
 EndpointResult DescribeParts(EndpointCall& call) {

@@ -133,8 +133,10 @@ Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportReques
   co_return response;
 }
 
-Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus() {
-  auto response = co_await coordinators_.Call(kClusterStatusMethod, proto::ClusterStatusRequest());
+Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t history_seconds) {
+  proto::ClusterStatusRequest request;
+  request.set_history_seconds(history_seconds);
+  auto response = co_await coordinators_.Call(kClusterStatusMethod, request);
   const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
   if (response.ok() || !CheckTopology(topology).ok()) co_return response;
   co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());

@@ -38,7 +38,7 @@ class Router {
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request);
 
   // Asks the nodes if no coordinator answers.
-  Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus();
+  Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus(uint32_t history_seconds = 0);
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 

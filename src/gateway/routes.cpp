@@ -21,6 +21,7 @@ constexpr std::string_view kQueryParameters[] = {
     "token", "consistency", "from", "to", "timezone", "limit", "cursor", "order", "timeout_ms"};
 constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
                                                   "to",    "cursor",      "timezone"};
+constexpr std::string_view kClusterParameters[] = {"history"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
 constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
 constexpr std::string_view kQuarantineParameters[] = {"node"};
@@ -43,7 +44,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      kJsonMediaTypes},
     {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
-    {"GET", "/v1/cluster", "", kRead, DescribeCluster, {}, {}},
+    {"GET", "/v1/cluster", "", kRead, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
     {"POST", "/v1/verify", "", kAdmin, VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
     {"GET", "/v1/quarantine", "", kAdmin, ListQuarantine, kQuarantineParameters, {}},

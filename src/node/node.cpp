@@ -3,6 +3,7 @@
 #include "backup/backup_service.h"
 #include "common/log.h"
 #include "gateway/gateway.h"
+#include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
 #include "node/node_metrics.h"
 #include "query/query_service.h"
@@ -111,6 +112,7 @@ class Node::Implementation {
           AccessPolicy(options_.access, [this] { return CheckKeysAreCurrent(); }),
           HttpServerOptions{.network = options_.http_network});
       gateway_->AddMetricSource(std::bind_front(&Implementation::AddMetrics, this));
+      traffic_reporter_.emplace(gateway_->GetRequestMetrics(), runtime_.clock.GetTime());
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
     }
     tasks_.Spawn(RunStartUp());
@@ -198,14 +200,21 @@ class Node::Implementation {
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
     repair_.Start(*context_);
     backups_.Start(*context_);
-    replicas_.Start(
-        *context_, coordinators_,
-        {[this](proto::Topology update) { SetTopology(std::move(update)); }, report_fatal_error},
-        {[this](ShardState& shard) { StartShardTasks(shard); },
-         [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
-        std::move(recovered.journals));
+    replicas_.Start(*context_, coordinators_,
+                    {[this](proto::Topology update) { SetTopology(std::move(update)); },
+                     report_fatal_error, std::bind_front(&Implementation::AddTrafficReport, this)},
+                    {[this](ShardState& shard) { StartShardTasks(shard); },
+                     [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
+                    std::move(recovered.journals));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
+  }
+
+  void AddTrafficReport(proto::SyncRequest& heartbeat) {
+    if (!traffic_reporter_) return;
+    if (auto report = traffic_reporter_->TakeReport(runtime_.clock.GetTime())) {
+      *heartbeat.mutable_traffic() = *std::move(report);
+    }
   }
 
   void StartShardTasks(ShardState& shard) {
@@ -310,6 +319,7 @@ class Node::Implementation {
   SurveyService survey_;
   RpcServer server_;
   std::optional<Gateway> gateway_;
+  std::optional<TrafficReporter> traffic_reporter_;
   TaskScope tasks_;
 };
 

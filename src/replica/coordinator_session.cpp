@@ -92,6 +92,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   if (mode == proto::SYNC_MODE_PERIODIC) {
     FillDiskReport(request.mutable_disk());
     request.set_wall_time_us(context_.runtime.clock.GetWallTimeUs());
+    callbacks_.on_heartbeat(request);
   }
   const TimePoint send_time = context_.GetTime();
   auto response = co_await client_.Call(kSyncMethod, std::move(request));

@@ -16,6 +16,8 @@ class CoordinatorSession {
   struct Callbacks {
     std::function<void(proto::Topology)> on_topology;
     std::function<void(Status)> on_fatal_error;
+    // Adds to a heartbeat what the layers above know.
+    std::function<void(proto::SyncRequest&)> on_heartbeat;
   };
 
   CoordinatorSession(NodeContext& context, CoordinatorClient& client, Callbacks callbacks);

@@ -44,6 +44,8 @@ inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUp
 inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
     kUpdateRetentionMethod{450};
 inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
+inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
+    kStandbyHeartbeatMethod{430};
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};

@@ -86,11 +86,43 @@ std::string FormatOperationSummary(const Json& status) {
   return operations.empty() ? text : text + '\n' + FormatOperationTable(operations);
 }
 
+// For example "120 requests/s, p50 8.1 ms, p99 19.5 ms".
+std::string FormatRequestFigures(const Json& figures) {
+  std::string text =
+      fmt::format("{:.1f} requests/s", figures.at("requests_per_second").get<double>());
+  if (!figures.at("p99_ms").is_null()) {
+    text += fmt::format(", p50 {:.2f} ms, p99 {:.2f} ms", figures.at("p50_ms").get<double>(),
+                        figures.at("p99_ms").get<double>());
+  }
+  const double error_rate = figures.at("errors_per_second");
+  return error_rate == 0 ? text : text + fmt::format(", {:.1f} errors/s", error_rate);
+}
+
+std::string FormatTraffic(const Json& traffic) {
+  if (traffic.is_null()) return "";
+  const Json& writes = traffic.at("writes");
+  return fmt::format("Writes:  {:.0f} events/s in {}\nLookups: {}\n",
+                     writes.at("events_per_second").get<double>(), FormatRequestFigures(writes),
+                     FormatRequestFigures(traffic.at("lookups")));
+}
+
+std::string FormatDownProcesses(const Json& processes, std::string_view role) {
+  std::string text;
+  for (const Json& process : processes) {
+    if (FormatCell(process, "state") != "down") continue;
+    text += fmt::format("The {} {} is down.\n", role, EscapeText(FormatCell(process, "name")));
+  }
+  return text;
+}
+
 std::string FormatClusterStatus(const Json& status) {
   std::string text = fmt::format("{}\n{}\nThe cluster is {}, at cluster version {}.\n",
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
                                  status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
                                  status.at("cluster_version").get<uint64_t>());
+  text += FormatTraffic(status.value("traffic", Json()));
+  text += FormatDownProcesses(GetArray(status, "coordinators"), "coordinator");
+  text += FormatDownProcesses(GetArray(status, "etcd_members"), "etcd member");
   if (status.contains("retention")) text += FormatRetention(status.at("retention"));
   text += FormatUnavailableParts(status.at("shards"));
   if (status.value("freeze_reason", Json()).is_string()) {

@@ -9,6 +9,9 @@ namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 750ms;
+constexpr Duration kPollInterval = 1s;
+// A single failure can be a leader election.
+constexpr int kMinDownFailureCount = 2;
 // etcd states its quota only in its own metrics, which are large. It changes only at a restart.
 constexpr Duration kQuotaLifetime = 60s;
 
@@ -27,6 +30,34 @@ Task<StatusOr<double>> FetchQuota(Runtime& runtime, std::string endpoint,
 }
 
 }  // namespace
+
+Task<> EtcdMonitor::PollMembers() {
+  while (true) {
+    const std::vector<std::string> endpoints = log_.ListEndpoints();
+    std::erase_if(consecutive_failure_counts_, [&](const auto& entry) {
+      return std::ranges::count(endpoints, entry.first) == 0;
+    });
+    TaskGroup members;
+    for (const std::string& endpoint : endpoints) {
+      members.Spawn(PollMember(endpoint, consecutive_failure_counts_[endpoint]));
+    }
+    co_await members.WaitForAll();
+    co_await SleepFor(runtime_.clock, kPollInterval);
+  }
+}
+
+Task<> EtcdMonitor::PollMember(std::string endpoint, int& failure_count) {
+  const bool is_up = (co_await log_.GetMemberStatus(std::move(endpoint), kCallTimeout)).ok();
+  failure_count = is_up ? 0 : failure_count + 1;
+}
+
+void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
+  for (const auto& [endpoint, failure_count] : consecutive_failure_counts_) {
+    proto::EtcdMemberStatus& member = *status.add_etcd_members();
+    member.set_endpoint(endpoint);
+    member.set_is_up(failure_count < kMinDownFailureCount);
+  }
+}
 
 Task<> EtcdMonitor::AddMetrics(MetricSet& metrics) {
   const std::vector<std::string> endpoints = log_.ListEndpoints();

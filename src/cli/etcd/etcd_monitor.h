@@ -5,16 +5,22 @@
 
 #include "coordinator/etcd_log.h"
 #include "metrics/metric_set.h"
+#include "proto/coordinator.pb.h"
 
 namespace waybill {
 
-// Reports the etcd voters as one coordinator sees them. It calls them only during a scrape.
+// Reports the etcd voters as one coordinator sees them.
 class EtcdMonitor {
  public:
   EtcdMonitor(Runtime& runtime, EtcdLog& log, std::shared_ptr<TlsContext> tls)
-      : runtime_(runtime), log_(log), tls_(std::move(tls)) {}
+      : runtime_(runtime), log_(log), tls_(std::move(tls)) {
+    tasks_.Spawn(PollMembers());
+  }
 
+  // Calls each member.
   Task<> AddMetrics(MetricSet& metrics);
+  // Uses a background poll, so that a member that hangs does not delay the status.
+  void AddClusterStatus(proto::ClusterStatusResponse& status) const;
 
  private:
   struct Quota {
@@ -22,13 +28,17 @@ class EtcdMonitor {
     TimePoint expiry_time = TimePoint::min();
   };
 
+  Task<> PollMembers();
+  Task<> PollMember(std::string endpoint, int& failure_count);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
   Task<std::optional<double>> GetQuota(std::string endpoint);
 
   Runtime& runtime_;
   EtcdLog& log_;
-  const std::shared_ptr<TlsContext> tls_;  // Null without TLS.
-  std::map<std::string, Quota> quotas_;    // By endpoint.
+  const std::shared_ptr<TlsContext> tls_;                  // Null without TLS.
+  std::map<std::string, Quota> quotas_;                    // By endpoint.
+  std::map<std::string, int> consecutive_failure_counts_;  // By endpoint.
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

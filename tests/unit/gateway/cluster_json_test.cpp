@@ -47,6 +47,43 @@ class ClusterJsonTest : public testing::Test {
   proto::ClusterStatusResponse status_;
 };
 
+TEST_F(ClusterJsonTest, CoordinatorStateIsKnownOnlyWhileOneCanCommit) {
+  EXPECT_EQ(GetValue("/coordinators/0/state"), "up");
+  status_.add_down_coordinator_ids(4);
+  EXPECT_EQ(GetValue("/coordinators/0/state"), "down");
+  status_.set_coordinator_error("cannot reach etcd");
+  EXPECT_EQ(GetValue("/coordinators/0/state"), "unknown");
+}
+
+TEST_F(ClusterJsonTest, AbsentMeasurementsAreNull) {
+  for (const char* pointer :
+       {"/traffic", "/time", "/nodes/0/disk_available_bytes", "/nodes/0/down_seconds"}) {
+    EXPECT_EQ(GetValue(pointer), Json()) << pointer;
+  }
+  status_.mutable_nodes(0)->mutable_disk()->set_capacity_byte_count(1000);
+  status_.mutable_traffic()->mutable_writes()->set_errors_per_second(0.1F);
+  EXPECT_EQ(GetValue("/nodes/0/disk_available_bytes"), 0);
+  EXPECT_EQ(GetValue("/traffic/writes/errors_per_second"), 0.1);
+  EXPECT_EQ(GetValue("/traffic/writes/p99_ms"), Json());
+}
+
+TEST_F(ClusterJsonTest, HistoryKeepsTheLastSuccessOfEachKind) {
+  for (int id = 1; id <= 10; ++id) {
+    proto::Operation& operation = *status_.add_operations()->mutable_operation();
+    operation.set_id(id);
+    operation.set_finish_time_us(id);
+    operation.set_state(id == 3 ? proto::OPERATION_STATE_FAILED : proto::OPERATION_STATE_DONE);
+    operation.mutable_spec()->set_kind(id <= 3 ? proto::OPERATION_KIND_REBALANCE
+                                               : proto::OPERATION_KIND_SPLIT_SHARD);
+  }
+  Json document;
+  AddClusterHistory(status_, document);
+  std::vector<int> ids;
+  for (const Json& operation : document.at("finished_operations"))
+    ids.push_back(operation.at("id"));
+  EXPECT_EQ(ids, std::vector({10, 9, 8, 7, 6, 2}));
+}
+
 TEST_F(ClusterJsonTest, DescribesAHealthyCluster) {
   EXPECT_EQ(GetValue("/healthy"), true);
   EXPECT_EQ(GetValue("/nodes").size(), 3);
