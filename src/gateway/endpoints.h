@@ -49,6 +49,7 @@ EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);
 EndpointResult ReadClusterMetrics(EndpointCall& call);
 EndpointResult ListScrapeTargets(EndpointCall& call);
+EndpointResult ServeOperatorPage(EndpointCall& call);
 EndpointResult DescribeParts(EndpointCall& call);
 EndpointResult VerifyReplicas(EndpointCall& call);
 EndpointResult ListQuarantine(EndpointCall& call);

@@ -149,9 +149,9 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
     return MakeErrorResponse(status);
   }
   if (route->handler == nullptr) return AnswerProbe(path);
-  // The status and the metrics explain why a node cannot register, so they need no registration.
+  // The status, metrics and page explain why a node cannot register, so they need no registration.
   if (route->handler != DescribeCluster && route->handler != ReadNodeMetrics &&
-      route->handler != ReadClusterMetrics) {
+      route->handler != ReadClusterMetrics && route->handler != ServeOperatorPage) {
     if (const Status status = CheckTopology(topology_); !status.ok()) {
       return MakeErrorResponse(status);
     }

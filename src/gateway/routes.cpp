@@ -69,6 +69,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/metrics", "", kRead, ReadNodeMetrics, {}, {}},
     {"GET", "/metrics/cluster", "", kRead, ReadClusterMetrics, {}, {}},
     {"GET", "/metrics/targets", "", kRead, ListScrapeTargets, {}, {}},
+    {"GET", "/ui", "", kNoKey, ServeOperatorPage, {}, {}},
+    {"GET", "/ui/", "", kNoKey, ServeOperatorPage, {}, {}},
     {"GET", "/healthz", "", kNoKey, nullptr, {}, {}},
     {"GET", "/readyz", "", kNoKey, nullptr, {}, {}},
 });

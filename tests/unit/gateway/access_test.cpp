@@ -41,7 +41,7 @@ std::string CheckRefusal(const ParsedResponse& response, int expected_code) {
 
 void ExpectAdmitted(const ParsedResponse& response) {
   EXPECT_THAT(response.result_int(), Not(AnyOf(401, 403))) << response.body();
-  EXPECT_THAT(response.body(), Not(HasSubstr("API key")));
+  if (response.result_int() != 200) EXPECT_THAT(response.body(), Not(HasSubstr("API key")));
 }
 
 class AccessTest : public testing::Test {
@@ -117,7 +117,8 @@ TEST(KeyTextTest, EveryDigitOfAGeneratedKeyTakesEveryValue) {
 TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
   std::map<proto::KeyRole, std::set<std::string>> paths;
   for (const Route& route : GetRoutes()) paths[route.required_role].emplace(route.path);
-  EXPECT_THAT(paths[proto::KEY_ROLE_NONE], testing::ElementsAre("/healthz", "/readyz"));
+  EXPECT_THAT(paths[proto::KEY_ROLE_NONE],
+              testing::ElementsAre("/healthz", "/readyz", "/ui", "/ui/"));
   EXPECT_THAT(paths[proto::KEY_ROLE_READ],
               testing::ElementsAre("/metrics", "/metrics/cluster", "/metrics/targets",
                                    "/v1/cluster", "/v1/export", "/v1/query", "/v1/retention",

@@ -1,0 +1,168 @@
+// The health map, its legend and filters, and the selection.
+
+import { CONDITIONS, describeCondition } from "./cluster.js";
+import { renderDetails } from "./details.js";
+import { describeElement as element, patchChildren } from "./dom.js";
+import { formatInteger } from "./format.js";
+import { findNeighbor, layOutMap } from "./map_layout.js";
+
+const ARROW_STEPS = new Map([
+  ["ArrowLeft", [0, -1]],
+  ["ArrowRight", [0, 1]],
+  ["ArrowUp", [-1, 0]],
+  ["ArrowDown", [1, 0]],
+]);
+// Above this, the cells are small and only some shard ids are shown.
+const MAX_SPACIOUS_SHARD_COUNT = 144;
+
+const map = document.getElementById("map");
+const details = document.getElementById("details");
+const problemFilter = document.getElementById("problem-filter");
+const textFilter = document.getElementById("text-filter");
+
+let cluster = null;
+let bands = [];
+let selectedKey = null;
+
+function hasProblem(shard) {
+  const isAffected = (replica) => replica.condition !== "ready" || replica.quarantined_parts > 0;
+  return !shard.writable || shard.replicas.some(isAffected);
+}
+
+function isShown(shard) {
+  if (problemFilter.checked && !hasProblem(shard)) return false;
+  const text = textFilter.value.trim().toLowerCase();
+  if (/^\d+$/.test(text)) return shard.id === Number(text);
+  return shard.replicas.some((replica) => replica.node.name.toLowerCase().includes(text));
+}
+
+function describeCell(cell) {
+  if (cell.replicas !== undefined) {
+    const label = `Shard ${cell.id}: ${cell.writable ? "accepts" : "refuses"} writes`;
+    return { label, text: cell.id, classNames: ["shard", !cell.writable && "unwritable"] };
+  }
+  const { letter, label } = describeCondition(cell.condition);
+  const marks = [cell.isWriter && "writer", cell.quarantined_parts > 0 && "quarantine"];
+  const labels = [label, ...marks.filter(Boolean)].join(", ");
+  return {
+    label: `Shard ${cell.shard.id} on ${cell.node.name}: ${labels}`,
+    text: letter,
+    classNames: ["cell", cell.condition, ...marks],
+  };
+}
+
+// The map is one tab stop, at focusKey.
+function renderCell(cell, selectedShard, focusKey) {
+  if (cell === null) return element("span", {});
+  const { label, text, classNames } = describeCell(cell);
+  if ((cell.shard ?? cell) === selectedShard) classNames.push("related");
+  const attributes = {
+    class: classNames.filter(Boolean).join(" "),
+    title: label,
+    tabindex: cell.key === focusKey ? 0 : -1,
+    "aria-label": label,
+    "aria-current": cell.key === selectedKey,
+    "data-key": cell.key,
+  };
+  return element("button", attributes, text);
+}
+
+function renderBands(selectedShard) {
+  if (bands.length === 0) return element("p.muted", {}, "No shard matches the filter.");
+  const cells = bands.flat().flatMap((row) => row.cells);
+  const focusKey = (cells.find((cell) => cell?.key === selectedKey) ?? cells[0]).key;
+  const renderRow = (row) =>
+    element(
+      "div.row",
+      { class: row.isHeader && "header" },
+      element("span.label", { class: row.isContinuation && "muted", title: row.label }, row.label),
+      row.cells.map((cell) => renderCell(cell, selectedShard, focusKey)),
+    );
+  return bands.map((rows) => element("div.band", {}, rows.map(renderRow)));
+}
+
+function renderLegend() {
+  const renderItem = (className, letter, label, count) =>
+    element(
+      "li",
+      {},
+      element("span.cell", { class: className, "aria-hidden": true }, letter),
+      count !== undefined && element("b", {}, formatInteger(count)),
+      label,
+    );
+  const countMatches = (isMatch) => cluster.replicas.filter(isMatch).length;
+  const items = [...CONDITIONS].map(([condition, { letter, label }]) => {
+    const count = countMatches((replica) => replica.condition === condition);
+    return count > 0 && renderItem(condition, letter, label, count);
+  });
+  const quarantineCount = countMatches((replica) => replica.quarantined_parts > 0);
+  return [
+    items,
+    quarantineCount > 0 && renderItem("ready quarantine", "", "with quarantine", quarantineCount),
+    renderItem("ready writer", "", "writer"),
+  ];
+}
+
+// The style sheet sets the sizes, which depend on the density and the pointing device.
+function countColumns() {
+  const style = getComputedStyle(map);
+  const getPixels = (name) => parseFloat(style.getPropertyValue(name));
+  const width = map.clientWidth - getPixels("--label-width");
+  return Math.max(Math.floor(width / (getPixels("--min-cell-width") + getPixels("--gap"))), 1);
+}
+
+function focusCell(key, options) {
+  map.querySelector(`[data-key="${CSS.escape(key)}"]`)?.focus(options);
+}
+
+function redrawMap() {
+  if (cluster === null) return;
+  const shards = cluster.shards.filter(isShown);
+  map.classList.toggle("dense", shards.length > MAX_SPACIOUS_SHARD_COUNT);
+  bands = layOutMap(shards, countColumns());
+  const columnCount = Math.max(1, ...bands.flat().map((row) => row.cells.length));
+  map.style.setProperty("--column-count", columnCount);
+
+  // The selection falls back to the shard when its replica has been released.
+  const selectedShard = cluster.shards.find((shard) => shard.key === selectedKey?.split("/")[0]);
+  if (!selectedShard?.replicas.some((replica) => replica.key === selectedKey)) {
+    selectedKey = selectedShard?.key ?? null;
+  }
+  const hadFocus = map.contains(document.activeElement);
+  patchChildren(map, renderBands(selectedShard));
+  patchChildren(document.getElementById("legend"), renderLegend());
+  patchChildren(details, selectedShard && renderDetails(selectedShard, selectedKey));
+  details.hidden = selectedShard === undefined;
+  if (hadFocus && selectedKey !== null) focusCell(selectedKey, { preventScroll: true });
+}
+
+function selectCell(key) {
+  if (key === undefined || key === selectedKey) return;
+  selectedKey = key;
+  redrawMap();
+  // The details may have opened over the cell.
+  map.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
+}
+
+function handleKey(event) {
+  const key = event.target.dataset.key;
+  if (event.key === "Escape") selectCell(null);
+  if (key === undefined || !ARROW_STEPS.has(event.key) || event.altKey || event.metaKey) return;
+  event.preventDefault();
+  const neighbor = findNeighbor(bands, key, ...ARROW_STEPS.get(event.key));
+  if (neighbor !== undefined) focusCell(neighbor.key);
+}
+
+export function updateMap(newCluster) {
+  cluster = newCluster;
+  redrawMap();
+}
+
+// Safari does not focus a button on a click.
+for (const type of ["focusin", "click"]) {
+  map.addEventListener(type, (event) => selectCell(event.target.dataset.key));
+}
+map.addEventListener("keydown", handleKey);
+details.addEventListener("click", (event) => event.target.matches("button") && selectCell(null));
+for (const filter of [problemFilter, textFilter]) filter.addEventListener("input", redrawMap);
+addEventListener("resize", redrawMap);
