@@ -61,6 +61,7 @@ void AddNodeMetrics(const Json& document, MetricSet& metrics) {
 void AddOperationMetrics(const proto::ClusterStatusResponse& status, MetricSet& metrics) {
   std::array<size_t, proto::OperationState_ARRAYSIZE> counts{};
   int64_t failure_time_us = 0;
+  int64_t backup_time_us = 0;
   uint64_t remaining_byte_count = 0;
   for (const proto::OperationStatus& entry : status.operations()) {
     const proto::Operation& operation = entry.operation();
@@ -69,6 +70,9 @@ void AddOperationMetrics(const proto::ClusterStatusResponse& status, MetricSet& 
     remaining_byte_count += entry.remaining_byte_count();
     if (operation.state() == proto::OPERATION_STATE_FAILED) {
       failure_time_us = std::max(failure_time_us, operation.finish_time_us());
+    } else if (operation.state() == proto::OPERATION_STATE_DONE &&
+               operation.spec().kind() == proto::OPERATION_KIND_BACKUP) {
+      backup_time_us = std::max(backup_time_us, operation.start_time_us());
     }
   }
   for (size_t state = 0; state < counts.size(); ++state) {
@@ -80,6 +84,19 @@ void AddOperationMetrics(const proto::ClusterStatusResponse& status, MetricSet& 
                    "Bytes that the running operations have yet to copy.", remaining_byte_count);
   metrics.AddGauge("waybill_cluster_operation_last_failure_timestamp_seconds",
                    "When a recent operation last failed, or 0.", failure_time_us / 1e6);
+  if (backup_time_us == 0) return;
+  metrics.AddGauge("waybill_backup_last_success_timestamp_seconds",
+                   "When the last successful backup among the recent operations began.",
+                   backup_time_us / 1e6);
+}
+
+void AddRetentionMetrics(const proto::ClusterStatusResponse& status, MetricSet& metrics) {
+  metrics.AddGauge("waybill_retention_duration_seconds", "How long events are kept, or 0 for ever.",
+                   status.topology().retention().duration_us() / 1e6);
+  if (const int64_t cutoff_us = ReadCutoff(status); cutoff_us != kNoCutoff) {
+    metrics.AddGauge("waybill_retention_cutoff_timestamp_seconds", "Earlier events have expired.",
+                     cutoff_us / 1e6);
+  }
 }
 
 Json RenderTarget(const proto::Process& node, std::string_view scope, std::string_view path) {
@@ -121,6 +138,7 @@ void AddClusterMetrics(const proto::ClusterStatusResponse& status, MetricSet& me
   }
   for (const Json& shard : document.at("shards")) AddShardMetrics(shard, metrics);
   AddNodeMetrics(document, metrics);
+  AddRetentionMetrics(status, metrics);
   if (status.coordinator_error().empty()) AddOperationMetrics(status, metrics);
 }
 

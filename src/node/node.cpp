@@ -143,6 +143,7 @@ class Node::Implementation {
  private:
   Task<> AddMetrics(MetricSet& metrics) {
     if (context_) AddStorageMetrics(*context_, replicas_, metrics);
+    queries_.AddMetrics(metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
   }
 

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "gateway/budget.h"
+#include "metrics/metric_set.h"
 #include "query/query_execution.h"
 #include "query/query_limits.h"
 #include "runtime/runtime.h"
@@ -44,10 +45,16 @@ class QueryScheduler {
   // The query stops after its current slice.
   void CancelQuery(uint64_t query_id);
 
+  void AddMetrics(MetricSet& metrics) const;
+
  private:
   Runtime& runtime_;
   Budget memory_budget_{kQueryMemoryBytes};
   std::list<Slot*> slots_;
+  uint64_t admitted_count_ = 0;
+  uint64_t slot_refusal_count_ = 0;
+  uint64_t memory_refusal_count_ = 0;
+  uint64_t expired_count_ = 0;
 };
 
 }  // namespace waybill

@@ -22,6 +22,7 @@ class QueryService {
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
 
   void AddMethods(RpcServer& server);
+  void AddMetrics(MetricSet& metrics) const { scheduler_.AddMetrics(metrics); }
   // observer receives the time that each timeline lookup took to read its parts.
   void SetLookupObserver(std::function<void(Duration)> observer) {
     lookup_observer_ = std::move(observer);
