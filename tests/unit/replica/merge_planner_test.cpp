@@ -127,6 +127,15 @@ TEST_F(MergePlannerTest, KeepsDaysSlicesAndTiersApart) {
   for (const LivePart* input : inputs) EXPECT_EQ(GetDay(input->entry.part.time_range.first), 1);
 }
 
+TEST_F(MergePlannerTest, CountsOnlyDueGroupsAsBacklog) {
+  AddParts(policy_.fan_in - 1, {.byte_count = 10});
+  const auto due_parts = AddParts(policy_.fan_in + 1, {.byte_count = 1000, .day = 1});
+  EXPECT_EQ(planner_.ComputeBacklogBytes(index_, now_), 1000 * (policy_.fan_in + 1));
+  AddParts(1, {.byte_count = 10});
+  for (const LivePart* part : due_parts) index_.ErasePart(part->entry.part.id);
+  EXPECT_EQ(planner_.ComputeBacklogBytes(index_, now_), 10 * policy_.fan_in);
+}
+
 TEST_F(MergePlannerTest, AssignsAMergeToTheClassOfItsSize) {
   AddParts(policy_.fan_in, {.byte_count = policy_.target_part_bytes});
   EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());

@@ -42,6 +42,17 @@ TEST_F(EventLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {
   EXPECT_THAT(order, ElementsAre(-5, 10, 30));
 }
 
+TEST_F(EventLoopTest, MeasuresTheDelayOfTimersThatWaited) {
+  // The first was overdue from its start, so it says nothing about the loop.
+  clock_.StartTimer(clock_.GetTime() - 1h, [&] {
+    clock_.StartTimer(clock_.GetTime(), [&] { loop_.RequestStop(); });
+    std::this_thread::sleep_for(20ms);
+  });
+  loop_.Run();
+  EXPECT_EQ(loop_.GetTimerDelays().GetCount(), 1);
+  EXPECT_GE(loop_.GetTimerDelays().sum, 20ms);
+}
+
 Task<> SleepInThePast(Clock& clock) {
   while (true) co_await SleepUntil(clock, TimePoint());
 }
