@@ -44,7 +44,7 @@ PartEncoding GetEncoding(const benchmark::State& state) {
   return {Compression(state.range(0)), size_t(state.range(1))};
 }
 void AddEncodings(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"compression", "block_rows"})->ArgsProduct({{0, 1, 2}, {16, 32, 64, 128}});
+  benchmark->ArgNames({"compression", "block_rows"})->ArgsProduct({{0, 1, 2}, {16, 32, 64}});
 }
 
 void MeasureBuildPart(benchmark::State& state) {

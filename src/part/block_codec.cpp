@@ -3,27 +3,22 @@
 #include <algorithm>
 #include <bit>
 
-#include "part/payload_reader.h"
-
 namespace waybill {
 namespace {
 
 // u32 run bytes, u32 payload size, u8 time width, u8 compression and layout.
 constexpr size_t kBlockHeaderSize = 10;
 constexpr int kLayoutShift = 7;
-// A larger payload is stored uncompressed, which bounds what a decoder allocates.
+// A larger block gets the row layout, which bounds what a decoder allocates.
 constexpr size_t kMaxCompressedPayloadSize = 16 * kMiB;
 
-// cell is a string in a well-formed row, with kShortCellSize readable bytes after it.
-size_t CopyStringCell(const char* cell, char* output) {
-  if (const size_t size = uint8_t(*cell) + 1; size <= kShortCellSize) [[likely]] {
-    std::memcpy(output, cell, kShortCellSize);
-    return size;
-  }
-  const uint64_t length = ByteReader({cell, kMaxVarintSize}).ReadVarint();
-  const size_t size = GetVarintSize(length) + length;
-  std::memcpy(output, cell, size);
-  return size;
+// data is the start of a cell in a well-formed row.
+std::string_view ViewCell(bool is_number, const char* data) {
+  if (is_number) return {data, sizeof(double)};
+  if (uint8_t(*data) < 0x80) [[likely]]
+    return {data, size_t{uint8_t(*data)} + 1};
+  const uint64_t length = ByteReader({data, kMaxVarintSize}).ReadVarint();
+  return {data, GetVarintSize(length) + length};
 }
 
 Status MakeMalformedPayloadError(size_t payload_size) {
@@ -33,33 +28,35 @@ Status MakeMalformedPayloadError(size_t payload_size) {
 }  // namespace
 
 std::string_view BlockEncoder::FinishBlock(Compression compression) {
+  // A row's header is larger than its time, offset or codes, mask and run length.
+  const size_t max_size = kBlockHeaderSize + sizeof(uint32_t) + kDictionarySizesSize +
+                          kColumnSizesSize + rows_.size() + kShortCellSize;
+  if (max_size > kMaxCompressedPayloadSize) compression = Compression::kNone;
   const auto layout =
       compression == Compression::kNone ? PayloadLayout::kRows : PayloadLayout::kColumns;
-  // A row's header is larger than its time, offset, mask and run length.
-  const size_t max_size = kBlockHeaderSize + kColumnSizesSize + rows_.size() + kShortCellSize;
-  if (max_size > kMaxCompressedPayloadSize) compression = Compression::kNone;
   LocateRows();
 
   const uint64_t time_span = uint64_t(bounds_.time_range.last) - uint64_t(bounds_.time_range.first);
   const size_t time_width = (std::bit_width(time_span) + 7) / 8;
   char* const block = block_.Reserve(max_size);
   char* const times = StoreRuns(block + kBlockHeaderSize);
-  char* const stored_payload = StoreTimes(times, time_width);
-  char* const payload =
-      compression == Compression::kNone ? stored_payload : payload_.Reserve(max_size);
-  const size_t payload_size =
-      (layout == PayloadLayout::kRows ? StoreRowPayload(payload) : StoreColumnPayload(payload)) -
-      payload;
-
-  size_t stored_size = payload_size;
-  if (compression != Compression::kNone) {
-    stored_size =
-        CompressBytes(compression, {payload, payload_size}, {stored_payload, payload_size});
+  char* end = StoreTimes(times, time_width);
+  size_t payload_size = 0;
+  if (layout == PayloadLayout::kRows) {
+    payload_size = StoreRowPayload(end) - end;
+    end += payload_size;
+  } else {
+    char* const payload = payload_.Reserve(max_size);
+    char* payload_end = payload;
+    StoreColumns(end, payload_end);
+    payload_size = payload_end - payload;
+    const size_t stored_size =
+        CompressBytes(compression, {payload, payload_size}, {end, payload_size});
     if (stored_size == 0) {
       compression = Compression::kNone;
-      stored_size = payload_size;
-      std::memcpy(stored_payload, payload, payload_size);
+      std::memcpy(end, payload, payload_size);
     }
+    end += stored_size == 0 ? payload_size : stored_size;
   }
 
   char* header = StoreValue(block, uint32_t(times - block - kBlockHeaderSize));
@@ -68,7 +65,7 @@ std::string_view BlockEncoder::FinishBlock(Compression compression) {
   StoreValue(header, uint8_t(uint8_t(compression) | uint8_t(layout) << kLayoutShift));
   rows_.clear();
   bounds_ = {};
-  return {block, stored_payload + stored_size};
+  return {block, end};
 }
 
 void BlockEncoder::LocateRows() {
@@ -92,7 +89,8 @@ char* BlockEncoder::StoreRuns(char* output) const {
     } while (end < pending_rows_.size() &&
              pending_rows_[end].row.GetHash() == first_row.GetHash() &&
              pending_rows_[end].row.GetShipmentId() == first_row.GetShipmentId());
-    output += CopyStringCell(first_row.GetBytes().data() + RowView::kHeaderSize, output);
+    const char* const shipment_id = first_row.GetBytes().data() + RowView::kHeaderSize;
+    output = CopyPaddedCell(ViewCell(/*is_number=*/false, shipment_id), output);
     output = StoreVarint(output, end - begin);
   }
   return output;
@@ -122,33 +120,57 @@ char* BlockEncoder::StoreRowPayload(char* output) const {
   return output;
 }
 
-char* BlockEncoder::StoreColumnPayload(char* output) {
-  char* column_sizes = output;
-  output += kColumnSizesSize;
+void BlockEncoder::StoreColumns(char*& dictionaries, char*& payload) {
+  char* const size_prefix = dictionaries;
+  char* dictionary_sizes = size_prefix + sizeof(uint32_t);
+  dictionaries = dictionary_sizes + kDictionarySizesSize;
+  char* column_sizes = payload;
+  payload += kColumnSizesSize;
   for (const PendingRow& pending : pending_rows_)
-    output = StoreValue(output, pending.presence_mask);
-  const std::span<PendingRow> pending_rows = pending_rows_;
-#pragma unroll
+    payload = StoreValue(payload, pending.presence_mask);
   for (size_t column = 0; column < kColumnCount; ++column) {
-    const char* const column_begin = output;
-    for (PendingRow& pending : pending_rows) {
-      if ((pending.presence_mask >> column & 1) == 0) continue;
-      const char* const cell = pending.next_field;
-      size_t size = sizeof(double);
-      if (IsNumberColumn(column)) {
-        std::memcpy(output, cell, sizeof(double));
-      } else {
-        size = CopyStringCell(cell, output);
-      }
-      pending.next_field = cell + size;
-      output += size;
+    if (IsDictionaryColumn(column)) {
+      const char* const begin =
+          std::exchange(dictionaries, StoreDictionaryColumn(column, dictionaries));
+      dictionary_sizes = StoreValue(dictionary_sizes, uint32_t(dictionaries - begin));
+    } else {
+      const char* const begin = std::exchange(payload, StorePlainColumn(column, payload));
+      column_sizes = StoreValue(column_sizes, uint32_t(payload - begin));
     }
-    column_sizes = StoreValue(column_sizes, uint32_t(output - column_begin));
+  }
+  StoreValue(size_prefix, uint32_t(dictionaries - size_prefix - sizeof(uint32_t)));
+}
+
+char* BlockEncoder::StoreDictionaryColumn(size_t column, char* output) {
+  const bool is_number = IsNumberColumn(column);
+  char* code = output;
+  DictionaryEncoder encoder(output + pending_rows_.size());
+  for (PendingRow& pending : std::span(pending_rows_)) {
+    if ((pending.presence_mask >> column & 1) == 0) {
+      *code++ = 0;
+      continue;
+    }
+    const std::string_view cell = ViewCell(is_number, pending.next_field);
+    pending.next_field += cell.size();
+    *code++ = char(encoder.AddCell(cell));
+  }
+  // A column without any cell needs no codes.
+  return encoder.GetOutputEnd() == code ? output : encoder.GetOutputEnd();
+}
+
+char* BlockEncoder::StorePlainColumn(size_t column, char* output) {
+  const bool is_number = IsNumberColumn(column);
+  for (PendingRow& pending : std::span(pending_rows_)) {
+    if ((pending.presence_mask >> column & 1) == 0) continue;
+    const std::string_view cell = ViewCell(is_number, pending.next_field);
+    pending.next_field += cell.size();
+    output = CopyPaddedCell(cell, output);
   }
   return output;
 }
 
-Status BlockDecoder::OpenBlock(std::string_view block, const RowBounds& bounds) {
+Status BlockDecoder::OpenColumns(std::string_view block, const RowBounds& bounds) {
+  block_end_ = block.data() + block.size();
   row_count_ = bounds.row_count;
   base_time_us_ = bounds.time_range.first;
   ByteReader reader(block);
@@ -158,14 +180,21 @@ Status BlockDecoder::OpenBlock(std::string_view block, const RowBounds& bounds) 
   const auto encoding = reader.ReadValue<uint8_t>();
   compression_ = Compression(encoding & ~(1 << kLayoutShift));
   layout_ = PayloadLayout(encoding >> kLayoutShift);
-  const std::string_view run_bytes = reader.ReadBytes(run_byte_count);
+  run_bytes_ = reader.ReadBytes(run_byte_count);
   times_ = reader.ReadBytes(row_count_ * time_width_).data();
+  if (layout_ == PayloadLayout::kColumns)
+    dictionary_bytes_ = reader.ReadBytes(reader.ReadValue<uint32_t>());
   stored_payload_ = reader.GetRemaining();
   if (reader.HasFailed() || row_count_ == 0 || row_count_ > kMaxBlockRows ||
-      time_width_ > sizeof(uint64_t) || !ParseRuns(run_bytes)) {
-    return MakeCorruptionError("key columns of a block of {} rows are malformed", row_count_);
+      time_width_ > sizeof(uint64_t)) {
+    return MakeCorruptionError("header of a block of {} rows is malformed", row_count_);
   }
   return OkStatus();
+}
+
+Status BlockDecoder::LoadRuns() {
+  if (ParseRuns(run_bytes_)) return OkStatus();
+  return MakeCorruptionError("key columns of a block of {} rows are malformed", row_count_);
 }
 
 bool BlockDecoder::ParseRuns(std::string_view bytes) {
@@ -205,22 +234,43 @@ void BlockDecoder::DecodeTimes(std::span<int64_t> output) const {
   for (size_t index = 0; index < output.size(); ++index) times[index] = GetTime(index);
 }
 
+const Dictionary* BlockDecoder::LoadDictionary(size_t column) {
+  Dictionary& dictionary = dictionaries_[column];
+  return ParseDictionary(dictionary_bytes_, column, row_count_, dictionary) ? &dictionary : nullptr;
+}
+
+StatusOr<size_t> BlockDecoder::LoadDictionaries(size_t begin, size_t end) {
+  size_t byte_count = 0;
+  for (size_t column = 0; column < kColumnCount; ++column) {
+    if (!IsDictionaryColumn(column)) continue;
+    const Dictionary* const dictionary = LoadDictionary(column);
+    if (dictionary == nullptr)
+      return MakeCorruptionError("dictionary of column {} is malformed", column);
+    for (size_t index = begin; index < end; ++index)
+      byte_count += dictionary->GetCell(index).size();
+  }
+  if (byte_count <= kMaxCompressedPayloadSize) return byte_count;
+  return MakeCorruptionError("dictionaries of a block expand to {} bytes", byte_count);
+}
+
 Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
   ASSIGN_OR_RETURN(const std::string_view payload, LoadPayload());
-  return layout_ == PayloadLayout::kRows
-             ? DecodePayload<RowPayloadReader>(payload, begin, end, output)
-             : DecodePayload<ColumnPayloadReader>(payload, begin, end, output);
+  if (layout_ == PayloadLayout::kRows) {
+    return DecodePayload(RowPayloadReader(payload, row_count_), payload.size(), begin, end, output);
+  }
+  ASSIGN_OR_RETURN(const size_t dictionary_byte_count, LoadDictionaries(begin, end));
+  return DecodePayload(ColumnPayloadReader(payload, row_count_, &dictionaries_, block_end_),
+                       payload.size() + dictionary_byte_count, begin, end, output);
 }
 
 template <typename PayloadReader>
-Status BlockDecoder::DecodePayload(std::string_view payload, size_t begin, size_t end,
-                                   DecodedRows& output) {
-  PayloadReader reader(payload, row_count_);
-  if (reader.HasFailed()) return MakeMalformedPayloadError(payload.size());
+Status BlockDecoder::DecodePayload(PayloadReader reader, size_t cell_byte_count, size_t begin,
+                                   size_t end, DecodedRows& output) {
+  if (reader.HasFailed()) return MakeMalformedPayloadError(payload_size_);
   reader.SkipRows(begin);
 
   const size_t max_key_size = RowView::kHeaderSize + kMaxVarintSize + max_shipment_id_size_;
-  char* row = output.bytes.Reserve((end - begin) * max_key_size + payload.size() + kShortCellSize);
+  char* row = output.bytes.Reserve((end - begin) * max_key_size + cell_byte_count + kShortCellSize);
   output.rows.resize(end - begin);
   size_t index = begin;
   for (auto run = std::ranges::upper_bound(runs_, begin, {}, &ShipmentRun::end); index < end;
@@ -234,14 +284,14 @@ Status BlockDecoder::DecodePayload(std::string_view payload, size_t begin, size_
       StoreValue(row + RowView::kPresenceMaskOffset, presence_mask);
       char* row_end = StoreVarint(row + RowView::kHeaderSize, shipment_id.size());
       std::memcpy(row_end, shipment_id.data(), shipment_id.size());
-      row_end = reader.CopyCells(presence_mask, row_end + shipment_id.size());
+      row_end = reader.CopyCells(index, presence_mask, row_end + shipment_id.size());
       StoreValue(row, uint32_t(row_end - row));
       output.rows[index - begin] = RowView(row);
       row = row_end;
     }
   }
   if (reader.HasFailed() || (end == row_count_ && !reader.IsAtEnd())) {
-    return MakeMalformedPayloadError(payload.size());
+    return MakeMalformedPayloadError(payload_size_);
   }
   return OkStatus();
 }

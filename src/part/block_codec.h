@@ -1,4 +1,5 @@
-// Converts between rows and blocks. Only this file and block_columns.h know the layout of a block.
+// Converts between rows and blocks. Only the block_* files and payload_reader.h know the layout of
+// a block.
 #pragma once
 
 #include <array>
@@ -10,6 +11,7 @@
 #include "event/row.h"
 #include "part/compression.h"
 #include "part/part_format.h"
+#include "part/payload_reader.h"
 #include "part/scratch.h"
 
 namespace waybill {
@@ -42,7 +44,10 @@ class BlockEncoder {
   void LocateRows();
   char* StoreRuns(char* output) const;
   char* StoreTimes(char* output, size_t time_width) const;
-  char* StoreColumnPayload(char* output);
+  // Stores the dictionary columns at dictionaries and the others at payload, and advances both.
+  void StoreColumns(char*& dictionaries, char*& payload);
+  char* StoreDictionaryColumn(size_t column, char* output);
+  char* StorePlainColumn(size_t column, char* output);
   char* StoreRowPayload(char* output) const;
 
   std::string rows_;
@@ -69,7 +74,13 @@ struct DecodedRows {
 class BlockDecoder {
  public:
   // block must outlive its use. bounds is from the block's index entry.
-  Status OpenBlock(std::string_view block, const RowBounds& bounds);
+  Status OpenBlock(std::string_view block, const RowBounds& bounds) {
+    RETURN_IF_ERROR(OpenColumns(block, bounds));
+    return LoadRuns();
+  }
+  // The two steps of OpenBlock. GetRuns and DecodeRows need the second.
+  Status OpenColumns(std::string_view block, const RowBounds& bounds);
+  Status LoadRuns();
 
   std::span<const ShipmentRun> GetRuns() const { return runs_; }
   int64_t GetTime(size_t row_index) const {
@@ -83,6 +94,8 @@ class BlockDecoder {
   void DecodeTimes(std::span<int64_t> output) const;
 
   PayloadLayout GetLayout() const { return layout_; }
+  // For a dictionary column of the column layout. Returns null if it is malformed.
+  const Dictionary* LoadDictionary(size_t column);
   // The first call for a block decompresses it.
   StatusOr<std::string_view> LoadPayload();
   // Replaces output with the rows from begin to end, exclusive.
@@ -93,10 +106,16 @@ class BlockDecoder {
 
  private:
   bool ParseRuns(std::string_view bytes);
+  // Returns the size of the dictionary cells of the rows from begin to end.
+  StatusOr<size_t> LoadDictionaries(size_t begin, size_t end);
+  // The cells of the rows have at most cell_byte_count bytes.
   template <typename PayloadReader>
-  Status DecodePayload(std::string_view payload, size_t begin, size_t end, DecodedRows& output);
+  Status DecodePayload(PayloadReader reader, size_t cell_byte_count, size_t begin, size_t end,
+                       DecodedRows& output);
 
   size_t row_count_ = 0;
+  const char* block_end_ = nullptr;
+  std::string_view run_bytes_;
   std::vector<ShipmentRun> runs_;
   size_t max_shipment_id_size_ = 0;
   const char* times_ = nullptr;
@@ -104,6 +123,8 @@ class BlockDecoder {
   int64_t base_time_us_ = 0;
   Compression compression_ = Compression::kNone;
   PayloadLayout layout_ = PayloadLayout::kColumns;
+  std::string_view dictionary_bytes_;
+  Dictionaries dictionaries_;
   size_t payload_size_ = 0;
   std::string_view stored_payload_;  // Replaced by the result of decompression.
   ScratchBuffer payload_buffer_;

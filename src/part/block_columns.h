@@ -5,7 +5,6 @@
 
 #include "part/block_codec.h"
 #include "part/column_batch.h"
-#include "part/payload_reader.h"
 
 namespace waybill {
 
@@ -27,10 +26,16 @@ class BlockColumns final : public ColumnBatch {
  private:
   static constexpr size_t kTimeColumn = kColumnCount;
   static constexpr size_t kShipmentIdColumn = kColumnCount + 1;
+  static constexpr size_t kRunColumn = kColumnCount + 2;
 
   // Returns true for the first call with column in this block.
   bool MarkAsDecoded(size_t column);
+  // Returns false if the runs are malformed.
+  bool LoadRuns();
   StringColumn ReadCells(size_t column);
+  // Returns null if the column has no dictionary in this block, or a malformed one.
+  const Dictionary* LoadDictionary(size_t column);
+  void ReportMalformedColumn(size_t column);
   // Sets the element of output for each row to parse(cell), or to absent_value.
   template <typename Value, typename Parser>
   void DecodeColumn(size_t column, Value absent_value, Parser parse, std::vector<Value>& output);
@@ -43,6 +48,8 @@ class BlockColumns final : public ColumnBatch {
   std::vector<std::string_view> shipment_ids_;
   std::vector<uint16_t> run_indexes_;
   std::array<std::vector<std::string_view>, kColumnCount> strings_;
+  std::array<std::vector<uint16_t>, kColumnCount>
+      codes_;  // Empty for a column without a dictionary.
   std::array<std::vector<double>, kNumberFieldNames.size()> numbers_;
   DecodedRows decoded_rows_;
 };

@@ -18,7 +18,7 @@
 
 namespace waybill {
 
-inline constexpr size_t kMaxBlockRows = 1024;
+inline constexpr size_t kMaxBlockRows = 255;
 inline constexpr size_t kMaxSectionBlocks = 64;
 inline constexpr size_t kMaxDirectorySections = 32;
 

@@ -8,49 +8,28 @@
 #include <bit>
 #include <string_view>
 
-#include "event/row.h"
+#include "part/block_dictionary.h"
 
 namespace waybill {
 
-// One column per optional field, in the order of the presence mask's bits and of a row's bytes. A
-// cell has the same bytes as the field has in a row, so transposing is only copying.
-inline constexpr size_t kColumnCount = std::bit_width(kExtraFieldsBit);
-inline constexpr size_t kColumnSizesSize = kColumnCount * sizeof(uint32_t);
-// A cell of at most this size is copied with this constant size, which needs no call or branch.
-// Buffers have this much padding.
-inline constexpr size_t kShortCellSize = 48;
+inline constexpr size_t kColumnSizesSize = kColumnCount * sizeof(uint32_t) - kDictionarySizesSize;
 
-constexpr bool IsNumberColumn(size_t column) {
-  return column >= kStringFieldNames.size() && column + 1 < kColumnCount;
-}
-
-[[gnu::cold, gnu::noinline]] inline size_t MeasureLongString(const char* cell, const char* end) {
-  ByteReader reader({cell, end});
-  const size_t length = reader.ReadLengthPrefixed().size();
-  const size_t size = GetVarintSize(length) + length;
-  // The last condition rejects a padded varint, which would give a non-canonical row.
-  return !reader.HasFailed() && cell + size == reader.GetRemaining().data() ? size : 0;
-}
-
-// Returns zero if the cell is malformed or extends past end.
-inline size_t MeasureCell(size_t column, const char* cell, const char* end) {
-  const size_t available_size = end - cell;
-  if (IsNumberColumn(column)) return available_size >= sizeof(double) ? sizeof(double) : 0;
-  if (available_size > 0) {
-    const size_t length = uint8_t(*cell);
-    if (length < 0x80 && length < available_size) return length + 1;
-  }
-  return MeasureLongString(cell, end);
-}
+// Only the elements for the dictionary columns are used.
+using Dictionaries = std::array<Dictionary, kColumnCount>;
 
 class ColumnPayloadReader {
  public:
-  ColumnPayloadReader(std::string_view payload, size_t row_count)
-      : payload_end_(payload.data() + payload.size()) {
+  // Only CopyCells uses dictionaries, whose cells lie before block_end.
+  ColumnPayloadReader(std::string_view payload, size_t row_count,
+                      const Dictionaries* dictionaries = nullptr, const char* block_end = nullptr)
+      : payload_end_(payload.data() + payload.size()),
+        block_end_(block_end),
+        dictionaries_(dictionaries) {
     ByteReader reader(payload);
     ByteReader size_reader(reader.ReadBytes(kColumnSizesSize));
     masks_ = reader.ReadBytes(row_count * sizeof(uint16_t)).data();
     for (size_t column = 0; column < kColumnCount; ++column) {
+      if (IsDictionaryColumn(column)) continue;
       const std::string_view cells = reader.ReadBytes(size_reader.ReadValue<uint32_t>());
       cursors_[column] = cells.data();
       ends_[column] = cells.data() + cells.size();
@@ -66,6 +45,7 @@ class ColumnPayloadReader {
       const uint16_t presence_mask = ReadPresenceMask(row_index);
 #pragma unroll
       for (size_t column = 0; column < kColumnCount; ++column) {
+        if (IsDictionaryColumn(column)) continue;
         if (presence_mask >> column & 1) cursors_[column] += MeasureNextCell(column);
       }
     }
@@ -78,24 +58,32 @@ class ColumnPayloadReader {
   }
 
   // Returns the address after the copied cells, and may overwrite kShortCellSize bytes there.
-  char* CopyCells(uint16_t presence_mask, char* output) {
+  char* CopyCells(size_t row_index, uint16_t presence_mask, char* output) {
 #pragma unroll
     for (size_t column = 0; column < kColumnCount; ++column) {
-      if ((presence_mask >> column & 1) == 0) continue;
-      const char* cell = cursors_[column];
-      const size_t size = MeasureNextCell(column);
-      const size_t copy_size = IsNumberColumn(column) ? sizeof(double) : kShortCellSize;
-      if (size <= copy_size && size_t(payload_end_ - cell) >= copy_size) [[likely]] {
-        std::memcpy(output, cell, copy_size);
-      } else {
-        std::memcpy(output, cell, size);
+      const bool is_present = (presence_mask >> column & 1) != 0;
+      std::string_view cell;
+      if (IsDictionaryColumn(column)) {
+        cell = (*dictionaries_)[column].GetCell(row_index);
+        has_failed_ |= cell.empty() == is_present;
+      } else if (is_present) {
+        cell = {cursors_[column], MeasureNextCell(column)};
+        cursors_[column] += cell.size();
       }
-      cursors_[column] = cell + size;
-      output += size;
+      if (cell.empty()) continue;
+      const char* const end = IsDictionaryColumn(column) ? block_end_ : payload_end_;
+      const size_t copy_size = IsNumberColumn(column) ? sizeof(double) : kShortCellSize;
+      if (cell.size() <= copy_size && size_t(end - cell.data()) >= copy_size) [[likely]] {
+        std::memcpy(output, cell.data(), copy_size);
+      } else {
+        std::memcpy(output, cell.data(), cell.size());
+      }
+      output += cell.size();
     }
     return output;
   }
 
+  // column must not be a dictionary column.
   template <typename Visitor>
   bool VisitColumn(size_t column, size_t row_count, Visitor visit) const {
     if (has_failed_) return false;
@@ -121,9 +109,11 @@ class ColumnPayloadReader {
   }
 
   const char* payload_end_;
+  const char* block_end_;
+  const Dictionaries* dictionaries_;
   const char* masks_;
-  std::array<const char*, kColumnCount> cursors_;
-  std::array<const char*, kColumnCount> ends_;
+  std::array<const char*, kColumnCount> cursors_{};
+  std::array<const char*, kColumnCount> ends_{};
   bool has_failed_;
 };
 
@@ -158,7 +148,7 @@ class RowPayloadReader {
   }
 
   // Returns the address after the copied cells.
-  char* CopyCells(uint16_t presence_mask, char* output) {
+  char* CopyCells(size_t /*row_index*/, uint16_t presence_mask, char* output) {
     const char* cell = cells_.data();
     const char* const end = cell + cells_.size();
     bool is_malformed = false;

@@ -27,10 +27,11 @@ uint32_t GroupKey::AssignId(std::string_view cell) {
     if (absent_id_ != kNoId) return absent_id_;
     absent_id_ = new_id;
   } else {
-    if (const auto entry = ids_.find(cell); entry != ids_.end()) return entry->second;
+    if (const auto entry = ids_.find({cell.data(), cell.size()}); entry != ids_.end())
+      return entry->second;
     cell = cell_storage_.emplace_back(cell);
     cell_byte_count_ += sizeof(std::string) + cell.size();
-    ids_.emplace(cell, new_id);
+    ids_.emplace(absl::string_view(cell.data(), cell.size()), new_id);
   }
   cells_.push_back(cell);
   return new_id;
@@ -63,20 +64,20 @@ void GroupKey::AssignIds(ColumnBatch& batch, const RowSelection& rows, std::span
     return;
   }
   const StringColumn column = reader_.ReadCells(batch, rows);
+  // Three passes have no unpredictable branch for a row. A value that no row uses gets no id.
   ids_by_code_.assign(column.dictionary.size(), kNoId);
-  std::ranges::transform(rows, ids.begin(), [&](size_t row_index) {
-    uint32_t& id = ids_by_code_[column.codes[row_index]];
-    if (id == kNoId) id = AssignId(column.GetValue(row_index));
-    return id;
-  });
+  const std::span<uint32_t> ids_by_code = ids_by_code_;
+  for (const size_t row_index : rows) ids_by_code[column.codes[row_index]] = 0;
+  for (size_t code = 0; code < ids_by_code.size(); ++code) {
+    if (ids_by_code[code] != kNoId) ids_by_code[code] = AssignId(column.dictionary[code]);
+  }
+  std::ranges::transform(rows, ids.begin(),
+                         [&](size_t row_index) { return ids_by_code[column.codes[row_index]]; });
 }
 
 std::optional<std::string> GroupKey::FindCommonCell(TimeRange time_range) const {
-  if (!buckets_) return std::nullopt;
-  const int64_t start_us = buckets_->FindStart(time_range.first);
-  if (buckets_->FindStart(time_range.last) != start_us) return std::nullopt;
-  if (buckets_->HasOffsetChange(time_range)) return std::nullopt;
-  return EncodeTimeCell(start_us);
+  if (!buckets_ || !buckets_->IsWithinOneBucket(time_range)) return std::nullopt;
+  return EncodeTimeCell(buckets_->FindStart(time_range.first));
 }
 
 size_t GroupKey::GetMemoryBytes() const {

@@ -51,7 +51,8 @@ class GroupKey {
   std::deque<std::string> cell_storage_;  // Its elements never move.
   size_t cell_byte_count_ = 0;
   std::vector<std::string_view> cells_;  // By id.
-  absl::flat_hash_map<std::string_view, uint32_t> ids_;
+  absl::flat_hash_map<absl::string_view, uint32_t>
+      ids_;  // Its hash is faster than the standard one.
   uint32_t absent_id_ = kNoId;
   std::vector<uint32_t> ids_by_code_;         // Of the current batch.
   std::vector<CachedMinute> cached_minutes_;  // Saves the time zone's search for each row.

@@ -41,16 +41,30 @@ Status MakeMalformedGroupError(std::string_view cause) {
 
 }  // namespace
 
-inline uint32_t GroupTable::PairIds::AssignId(Pair pair) {
+uint32_t GroupTable::PairIds::AssignId(Pair pair) {
   const auto [entry, is_new] =
       ids_.try_emplace(uint64_t{pair.first} << 32 | pair.second, uint32_t(pairs_.size()));
   if (is_new) pairs_.push_back(pair);
   return entry->second;
 }
 
+void GroupTable::PairIds::AssignIds(std::span<uint32_t> ids, std::span<const uint32_t> next_ids) {
+  // Pairs of small ids, as a dashboard's are, never share a slot.
+  constexpr uint32_t kSlotCount = 4096;
+  constexpr uint32_t kSlotStride = 67;
+  cached_ids_.resize(kSlotCount, UINT32_MAX);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const Pair pair(ids[index], next_ids[index]);
+    uint32_t& id = cached_ids_[(pair.first * kSlotStride + pair.second) % kSlotCount];
+    if (id == UINT32_MAX || pairs_[id] != pair) [[unlikely]]
+      id = AssignId(pair);
+    ids[index] = id;
+  }
+}
+
 size_t GroupTable::PairIds::GetMemoryBytes() const {
   return ids_.capacity() * (sizeof(decltype(ids_)::value_type) + 1) +
-         pairs_.capacity() * sizeof(Pair);
+         pairs_.capacity() * sizeof(Pair) + cached_ids_.size() * sizeof(uint32_t);
 }
 
 StatusOr<GroupTable> GroupTable::Create(const proto::Grouping& grouping) {
@@ -109,10 +123,7 @@ Status GroupTable::AddBatch(ColumnBatch& batch, const RowSelection& rows) {
   if (!keys_.empty()) keys_[0].AssignIds(batch, rows, group_ids_);
   for (size_t key_index = 1; key_index < keys_.size(); ++key_index) {
     keys_[key_index].AssignIds(batch, rows, key_ids_);
-    PairIds& pair_ids = pair_ids_[key_index - 1];
-    for (size_t index = 0; index < rows.size(); ++index) {
-      group_ids_[index] = pair_ids.AssignId({group_ids_[index], key_ids_[index]});
-    }
+    pair_ids_[key_index - 1].AssignIds(group_ids_, key_ids_);
   }
   IncludeGroup(std::ranges::max(group_ids_));
   for (Accumulator& accumulator : accumulators_) {

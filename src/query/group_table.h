@@ -40,12 +40,15 @@ class GroupTable {
     using Pair = std::pair<uint32_t, uint32_t>;
 
     uint32_t AssignId(Pair pair);
+    // Replaces each element of ids with the id of its pair with the same element of next_ids.
+    void AssignIds(std::span<uint32_t> ids, std::span<const uint32_t> next_ids);
     Pair GetPair(uint32_t id) const { return pairs_[id]; }
     size_t GetMemoryBytes() const;
 
    private:
     absl::flat_hash_map<uint64_t, uint32_t> ids_;
     std::vector<Pair> pairs_;
+    std::vector<uint32_t> cached_ids_;  // A guess for each slot, which pairs_ confirms.
   };
 
   using KeyIds = std::array<uint32_t, kMaxGroupKeyCount>;

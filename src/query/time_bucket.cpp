@@ -4,28 +4,32 @@
 
 namespace waybill {
 
+using namespace std::chrono_literals;
+
 std::optional<TimeBuckets> TimeBuckets::FromName(std::string_view unit_name,
                                                  absl::TimeZone time_zone) {
-  if (unit_name == "minute") return TimeBuckets(Unit::kMinute, time_zone);
-  if (unit_name == "hour") return TimeBuckets(Unit::kHour, time_zone);
-  if (unit_name == "day") return TimeBuckets(Unit::kDay, time_zone);
+  if (unit_name == "minute") return TimeBuckets(1min, time_zone);
+  if (unit_name == "hour") return TimeBuckets(1h, time_zone);
+  if (unit_name == "day") return TimeBuckets(24h, time_zone);
   return std::nullopt;
 }
 
 int64_t TimeBuckets::FindStart(int64_t time_us) const {
   const absl::Time time = absl::FromUnixMicros(time_us);
   absl::CivilSecond start = absl::ToCivilMinute(time, time_zone_);
-  if (unit_ == Unit::kHour) start = absl::CivilHour(start);
-  if (unit_ == Unit::kDay) start = absl::CivilDay(start);
+  if (unit_ == 1h) start = absl::CivilHour(start);
+  if (unit_ == 24h) start = absl::CivilDay(start);
 
   const absl::TimeZone::TimeInfo info = time_zone_.At(start);
   if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) return absl::ToUnixMicros(info.trans);
-  return absl::ToUnixMicros(unit_ != Unit::kDay && info.post <= time ? info.post : info.pre);
+  return absl::ToUnixMicros(unit_ != 24h && info.post <= time ? info.post : info.pre);
 }
 
-bool TimeBuckets::HasOffsetChange(TimeRange time_range) const {
-  return time_zone_.At(absl::FromUnixMicros(time_range.first)).offset !=
-         time_zone_.At(absl::FromUnixMicros(time_range.last)).offset;
+bool TimeBuckets::IsWithinOneBucket(TimeRange time_range) const {
+  return uint64_t(time_range.last) - uint64_t(time_range.first) < uint64_t(unit_.count()) &&
+         FindStart(time_range.first) == FindStart(time_range.last) &&
+         time_zone_.At(absl::FromUnixMicros(time_range.first)).offset ==
+             time_zone_.At(absl::FromUnixMicros(time_range.last)).offset;
 }
 
 std::string TimeBuckets::FormatStart(int64_t start_us) const {

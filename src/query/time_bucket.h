@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,17 +20,16 @@ class TimeBuckets {
 
   // Returns the first instant of the bucket that contains time_us.
   int64_t FindStart(int64_t time_us) const;
-  // If it is false, and the ends of a short time_range have one bucket, so have the times between.
-  bool HasOffsetChange(TimeRange time_range) const;
+  // May be false for a bucket in which the UTC offset changes.
+  bool IsWithinOneBucket(TimeRange time_range) const;
   // As FormatTimestamp, but with the zone's UTC offset.
   std::string FormatStart(int64_t start_us) const;
 
  private:
-  enum class Unit : uint8_t { kMinute, kHour, kDay };
+  TimeBuckets(std::chrono::microseconds unit, absl::TimeZone time_zone)
+      : unit_(unit), time_zone_(time_zone) {}
 
-  TimeBuckets(Unit unit, absl::TimeZone time_zone) : unit_(unit), time_zone_(time_zone) {}
-
-  Unit unit_;
+  std::chrono::microseconds unit_;
   absl::TimeZone time_zone_;
 };
 

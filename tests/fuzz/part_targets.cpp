@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "part/block_columns.h"
 #include "part/part_builder.h"
 #include "part/part_merger.h"
 #include "part/part_salvager.h"
@@ -170,12 +171,29 @@ bool FuzzBlock(std::string_view input) {
     while (keys.size() < run.end) keys.emplace_back(run.shipment_id, decoder.GetTime(keys.size()));
   }
 
+  BlockColumns columns;
+  WAYBILL_CHECK(columns.OpenBlock(input, {.time_range = {0, 0}, .row_count = row_count}).ok());
+  std::vector<RowFields> column_rows(row_count);
+  for (size_t row_index = 0; row_index < row_count; ++row_index) {
+    RowFields& fields = column_rows[row_index];
+    for (size_t index = 0; index < fields.strings.size(); ++index) {
+      fields.strings[index] = columns.ReadStrings(index).GetValue(row_index);
+    }
+    for (size_t index = 0; index < fields.numbers.size(); ++index) {
+      fields.numbers[index] = columns.ReadNumbers(index)[row_index];
+    }
+    fields.extra_fields = columns.ReadExtraFields().GetValue(row_index);
+  }
+
   const size_t begin = row_count / 2;
   DecodedRows suffix;
   const Status suffix_status = decoder.DecodeRows(begin, row_count, suffix);
   DecodedRows decoded;
   if (!decoder.DecodeAllRows(decoded).ok()) return false;
   WAYBILL_CHECK(ParseRows(ConcatenateRows(decoded.rows)).ok());
+  WAYBILL_CHECK(columns.GetStatus().ok() &&
+                std::ranges::equal(column_rows, decoded.rows, {}, &RowFields::strings,
+                                   [](RowView row) { return row.DecodeFields().strings; }));
   WAYBILL_CHECK(suffix_status.ok() &&
                 std::ranges::equal(suffix.rows, std::span(decoded.rows).subspan(begin)));
   WAYBILL_CHECK(std::ranges::equal(keys, decoded.rows, {}, {}, [](RowView row) {

@@ -37,25 +37,38 @@ TEST(PartTest, FormatOneIsStable) {
 
 // Compressed bytes depend on the compressor's version, so this compares the decompressed payload.
 TEST(PartTest, ColumnLayoutIsStable) {
+  constexpr size_t kStatusIndex = 1;
+  constexpr size_t kDescriptionIndex = 7;
+  constexpr uint16_t kDescriptionBit = GetStringFieldBit(kDescriptionIndex);
+  constexpr uint16_t kBothBits = kDescriptionBit | GetStringFieldBit(kStatusIndex);
+  const std::string description(100, 'x');
+  std::string rows;
+  for (const int64_t time_us : {1, 2, 3}) {
+    RowFields fields{"a", time_us, time_us == 2 ? kDescriptionBit : kBothBits};
+    fields.strings[kStatusIndex] = "ok";
+    fields.strings[kDescriptionIndex] =
+        std::string_view(description).substr(0, time_us == 1 ? 100 : 1);
+    AppendRow(fields, rows);
+  }
   BlockEncoder encoder;
-  const RowList rows = SortRows({MakeRow("a", 1, std::string(100, 'x')), MakeRow("a", 2, "y")});
-  for (const RowView row : GetViews(rows)) encoder.AddRow(row);
+  for (const RowView row : SplitRows(rows)) encoder.AddRow(row);
   ByteReader block(encoder.FinishBlock(Compression::kLz4));
   const auto run_byte_count = block.ReadValue<uint32_t>();
   std::string payload(block.ReadValue<uint32_t>(), '\0');
   const auto time_width = block.ReadValue<uint8_t>();
   ASSERT_EQ(block.ReadValue<Compression>(), Compression::kLz4);
-  block.ReadBytes(run_byte_count + rows.size() * time_width);
-  ASSERT_TRUE(DecompressBytes(Compression::kLz4, block.GetRemaining(), payload).ok());
+  block.ReadBytes(run_byte_count + 3 * time_width);
 
-  constexpr size_t kDescriptionIndex = 7;
   std::string expected;
-  for (size_t column = 0; column < 12; ++column) {
-    AppendValue(expected, uint32_t(column == kDescriptionIndex ? 103 : 0));
-  }
-  AppendValue(expected, GetStringFieldBit(kDescriptionIndex));
-  AppendValue(expected, GetStringFieldBit(kDescriptionIndex));
-  EXPECT_EQ(payload, expected + char{100} + std::string(100, 'x') + char{1} + "y");
+  for (const uint32_t size : {6, 0, 0, 0, 0, 0, 0}) AppendValue(expected, size);
+  expected += {1, 0, 1, 2, 'o', 'k'};
+  EXPECT_EQ(block.ReadBytes(block.ReadValue<uint32_t>()), expected);
+
+  ASSERT_TRUE(DecompressBytes(Compression::kLz4, block.GetRemaining(), payload).ok());
+  expected.clear();
+  for (const uint32_t size : {0, 105, 0, 0, 0}) AppendValue(expected, size);
+  for (const uint16_t mask : {kBothBits, kDescriptionBit, kBothBits}) AppendValue(expected, mask);
+  EXPECT_EQ(payload, expected + char{100} + description + "\1x\1x");
 }
 
 TEST(PartTest, ReadEncodedBytesStopsAtEnd) {
