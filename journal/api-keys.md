@@ -45,8 +45,14 @@ could save about 0.4% of a core, and would need invalidation.
 A hard bound needs a lease: a node that has not heard from a coordinator for some time refuses all
 keys. That would turn each coordinator outage into a read outage for exactly the secured clusters, and
 Waybill promises the opposite. Instead the coordinator holds its reply until every node's heartbeat
-shows the new version, for at most a second, and names the others. The first creation that I timed,
-on three nodes, took 0.42 s: one heartbeat to learn the set, and one to report it.
+shows the new version, for at most a second, and names the others. A change needs one heartbeat to
+learn the set and one to report it. Three runs of each command, with TLS, at a load average of 115:
+
+| command | seconds |
+|---|---|
+| `keys create`, 3 nodes | 0.39 to 0.41 |
+| `keys create`, 144 nodes | 0.50 |
+| `keys revoke`, 144 nodes with 256 keys | 0.47 to 0.48 |
 
 The opposite error matters as much. A node that was paused during a creation would answer the new
 key with a 401, which no client retries. So a node calls a key unknown only if a current coordinator
@@ -74,3 +80,9 @@ body, and it does nothing against DNS rebinding. `Origin` and `Sec-Fetch-Site` c
 latter leaves only `Host` as evidence: a rebound page is same-origin, and browsers send no
 `Sec-Fetch-*` to a plain HTTP name. An IP address cannot be rebound, so addresses pass and names
 need a list. The port is ignored for the sake of SSH forwards.
+
+I thought that this finished the job, until I listed the other ports of a local cluster. etcd serves
+a JSON API on its client port with `Access-Control-Allow-Origin: *`, and ignores the `Content-Type`.
+A `text/plain` POST with a foreign `Origin` read the key count of the coordinators' log, so any page
+could have deleted the log too. etcd's CORS list only adds headers and refuses nothing, so the launcher
+now turns that API off. The test harness had used it, and now runs `etcdctl`.

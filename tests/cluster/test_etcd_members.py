@@ -166,7 +166,7 @@ def test_membership_is_read_from_a_snapshot(cluster, members):
     """The membership is in a snapshot, and the log has several files."""
     with record_load(cluster) as load:
         members.put_key("etcd-0", MARKER_KEY, "x" * (LOG_FILE_SIZE // 256), repeat_count=260)
-        members.put_key("etcd-0", MARKER_KEY, repeat_count=SNAPSHOT_ENTRY_COUNT)
+        members.append_entries("etcd-0", SNAPSHOT_ENTRY_COUNT)
         cluster.kill_processes("etcd-1")
         members.replace_directory("etcd-1", None)
         cluster.start_processes("etcd-1")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.etcd import EtcdMembers, encode_bytes, send_request
+from harness.etcd import EtcdMembers, send_request
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
@@ -35,9 +35,9 @@ def get_revision(members):
 
 
 def count_records(members):
-    bounds = {"key": "waybill/v1/record/", "range_end": "waybill/v1/record0"}
-    fields = {name: encode_bytes(key) for name, key in bounds.items()}
-    return int(members.call_method("etcd-0", "kv/range", count_only=True, **fields)["count"])
+    return members.call_method("etcd-0", "get", "waybill/v1/record/", "--prefix", "--limit=1")[
+        "count"
+    ]
 
 
 def restart_members(cluster, members, quota_mib):
@@ -57,9 +57,9 @@ def test_size_levels_off(new_cluster, members):
         # Records are trimmed, and the history of the trimmed and overwritten keys is compacted.
         wait_until(lambda: get_revision(members) > 3 * CHECKPOINT_RECORD_COUNT, "three checkpoints")
         assert count_records(members) < 2.5 * CHECKPOINT_RECORD_COUNT
-        url, key = members.get_url("etcd-0"), encode_bytes("waybill/v1/head")
-        assert send_request(url, "kv/range", key=key)
-        wait_until(lambda: not send_request(url, "kv/range", key=key, revision=100), "a compaction")
+        url, key = members.get_url("etcd-0"), "waybill/v1/head"
+        assert send_request(url, "get", key)
+        wait_until(lambda: not send_request(url, "get", key, "--rev=100"), "a compaction")
     assert count_log_messages(cluster, "quota is full") == 0
 
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/addresses.h"
 #include "cli/local/process.h"
 #include "common/bytes.h"
 #include "common/url.h"
@@ -68,6 +69,11 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       "--max-snapshots=2",
       "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", config.quota_mib * kMiB),
+      // By default any web page could read and delete keys through etcd's JSON API, which allows
+      // every origin. An empty list would mean every origin and host too.
+      "--enable-grpc-gateway=false",
+      "--cors=http://none.invalid:1",
+      "--host-whitelist=localhost,127.0.0.1," + GetHostName(config.client_advertised_address),
       "--logger=zap",
       "--log-outputs=stderr",
   };

@@ -1,44 +1,48 @@
-"""The etcd members of a local cluster, through their directories, logs and JSON API."""
+"""The etcd members of a local cluster, through their directories, logs and etcdctl."""
 
-import base64
 import concurrent.futures
-import http.client
 import json
 import os
 import shutil
+import subprocess
+import uuid
 from pathlib import Path
 from typing import Any
 
 from harness import disk_faults
-from harness.api import Api
 from harness.cluster import Cluster
-from harness.waiting import wait_until
+from harness.credentials import get_credentials
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 VOTER_COUNT = 3
 REQUEST_TIMEOUT_SECONDS = 2
-MAX_CONCURRENT_PUTS = 32
+MAX_CONCURRENT_PUTS = 8
 
 
-def encode_bytes(text: str) -> str:
-    return base64.b64encode(text.encode()).decode()
+def send_request(url: str, *arguments: object, input_text: str = "") -> Any:
+    """Return what etcdctl prints for the member with the client URL url, or None after an error."""
+    flags = [f"--endpoints={url}", "--write-out=json"]
+    flags += [f"--{kind}-timeout={REQUEST_TIMEOUT_SECONDS}s" for kind in ("dial", "command")]
+    if url.startswith("https://"):
+        credentials = get_credentials(url)
+        flags += [f"--cacert={credentials.ca_path}"]
+        flags += [f"--{kind}={credentials.identity_path}" for kind in ("cert", "key")]
+    result = subprocess.run(
+        ["etcdctl", *flags, *map(str, arguments)],
+        input=input_text,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    return result.stdout if result.returncode == 0 else None
 
 
-def send_request(url: str, path: str, **fields: object) -> Any:
-    """Return the response of the member with the client URL url, or None after an error."""
-    connection = Api(url).open_connection(REQUEST_TIMEOUT_SECONDS)
-    try:
-        connection.request("POST", f"/v3/{path}", json.dumps(fields))
-        response = connection.getresponse()
-        return json.load(response) if response.status == 200 else None
-    except (OSError, http.client.HTTPException):
-        return None
-    finally:
-        connection.close()
-
-
-def call_method(url: str, path: str, **fields: object) -> Any:
-    """Repeat send_request until it returns a response."""
-    return wait_until(lambda: send_request(url, path, **fields), f"{path} at {url}")
+def call_method(url: str, *arguments: object, input_text: str = "") -> Any:
+    """Repeat send_request until it succeeds, and return the parsed response."""
+    description = f"{arguments} at {url}"
+    return json.loads(
+        wait_until(lambda: send_request(url, *arguments, input_text=input_text), description)
+    )
 
 
 class EtcdMembers:
@@ -51,27 +55,43 @@ class EtcdMembers:
     def get_url(self, name: str) -> str:
         return str(self.cluster.list_processes()[name]["http_url"])
 
-    def call_method(self, name: str, path: str, **fields: object) -> Any:
-        return call_method(self.get_url(name), path, **fields)
+    def call_method(self, name: str, *arguments: object) -> Any:
+        return call_method(self.get_url(name), *arguments)
 
     def put_key(self, name: str, key: str, value: str = "value", repeat_count: int = 1) -> None:
         """Each repetition is a log entry."""
-        url, fields = self.get_url(name), {"key": encode_bytes(key), "value": encode_bytes(value)}
+        url = self.get_url(name)
         with concurrent.futures.ThreadPoolExecutor(MAX_CONCURRENT_PUTS) as executor:
-            list(executor.map(lambda _: call_method(url, "kv/put", **fields), range(repeat_count)))
+            list(
+                executor.map(
+                    lambda _: call_method(url, "put", key, input_text=value), range(repeat_count)
+                )
+            )
+
+    def append_entries(self, name: str, entry_count: int) -> None:
+        """Each run of etcdctl's benchmark puts 10,000 keys, and deletes them again."""
+        first_index = self.get_status(name)["raftIndex"]
+
+        def has_appended() -> bool:
+            send_request(
+                self.get_url(name), "check", "datascale", "--load=s", f"--prefix=/{uuid.uuid4()}/"
+            )
+            return bool(self.get_status(name)["raftIndex"] >= first_index + entry_count)
+
+        wait_until(has_appended, f"{entry_count} log entries")
 
     def has_key(self, name: str, key: str) -> bool:
-        return "kvs" in self.call_method(name, "kv/range", key=encode_bytes(key))
+        return "kvs" in self.call_method(name, "get", key)
 
     def get_status(self, name: str) -> Any:
-        return self.call_method(name, "maintenance/status")
+        return self.call_method(name, "endpoint", "status")[0]["Status"]
 
     def get_member_id(self, name: str) -> str:
-        return str(self.get_status(name)["header"]["member_id"])
+        return f"{self.get_status(name)['header']['member_id']:x}"
 
     def list_members(self, name: str) -> dict[str, Any]:
         """Return the membership that the member has applied, by name."""
-        members = self.call_method(name, "cluster/member/list")["members"]
+        members = self.call_method(name, "member", "list")["members"]
         return {member.get("name", ""): member for member in members}
 
     def find_leader(self) -> str:
@@ -89,8 +109,7 @@ class EtcdMembers:
     def move_leader(self, name: str) -> None:
         def is_leader() -> bool:
             leader_name = self.find_leader()
-            path = "maintenance/transfer-leadership"
-            send_request(self.get_url(leader_name), path, targetID=self.get_member_id(name))
+            send_request(self.get_url(leader_name), "move-leader", self.get_member_id(name))
             return leader_name == name
 
         wait_until(is_leader, f"the leadership of {name}")

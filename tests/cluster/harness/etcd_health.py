@@ -4,6 +4,7 @@ import http.client
 import json
 
 from harness.api import Api
+from harness.etcd import send_request
 from harness.waiting import wait_until
 
 
@@ -13,10 +14,9 @@ def is_voting_member(client_url, member_count):
     try:
         if api.send_request("GET", "/health").status_code != 200:
             return False
-        response = api.send_request("POST", "/v3/cluster/member/list", "{}")
     except (OSError, http.client.HTTPException):
         return False
-    members = json.loads(response.body).get("members", []) if response.status_code == 200 else []
+    members = json.loads(send_request(client_url, "member", "list") or "{}").get("members", [])
     return len(members) == member_count and not any(member.get("isLearner") for member in members)
 
 
