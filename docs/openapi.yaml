@@ -1,0 +1,1173 @@
+openapi: 3.0.3
+info:
+  title: Waybill
+  version: 0.1.0
+  description: |
+    A sharded, replicated store for shipment tracking events. Every storage node accepts every
+    request. docs/api.md explains the semantics and the limits.
+
+    `x-required-role` is the least role of an operation's API key: `read`, `write` or `admin`, each
+    of which includes the earlier ones. A cluster without TLS needs no key until it has one.
+
+    `HEAD` works wherever `GET` does. A scalar member of a JSON request body may be sent as a query
+    parameter instead. An unknown parameter or member is a 400.
+servers:
+  - url: "{scheme}://{address}"
+    variables:
+      scheme: {default: http, enum: [http, https]}
+      address: {default: "127.0.0.1:7400", description: The HTTP address of any node.}
+security:
+  - apiKey: []
+tags:
+  - {name: events, description: Write and read events.}
+  - {name: cluster, description: Inspect the cluster.}
+  - {name: operations, description: Change the topology and the settings.}
+  - {name: repair, description: "Verify replicas, and manage the quarantine."}
+  - {name: keys, description: Manage API keys.}
+  - {name: monitoring, description: "Probes, metrics and the operator page."}
+
+paths:
+  /v1/events:
+    post:
+      operationId: ingestEvents
+      tags: [events]
+      summary: Save a batch of events
+      description: Equal events are one event, so any part of a batch may be sent again.
+      x-required-role: write
+      parameters:
+        - $ref: "#/components/parameters/timezone"
+        - name: on_invalid
+          in: query
+          description: "`fail` saves nothing if an event is invalid. `report` saves the valid ones."
+          schema: {type: string, enum: [fail, report], default: fail}
+        - name: decimal_comma
+          in: query
+          description: Makes the comma the only decimal separator in CSV.
+          schema: {type: boolean, default: false}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string, description: One InputEvent on each line.}
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/InputEvent"
+                - {type: array, items: {$ref: "#/components/schemas/InputEvent"}}
+          text/csv:
+            schema: {type: string, description: A header row of field names. See docs/input.md.}
+      responses:
+        "200":
+          description: Every valid event is synced on two replicas and committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [inserted, duplicates, token]
+                properties:
+                  inserted: {$ref: "#/components/schemas/Count"}
+                  duplicates: {$ref: "#/components/schemas/Count"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  rejected: {$ref: "#/components/schemas/RejectedEvents"}
+        "503":
+          description: Some events were not confirmed. Without `unsaved`, none was.
+          headers:
+            Retry-After: {$ref: "#/components/headers/Retry-After"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [error]
+                properties:
+                  error: {$ref: "#/components/schemas/Error"}
+                  unsaved:
+                    description: The zero-based indexes of those events. The other members cover the rest.
+                    type: array
+                    items: {$ref: "#/components/schemas/Count"}
+                  inserted: {$ref: "#/components/schemas/Count"}
+                  duplicates: {$ref: "#/components/schemas/Count"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  rejected: {$ref: "#/components/schemas/RejectedEvents"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/shipments/{id}/events:
+    get:
+      operationId: getTimeline
+      tags: [events]
+      summary: Read a shipment's events, ordered by event_time
+      x-required-role: read
+      parameters:
+        - {name: id, in: path, required: true, description: The shipment_id., schema: {type: string}}
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/timezone"
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/tokenHeader"
+        - $ref: "#/components/parameters/consistency"
+        - {name: order, in: query, schema: {type: string, enum: [asc, desc], default: asc}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
+      responses:
+        "200":
+          description: A page of events. An unknown shipment has none.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EventPage"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/shipments/latest:
+    post:
+      operationId: getLatestEvents
+      tags: [events]
+      summary: Read the last event of many shipments
+      description: The default of `to` is five minutes from now.
+      x-required-role: read
+      parameters:
+        - $ref: "#/components/parameters/tokenHeader"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shipment_ids]
+              properties:
+                shipment_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/InputShipmentId"}}
+                to: {$ref: "#/components/schemas/InputTime"}
+                timezone: {$ref: "#/components/schemas/TimeZone"}
+                token: {$ref: "#/components/schemas/Token"}
+                consistency: {$ref: "#/components/schemas/Consistency"}
+      responses:
+        "200":
+          description: Each shipment's last event before `to`, or null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [latest]
+                properties:
+                  latest:
+                    type: object
+                    additionalProperties:
+                      anyOf:
+                        - $ref: "#/components/schemas/Event"
+                        - {type: object, nullable: true, enum: [null]}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query:
+    post:
+      operationId: queryEvents
+      tags: [events]
+      summary: Scan or aggregate the events that match conditions
+      description: Either of `group_by` and `aggregates` makes it an aggregate query. See docs/queries.md.
+      x-required-role: read
+      parameters:
+        - $ref: "#/components/parameters/tokenHeader"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                from: {$ref: "#/components/schemas/InputTime"}
+                to: {$ref: "#/components/schemas/InputTime"}
+                timezone: {$ref: "#/components/schemas/TimeZone"}
+                token: {$ref: "#/components/schemas/Token"}
+                consistency: {$ref: "#/components/schemas/Consistency"}
+                where:
+                  type: object
+                  description: An event must meet the condition of each field.
+                  additionalProperties: {$ref: "#/components/schemas/Condition"}
+                group_by:
+                  type: array
+                  maxItems: 8
+                  items: {type: string, description: "A field, `minute`, `hour` or `day`."}
+                aggregates:
+                  type: array
+                  maxItems: 16
+                  items: {type: string, pattern: "^(count|(count|sum|min|max|avg):.+)$"}
+                limit: {type: integer, minimum: 1, maximum: 10000, default: 1000, description: For a scan.}
+                order: {type: string, enum: [asc, desc], default: asc, description: For a scan.}
+                cursor: {type: string, description: The previous page's next_cursor.}
+                timeout_ms: {type: integer, minimum: 1, maximum: 300000, default: 30000}
+      responses:
+        "200":
+          description: A page of events, ordered by event_time, or the exact aggregates.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/EventPage"
+                  - type: object
+                    required: [rows]
+                    properties:
+                      rows:
+                        type: array
+                        items: {type: object, description: A member for each group key and aggregate.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/export:
+    get:
+      operationId: exportEvents
+      tags: [events]
+      summary: Stream every event
+      x-required-role: read
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/timezone"
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/tokenHeader"
+        - $ref: "#/components/parameters/consistency"
+        - {name: cursor, in: query, description: Resumes after an event; see docs/api.md., schema: {type: string}}
+      responses:
+        "200":
+          description: A failure midway closes the connection without the final chunk.
+          content:
+            application/x-ndjson:
+              schema: {type: string, description: One Event on each line.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster:
+    get:
+      operationId: getClusterStatus
+      tags: [cluster]
+      summary: Describe the nodes, shards and unfinished operations
+      x-required-role: read
+      parameters:
+        - name: history
+          in: query
+          description: Adds the traffic of this many seconds, and the last finished operations.
+          schema: {type: integer, minimum: 0, maximum: 300}
+      responses:
+        "200":
+          description: The JSON of `waybill status --json`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClusterStatus"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/parts:
+    get:
+      operationId: listParts
+      tags: [cluster]
+      summary: List a shard's parts
+      x-required-role: admin
+      parameters:
+        - {name: shard, in: query, required: true, schema: {$ref: "#/components/schemas/ShardId"}}
+        - {name: node, in: query, description: Adds each part's path on this node., schema: {type: string}}
+      responses:
+        "200":
+          description: The parts of the shard's manifest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [parts]
+                properties:
+                  parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{name}/safe-to-stop:
+    get:
+      operationId: checkSafeToStop
+      tags: [cluster]
+      summary: Check that every shard can do without a node
+      x-required-role: admin
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It is safe if there are no reasons.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [safe, reasons]
+                properties:
+                  safe: {type: boolean}
+                  reasons: {$ref: "#/components/schemas/Strings"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operations:
+    get:
+      operationId: listOperations
+      tags: [operations]
+      summary: List the unfinished and the most recently finished operations
+      x-required-role: admin
+      responses:
+        "200":
+          description: The operations, ordered by id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [operations]
+                properties:
+                  operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: submitOperation
+      tags: [operations]
+      summary: Start a change of the topology, a backup or a restore
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind]
+              properties:
+                kind:
+                  type: string
+                  enum: [add_replica, remove_replica, replace_node, drain_node, undrain_node,
+                         forget_node, split_shard, merge_shards, rebalance, backup, restore]
+                shards: {type: array, maxItems: 2, items: {$ref: "#/components/schemas/ShardId"}}
+                node: {type: string}
+                target_node: {type: string, description: For replace_node.}
+                directory: {type: string, description: "For backup and restore: a path that every node shares."}
+                backup: {type: string, description: "For restore: the backup's name."}
+                dry_run: {type: boolean, default: false, description: "Returns the plan, and changes nothing."}
+                request_id: {type: string, description: A request that repeats it returns the same operation.}
+      responses:
+        "200": {$ref: "#/components/responses/Operation"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operations/{id}:
+    get:
+      operationId: getOperation
+      tags: [operations]
+      summary: Describe an operation
+      x-required-role: admin
+      parameters:
+        - $ref: "#/components/parameters/operationId"
+      responses:
+        "200": {$ref: "#/components/responses/Operation"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/operations/{id}/cancel:
+    post:
+      operationId: cancelOperation
+      tags: [operations]
+      summary: Stop an operation; its finished steps remain
+      x-required-role: admin
+      parameters:
+        - $ref: "#/components/parameters/operationId"
+      responses:
+        "200": {$ref: "#/components/responses/Operation"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/settings:
+    get:
+      operationId: getSettings
+      tags: [operations]
+      summary: Read the live settings
+      x-required-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: updateSettings
+      tags: [operations]
+      summary: Change the given settings, all or none
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/retention:
+    get:
+      operationId: getRetention
+      tags: [operations]
+      summary: Read how long events are kept
+      x-required-role: read
+      responses:
+        "200":
+          description: The retention.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Retention"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: updateRetention
+      tags: [operations]
+      summary: Change how long events are kept
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration]
+              properties:
+                duration: {type: string, description: "`off`, or for example `30d`."}
+                confirm: {type: boolean, default: false, description: Applies a change whose plan has a warning.}
+                dry_run: {type: boolean, default: false}
+                revision: {type: integer, description: The revision that the change is meant for.}
+      responses:
+        "200":
+          description: The retention, and the plan of this change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Retention"}
+        "409":
+          description: The change needs `confirm`. The response also has `error`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Retention"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/verify:
+    post:
+      operationId: verifyReplicas
+      tags: [repair]
+      summary: Check every part on every replica, and heal
+      description: Repeat the request with the reply's `job` until it is `finished`.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                shard: {$ref: "#/components/schemas/ShardId"}
+                job: {$ref: "#/components/schemas/Hex64"}
+      responses:
+        "200":
+          description: The job's progress.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [job, finished, ok, replicas]
+                properties:
+                  job: {$ref: "#/components/schemas/Hex64"}
+                  finished: {type: boolean}
+                  ok: {type: boolean}
+                  replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaVerification"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/quarantine:
+    get:
+      operationId: listQuarantine
+      tags: [repair]
+      summary: List the files that nodes have set aside
+      x-required-role: admin
+      parameters:
+        - {name: node, in: query, description: "By default, every node.", schema: {type: string}}
+      responses:
+        "200":
+          description: The entries of the nodes that answered.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, unreachable_nodes]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/QuarantineEntry"}}
+                  unreachable_nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [node, error]
+                      properties:
+                        node: {type: string}
+                        error: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/quarantine/inspect:
+    post:
+      operationId: inspectQuarantineEntry
+      tags: [repair]
+      summary: Count the rows of an entry that verify
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node, id]
+              properties:
+                node: {type: string}
+                id: {type: string}
+                job: {$ref: "#/components/schemas/Hex64"}
+      responses:
+        "200": {$ref: "#/components/responses/SalvageProgress"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/quarantine/restore:
+    post:
+      operationId: restoreQuarantineEntry
+      tags: [repair]
+      summary: Insert the rows of an entry that verify
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node, id]
+              properties:
+                node: {type: string}
+                id: {type: string}
+                job: {$ref: "#/components/schemas/Hex64"}
+                allow_foreign: {type: boolean, default: false, description: Also inserts another cluster's rows.}
+      responses:
+        "200": {$ref: "#/components/responses/SalvageProgress"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/quarantine/purge:
+    post:
+      operationId: purgeQuarantine
+      tags: [repair]
+      summary: Delete one entry of a node, or all, permanently
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node]
+              properties:
+                node: {type: string}
+                id: {type: string}
+                all: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The entries that this request deleted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/QuarantineEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys:
+    get:
+      operationId: listKeys
+      tags: [keys]
+      summary: List the API keys, without their text
+      x-required-role: admin
+      responses:
+        "200":
+          description: The keys, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys, unconfirmed_nodes]
+                properties:
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, role, name, creation_time]
+                      properties:
+                        id: {$ref: "#/components/schemas/Hex64"}
+                        role: {$ref: "#/components/schemas/Role"}
+                        name: {type: string}
+                        creation_time: {$ref: "#/components/schemas/Time"}
+                  unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createKey
+      tags: [keys]
+      summary: Create an API key
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: {$ref: "#/components/schemas/Role"}
+                name: {type: string, pattern: "^[ -~]{0,64}$"}
+                sha256:
+                  type: string
+                  pattern: "^[0-9a-fA-F]{64}$"
+                  description: The digest of a key that the client has generated. Such a request can be repeated.
+      responses:
+        "200":
+          description: The new key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, role, name, creation_time, unconfirmed_nodes]
+                properties:
+                  id: {$ref: "#/components/schemas/Hex64"}
+                  role: {$ref: "#/components/schemas/Role"}
+                  name: {type: string}
+                  creation_time: {$ref: "#/components/schemas/Time"}
+                  unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}
+                  key:
+                    type: string
+                    pattern: "^wbk_[0-9a-f]{64}$"
+                    description: Present unless the request has `sha256`. It is never shown again.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys/{id}/revoke:
+    post:
+      operationId: revokeKey
+      tags: [keys]
+      summary: Revoke an API key
+      x-required-role: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hex64"}}
+        - {name: force, in: query, description: Needed for the last admin key., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The key is revoked, by this request or an earlier one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, unconfirmed_nodes]
+                properties:
+                  id: {$ref: "#/components/schemas/Hex64"}
+                  unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getNodeMetrics
+      tags: [monitoring]
+      summary: Read this node's metrics
+      x-required-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics/cluster:
+    get:
+      operationId: getClusterMetrics
+      tags: [monitoring]
+      summary: Read the metrics of the coordinators and of the whole cluster
+      x-required-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics/targets:
+    get:
+      operationId: listScrapeTargets
+      tags: [monitoring]
+      summary: List what Prometheus should scrape
+      x-required-role: read
+      responses:
+        "200":
+          description: The format of Prometheus's HTTP service discovery.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [targets, labels]
+                  properties:
+                    targets: {$ref: "#/components/schemas/Strings"}
+                    labels: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /ui:
+    get:
+      operationId: getOperatorPage
+      tags: [monitoring]
+      summary: Load the operator page, which then asks for a key if it needs one
+      security: []
+      responses:
+        "200":
+          description: The page.
+          content:
+            text/html: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /ui/{file}:
+    get:
+      operationId: getOperatorPageFile
+      tags: [monitoring]
+      summary: Load a static file of the operator page
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+          content:
+            text/html: {schema: {type: string}}
+            text/css: {schema: {type: string}}
+            text/javascript: {schema: {type: string}}
+            image/svg+xml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: checkLiveness
+      tags: [monitoring]
+      summary: Check that the process serves requests
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [monitoring]
+      summary: Check that the node has registered and caught up, and is not stopping
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: A key from `waybill keys create`.}
+
+  headers:
+    Retry-After:
+      description: With 429 and 503. It is `error.retry_after_ms`, rounded up to seconds.
+      schema: {type: integer}
+
+  parameters:
+    from: {name: from, in: query, description: "The earliest event_time, inclusive.", schema: {$ref: "#/components/schemas/InputTime"}}
+    to: {name: to, in: query, description: "The latest event_time, exclusive.", schema: {$ref: "#/components/schemas/InputTime"}}
+    timezone: {name: timezone, in: query, schema: {$ref: "#/components/schemas/TimeZone"}}
+    token: {name: token, in: query, schema: {$ref: "#/components/schemas/Token"}}
+    tokenHeader: {name: Waybill-Token, in: header, schema: {$ref: "#/components/schemas/Token"}}
+    consistency: {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
+    operationId: {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+
+  responses:
+    Error:
+      description: |
+        400 for invalid input or a refused change; 401 for a missing, unknown or revoked key; 403
+        for too low a role or a foreign web origin; 404, 405, 408, 413, 415, 431, 500, 501 and 505 as
+        in HTTP. 429 and 503 are retryable.
+      headers:
+        Retry-After: {$ref: "#/components/headers/Retry-After"}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+    Metrics:
+      description: The text format of Prometheus. docs/monitoring.md lists the metrics.
+      content:
+        text/plain: {schema: {type: string}}
+    Probe:
+      description: The check has passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok]}
+    Operation:
+      description: The operation.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Operation"}
+    Settings:
+      description: Every setting.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Settings"}
+    SalvageProgress:
+      description: Repeat the request with `job` until it is `finished`.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [job, finished, failure, unreadable, footer]
+            properties:
+              job: {$ref: "#/components/schemas/Hex64"}
+              finished: {type: boolean}
+              failure: {$ref: "#/components/schemas/OptionalString"}
+              unreadable: {$ref: "#/components/schemas/Count"}
+              readable: {type: integer, format: int64, description: For an inspection.}
+              inserted: {type: integer, format: int64, description: For a restore.}
+              duplicates: {type: integer, format: int64, description: For a restore.}
+              expired: {type: integer, format: int64, description: The rows below the retention cutoff.}
+              token: {$ref: "#/components/schemas/Token"}
+              footer:
+                type: object
+                nullable: true
+                description: Null if the part's footer is damaged.
+                required: [cluster_id, part, rows, format_version, checksum, first_event_time, last_event_time]
+                properties:
+                  cluster_id: {$ref: "#/components/schemas/Hex64"}
+                  part: {type: string}
+                  rows: {$ref: "#/components/schemas/Count"}
+                  format_version: {type: integer}
+                  checksum: {$ref: "#/components/schemas/Hex64"}
+                  first_event_time: {$ref: "#/components/schemas/Time"}
+                  last_event_time: {$ref: "#/components/schemas/Time"}
+
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    OptionalCount: {type: integer, format: int64, minimum: 0, nullable: true}
+    Hex64: {type: string, pattern: "^[0-9a-f]{16}$"}
+    ShardId: {type: integer, minimum: 1}
+    Strings: {type: array, items: {type: string}}
+    OptionalString: {type: string, nullable: true}
+    Time: {type: string, format: date-time, description: UTC with six fractional digits.}
+    OptionalTime: {type: string, format: date-time, nullable: true}
+    TimeZone: {type: string, description: The IANA zone of times without an offset., example: Europe/Berlin}
+    Role: {type: string, enum: [read, write, admin]}
+    InputTime:
+      description: RFC 3339, or epoch milliseconds within the years 2000 to 2200.
+      oneOf: [{type: string}, {type: integer, format: int64}]
+    InputShipmentId:
+      description: 1 to 256 bytes. An integer stands for its digits.
+      oneOf: [{type: string, minLength: 1, maxLength: 256}, {type: integer}]
+    Token:
+      type: string
+      description: A read with it sees the writes that it covers. The greater string covers the lesser.
+    Consistency:
+      type: string
+      enum: [bounded, strong, stale]
+      default: bounded
+      description: |
+        `bounded` sees every write acknowledged more than a second earlier, `strong` every write
+        acknowledged before the read began, and `stale` some committed state.
+    UnconfirmedNodes:
+      type: array
+      items: {type: string}
+      description: The nodes that have not confirmed that they have the current keys.
+
+    Error:
+      type: object
+      required: [code, message, retryable]
+      properties:
+        code:
+          type: string
+          enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
+                 request_timeout, conflict, limit_exceeded, unsupported_media_type, overloaded,
+                 header_too_large, internal, not_implemented, unavailable, http_version_not_supported]
+        message: {type: string}
+        retryable: {type: boolean}
+        retry_after_ms: {type: integer, description: Present if the error is retryable.}
+
+    InputEvent:
+      type: object
+      description: Any other member is kept too. A null member is the same as an absent one.
+      required: [shipment_id, event_time]
+      additionalProperties: true
+      properties:
+        shipment_id: {$ref: "#/components/schemas/InputShipmentId"}
+        event_time: {$ref: "#/components/schemas/InputTime"}
+        event_id: {$ref: "#/components/schemas/OptionalString"}
+        status: {$ref: "#/components/schemas/OptionalString"}
+        carrier: {$ref: "#/components/schemas/OptionalString"}
+        customer_id: {$ref: "#/components/schemas/OptionalString"}
+        facility: {$ref: "#/components/schemas/OptionalString"}
+        city: {$ref: "#/components/schemas/OptionalString"}
+        country: {$ref: "#/components/schemas/OptionalString"}
+        description: {$ref: "#/components/schemas/OptionalString"}
+        latitude: {type: number, format: double, nullable: true}
+        longitude: {type: number, format: double, nullable: true}
+        weight_kg: {type: number, format: double, nullable: true}
+    Event:
+      type: object
+      required: [shipment_id, event_time]
+      additionalProperties: true
+      properties:
+        shipment_id: {type: string}
+        event_time: {$ref: "#/components/schemas/Time"}
+        event_id: {type: string}
+        status: {type: string}
+        carrier: {type: string}
+        customer_id: {type: string}
+        facility: {type: string}
+        city: {type: string}
+        country: {type: string}
+        description: {type: string}
+        latitude: {type: number, format: double}
+        longitude: {type: number, format: double}
+        weight_kg: {type: number, format: double}
+    EventPage:
+      type: object
+      required: [events]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_cursor: {type: string, description: Present if more events remain.}
+    Condition:
+      description: A value, null for an absent field, a list of those, or a range.
+      anyOf:
+        - {type: string, nullable: true}
+        - {type: number}
+        - {type: boolean}
+        - {type: array, maxItems: 1000, items: {}}
+        - type: object
+          minProperties: 1
+          maxProperties: 2
+          properties:
+            gte: {$ref: "#/components/schemas/Bound"}
+            gt: {$ref: "#/components/schemas/Bound"}
+            lt: {$ref: "#/components/schemas/Bound"}
+            lte: {$ref: "#/components/schemas/Bound"}
+    Bound:
+      oneOf: [{type: number}, {type: string}]
+    RejectedEvents:
+      description: The invalid events, with `on_invalid=report`.
+      type: array
+      items:
+        type: object
+        required: [index, line, field, message]
+        properties:
+          index: {type: integer, description: Counts events from 0.}
+          line: {type: integer, description: Counts lines from 1.}
+          field: {$ref: "#/components/schemas/OptionalString"}
+          message: {type: string}
+
+    ClusterStatus:
+      type: object
+      required: [cluster_id, cluster_version, healthy, nodes, coordinators, shards, operations]
+      properties:
+        cluster_id: {$ref: "#/components/schemas/Hex64"}
+        cluster_version: {type: integer}
+        healthy: {type: boolean, description: "Every replica is ready with no missing part, and the coordinators can commit."}
+        freeze_reason: {$ref: "#/components/schemas/OptionalString"}
+        coordinator_error: {$ref: "#/components/schemas/OptionalString"}
+        maintenance_mode: {type: boolean}
+        rebuild_suspension_reason: {$ref: "#/components/schemas/OptionalString"}
+        retention: {$ref: "#/components/schemas/Retention"}
+        time: {$ref: "#/components/schemas/OptionalTime"}
+        traffic: {$ref: "#/components/schemas/TrafficSample"}
+        traffic_history: {type: array, items: {$ref: "#/components/schemas/TrafficSample"}}
+        etcd_members:
+          type: array
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [up, down]}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        finished_operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+    TrafficSample:
+      type: object
+      nullable: true
+      required: [time, writes, lookups]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        writes: {$ref: "#/components/schemas/RequestFigures"}
+        lookups: {$ref: "#/components/schemas/RequestFigures"}
+    RequestFigures:
+      type: object
+      required: [requests_per_second, errors_per_second, p50_ms, p99_ms]
+      properties:
+        requests_per_second: {type: number}
+        errors_per_second: {type: number}
+        p50_ms: {type: number, nullable: true}
+        p99_ms: {type: number, nullable: true}
+        events_per_second: {type: number, description: Only for writes.}
+    Node:
+      type: object
+      required: [name, rack, state, binary_version]
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        state: {type: string, enum: [up, down, halted]}
+        binary_version: {type: string}
+        rpc_address: {$ref: "#/components/schemas/OptionalString"}
+        http_url: {$ref: "#/components/schemas/OptionalString"}
+        halt_reason: {$ref: "#/components/schemas/OptionalString"}
+        load: {type: number, nullable: true, description: "Its share of the data, where 1 is the mean."}
+        drained: {type: boolean}
+        disk_full: {type: boolean}
+        quarantined_parts: {$ref: "#/components/schemas/Count"}
+        disk_available_bytes: {$ref: "#/components/schemas/OptionalCount"}
+        disk_capacity_bytes: {$ref: "#/components/schemas/OptionalCount"}
+        down_seconds: {$ref: "#/components/schemas/OptionalCount"}
+        coordinator_requests: {$ref: "#/components/schemas/OptionalCount"}
+    Coordinator:
+      type: object
+      required: [name, rack, binary_version, active]
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        binary_version: {type: string}
+        rpc_address: {$ref: "#/components/schemas/OptionalString"}
+        state: {type: string, enum: [up, down, unknown]}
+        active: {type: boolean, description: It answered this request.}
+    Shard:
+      type: object
+      required: [id, hash_range, part_count, row_count, bytes, writable, replicas]
+      properties:
+        id: {$ref: "#/components/schemas/ShardId"}
+        hash_range:
+          type: object
+          required: [first, last]
+          properties:
+            first: {$ref: "#/components/schemas/Hex64"}
+            last: {$ref: "#/components/schemas/Hex64"}
+        part_count: {$ref: "#/components/schemas/Count"}
+        row_count: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        writable: {type: boolean}
+        restoring: {$ref: "#/components/schemas/Strings"}
+        writer: {$ref: "#/components/schemas/OptionalString"}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      required: [node, state, missing_parts, quarantined_parts]
+      properties:
+        node: {type: string}
+        state: {type: string, enum: [ready, catching_up, seeding, leaving, down, halted]}
+        membership: {type: string, enum: [active, seeding, leaving]}
+        missing_parts: {$ref: "#/components/schemas/Count"}
+        quarantined_parts: {$ref: "#/components/schemas/Count"}
+        unavailable_parts: {$ref: "#/components/schemas/Strings"}
+    Part:
+      type: object
+      required: [id, rows, bytes, format_version, checksum, level, path]
+      properties:
+        id: {type: string}
+        rows: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        format_version: {type: integer}
+        checksum: {$ref: "#/components/schemas/Hex64"}
+        level: {type: integer}
+        path: {type: string, nullable: true, description: "Null without `node`, or while the part is in a segment."}
+        missing: {type: boolean, description: Present with `node`.}
+
+    Operation:
+      type: object
+      required: [id, kind, state]
+      properties:
+        id: {type: integer, format: int64, nullable: true, description: Null for a dry run.}
+        kind: {type: string, description: "A kind of submitOperation, or `rebuild_node`."}
+        state: {type: string, enum: [planned, running, cancelling, done, cancelled, failed]}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardId"}}
+        node: {$ref: "#/components/schemas/OptionalString"}
+        target_node: {$ref: "#/components/schemas/OptionalString"}
+        steps:
+          type: array
+          items:
+            type: object
+            required: [description, done, bytes]
+            properties:
+              description: {type: string}
+              done: {type: boolean}
+              bytes: {$ref: "#/components/schemas/Count"}
+        activity: {$ref: "#/components/schemas/OptionalString"}
+        error: {$ref: "#/components/schemas/OptionalString"}
+        created_shards: {type: array, items: {$ref: "#/components/schemas/ShardId"}}
+        copied_bytes: {$ref: "#/components/schemas/Count"}
+        remaining_bytes: {$ref: "#/components/schemas/Count"}
+        bytes_per_second: {$ref: "#/components/schemas/Count"}
+        remaining_seconds: {$ref: "#/components/schemas/OptionalCount"}
+        start_time: {$ref: "#/components/schemas/OptionalTime"}
+        finish_time: {$ref: "#/components/schemas/OptionalTime"}
+        directory: {type: string, description: For a backup or a restore.}
+        backup: {$ref: "#/components/schemas/BackupProgress"}
+        restore: {$ref: "#/components/schemas/BackupProgress"}
+    BackupProgress:
+      type: object
+      required: [name, events, parts, bytes]
+      properties:
+        name: {$ref: "#/components/schemas/OptionalString"}
+        events: {$ref: "#/components/schemas/OptionalCount"}
+        parts: {$ref: "#/components/schemas/OptionalCount"}
+        bytes: {$ref: "#/components/schemas/OptionalCount"}
+        copied_parts: {type: integer, format: int64, description: For a backup.}
+        reused_parts: {type: integer, format: int64, description: For a backup.}
+        reused_bytes: {type: integer, format: int64, description: For a backup.}
+        inserted: {type: integer, format: int64, description: For a restore.}
+        duplicates: {type: integer, format: int64, description: For a restore.}
+        expired: {type: integer, format: int64, description: For a restore.}
+    Retention:
+      type: object
+      required: [duration, duration_seconds, cutoff, ingest_cutoff, revision]
+      properties:
+        duration: {type: string, example: 30d}
+        duration_seconds: {$ref: "#/components/schemas/OptionalCount"}
+        cutoff: {$ref: "#/components/schemas/OptionalTime"}
+        ingest_cutoff: {$ref: "#/components/schemas/OptionalTime"}
+        revision: {$ref: "#/components/schemas/Count"}
+        error: {$ref: "#/components/schemas/Error"}
+        plan:
+          type: object
+          description: Only in the response to a change.
+          required: [duration, cutoff, min_expired_events, max_expired_events, stored_events, warning]
+          properties:
+            duration: {type: string}
+            cutoff: {$ref: "#/components/schemas/OptionalTime"}
+            min_expired_events: {$ref: "#/components/schemas/Count"}
+            max_expired_events: {$ref: "#/components/schemas/Count"}
+            stored_events: {$ref: "#/components/schemas/Count"}
+            warning: {$ref: "#/components/schemas/OptionalString"}
+    Rate:
+      description: Bytes a second, or a text such as `100MB/s`. Replies have the text.
+      oneOf: [{type: string}, {type: integer, format: int64}]
+    Settings:
+      type: object
+      properties:
+        max_transfer_rate: {$ref: "#/components/schemas/Rate"}
+        min_transfer_rate: {$ref: "#/components/schemas/Rate"}
+        max_concurrent_seeds: {type: integer, minimum: 1, maximum: 1000}
+        rebuild_delay: {type: string, example: 1h30m}
+        maintenance_mode: {type: boolean}
+
+    ReplicaVerification:
+      type: object
+      required: [shard, node, state, error]
+      properties:
+        shard: {$ref: "#/components/schemas/ShardId"}
+        node: {type: string}
+        state: {type: string, enum: [checking, healing, ok, failed, unreachable]}
+        error: {$ref: "#/components/schemas/OptionalString"}
+        part_count: {$ref: "#/components/schemas/Count"}
+        checked_part_count: {$ref: "#/components/schemas/Count"}
+        checked_bytes: {$ref: "#/components/schemas/Count"}
+        damaged_part_count: {$ref: "#/components/schemas/Count"}
+        damaged_parts:
+          type: array
+          items:
+            type: object
+            required: [id, detail, healed]
+            properties:
+              id: {type: string}
+              detail: {type: string}
+              healed: {type: boolean}
+        missing_part_count: {$ref: "#/components/schemas/Count"}
+        missing_parts: {$ref: "#/components/schemas/Strings"}
+        stray_files: {$ref: "#/components/schemas/Strings"}
+    QuarantineEntry:
+      type: object
+      required: [id, node, shard, reason, path, bytes]
+      properties:
+        id: {type: string}
+        node: {type: string}
+        shard: {type: integer, nullable: true, description: Null if no shard owns it.}
+        reason: {type: string}
+        path: {type: string}
+        bytes: {$ref: "#/components/schemas/Count"}
+        part: {$ref: "#/components/schemas/OptionalString"}
+        time: {$ref: "#/components/schemas/OptionalTime"}
+        detail: {type: string}
