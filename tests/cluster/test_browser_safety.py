@@ -3,10 +3,13 @@
 import json
 
 from harness.api import Api
+from harness.browser import REBOUND_NAME, start_browser
 from harness.etcd import EtcdMembers
+from harness.mock_server import format_response, serve_responses
+from harness.waiting import wait_until
 
 FOREIGN_HEADERS = {"Origin": "http://localhost:1", "Content-Type": "text/plain"}
-REBOUND_HEADERS = {"Host": "rebound.invalid"}
+REBOUND_HEADERS = {"Host": REBOUND_NAME}
 
 
 def test_node_refuses_other_origins_and_rebound_names(api):
@@ -17,6 +20,26 @@ def test_node_refuses_other_origins_and_rebound_names(api):
             assert "Access-Control-Allow-Origin" not in response.headers
         # The port differs behind an SSH port forward.
         assert api.send_request("GET", path, headers={"Host": "localhost:1"}).status_code == 200
+
+
+def test_browser_follows_a_link_only_to_the_page(api):
+    paths = ["/ui", "/v1/cluster"]
+    links = "".join(f'<a id="{path}" href="{api.url}{path}">link</a>' for path in paths)
+    with (
+        serve_responses(lambda *_: format_response(f"<!doctype html>{links}")) as other_url,
+        start_browser() as browser,
+    ):
+
+        def follow_link(path):
+            browser.driver.get(other_url.replace("127.0.0.1", "localhost"))
+            browser.find_element(f'[id="{path}"]').click()
+
+        follow_link("/ui")
+        wait_until(lambda: browser.evaluate_for_each('#map [data-key="1/node-0"]', "1"), "the map")
+        follow_link("/v1/cluster")
+        browser.wait_for_text("body", "another origin")
+        browser.driver.get(api.url.replace("127.0.0.1", REBOUND_NAME) + "/v1/cluster")
+        browser.wait_for_text("body", "DNS rebinding")
 
 
 def test_node_accepts_its_allowed_hosts(new_cluster):

@@ -14,11 +14,13 @@ from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 LAPTOP_VIEWPORT = (1366, 657)  # What a browser leaves of a 1366 x 768 screen.
 PHONE_VIEWPORT = (375, 667)
+REBOUND_NAME = "rebound.invalid"  # The browser resolves it to loopback.
 CHROMIUM_FLAGS = [
     *("--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage"),
     *("--no-first-run", "--no-proxy-server", "--disable-background-networking"),
     *("--disable-component-update", "--disable-sync"),
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
+    f"--host-resolver-rules=MAP {REBOUND_NAME} 127.0.0.1, "
+    "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
 ]
 # Runs before the page's scripts. It records their requests, and can replace the response.
 FETCH_WRAPPER = """
