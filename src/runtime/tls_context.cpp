@@ -15,6 +15,7 @@ constexpr std::chrono::seconds kFailureReportInterval(10);
 constexpr char kTls13Ciphers[] =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr char kTls12Ciphers[] = "ECDHE+AESGCM:ECDHE+CHACHA20";
+constexpr char kKeyExchangeGroups[] = "X25519:P-256:P-384";
 
 template <typename... Arguments>
 Status MakeInvalidError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -27,7 +28,8 @@ std::shared_ptr<SSL_CTX> CreateOpenSslContext() {
   SSL_CTX* const context = SSL_CTX_new(TLS_method());
   WAYBILL_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(context, kTls13Ciphers) == 1 &&
-                SSL_CTX_set_cipher_list(context, kTls12Ciphers) == 1);
+                SSL_CTX_set_cipher_list(context, kTls12Ciphers) == 1 &&
+                SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1);
   // Connections are long-lived, and a restart loses the tickets, so no session is resumed.
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION |
                                    SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
