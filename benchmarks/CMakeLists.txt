@@ -11,3 +11,6 @@ endforeach()
 add_executable(coordinator_load coordinator_load/main.cpp coordinator_load/simulated_shard.cpp)
 target_include_directories(coordinator_load PRIVATE . ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(coordinator_load PRIVATE waybill_cli)
+
+add_executable(tls_cost tls_cost.cpp)
+target_link_libraries(tls_cost PRIVATE waybill_cli benchmark::benchmark)

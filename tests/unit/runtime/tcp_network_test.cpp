@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "runtime/event_loop.h"
+#include "support/recorded_connection.h"
 #include "support/reserved_port.h"
 
 namespace waybill {
@@ -16,34 +17,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// Records the callbacks of one connection.
-struct Endpoint : ConnectionHandler {
-  Endpoint(std::unique_ptr<Connection> stream, Signal& changed)
-      : connection(std::move(stream)), changed(changed) {
-    connection->SetHandler(this);
-  }
-  void HandleData(std::string_view bytes) override {
-    received.append(bytes);
-    if (should_close_on_data) connection.reset();
-    changed.NotifyAll();
-  }
-  void HandleClose(const Status& cause) override {
-    EXPECT_FALSE(close_cause.has_value());
-    close_cause = cause;
-    changed.NotifyAll();
-  }
-  void HandleDrain() override {
-    ++drain_count;
-    changed.NotifyAll();
-  }
-
-  std::unique_ptr<Connection> connection;
-  Signal& changed;
-  bool should_close_on_data = false;
-  std::string received;
-  std::optional<Status> close_cause;
-  int drain_count = 0;
-};
+using Endpoint = RecordedConnection;
 
 class TcpNetworkTest : public testing::Test {
  protected:
