@@ -5,33 +5,19 @@
 #include <deque>
 #include <functional>
 
-#include "cli/tls/issuer.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
+#include "runtime/tls_records.h"
 #include "runtime/tls_runtime.h"
-#include "runtime/tls_session.h"
 #include "support/recorded_connection.h"
 #include "support/reserved_port.h"
+#include "tls_test_data.h"
 
 namespace waybill {
 namespace {
 
-using internal::TlsSession;
 using testing::HasSubstr;
-
-TlsCredentials IssueCredentials(const Identity& authority,
-                                CertificateRole role = CertificateRole::kNode,
-                                const std::string& host = "127.0.0.1") {
-  const std::string pem = IssueCertificate(authority, {"test", role, {host}}, 1).EncodeWithKey();
-  return {authority.EncodeCertificate(), pem, pem};
-}
-
-std::string MakePattern(size_t size) {
-  std::string bytes(size, 0);
-  for (size_t index = 0; index < size; ++index) bytes[index] = char(index % 251);
-  return bytes;
-}
 
 // The parameter is the number of network threads.
 class TlsNetworkTest : public testing::TestWithParam<size_t> {
@@ -93,7 +79,7 @@ TEST_P(TlsNetworkTest, KeepsWritesOfEverySizeInOrder) {
   EXPECT_EQ(client.connection->GetQueuedByteCount(), kMiB);
   ASSERT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].received == expected; }));
 
-  constexpr size_t kRecordSize = TlsSession::kMaxRecordSize;
+  constexpr size_t kRecordSize = internal::kMaxTlsRecordSize;
   constexpr std::array<size_t, 6> kSizes = {
       0, 1, kRecordSize - 1, kRecordSize, kRecordSize + 1, 100'000};
   expected.clear();
@@ -224,61 +210,6 @@ TEST_P(TlsNetworkTest, ProbesDetectAPeerThatIsSilentInTheHandshake) {
   RpcClient client(runtime_.GetRuntime());
   const auto response = loop_.RunTask(client.Call(kInitMethod, {port_.GetAddress()}, {}, 60s));
   EXPECT_THAT(std::string(GetMessage(response.status())), HasSubstr("no reply to a probe"));
-}
-
-class TlsSessionTest : public testing::Test {
- protected:
-  TlsSessionTest() {
-    std::string bytes;
-    for (TlsSession* session : {&client_, &server_, &client_, &server_}) {
-      const std::string received = std::exchange(bytes, {});
-      std::string_view input = received;
-      WAYBILL_CHECK(session->AdvanceHandshake(input, [&](auto output) { bytes += output; }).ok());
-    }
-  }
-
-  std::string Encrypt(std::string_view plaintext) {
-    std::string ciphertext;
-    WAYBILL_CHECK(client_.Encrypt(plaintext, [&](auto bytes) { ciphertext += bytes; }).ok());
-    return ciphertext;
-  }
-  StatusOr<std::string_view> Decrypt(std::string_view ciphertext) {
-    const auto [size, status] = server_.Decrypt(ciphertext, buffer_, [](auto /*alert*/) {});
-    if (!status.ok()) return status;
-    return std::string_view(buffer_.data(), size);
-  }
-
-  const std::shared_ptr<TlsContext> tls_ =
-      TlsContext::Create(IssueCredentials(CreateAuthority())).value();
-  TlsSession client_{*tls_, "127.0.0.1"};
-  TlsSession server_{*tls_, ""};
-  std::vector<char> buffer_ = std::vector<char>(2 * kMiB);
-};
-
-TEST_F(TlsSessionTest, DecryptsRecordsThatArriveAByteAtATime) {
-  std::string ciphertext = Encrypt("first");
-  ciphertext += Encrypt("second");
-  std::string plaintext;
-  for (const char& byte : ciphertext) plaintext += Decrypt({&byte, 1}).value();
-  EXPECT_EQ(plaintext, "firstsecond");
-}
-
-TEST_F(TlsSessionTest, RefusesAChangedRecord) {
-  std::string ciphertext = Encrypt("message");
-  ciphertext[8] ^= 1;
-  EXPECT_EQ(Decrypt(ciphertext).status().code(), StatusCode::kFailedPrecondition);
-}
-
-TEST_F(TlsSessionTest, UpdatesItsKey) {
-  const std::string plaintext = MakePattern(kMiB);
-  std::vector<size_t> sizes;
-  while (sizes.size() < TlsSession::kKeyUpdateByteCount / kMiB + 2) {
-    const std::string ciphertext = Encrypt(plaintext);
-    ASSERT_TRUE(Decrypt(ciphertext).value() == plaintext);
-    sizes.push_back(ciphertext.size());
-  }
-  // One write also carries the KeyUpdate message.
-  EXPECT_EQ(size_t(std::ranges::count(sizes, sizes.front())), sizes.size() - 1);
 }
 
 }  // namespace
