@@ -94,6 +94,7 @@ Status RunNode(NodeConfig config) {
                                             "--http-advertise", config.http_advertised_address));
   RETURN_IF_ERROR(CheckNodeSecurity(config));
   options.http_url = MakeUrl(http_address, config.security.UsesTls());
+  options.should_preconnect = config.security.UsesTls();
   options.access.has_tls = config.security.UsesTls();
   options.access.allowed_hosts.push_back(http_address);
   options.access.allowed_hosts.push_back(options.http_listen_address);

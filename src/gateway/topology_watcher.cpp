@@ -32,4 +32,20 @@ void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topol
   }
 }
 
+Task<> PreconnectPeers(Runtime& runtime, TopologyWatcher& watcher, RpcClient& rpc) {
+  constexpr Duration kConnectInterval = 20ms;
+  while (true) {
+    const SharedTopology topology = watcher.GetTopology();
+    const auto& processes = topology->GetMessage().processes();
+    // Nodes that start together must not all turn to the same peer.
+    const uint32_t offset = runtime.random();
+    for (uint64_t count = 0; count < uint64_t(processes.size()); ++count) {
+      const proto::Process& process = processes[int((offset + count) % processes.size())];
+      if (process.role() == proto::ROLE_REMOVED || process.rpc_address().empty()) continue;
+      if (rpc.Preconnect(process.rpc_address())) co_await SleepFor(runtime.clock, kConnectInterval);
+    }
+    co_await watcher.WaitForChange(*topology, TimePoint::max());
+  }
+}
+
 }  // namespace waybill

@@ -45,4 +45,8 @@ class TopologyWatcher {
 void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topology,
                          RpcClient& rpc);
 
+// Connects to each process of the topology, now and after each change, a few at a time. Otherwise
+// the first requests would wait for all the TLS handshakes at once. Never returns.
+Task<> PreconnectPeers(Runtime& runtime, TopologyWatcher& watcher, RpcClient& rpc);
+
 }  // namespace waybill

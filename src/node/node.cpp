@@ -207,6 +207,8 @@ class Node::Implementation {
                     {[this](ShardState& shard) { StartShardTasks(shard); },
                      [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
                     std::move(recovered.journals));
+    if (options_.should_preconnect)
+      tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }

@@ -25,6 +25,7 @@ struct NodeOptions {
   Network* http_network = nullptr;  // Null: that of the runtime.
   AccessOptions access;
   std::vector<std::string> coordinator_addresses;
+  bool should_preconnect = false;  // See PreconnectPeers. Without TLS, connecting is cheap.
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;

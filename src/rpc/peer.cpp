@@ -74,6 +74,11 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   return OkStatus();
 }
 
+void Peer::Preconnect() {
+  RecordInterest();
+  GetOrOpenConnection();
+}
+
 TimePoint Peer::HandleTimeouts(TimePoint now) {
   if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
   TimePoint next_time = check_time_;

@@ -70,6 +70,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   // On success, call is pending until its completion is notified.
   Status StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                    const google::protobuf::MessageLite& request, Duration timeout);
+  void Preconnect();
   void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
 
   // Handles whatever is due at now, and returns the time at which something is next due.

@@ -25,6 +25,12 @@ void RpcClient::SetCluster(ClusterId cluster_id, ClusterVersion cluster_version)
   context_.message_version = GetFormatVersions(cluster_version).message;
 }
 
+bool RpcClient::Preconnect(std::string_view address) {
+  if (peers_by_address_.contains(address)) return false;
+  GetOrAddPeer(address).Preconnect();
+  return true;
+}
+
 bool RpcClient::IsReachable(std::string_view address) const {
   if (context_.unreachable_count == 0) return true;
   const auto entry = peers_by_address_.find(address);

@@ -50,6 +50,9 @@ class RpcClient {
     return WaitForReply(std::move(call));
   }
 
+  // Starts to connect, ahead of the first call. Returns false if address is known already.
+  bool Preconnect(std::string_view address);
+
   // True for an address that has not been called yet.
   bool IsReachable(std::string_view address) const;
   // For a process that has left: closes the connection, stops probing, and fails the pending calls

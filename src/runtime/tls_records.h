@@ -1,5 +1,5 @@
 // The record protocol of TLS 1.3 (RFC 8446, section 5) on OpenSSL's ciphers, for a connection whose
-// handshake is complete. It costs a quarter of SSL_write and SSL_read; see journal/tls.md.
+// handshake is complete. It costs half as much as SSL_write and SSL_read; see journal/tls.md.
 // Internal to EventLoop.
 #pragma once
 

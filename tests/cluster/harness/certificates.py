@@ -55,9 +55,9 @@ def fetch_certificate(address, credentials):
 
 
 def send_get_request(address, credentials, path):
-    """Return what arrives until the server closes. A TLS alert raises ssl.SSLError."""
+    """Return the start of the response, if there is one. A TLS alert raises ssl.SSLError."""
     with connect_to(address, credentials) as stream:
         stream.sendall(
             f"GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n".encode()
         )
-        return b"".join(iter(lambda: stream.recv(65536), b""))
+        return stream.recv(65536)
