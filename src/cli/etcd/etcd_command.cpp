@@ -23,8 +23,6 @@ void AddTlsArguments(const std::string& directory, std::vector<std::string>& arg
   // The role authorizes a peer. Otherwise etcd would also look for its source address in its
   // certificate, which fails behind NAT and on a host with several addresses.
   arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
-  // The JSON gateway's own connection cannot pass the role check, and would log each retry.
-  arguments.emplace_back("--enable-grpc-gateway=false");
 }
 
 }  // namespace
