@@ -7,6 +7,7 @@ foreach(source ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE waybill_${layer} benchmark::benchmark)
 endforeach()
+target_link_libraries(event_benchmark PRIVATE ZLIB::ZLIB)
 
 add_executable(coordinator_load coordinator_load/main.cpp coordinator_load/simulated_shard.cpp)
 target_include_directories(coordinator_load PRIVATE . ${PROJECT_SOURCE_DIR}/tests)

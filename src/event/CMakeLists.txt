@@ -1,1 +1,1 @@
-waybill_add_layer(event waybill_common simdjson::simdjson absl::strings absl::time PkgConfig::zlib PkgConfig::zstd)
+waybill_add_layer(event waybill_common simdjson::simdjson absl::strings absl::time PkgConfig::isal PkgConfig::zstd)

@@ -1,7 +1,6 @@
 #include "event/decompressor.h"
 
-#define ZLIB_CONST
-#include <zlib.h>
+#include <isa-l/igzip_lib.h>
 #include <zstd.h>
 #include <zstd_errors.h>
 
@@ -12,36 +11,47 @@
 namespace waybill {
 namespace {
 
+// ISA-L inflates over twice as fast as zlib; see journal/input-formats.md.
 class GzipDecompressor final : public Decompressor {
  public:
-  GzipDecompressor() : Decompressor("gzip") {
-    constexpr int kGzipHeaderFlag = 16;
-    WAYBILL_CHECK(inflateInit2(&stream_, MAX_WBITS + kGzipHeaderFlag) == Z_OK);
-  }
-  ~GzipDecompressor() override { inflateEnd(&stream_); }
+  GzipDecompressor() : Decompressor("gzip") {}
 
-  // zconf.h states a 32 KiB window and about 7 KiB of state.
-  size_t GetMemorySize() const override { return 40 * kKiB; }
+  size_t GetMemorySize() const override { return sizeof *this; }
 
  private:
-  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
-                            bool is_frame_start) override {
-    if (is_frame_start) inflateReset(&stream_);
-    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
-    stream_.avail_in = uInt(input.size());
-    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
-    stream_.avail_out = uInt(output.size());
-    const int result = inflate(&stream_, Z_NO_FLUSH);
-    input.remove_prefix(input.size() - stream_.avail_in);
-    output = output.last(stream_.avail_out);
-    // Z_BUF_ERROR only says that no progress was possible.
-    if (result == Z_OK || result == Z_BUF_ERROR || result == Z_STREAM_END) {
-      return result == Z_STREAM_END;
-    }
-    return MakeDataError(stream_.msg != nullptr ? stream_.msg : zError(result));
+  static std::string_view DescribeError(int result) {
+    if (result == ISAL_INCORRECT_CHECKSUM) return "a checksum does not match";
+    return result == ISAL_INVALID_WRAPPER || result == ISAL_UNSUPPORTED_METHOD
+               ? "a member does not start with a gzip header"
+               : "a block is damaged";
   }
 
-  z_stream stream_{};
+  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
+                            bool is_frame_start) override {
+    if (is_frame_start) StartMember();
+    state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(input.data()));
+    state_.avail_in = uint32_t(input.size());
+    state_.next_out = reinterpret_cast<uint8_t*>(output.data());
+    state_.avail_out = uint32_t(output.size());
+    int result = has_header_ ? ISAL_DECOMP_OK : isal_read_gzip_header(&state_, &header_);
+    has_header_ = result == ISAL_DECOMP_OK;
+    if (has_header_) result = isal_inflate(&state_);
+    input.remove_prefix(input.size() - state_.avail_in);
+    output = output.last(state_.avail_out);
+    if (result < 0) return MakeDataError(DescribeError(result));
+    return state_.block_state == ISAL_BLOCK_FINISH;
+  }
+
+  void StartMember() {
+    isal_inflate_init(&state_);
+    state_.crc_flag = ISAL_GZIP_NO_HDR_VER;  // It still verifies the trailer.
+    header_ = {};
+    has_header_ = false;
+  }
+
+  inflate_state state_{};
+  isal_gzip_header header_{};  // Keeps the progress through a header that spans calls.
+  bool has_header_ = false;
 };
 
 class ZstdDecompressor final : public Decompressor {

@@ -66,6 +66,44 @@ std::vector<std::string> MakeCompressedSeeds() {
           '\x0f' + EncodeUnicode(lines)};
 }
 
+// Returns the contents of a first gzip member that zlib accepts, and shortens input to it.
+std::optional<std::string> InflateWithZlib(std::string_view& input) {
+  std::string text(kMiB, '\0');
+  z_stream stream{.next_in = reinterpret_cast<const Bytef*>(input.data()),
+                  .avail_in = uInt(input.size()),
+                  .next_out = reinterpret_cast<Bytef*>(text.data()),
+                  .avail_out = uInt(text.size())};
+  WAYBILL_CHECK(inflateInit2(&stream, MAX_WBITS + 16) == Z_OK);
+  const int result = inflate(&stream, Z_FINISH);
+  inflateEnd(&stream);
+  if (result != Z_STREAM_END) return std::nullopt;
+  input = input.substr(0, stream.total_in);
+  return text.substr(0, stream.total_out);
+}
+
+// In pieces of any size, a member gives the same bytes as with zlib.
+bool FuzzGzipMember(std::string_view input) {
+  const uint8_t mode = ConsumeModeByte(input);
+  const std::string member = mode & 1 ? CompressGzip(input) : std::string(input);
+  std::string_view unread = member;
+  const std::optional<std::string> expected_text = InflateWithZlib(unread);
+  const auto decompressor = Decompressor::Create(ContentEncoding::kGzip, 0);
+  std::string text;
+  Status status;
+  while (status.ok() && (!unread.empty() || decompressor->HasPendingOutput())) {
+    if (text.size() > kMiB) return false;
+    status = decompressor->AppendOutput(unread, 1 + mode / 2, text);
+  }
+  status.Update(decompressor->CheckEndOfStream());
+  WAYBILL_CHECK(!expected_text || (status.ok() && text == *expected_text));
+  return status.ok();
+}
+
+std::vector<std::string> MakeGzipSeeds() {
+  const std::string lines = MakeSampleLines(3);
+  return {'\0' + CompressGzip(lines), '\xfe' + CompressGzip("a"), '\x11' + lines};
+}
+
 // How a pipe splits the input must not change its records, or the line of its error.
 bool FuzzRecordReader(std::string_view input) {
   constexpr std::array<std::optional<BatchFormat>, 4> kFormats = {
@@ -97,6 +135,7 @@ std::vector<std::string> MakeRecordSeeds() {
 std::vector<FuzzTarget> ListInputTargets() {
   return {{"csv_batch", FuzzCsvBatch, MakeCsvSeeds},
           {"compressed_batch", FuzzCompressedBatch, MakeCompressedSeeds},
+          {"gzip_member", FuzzGzipMember, MakeGzipSeeds},
           {"record_reader", FuzzRecordReader, MakeRecordSeeds}};
 }
 

@@ -5,6 +5,7 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include <array>
 #include <boost/locale/encoding_utf.hpp>
 #include <string>
 #include <string_view>
@@ -13,9 +14,17 @@
 
 namespace waybill {
 
+// The header has every optional field.
 inline std::string CompressGzip(std::string_view text) {
   z_stream stream{};
   WAYBILL_CHECK(deflateInit2(&stream, 6, Z_DEFLATED, MAX_WBITS + 16, 8, Z_DEFAULT_STRATEGY) == 0);
+  std::array<Bytef, 5> field = {"text"};
+  gz_header header{.extra = field.data(),
+                   .extra_len = 4,
+                   .name = field.data(),
+                   .comment = field.data(),
+                   .hcrc = 1};
+  WAYBILL_CHECK(deflateSetHeader(&stream, &header) == Z_OK);
   std::string bytes(deflateBound(&stream, text.size()), '\0');
   stream.next_in = reinterpret_cast<const Bytef*>(text.data());
   stream.avail_in = uInt(text.size());

@@ -5,7 +5,7 @@ foreach(layer common runtime metrics event part manifest storage rpc coordinator
     add_executable(${layer}_test ${sources})
     target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${layer}_test PRIVATE
-      waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck)
+      waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck ZLIB::ZLIB)
     set(test_names ${layer}_test)
     if(layer STREQUAL coordinator)
       # With sanitizers, its seeded tests take minutes on one core.
