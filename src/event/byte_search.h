@@ -21,12 +21,16 @@ uint32_t MatchBytes(const char* block, Characters... characters) {
 }
 
 // Returns the index of the first of characters at or after offset, or text.size().
-template <typename... Characters>
+// A higher kBlockCount, up to 4, suits a distant match.
+template <size_t kBlockCount = 1, typename... Characters>
 size_t FindAnyByte(std::string_view text, size_t offset, Characters... characters) {
-  for (; offset + kSearchBlockSize <= text.size(); offset += kSearchBlockSize) {
-    if (const uint32_t mask = MatchBytes(text.data() + offset, characters...)) {
-      return offset + std::countr_zero(mask);
+  constexpr size_t kStride = kBlockCount * kSearchBlockSize;
+  for (; offset + kStride <= text.size(); offset += kStride) {
+    uint64_t mask = 0;
+    for (size_t shift = 0; shift < kStride; shift += kSearchBlockSize) {
+      mask |= uint64_t{MatchBytes(text.data() + offset + shift, characters...)} << shift;
     }
+    if (mask != 0) return offset + std::countr_zero(mask);
   }
   while (offset < text.size() && ((text[offset] != characters) && ...)) ++offset;
   return offset;

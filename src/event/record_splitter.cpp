@@ -83,17 +83,8 @@ StatusOr<bool> RecordSplitter::SkipJsonPunctuation(std::string_view& text, bool 
 }
 
 bool RecordSplitter::ScanLine(std::string_view text) {
-  // Over a whole event, two calls of memchr are faster than FindAnyByte. The window keeps a text
-  // without LF linear.
-  constexpr size_t kWindowSize = kKiB;
-  while (scan_.offset < text.size()) {
-    const std::string_view window = text.substr(scan_.offset, kWindowSize);
-    const std::string_view line = window.substr(0, window.find('\n'));
-    const size_t size = std::min(line.find('\r'), line.size());
-    scan_.offset += size;
-    if (size < window.size()) return true;
-  }
-  return false;
+  scan_.offset = FindAnyByte<4>(text, scan_.offset, '\n', '\r');
+  return scan_.offset < text.size();
 }
 
 bool RecordSplitter::ScanJsonValue(std::string_view text) {
