@@ -36,9 +36,10 @@ class GzipDecompressor final : public Decompressor {
     int result = has_header_ ? ISAL_DECOMP_OK : isal_read_gzip_header(&state_, &header_);
     has_header_ = result == ISAL_DECOMP_OK;
     if (has_header_) result = isal_inflate(&state_);
+    // After an error, avail_in may have wrapped around.
+    if (result < 0) return MakeDataError(DescribeError(result));
     input.remove_prefix(input.size() - state_.avail_in);
     output = output.last(state_.avail_out);
-    if (result < 0) return MakeDataError(DescribeError(result));
     return state_.block_state == ISAL_BLOCK_FINISH;
   }
 

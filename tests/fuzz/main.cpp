@@ -44,7 +44,7 @@ void WriteSeeds(const std::filesystem::path& corpus_directory) {
 }  // namespace waybill
 
 extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
-  SetLogLevel(LogLevel::kOff);
+  waybill::SetLogLevel(waybill::LogLevel::kOff);
   google::protobuf::SetLogHandler(nullptr);
   const std::span<char*> arguments(*argv, *argc);
   waybill::selected_target = waybill::FindTarget(arguments);

@@ -89,6 +89,14 @@ TEST_P(CompressedBatchTest, NamesAMissingOrWrongContentEncoding) {
 INSTANTIATE_TEST_SUITE_P(Encodings, CompressedBatchTest,
                          testing::Values(ContentEncoding::kGzip, ContentEncoding::kZstd));
 
+TEST(GzipBatchTest, RefusesADistanceBeyondTheStart) {
+  using namespace std::string_view_literals;
+  constexpr auto kBody =
+      "\x1f\x8b\x08\0\0\0\0\0\0\0\x4b\x04\x9e\x9e\x9e\x9e\x9e\x9e\0\x43\xbe\xb7\xe8\1\0\0\0"sv;
+  EXPECT_THAT(ListIds(ParseBatch(kBody, {.encoding = ContentEncoding::kGzip})),
+              ElementsAre("invalid gzip data: a block is damaged"));
+}
+
 TEST(ZstdBatchTest, LimitsTheWindow) {
   const BatchOptions options{.encoding = ContentEncoding::kZstd};
   EXPECT_THAT(ListIds(ParseBatch(CompressZstd(MakeEvent("a"), 23), options)), ElementsAre("a"));
