@@ -9,6 +9,7 @@
 
 #include "cli/system.h"
 #include "common/version.h"
+#include "metrics/scrape_jobs.h"
 
 namespace waybill {
 namespace {
@@ -52,7 +53,8 @@ void AddLogMetrics(const LogCounters& counters, MetricSet& metrics) {
   }
 }
 
-Task<> AddProcessMetrics(EventLoop& loop, LogWriter& log_writer, int64_t start_time_us,
+Task<> AddProcessMetrics(const EventLoop& loop, LogWriter& log_writer,
+                         std::shared_ptr<const ScrapeJobs> jobs, int64_t start_time_us,
                          MetricSet& metrics) {
   metrics.AddGauge("waybill_build_info", "1, with the version of the binary.", 1,
                    {{"version", GetBinaryVersion()}});
@@ -65,15 +67,15 @@ Task<> AddProcessMetrics(EventLoop& loop, LogWriter& log_writer, int64_t start_t
                      {{"lane", lane.thread_name}});
   }
   AddLogMetrics(log_writer.GetCounters(), metrics);
-  const MetricSet usage =
-      co_await RunOnWorker(loop.GetRuntime().workers, Lane::kCompute, ReadResourceUsage);
-  metrics.AddMetrics(usage.GetMessage());
+  const StatusOr<MetricSet> usage = co_await jobs->RunJob(ReadResourceUsage);
+  if (usage.ok()) metrics.AddMetrics(usage->GetMessage());
 }
 
 }  // namespace
 
 MetricSource MakeProcessMetricSource(EventLoop& loop, LogWriter& log_writer) {
   return std::bind_front(AddProcessMetrics, std::ref(loop), std::ref(log_writer),
+                         std::make_shared<ScrapeJobs>(loop.GetRuntime().workers),
                          loop.GetRuntime().clock.GetWallTimeUs());
 }
 

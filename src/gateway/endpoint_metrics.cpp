@@ -10,14 +10,15 @@ namespace {
 // Longer than a coordinator waits for etcd's members.
 constexpr Duration kCoordinatorTimeout = 2s;
 
-// Formats on a worker, so that a scrape does not delay the lookups on the event loop.
+// complete_metrics adds to metrics on the worker that formats them.
 template <typename Completion>
-EndpointResult FormatResponse(Runtime& runtime, MetricSet metrics, Completion complete_metrics) {
+EndpointResult FormatResponse(const ScrapeJobs& jobs, MetricSet metrics,
+                              Completion complete_metrics) {
   auto format = [metrics = std::move(metrics), complete = std::move(complete_metrics)]() mutable {
     complete(metrics);
     return FormatPrometheusText(metrics.GetMessage());
   };
-  std::string body = co_await RunOnWorker(runtime.workers, Lane::kCompute, std::move(format));
+  CO_ASSIGN_OR_RETURN(std::string body, co_await jobs.RunJob(std::move(format)));
   co_return ServerResponse{.content_type = kPrometheusMediaType, .body = std::move(body)};
 }
 
@@ -26,7 +27,7 @@ EndpointResult FormatResponse(Runtime& runtime, MetricSet metrics, Completion co
 EndpointResult ReadNodeMetrics(EndpointCall& call) {
   MetricSet metrics;
   for (const MetricSource& add_metrics : call.metric_sources) co_await add_metrics(metrics);
-  co_return co_await FormatResponse(call.runtime, std::move(metrics), [](MetricSet&) {});
+  co_return co_await FormatResponse(call.scrape_jobs, std::move(metrics), [](MetricSet&) {});
 }
 
 EndpointResult ReadClusterMetrics(EndpointCall& call) {
@@ -45,7 +46,7 @@ EndpointResult ReadClusterMetrics(EndpointCall& call) {
                      response.ok(), labels);
     if (response.ok()) metrics.AddMetrics(*response, labels);
   }
-  co_return co_await FormatResponse(call.runtime, std::move(metrics),
+  co_return co_await FormatResponse(call.scrape_jobs, std::move(metrics),
                                     std::bind_front(AddClusterMetrics, std::move(status)));
 }
 

@@ -12,6 +12,7 @@
 #include "gateway/request_metrics.h"
 #include "gateway/router.h"
 #include "metrics/metric_set.h"
+#include "metrics/scrape_jobs.h"
 
 namespace waybill {
 
@@ -26,6 +27,7 @@ struct EndpointCall {
   Router& router;
   RequestMetrics& metrics;
   const std::vector<MetricSource>& metric_sources;
+  const ScrapeJobs& scrape_jobs;
   const Budget& export_budget;
   const Budget& parse_budget;
   ClusterId cluster_id = 0;

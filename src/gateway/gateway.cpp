@@ -139,6 +139,7 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
                             .router = router_,
                             .metrics = server_.GetMetrics(),
                             .metric_sources = metric_sources_,
+                            .scrape_jobs = scrape_jobs_,
                             .export_budget = export_budget_,
                             .parse_budget = parse_budget_,
                             .request = request,

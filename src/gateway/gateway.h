@@ -7,6 +7,7 @@
 #include "gateway/http_server.h"
 #include "gateway/router.h"
 #include "metrics/metric_set.h"
+#include "metrics/scrape_jobs.h"
 
 namespace waybill {
 
@@ -49,6 +50,7 @@ class Gateway {
   Budget export_budget_;
   Budget parse_budget_;
   std::vector<MetricSource> metric_sources_ = {std::bind_front(&Gateway::AddMetrics, this)};
+  ScrapeJobs scrape_jobs_{runtime_.workers};
   HttpServer server_;
 };
 

@@ -242,6 +242,23 @@ TEST_F(GatewayTest, CountsInsertedAndDuplicateEvents) {
             1);
 }
 
+TEST_F(GatewayTest, CountsRequestsByEndpointAlsoIfTheirHeaderIsRefused) {
+  ParseBody(IngestLines(MakeLines(5, 5)));
+  ParseBody(SendGet("/v1/shipments/latest/events?limit=1"));
+  ParseBody(SendPost("/v1/shipments/latest", R"({"shipment_ids": ["a"]})"));
+  SendGet("/v1/events/of/a/user's/text");
+  client_->SendRequest("POST /v1/events HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n");
+  client_.emplace(world_, client_process_, "gateway:80");
+  const std::string text = SendGet("/metrics").body();
+  for (const char* const labels :
+       {R"("ingest",code="200")", R"("timeline",code="200")", R"("latest",code="200")",
+        R"("other",code="404")", R"("ingest",code="413")"}) {
+    EXPECT_THAT(text,
+                HasSubstr(fmt::format("waybill_http_requests_total{{endpoint={}}} 1\n", labels)));
+  }
+  EXPECT_THAT(text, HasSubstr("waybill_events_total{outcome=\"inserted\"} 5\n"));
+}
+
 TEST_F(GatewayTest, RefusesAWholeBatchWhileAShardIsCongested) {
   store_.delay = 500ms;
   ParseBody(IngestLines(MakeLines(10, 10)));
