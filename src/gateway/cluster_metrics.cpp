@@ -128,14 +128,6 @@ void AddClusterMetrics(const proto::ClusterStatusResponse& status, MetricSet& me
   metrics.AddGauge("waybill_cluster_rebuild_suspended",
                    "1 if the replicas of a down node will not be rebuilt.",
                    !status.rebuild_suspension_reason().empty());
-  metrics.AddGauge("waybill_cluster_retention_seconds",
-                   "The retention duration, or 0 if it is off.",
-                   double(status.topology().retention().duration_us()) / 1e6);
-  if (ReadCutoff(status) != kNoCutoff) {
-    metrics.AddGauge("waybill_cluster_retention_cutoff_timestamp_seconds",
-                     "The time before which events have expired.",
-                     double(status.cutoff_us()) / 1e6);
-  }
   for (const Json& shard : document.at("shards")) AddShardMetrics(shard, metrics);
   AddNodeMetrics(document, metrics);
   AddRetentionMetrics(status, metrics);
