@@ -74,8 +74,7 @@ class AuthorizedStream final : public BodyStream {
       : stream_(std::move(stream)), is_authorized_(std::move(is_authorized)) {}
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
-    if (!is_authorized_())
-      co_return absl::UnauthenticatedError("the request's API key is no longer valid");
+    if (!is_authorized_()) co_return absl::UnauthenticatedError("the API key is no longer valid");
     co_return co_await stream_->ReadChunk();
   }
 

@@ -6,6 +6,7 @@ import http.client
 import re
 import stat
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -243,3 +244,24 @@ def test_keys_survive_restarts_and_the_loss_of_etcd(cluster):
         check_keys(name)
     assert list_key_ids(cluster) == key_ids
     assert_stored_once(cluster.get_api().copy_with_key(kept_key["key"]).export_events(), events)
+
+
+def test_init_prints_the_first_key_of_a_cluster_with_tls(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1, "--secure")
+    processes = cluster.list_processes()
+    cluster.kill_processes(*processes)
+    for process in processes.values():
+        disk_faults.wipe_directory(Path(process["data_dir"]))
+    cluster.start_processes(*processes)
+    nodes = ",".join(f"{name}:{processes[name]['rack']}" for name in NODE_NAMES)
+    output = run_waybill(
+        *("init", "--shards=1", "--nodes", nodes),
+        *("--coordinators", processes["coordinator-0"]["rpc_address"]),
+        *("--tls-dir", cluster.directory / "tls/hosts/coordinator"),
+    ).stdout
+    [key_text] = re.findall(r"wbk_\w+", output)
+    api = cluster.get_api()
+    wait_until(api.is_ready, "node-0")
+    assert get_status_code(api, key_text) == 200
+    wait_until(lambda: get_status_code(api, api.api_key) == 401, "the refusal of the earlier key")

@@ -14,9 +14,9 @@ struct EtcdConfig {
   std::string name;
   std::string data_directory;
   // Each address is "HOST:PORT". An empty advertised address is derived from the listen address.
-  std::string client_listen_address = "127.0.0.1:2379";
+  std::string client_listen_address = "127.0.0.1:7403";
   std::string client_advertised_address;
-  std::string peer_listen_address = "127.0.0.1:2380";
+  std::string peer_listen_address = "127.0.0.1:7404";
   std::string peer_advertised_address;
   // The peer addresses at which the launcher first looks for the other members.
   std::vector<std::string> member_addresses;

@@ -163,10 +163,10 @@ TEST_F(AccessTest, ParsesTheAuthorizationHeader) {
   CreateKeys();
   const std::string& key = key_texts_.at(proto::KEY_ROLE_READ);
   ExpectAdmitted(GetCluster("authorization: bearer   " + key + " \r\n"));
-  for (const std::string& value : {key, "Basic " + key, "Bearer" + key, std::string("Bearer"),
-                                   "Bearer " + key + "0", "Bearer " + key.substr(0, key.size() - 1),
-                                   "Bearer " + key + "\r\nAuthorization: Bearer " + key}) {
-    CheckRefusal(GetCluster("Authorization: " + value + "\r\n"), 401);
+  for (const char* const value : {"{0}", "Basic {0}", "Bearer{0}", "Bearer", "Bearer {0}0",
+                                  "Bearer {0:.67}", "Bearer {0}\r\nAuthorization: Bearer {0}"}) {
+    const std::string text = fmt::format(fmt::runtime(value), key);
+    CheckRefusal(GetCluster(fmt::format("Authorization: {}\r\n", text)), 401);
   }
 }
 
