@@ -8,8 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/budget.h"
 #include "common/status.h"
-#include "gateway/budget.h"
 #include "runtime/clock.h"
 #include "runtime/task.h"
 

@@ -50,12 +50,8 @@ class QueryRouter::FanOut {
     return slot_.TryGrow(router_.query_budget_, 1) ? OkStatus() : MakeQueryCountError();
   }
 
-  // byte_count is the size of the combined result so far.
-  Status ReserveMemory(size_t byte_count) {
-    return memory_.TryGrow(router_.memory_budget_, byte_count + reply_byte_count_)
-               ? OkStatus()
-               : MakeQueryMemoryError();
-  }
+  // The next replies are refused unless they fit in the node's budget beside the combined result.
+  void SetResultSize(size_t byte_count) { result_byte_count_ = byte_count; }
 
   // Queues a call for each shard within call.hash_range that can hold a row of the query.
   void AddCalls(const RangeCall& call) {
@@ -132,6 +128,10 @@ class QueryRouter::FanOut {
       co_return AddCalls(call);
     }
     reply_byte_count_ += byte_count;
+    // A reply is merged into about as many bytes again.
+    if (!memory_.TryGrow(router_.memory_budget_, result_byte_count_ + 2 * reply_byte_count_)) {
+      co_return error_.Update(MakeQueryMemoryError());
+    }
     replies_.push_back({call, *std::move(response)});
   }
 
@@ -153,6 +153,7 @@ class QueryRouter::FanOut {
   std::list<HashRange> pending_ranges_;
   std::deque<Reply> replies_;
   size_t reply_byte_count_ = 0;
+  size_t result_byte_count_ = 0;
   Status error_;
   Signal call_finished_;
   TaskScope calls_;

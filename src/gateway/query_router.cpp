@@ -47,10 +47,10 @@ Task<StatusOr<std::string>> QueryRouter::ComputeAggregates(proto::AggregateReque
     CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
     if (!reply) break;
     std::string& groups = *reply->response.mutable_groups();
-    CO_RETURN_IF_ERROR(fan_out.ReserveMemory(table->GetMemoryBytes() + groups.size()));
     CO_RETURN_IF_ERROR(co_await RunOnWorker(
         runtime_.workers, Lane::kQuery,
         [table, groups = std::move(groups)] { return table->MergeGroups(groups); }));
+    fan_out.SetResultSize(table->GetMemoryBytes());
   }
   co_return co_await RunOnWorker(runtime_.workers, Lane::kQuery, [table] {
     const GroupTable final_table = std::move(*table);  // Freed here, not on the event loop.
@@ -83,13 +83,12 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
       if (page->GetEndKey()) ToProto(*page->GetEndKey(), request.mutable_before());
       CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
       if (!reply) break;
-      CO_RETURN_IF_ERROR(
-          fan_out.ReserveMemory(page->GetByteCount() + reply->response.rows().size()));
       CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> after,
                           co_await RunOnWorker(runtime_.workers, Lane::kQuery,
                                                [page, response = std::move(reply->response)] {
                                                  return MergeRows(response, *page);
                                                }));
+      fan_out.SetResultSize(page->GetByteCount());
       if (after) unfinished_calls.push_back({reply->call.hash_range, after});
     }
     for (const RangeCall& call : unfinished_calls) {

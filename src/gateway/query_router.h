@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/budget.h"
+#include "common/budget.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
 #include "query/query_limits.h"

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "gateway/budget.h"
+#include "common/budget.h"
 #include "metrics/metric_set.h"
 #include "query/query_execution.h"
 #include "query/query_limits.h"

@@ -237,9 +237,16 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
     co_return MakeError(StatusCode::kInvalidArgument, "a page cannot have {} rows and {} bytes",
                         request.max_row_count(), request.max_byte_count());
   }
-  CO_ASSIGN_OR_RETURN(const auto execution,
-                      co_await RunQuery<ScanExecution>(request, request, match_indexes_));
-  co_return execution->TakeResponse();
+  CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
+  proto::ScanResponse response;
+  for (const TimeRange window : ListScanWindows(request, time_range)) {
+    ToProto(window, request.mutable_options()->mutable_time_range());
+    CO_ASSIGN_OR_RETURN(const auto execution,
+                        co_await RunQuery<ScanExecution>(request, request, match_indexes_));
+    response = execution->TakeResponse();
+    if (response.has_more()) break;
+  }
+  co_return response;
 }
 
 Task<StatusOr<proto::CancelQueryResponse>> QueryService::HandleCancelQuery(

@@ -21,6 +21,21 @@ PositionCollector MakePageCollector(const proto::ScanRequest& request, TimeRange
 
 }  // namespace
 
+std::vector<TimeRange> ListScanWindows(const proto::ScanRequest& request, TimeRange time_range) {
+  if (!request.has_after()) return {time_range};
+  const ScanOrder order{request.is_descending()};
+  const TimeRange times =
+      order.OrientTimes(time_range).Intersect({.first = request.after().time()});
+  // It ends with a day, so that consecutive pages can share their match indexes.
+  const int64_t end_day = GetDay(times.first) + 2;
+  if (end_day > GetDay(times.last)) return {order.OrientTimes(times)};
+  const TimeRange near_times{times.first, end_day * kMicrosecondsPerDay - 1};
+  if (request.has_before() && request.before().time() <= near_times.last) {
+    return {order.OrientTimes(near_times)};
+  }
+  return {order.OrientTimes(near_times), order.OrientTimes(times)};
+}
+
 ScanExecution::ScanExecution(QueryInput input, const proto::ScanRequest& request,
                              std::shared_ptr<MatchIndexCache> cache)
     : QueryExecution(std::move(input)),

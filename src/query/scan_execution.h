@@ -5,6 +5,10 @@
 
 namespace waybill {
 
+// Returns the time ranges in which to look for the request's page, until one has more rows than the
+// page. Each includes the previous one. A short first one avoids pinning every later part.
+std::vector<TimeRange> ListScanWindows(const proto::ScanRequest& request, TimeRange time_range);
+
 // One page of a filtered scan. It first finds the positions of the page's rows, in the match
 // indexes of the parts, and then reads only the blocks that hold them.
 class ScanExecution final : public QueryExecution, private ColumnVisitor {

@@ -134,15 +134,15 @@ def test_query_command_follows_cursors(shared_cluster, api, customer):
 
 def test_csv_and_tables_keep_text_inert(shared_cluster, api, customer):
     fields = {"description": '=HYPERLINK("x")', "city": 'a,"b"\nc', "facility": "\x1b[2J"}
-    event = make_event(
-        make_shipment_id(), customer_id=customer, latitude=-1.5, tags=["x"], **fields
-    )
+    extra_fields = {"box": {"tags": ["x", {}]}, "note": 'a"b', "serial": 10**30 + 1}
+    fields |= {"customer_id": customer, "latitude": -1.5}
+    event = make_event(make_shipment_id(), **fields, **extra_fields)
     api.save_events([event])
     for command in (["get", event["shipment_id"]], ["query", f"--where=customer_id={customer}"]):
         output = shared_cluster.run_command(*command, "--consistency=strong", "--csv").stdout
         [row] = csv.DictReader(io.StringIO(output))
         assert row["description"] == "'" + fields["description"]
         assert (row["city"], row["latitude"], row["carrier"]) == (fields["city"], "-1.5", "")
-        assert json.loads(row["extra_fields"]) == {"tags": ["x"]}
+        assert json.loads(row["extra_fields"]) == extra_fields
         table = shared_cluster.run_command(*command, "--consistency=strong").stdout
         assert len(table.splitlines()) == 2 and "\x1b" not in table

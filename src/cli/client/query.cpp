@@ -33,12 +33,11 @@ StatusOr<HttpRequest> MakeRequest(const QueryOptions& options) {
 Task<Status> PrintGroups(HttpClient& client, const HttpRequest& request,
                          const QueryOptions& options, OutputFormat format) {
   CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
-  CO_ASSIGN_OR_RETURN(const RecordPage page, ParseRecordPage(request.target, body, "rows"));
   std::vector<std::string> columns = options.group_keys;
   columns.insert(columns.end(), options.aggregates.begin(), options.aggregates.end());
   if (options.aggregates.empty()) columns.emplace_back("count");
   auto printer = RecordPrinter::ForGroups(format, options.output, std::move(columns));
-  CO_RETURN_IF_ERROR(printer.PrintRecords(page.records));
+  CO_RETURN_IF_ERROR(printer.PrintPage(request.target, body).status());
   printer.FinishOutput();
   co_return OkStatus();
 }

@@ -14,24 +14,6 @@ namespace {
 
 constexpr std::string_view kExtraColumnName = "extra_fields";
 
-// Throws simdjson_error.
-Record ParseRecord(simdjson::ondemand::object object) {
-  Record record{.json = std::string(std::string_view(object.raw_json()))};
-  object.reset();
-  for (simdjson::ondemand::field field : object) {
-    Record::Member member{.name = std::string(std::string_view(field.unescaped_key()))};
-    simdjson::ondemand::value value = field.value();
-    if (value.type() == simdjson::ondemand::json_type::string) {
-      member.text = std::string_view(value);
-      AppendJsonString(member.text, member.json);
-    } else {
-      member.text = member.json = TrimTrailingWhitespace(simdjson::to_json_string(value));
-    }
-    if (member.json != "null") record.members.push_back(std::move(member));
-  }
-  return record;
-}
-
 std::vector<std::string> ListKnownFields() {
   std::vector<std::string> names = {"shipment_id", "event_time"};
   names.insert(names.end(), kStringFieldNames.begin(), kStringFieldNames.end());
@@ -41,23 +23,23 @@ std::vector<std::string> ListKnownFields() {
 
 }  // namespace
 
-StatusOr<RecordPage> ParseRecordPage(std::string_view target, const std::string& body,
-                                     std::string_view array_name) {
-  try {
-    const simdjson::padded_string padded_body(body);
-    simdjson::ondemand::parser parser;
-    simdjson::ondemand::document document = parser.iterate(padded_body);
-    RecordPage page;
-    for (simdjson::ondemand::object object : document[array_name]) {
-      page.records.push_back(ParseRecord(object));
+// The views refer to the page or to its parser.
+struct RecordPrinter::Member {
+  // Throws simdjson_error.
+  explicit Member(simdjson::ondemand::field field) : name(field.unescaped_key()) {
+    simdjson::ondemand::value value = field.value();
+    if (value.type() == simdjson::ondemand::json_type::string) {
+      json = TrimTrailingWhitespace(value.raw_json_token());
+      text = value.get_string();
+    } else {
+      text = json = TrimTrailingWhitespace(simdjson::to_json_string(value));
     }
-    std::string_view cursor;
-    if (document["next_cursor"].get(cursor) == simdjson::SUCCESS) page.next_cursor = cursor;
-    return page;
-  } catch (const simdjson::simdjson_error& error) {
-    return MakeMalformedResponseError(target, error.what());
   }
-}
+
+  std::string_view name;
+  std::string_view json;
+  std::string_view text;  // As json, but a string has no quotes or escapes.
+};
 
 RecordPrinter::RecordPrinter(OutputFormat format, const RecordOptions& options,
                              std::string_view array_name, std::vector<std::string> default_columns)
@@ -93,16 +75,16 @@ void RecordPrinter::PrintHeader() {
   }
 }
 
-CsvRow RecordPrinter::SelectCells(const Record& record) const {
-  CsvRow cells;
-  for (const std::string& name : columns_) {
-    const auto member = std::ranges::find(record.members, name, &Record::Member::name);
-    cells.push_back(member == record.members.end() ? CsvRow::value_type() : member->text);
+CsvRow RecordPrinter::SelectCells(std::span<const Member> members) const {
+  CsvRow cells(columns_.size());
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const auto member = std::ranges::find(members, columns_[index], &Member::name);
+    if (member != members.end() && member->json != "null") cells[index] = member->text;
   }
   if (!has_extra_column_) return cells;
   std::string object;
-  for (const Record::Member& member : record.members) {
-    if (std::ranges::count(columns_, member.name) > 0) continue;
+  for (const Member& member : members) {
+    if (std::ranges::find(columns_, member.name) != columns_.end()) continue;
     object += object.empty() ? '{' : ',';
     AppendJsonString(member.name, object);
     object.append(":").append(member.json);
@@ -111,21 +93,41 @@ CsvRow RecordPrinter::SelectCells(const Record& record) const {
   return cells;
 }
 
-Status RecordPrinter::PrintRecords(std::span<const Record> records) {
-  PrintHeader();
-  for (const Record& record : records) {
-    if (is_json_) {
-      PrintText(record_count_ == 0 ? "\n  " : ",\n  ");
-      PrintText(record.json);
-    } else if (is_csv_) {
-      PrintCsvRow(SelectCells(record));
-    } else {
-      TableRow& row = table_rows_.emplace_back();
-      for (const auto& cell : SelectCells(record)) row.push_back(cell.value_or("-"));
+void RecordPrinter::PrintMembers(std::span<const Member> members) {
+  if (is_csv_) return PrintCsvRow(SelectCells(members));
+  TableRow& row = table_rows_.emplace_back();
+  for (const auto& cell : SelectCells(members)) row.push_back(cell.value_or("-"));
+}
+
+StatusOr<RecordPrinter::PageSummary> RecordPrinter::PrintPage(std::string_view target,
+                                                              const std::string& body) {
+  PageSummary page;
+  try {
+    const simdjson::padded_string padded_body(body);
+    simdjson::ondemand::parser parser;
+    simdjson::ondemand::document document = parser.iterate(padded_body);
+    simdjson::ondemand::array records = document[array_name_];
+    PrintHeader();
+    std::vector<Member> members;
+    for (simdjson::ondemand::object record : records) {
+      if (is_json_) {
+        PrintText(record_count_ == 0 ? "\n  " : ",\n  ");
+        PrintText(record.raw_json());
+      } else {
+        members.clear();
+        for (simdjson::ondemand::field field : record) members.emplace_back(field);
+        PrintMembers(members);
+      }
+      ++record_count_;
+      ++page.record_count;
     }
-    ++record_count_;
+    std::string_view cursor;
+    if (document["next_cursor"].get(cursor) == simdjson::SUCCESS) page.next_cursor = cursor;
+  } catch (const simdjson::simdjson_error& error) {
+    return MakeMalformedResponseError(target, error.what());
   }
-  return FlushOutput();
+  RETURN_IF_ERROR(FlushOutput());
+  return page;
 }
 
 void RecordPrinter::FinishOutput(std::string_view next_cursor) {
@@ -148,9 +150,8 @@ Task<StatusOr<std::string>> PrintEventPages(HttpClient& client, HttpRequest requ
     request.target = AddQueryParameters(
         first_target, {{"limit", fmt::to_string(std::min(page_size, limit))}, {"cursor", cursor}});
     CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
-    CO_ASSIGN_OR_RETURN(RecordPage page, ParseRecordPage(request.target, body, "events"));
-    CO_RETURN_IF_ERROR(printer.PrintRecords(page.records));
-    limit -= std::min<uint64_t>(limit, page.records.size());
+    CO_ASSIGN_OR_RETURN(auto page, printer.PrintPage(request.target, body));
+    limit -= std::min<uint64_t>(limit, page.record_count);
     cursor = std::move(page.next_cursor);
     page_size = kMaxPageRowCount;
   } while (!cursor.empty() && limit > 0);

@@ -1,7 +1,6 @@
 // Prints the events or groups of API responses as a table, as JSON or as CSV.
 #pragma once
 
-#include <functional>
 #include <limits>
 #include <span>
 #include <string>
@@ -10,27 +9,6 @@
 #include "cli/client/connection.h"
 
 namespace waybill {
-
-// A JSON object. Its values are not re-encoded, so that numbers keep every digit.
-struct Record {
-  struct Member {
-    std::string name;
-    std::string json;
-    std::string text;  // As json, but a string has no quotes or escapes.
-  };
-
-  std::string json;
-  std::vector<Member> members;  // Those that are not null.
-};
-
-struct RecordPage {
-  std::vector<Record> records;
-  std::string next_cursor;
-};
-
-// body is the response to target, with the records in its member array_name.
-StatusOr<RecordPage> ParseRecordPage(std::string_view target, const std::string& body,
-                                     std::string_view array_name);
 
 struct RecordOptions {
   bool is_csv = false;
@@ -47,16 +25,25 @@ class RecordPrinter {
                                  std::vector<std::string> columns);
 
   bool IsTable() const { return !is_json_ && !is_csv_; }
-  Status PrintRecords(std::span<const Record> records);
+  struct PageSummary {
+    size_t record_count = 0;
+    std::string next_cursor;
+  };
+
+  // body is the response to target. Its values are not re-encoded, so numbers keep every digit.
+  StatusOr<PageSummary> PrintPage(std::string_view target, const std::string& body);
   // next_cursor is empty unless more records remain.
   void FinishOutput(std::string_view next_cursor = "");
 
  private:
+  struct Member;
+
   RecordPrinter(OutputFormat format, const RecordOptions& options, std::string_view array_name,
                 std::vector<std::string> default_columns);
 
   void PrintHeader();
-  CsvRow SelectCells(const Record& record) const;
+  void PrintMembers(std::span<const Member> members);
+  CsvRow SelectCells(std::span<const Member> members) const;
 
   bool is_json_;
   bool is_csv_;

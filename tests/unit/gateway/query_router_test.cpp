@@ -196,7 +196,8 @@ class QueryPropertyTest : public QueryRouterTest, public testing::WithParamInter
   // With few shipments or times, most rows tie.
   QueryPropertyTest() {
     const auto shipment_count = random_.DrawChoice<size_t>({1, 5, 2000});
-    const auto max_time_us = random_.DrawChoice<int64_t>({0, 20, 200'000'000});
+    const auto max_time_us =
+        random_.DrawChoice<int64_t>({0, 20, 200'000'000, 5 * kMicrosecondsPerDay});
     for (int index = random_.DrawChoice({0, 30, 6000}); index > 0; --index) {
       rows_.push_back(MakeEvent(std::to_string(random_.DrawIndex(shipment_count)),
                                 random_.DrawInteger(-max_time_us, max_time_us),
@@ -279,7 +280,7 @@ TEST_P(QueryPropertyTest, AggregatesDoNotDependOnThePartsOrShards) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, QueryPropertyTest, testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, QueryPropertyTest, testing::Range(0, 72));
 
 TEST_F(QueryRouterTest, AsksTheWriterOnlyIfTheOtherReplicasFail) {
   const auto request = MakeAggregateRequest({}, {"count"});
@@ -320,6 +321,20 @@ TEST_F(QueryRouterTest, CountsAndLaterPagesDoNotScanThePart) {
   EXPECT_GE(TakeTotal(&QueryNode::slice_count), 6);
   for (int page = 0; page < 50; ++page) ASSERT_TRUE(ReadPage(request, rows));
   EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 50);
+}
+
+TEST_F(QueryRouterTest, PageAfterACursorPinsOnlyNearbyParts) {
+  for (int64_t day = 0; day < 50; ++day) {
+    const int64_t time_us = day * kMicrosecondsPerDay;
+    snapshots_.AddPart({MakeEvent("a", time_us, ""), MakeEvent("b", time_us + 1, "")});
+  }
+  proto::ScanRequest request;
+  request.mutable_after()->set_time(20 * kMicrosecondsPerDay);
+  request.set_max_row_count(1);
+  request.set_max_byte_count(kMaxPageBytes);
+  Rows rows;
+  for (int page = 0; page < 10; ++page) ASSERT_TRUE(ReadPage(request, rows));
+  EXPECT_EQ(snapshots_.max_selected_count, 2);
 }
 
 TEST_F(QueryRouterTest, TimeoutAndCancellationStopTheReplica) {
