@@ -1,5 +1,7 @@
 """What each port of a secured local cluster accepts, and the commands on such a cluster."""
 
+import datetime
+import re
 import shutil
 import ssl
 
@@ -7,7 +9,7 @@ import pytest
 
 from harness.certificates import issue_identity, send_get_request
 from harness.cluster import reserve_cluster
-from harness.commands import run_waybill
+from harness.commands import run_waybill, run_waybill_json
 from harness.credentials import Credentials, get_credentials
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
 from harness.waiting import wait_until
@@ -107,6 +109,19 @@ def test_http_port_explains_plaintext(secured_cluster):
         expected_exit_code=1,
     )
     assert "use https://" in result.stderr
+
+
+def test_metrics_show_the_expiry_and_refused_handshakes(secured_cluster):
+    def read_metric(name):
+        text = secured_cluster.get_api().get_response("/metrics").body.decode()
+        return float(re.findall(rf'^waybill_{name}{{.*purpose="HTTP".*}} (.*)', text, re.M)[0])
+
+    failure_count = read_metric("tls_handshake_failures_total")
+    send_get_request(get_address(secured_cluster, "node-0", "http_url"), None, "/healthz")
+    assert read_metric("tls_handshake_failures_total") == failure_count + 1
+    listing = run_waybill_json("certs", "list", "--ca-dir", secured_cluster.directory / "tls")
+    expiry_time = datetime.datetime.fromisoformat(listing["ca_expires"]).timestamp()
+    assert read_metric("certificate_expiry_timestamp_seconds") == expiry_time
 
 
 def test_client_verifies_the_server(secured_cluster, foreign_directory):

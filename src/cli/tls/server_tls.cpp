@@ -73,6 +73,9 @@ Task<> TlsReloader::AddMetrics(MetricSet& metrics) const {
     metrics.AddGauge("waybill_certificate_expiry_timestamp_seconds",
                      "When the certificate in use, or its CA, expires.",
                      context->GetSnapshot()->expiry_time, {{"purpose", purpose}});
+    metrics.AddCounter("waybill_tls_handshake_failures_total",
+                       "Handshakes that failed on a certificate or on the protocol.",
+                       context->GetHandshakeFailureCount(), {{"purpose", purpose}});
   }
   co_return;
 }

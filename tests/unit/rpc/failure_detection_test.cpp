@@ -22,6 +22,16 @@ class FailureDetectionTest : public RpcTest {
   }
 };
 
+TEST_F(RpcTest, PreconnectDetectsAStoppedServerWithoutACall) {
+  server_.reset();
+  EXPECT_TRUE(client_.Preconnect(kAddress));
+  EXPECT_FALSE(client_.Preconnect(kAddress));
+  ASSERT_TRUE(world_.RunUntil([&] { return !client_.IsReachable(kAddress); }, 1s));
+  StartServer();
+  ASSERT_TRUE(world_.RunUntil([&] { return client_.IsReachable(kAddress); }, 1s));
+  EXPECT_EQ(RunForCode(CallEcho()), StatusCode::kOk);
+}
+
 TEST_F(FailureDetectionTest, SlowReplyIsNotAFailure) {
   EXPECT_EQ(RunForCode(CallEcho("", 30s)), StatusCode::kOk);
 }
