@@ -22,6 +22,7 @@ launcher has other default ports, and the two run side by side.
 | check | result |
 |---|---|
 | `packaging/check-installation DEB`: a minimal Debian 12, an unprivileged user, with and without TLS, then a purge | Passed. |
+| `packaging/check-installation --clone`: the same job from a `file://` clone that `./waybill` builds there, then `./waybill package` | Passed, in 12 minutes on 14 shared cores. |
 | The units under systemd in QEMU, with the example files unchanged, and Debian's etcd running | Served a secured cluster. The node had its io_uring under the system call filter. |
 | A missing configuration file | The unit failed once, with no restart. |
 | Installing the package again; SIGKILL to the node; a purge | No pid changed; one restart; all three stopped, and the data remained. |
