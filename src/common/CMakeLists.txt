@@ -1,2 +1,2 @@
-waybill_add_layer(common absl::status absl::statusor absl::btree absl::flat_hash_map absl::flat_hash_set fmt::fmt spdlog::spdlog Boost::headers PkgConfig::xxhash)
+waybill_add_layer(common absl::status absl::statusor absl::btree absl::flat_hash_map absl::flat_hash_set fmt::fmt Boost::headers PkgConfig::xxhash)
 target_compile_definitions(waybill_common PRIVATE WAYBILL_BINARY_VERSION="${PROJECT_VERSION}")

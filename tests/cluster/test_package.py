@@ -42,7 +42,7 @@ def check_dependencies(root):
     patterns = [f"*-linux-gnu/{name}" for name in re.findall(r"NEEDED.*\[(.*)]", dynamic_section)]
     owners = run_program("dpkg-query", "--search", *patterns).splitlines()
     for name in {line.split(":")[0] for line in owners} | {"etcd-server", "tzdata"}:
-        # A library may ask for a virtual package, such as libspdlog1.10-fmt9.
+        # A library may ask for a virtual package.
         provided_names = run_program("dpkg-query", "--show", "--showformat=${Provides}", name)
         assert package_names & {name, *provided_names.replace(",", " ").split()}, name
 

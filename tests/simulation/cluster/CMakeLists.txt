@@ -1,4 +1,4 @@
-waybill_add_layer(simulated_cluster waybill_simulated_world waybill_node)
+waybill_add_layer(simulated_cluster waybill_simulated_world waybill_node spdlog::spdlog)
 
 add_library(simulator_main OBJECT main.cpp)
 target_link_libraries(simulator_main PUBLIC
