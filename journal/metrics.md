@@ -64,7 +64,8 @@ that scrapes, at five times the usual rate, are lost in that noise. The full loa
 | with scrapes | 47.6, 86.0 | 6.7, 6.2 | 2.8, 2.8 |
 
 That is 59,000 series in all. A cluster scrape mostly waits for the append that proves the
-coordinator current.
+coordinator current. With every coordinator paused it took 0.5 s, and with every etcd member paused
+1.4 s, well within Prometheus's timeout of 10 s.
 
 ## What failed
 

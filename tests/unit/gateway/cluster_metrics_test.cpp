@@ -28,7 +28,7 @@ std::string FormatClusterMetrics(const proto::ClusterStatusResponse& status) {
   return FormatPrometheusText(metrics.GetMessage());
 }
 
-TEST(ScrapeTargetsTest, AsksOneLastingNodeInEachOfThreeRacksForTheCluster) {
+TEST(ScrapeTargetsTest, SelectsOneUndrainedNodeInEachOfThreeRacks) {
   proto::Topology topology;
   for (const char* const name : {"a1", "a2", "a3", "b1", "b2", "c1", "c2", "d1"}) {
     proto::Process& node = *topology.add_processes();
