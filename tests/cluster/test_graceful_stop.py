@@ -1,6 +1,7 @@
 """SIGTERM and SIGINT: a stop finishes what is in flight, and clients of other nodes see nothing."""
 
 import contextlib
+import http.client
 import signal
 
 import pytest
@@ -14,22 +15,26 @@ from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
 
 STOP_MESSAGE = "stopping on a signal"
-
-
-def read_response(connection):
-    response = connection.getresponse()
-    return Response(response.status, response.headers, response.read())
+# It has no body, which a node refuses until it has registered.
+READINESS_REQUEST = b"GET /readyz HTTP/1.1\r\n\r\n"
 
 
 @contextlib.contextmanager
-def start_request(api, method, path, body):
-    """Yield an accepted connection on which all but the last byte of a request has been sent."""
+def start_request(api, request):
+    """Yield an accepted connection on which all but the last byte of request has been sent."""
     with contextlib.closing(api.open_connection()) as connection:
         connection.request("GET", "/healthz")
-        read_response(connection).parse_json()
-        headers = {"Content-Type": NDJSON_CONTENT_TYPE, "Content-Length": str(len(body))}
-        connection.request(method, path, body[:-1], headers)
+        response = connection.getresponse()
+        assert response.status == 200 and response.read()
+        connection.send(request[:-1])
         yield connection
+
+
+def finish_request(connection, request):
+    connection.send(request[-1:])
+    response = http.client.HTTPResponse(connection.sock)
+    response.begin()
+    return Response(response.status, response.headers, response.read())
 
 
 @pytest.fixture
@@ -46,7 +51,7 @@ def busy_node(tmp_path):
         ) as node,
     ):
         wait_until(lambda: "waiting to register" in node.read_stderr(), "a listening node")
-        with start_request(Api(f"http://127.0.0.1:{port}"), "GET", "/readyz", b"x") as connection:
+        with start_request(Api(f"http://127.0.0.1:{port}"), READINESS_REQUEST) as connection:
             yield node, connection
 
 
@@ -59,8 +64,7 @@ def begin_stop(node, signal_number=signal.SIGTERM):
 def test_stopping_node_fails_readiness_and_exits_after_its_last_response(busy_node, signal_number):
     node, connection = busy_node
     begin_stop(node, signal_number)
-    connection.send(b"x")
-    response = read_response(connection)
+    response = finish_request(connection, READINESS_REQUEST)
     assert "stopping" in response.parse_error(503)["message"]
     assert response.headers["Connection"] == "close"
     node.wait_for_exit(0)
@@ -87,11 +91,12 @@ def test_stopping_writer_saves_the_batch_that_it_is_receiving(cluster):
     writer_name, other_name, _ = list_replicas_writer_first(cluster, 0)
     events = make_batch(100)
     body = encode_ndjson(events).encode()
-    with start_request(cluster.get_api(writer_name), "POST", "/v1/events", body) as connection:
+    headers = f"Content-Type: {NDJSON_CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n"
+    request = f"POST /v1/events HTTP/1.1\r\n{headers}\r\n".encode() + body
+    with start_request(cluster.get_api(writer_name), request) as connection:
         cluster.send_signal(signal.SIGTERM, writer_name)
         wait_until(lambda: STOP_MESSAGE in cluster.read_log(writer_name), "the start of the stop")
-        connection.send(body[-1:])
-        assert read_response(connection).parse_json()["inserted"] == len(events)
+        assert finish_request(connection, request).parse_json()["inserted"] == len(events)
     wait_until(lambda: writer_name not in cluster.get_pids(), f"the exit of {writer_name}")
     assert_stored_once(cluster.get_api(other_name).export_events(), events)
 
