@@ -16,7 +16,7 @@ namespace waybill::internal {
 // What an event loop and a network thread tell each other about one connection.
 struct ChannelMessage {
   enum class Kind : uint8_t {
-    kOpen,            // value: the descriptor of an accepted socket. The payload: a TlsContext*.
+    kOpen,            // value: the descriptor of an accepted socket. The payload: OpenOptions.
     kData,            // The payload: bytes to send, or received bytes with HasAdminRights as value.
     kClose,           // The payload: the cause, if the network thread sends it.
     kReadingEnabled,  // value: 0 or 1.

@@ -18,6 +18,11 @@ using Kind = ChannelMessage::Kind;
 // A thread stops reading its sockets while the event loop has this much to take from it.
 constexpr size_t kMaxReceivedByteCount = 16 * kMiB;
 
+// The payload of a kOpen message.
+struct OpenOptions {
+  TlsContext* tls = nullptr;
+};
+
 // The network thread's end of a connection.
 class SocketEnd final : private ConnectionHandler {
  public:
@@ -58,7 +63,7 @@ class HandlerEnd final : public Connection {
   HandlerEnd(uint64_t id, int descriptor, TlsContext* tls, MessageChannel& channel, Table& table)
       : id_(id), channel_(channel), table_(table) {
     table_.emplace(id_, this);
-    channel_.SendMessage({Kind::kOpen, id_, uint64_t(descriptor)}, GetValueBytes(tls));
+    channel_.SendMessage({Kind::kOpen, id_, uint64_t(descriptor)}, GetValueBytes(OpenOptions{tls}));
   }
   ~HandlerEnd() override {
     table_.erase(id_);
@@ -138,7 +143,7 @@ class ThreadedNetwork::NetworkThread {
     const uint64_t id = message.connection_id;
     if (message.kind == Kind::kOpen) {
       auto stream =
-          network_.AdoptSocket(int(message.value), LoadValue<TlsContext*>(payload.data()));
+          network_.AdoptSocket(int(message.value), LoadValue<OpenOptions>(payload.data()).tls);
       socket_ends_[id] = std::make_unique<SocketEnd>(id, std::move(stream), to_handlers_);
     } else if (message.kind == Kind::kClose) {
       socket_ends_.erase(id);

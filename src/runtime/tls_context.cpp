@@ -94,7 +94,7 @@ Status CheckPolicy(X509& certificate, const TlsPolicy& policy) {
 // Returns the earliest expiry time in the chain from the own certificate to a trusted CA.
 StatusOr<int64_t> VerifyOwnChain(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   WAYBILL_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
                                     SSL_CTX_get0_certificate(context), intermediates) == 1);
