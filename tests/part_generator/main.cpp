@@ -10,11 +10,13 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local/local_cluster.h"
+#include "cli/tls/tls_files.h"
 #include "coordinator/coordinator_client.h"
 #include "manifest/manifest.h"
 #include "manifest/topology.h"
 #include "part_generator/day_generator.h"
 #include "runtime/event_loop.h"
+#include "runtime/tls_runtime.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -252,8 +254,10 @@ class HistoryLoader {
 Status RunGenerator(const std::string& directory, const HistoryShape& shape) {
   ASSIGN_OR_RETURN(const LocalCluster cluster,
                    LocalCluster::Open(directory, LocalCluster::Access::kExclusive));
+  ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(cluster.GetAdminTlsDirectory()));
   EventLoop loop;
-  HistoryLoader loader(loop.GetRuntime(), cluster, shape);
+  TlsRuntime runtime(loop.GetRuntime(), tls);
+  HistoryLoader loader(runtime.GetRuntime(), cluster, shape);
   ASSIGN_OR_RETURN(const Json summary, loop.RunTask(loader.LoadHistory()));
   fmt::print("{}\n", summary.dump());
   return OkStatus();

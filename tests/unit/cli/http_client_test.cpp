@@ -215,8 +215,9 @@ TEST_F(HttpClientTest, SendsAKeyInPlaintextOnlyToLoopback) {
 
 TEST_F(HttpClientTest, RejectsMalformedEndpoints) {
   EXPECT_FALSE(HttpClient::Create(runtime_, {}).ok());
-  for (const char* url : {"", "80", "first", ":80", "first:", "first:0", "first:65536",
-                          "https://first:80", "first:80/path", "a b:80"}) {
+  for (const char* url :
+       {"", "80", "first", ":80", "first:", "first:0", "first:65536", "ftp://first:80",
+        "https://first", "https://http://first:80", "first:80/path", "a b:80"}) {
     EXPECT_EQ(HttpClient::Create(runtime_, {{url}}).status().code(), StatusCode::kInvalidArgument)
         << url;
   }
