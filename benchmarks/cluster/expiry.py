@@ -24,7 +24,7 @@ def wait_for_deletion(cluster: Cluster) -> None:
 
 
 def run_scenario() -> None:
-    parser = create_parser(__doc__, shard_count=2, duration_seconds=60, preload_seconds=0)
+    parser = create_parser(__doc__, shard_count=2, duration_seconds=100, preload_seconds=0)
     parser.add_argument("--parts", type=int, default=20_000, help="in each replica")
     arguments = parser.parse_args()
     with open_scenario(arguments) as scenario:

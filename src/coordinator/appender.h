@@ -35,6 +35,10 @@ class Appender {
 
   // Whether this process wrote the last record that it knows of.
   bool IsActive() const { return follower_.GetState().GetHistoryId() == history_id_; }
+  // Whether it is active, and the log has a cluster and is not frozen.
+  bool CanChangeCluster() const {
+    return follower_.GetState().IsInitialized() && IsActive() && follower_.GetStopStatus().ok();
+  }
 
   // Succeeds once the record of command's last run has been appended and applied. Takes over from
   // the appender that the state names now, if necessary. Fails with kAborted if another

@@ -47,21 +47,16 @@ std::string MakeWarning(const proto::Retention& current, const proto::RetentionP
 
 }  // namespace
 
-RetentionDriver::RetentionDriver(Runtime& runtime, const LogFollower& follower, Appender& appender,
+RetentionDriver::RetentionDriver(Runtime& runtime, const ClusterState& state, Appender& appender,
                                  const NodeTracker& node_tracker, TopologyChanger& topology_changer)
     : clock_(runtime.clock),
-      follower_(follower),
-      state_(follower.GetState()),
+      state_(state),
       appender_(appender),
       node_tracker_(node_tracker),
       topology_changer_(topology_changer) {}
 
 const proto::Retention& RetentionDriver::GetRetention() const {
   return state_.GetTopology()->GetMessage().retention();
-}
-
-bool RetentionDriver::IsAppender() const {
-  return state_.IsInitialized() && appender_.IsActive() && follower_.GetStopStatus().ok();
 }
 
 void RetentionDriver::ObserveCutoff() {
@@ -75,8 +70,8 @@ Task<> RetentionDriver::RunLoop() {
   while (cutoff_us_ == kNoCutoff) co_await cutoff_changed_.Wait();
   while (true) {
     Status status;
-    if (IsAppender()) status = co_await AdvanceCutoff();
-    if (IsAppender()) status.Update(co_await ExpireShards());
+    if (appender_.CanChangeCluster()) status = co_await AdvanceCutoff();
+    if (appender_.CanChangeCluster()) status.Update(co_await ExpireShards());
     if (!status.ok()) LogDebug("retention will continue later", {{"error", status}});
     co_await cutoff_changed_.WaitUntil(clock_, clock_.GetTime() + kPollInterval);
   }
@@ -103,7 +98,8 @@ Task<Status> RetentionDriver::ExpireShards() {
     return true;
   };
   // A recovery may have lowered the topology's cutoff.
-  while (IsAppender() && state_.FindLowestCutoff() < std::min(cutoff_us, cutoff_us_)) {
+  while (appender_.CanChangeCluster() &&
+         state_.FindLowestCutoff() < std::min(cutoff_us, cutoff_us_)) {
     CO_RETURN_IF_ERROR(co_await appender_.SubmitCommand(Urgency::kPriority, add_expiries));
   }
   co_return OkStatus();

@@ -9,7 +9,7 @@ namespace waybill {
 // it. Each step follows from the log, so any coordinator can continue.
 class RetentionDriver {
  public:
-  RetentionDriver(Runtime& runtime, const LogFollower& follower, Appender& appender,
+  RetentionDriver(Runtime& runtime, const ClusterState& state, Appender& appender,
                   const NodeTracker& node_tracker, TopologyChanger& topology_changer);
 
   void Start() { tasks_.Spawn(RunLoop()); }
@@ -22,7 +22,6 @@ class RetentionDriver {
 
  private:
   const proto::Retention& GetRetention() const;
-  bool IsAppender() const;
   Task<> RunLoop();
   Task<Status> AdvanceCutoff();
   Task<Status> ExpireShards();
@@ -33,7 +32,6 @@ class RetentionDriver {
   Task<Status> SubmitRetention(const proto::Retention& retention);
 
   Clock& clock_;
-  const LogFollower& follower_;
   const ClusterState& state_;
   Appender& appender_;
   const NodeTracker& node_tracker_;

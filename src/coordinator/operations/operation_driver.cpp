@@ -51,9 +51,7 @@ OperationDriver::OperationDriver(Runtime& runtime, const LogFollower& follower,
       topology_changer_(topology_changer),
       rpc_(rpc) {}
 
-bool OperationDriver::IsAppender() const {
-  return state_.IsInitialized() && appender_.IsActive() && follower_.GetStopStatus().ok();
-}
+bool OperationDriver::IsAppender() const { return appender_.CanChangeCluster(); }
 
 bool OperationDriver::HasUnfinishedOperations() const {
   return std::ranges::any_of(state_.GetOperations(),
