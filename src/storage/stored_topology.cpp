@@ -29,7 +29,7 @@ StatusOr<ValidSlot> ReadValidSlot(File& file) {
   for (size_t index = 0; index < kSlotCount; ++index) {
     slot.offset = index * slot.size;
     ByteReader reader(std::string_view(bytes).substr(slot.offset, slot.size));
-    const Status status = ReadMetadataRecord(MetadataMagic::kTopology, reader, slot.contents);
+    Status status = ReadMetadataRecord(MetadataMagic::kTopology, reader, slot.contents);
     if (status.ok()) return slot;
     if (!IsDamage(status)) return status;
     first_error.Update(status);
