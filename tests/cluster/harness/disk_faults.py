@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 SERIAL_PATTERN = re.compile(rb'"serial":(\d+)')
 
@@ -53,7 +54,7 @@ def describe_directory(directory):
     }
 
 
-def list_part_files(data_directory):
+def list_part_files(data_directory: Path) -> list[Path]:
     return sorted(data_directory.glob("parts/*.part"))
 
 
