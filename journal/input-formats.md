@@ -62,6 +62,22 @@ an invalid distance, so its counters are ignored after an error. Sanitizers cann
 assembly; 3 million damaged streams with guard pages around the input, output and state caused no
 fault, and no inconsistent counter without an error. The target `gzip_member` compares it with zlib.
 
+## Through a cluster
+
+`benchmarks/cluster/input_formats.py --shards 2`, one run with zlib. Requests are medians.
+
+| input | request of 1,000, ms | request of 150,000, ms | file of 900,000, ms | its CPU in the command, ms |
+|---|---|---|---|---|
+| NDJSON | 13 | 422 | 1989 | 450 |
+| NDJSON in gzip | 18 | 603 | 2099 | 1130 |
+| NDJSON in zstd | 17 | 566 | 2279 | 720 |
+| JSON | 17 | 598 | 2083 | 400 |
+| CSV | 14 | 304 | 1553 | 210 |
+| CSV in gzip | 15 | 440 | 1943 | 680 |
+
+The command waits for the cluster in every case. A JSON array of 3 million events and 830 MB, on one
+line and in zstd, took 56 MiB of RSS and 9.6 s, while one node was killed.
+
 ## Memory
 
 The budget bounded the live bytes, but not RSS. The first case of `test_input_limits.py`, 24 clients
@@ -69,9 +85,9 @@ with oversized chunked bodies, showed that at once. Each change below stands alo
 
 | version | peak RSS in that case | in later cases on the same node |
 |---|---|---|
-| bodies grow by doubling; the clients retried until they got a 413 | 527 MiB | stays there |
+| neither | 386 MiB; 527 MiB if every client retries until its 413 | no lower |
 | `madvise` on each buffer above 3 MiB ("Return the pages of large request buffers to the kernel") | 174 MiB | 126 to 240 MiB |
-| tcmalloc releases its free pages when a large buffer is freed and they exceed 32 MiB (kept) | 164 MiB | 43 to 208 MiB |
+| tcmalloc releases its free pages when a large buffer is freed and they exceed 32 MiB (kept) | 158 to 187 MiB in six runs | 43 to 212 MiB |
 
 With `madvise`, smaller free blocks stayed resident, so the level rose from one burst to the next.
 

@@ -4,17 +4,15 @@
 Every run sends new events of about 330 bytes in NDJSON, and checks the count that is saved.
 """
 
+import functools
 import itertools
-import json
 import os
 import random
 import statistics
-import subprocess
 import time
 from collections.abc import Iterator
 
 from harness.api import retry_request
-from harness.commands import BINARY_PATH
 from harness.input_formats import CONTENT_TYPES, FILE_SUFFIXES, compress_bytes, encode_events
 from scenario import Scenario, create_parser, format_table_row, open_scenario, print_table
 
@@ -55,7 +53,9 @@ def time_request(scenario: Scenario, body: bytes, kind: tuple[str, str], event_c
     api = scenario.cluster.get_api()
     content_type, headers = CONTENT_TYPES[kind[0]], {"Content-Encoding": kind[1]}
     start_time = time.monotonic()
-    result = retry_request(lambda: api.post_body(body, content_type, headers)).parse_json()
+    result = retry_request(
+        functools.partial(api.post_body, body, content_type, headers)
+    ).parse_json()
     seconds = time.monotonic() - start_time
     assert result["inserted"] + result["duplicates"] == event_count
     return seconds
@@ -68,11 +68,9 @@ def time_command(
     path = scenario.directory / "input"
     with path.open("wb") as file:
         file.writelines(bodies)
-    command_line = [BINARY_PATH, "ingest", path, "--json", "--dir", scenario.cluster.directory]
     start_time, start_usage = time.monotonic(), os.times()
-    output = subprocess.run(command_line, capture_output=True, check=True).stdout
+    result = scenario.cluster.run_json_command("ingest", path)
     seconds, usage = time.monotonic() - start_time, os.times()
-    result = json.loads(output)
     assert result["inserted"] + result["duplicates"] == event_count
     return seconds, sum(usage[2:4]) - sum(start_usage[2:4])
 

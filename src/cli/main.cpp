@@ -1,4 +1,5 @@
 #include "cli/flags/command_line.h"
+#include "cli/system.h"
 
 #ifdef WAYBILL_USE_TCMALLOC
 #include <gperftools/malloc_extension.h>
@@ -36,6 +37,10 @@ void waybill::TrimHeap() {
   if (free_bytes > kMaxFreeBytes) heap->ReleaseFreeMemory();
 }
 #endif
+
+// It must precede the static initializers, because one of them opens descriptors.
+[[gnu::section(".preinit_array"), gnu::used]] static constexpr auto kReserveDescriptors =
+    &waybill::ReserveStandardDescriptors;
 
 int main(int argc, char** argv) {
 #ifdef WAYBILL_USE_TCMALLOC

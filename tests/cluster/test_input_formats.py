@@ -8,7 +8,7 @@ import ssl
 import pytest
 
 from harness.api import build_timeline_path
-from harness.commands import run_waybill, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_command, start_waybill
 from harness.credentials import get_credentials
 from harness.events import (
     assert_stored_once,
@@ -210,6 +210,13 @@ def test_command_saves_the_events_before_a_truncation(shared_cluster, api, tmp_p
     assert f"{path}: line 52: invalid gzip data: it is truncated" in result.stderr
     assert json.loads(result.stdout)["saved_before"] == {"file": str(path), "line": 52}
     assert api.get_timeline(events[0]["shipment_id"])["events"] == events
+
+
+def test_command_reads_a_closed_standard_input_as_empty(api, tmp_path):
+    command_line = ["sh", "-c", 'exec "$0" ingest - --endpoint "$1" <&-', BINARY_PATH, api.url]
+    with start_command(tmp_path / "ingest", command_line) as command:
+        command.wait_for_exit()
+    assert "Saved 0 events" in command.read_stdout()
 
 
 def test_command_reports_an_oversized_event(shared_cluster, api):

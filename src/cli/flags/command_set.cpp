@@ -124,7 +124,6 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
 }
 
 int RunCommandLine(int argument_count, const char* const* arguments) {
-  ReserveStandardDescriptors();
   CommandSet commands;
   AddLocalCommands(commands);
   AddClientCommands(commands);
