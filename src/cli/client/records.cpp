@@ -46,7 +46,9 @@ RecordPrinter::RecordPrinter(OutputFormat format, const RecordOptions& options,
     : is_json_(format == OutputFormat::kJson),
       is_csv_(options.is_csv),
       array_name_(array_name),
-      columns_(options.fields.empty() ? std::move(default_columns) : options.fields) {}
+      columns_(std::move(default_columns)) {
+  if (!options.fields.empty()) columns_ = options.fields;
+}
 
 RecordPrinter RecordPrinter::ForEvents(OutputFormat format, const RecordOptions& options,
                                        std::vector<std::string> table_columns) {

@@ -76,7 +76,9 @@ class Api:
             return http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)
         return http.client.HTTPConnection(address, timeout=timeout_seconds)
 
-    def send_request(self, method, path, body=None, headers=None, **parameters):
+    def send_request(
+        self, method: str, path: str, body: Any = None, headers: Any = None, **parameters: object
+    ) -> Response:
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         connection = self.open_connection()
         try:
