@@ -6,9 +6,15 @@
 namespace waybill {
 namespace {
 
-// A live write waits for the commit in progress and shares the next, so these bound its delay.
-constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr int kMaxBatchesInFlight = 4;
+struct WriteLimits {
+  size_t batch_byte_count;
+  int batch_count;  // In flight.
+};
+
+// A client's write waits for the commit in progress and shares the next, so these bound its delay.
+constexpr WriteLimits kSharedShardLimits{256 * kKiB, 2};
+// Fills each group commit. With its last block, a batch is still one piece for the router.
+constexpr WriteLimits kIdleShardLimits{896 * kKiB, 8};
 // Far below the backlog of insert parts at which a shard refuses all writes.
 constexpr uint64_t kMaxUnmergedBytes = 32 * kMiB;
 constexpr Duration kMergePollInterval = 10ms;
@@ -22,7 +28,9 @@ class RangeRestore {
         hash_range_(FromProto(context.response.range().hash_range())),
         counts_(*context.response.mutable_counts()),
         // With connections and congestion windows that no client's batch shares.
-        router_(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology) {}
+        router_(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology) {
+    router_.MarkAsBackground();
+  }
 
   Task<Status> Run(proto::BackupDescriptor descriptor) {
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
@@ -30,7 +38,7 @@ class RangeRestore {
                                                                  std::move(descriptor), hash_range_,
                                                                  checkpoint.position());
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
-      const RestoreBatchLimits limits{.byte_count = kBatchBytes,
+      const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time};
       CO_ASSIGN_OR_RETURN(RestoreBatch batch, co_await context_.worker.RunJob([reader, limits] {
         return reader->ReadBatch(limits);
@@ -46,10 +54,15 @@ class RangeRestore {
   }
 
  private:
+  WriteLimits GetLimits() const {
+    return has_client_writes_ ? kSharedShardLimits : kIdleShardLimits;
+  }
+
   Task<Status> StartWrite(std::string rows) {
+    if (!has_client_writes_) context_.node.transfers->GetPacer().IgnoreSyncs();
     co_await context_.AcquireBytes(rows.size());
     while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
-    CO_RETURN_IF_ERROR(co_await WaitForWrites(kMaxBatchesInFlight - 1));
+    CO_RETURN_IF_ERROR(co_await WaitForWrites(GetLimits().batch_count - 1));
     writes_.Spawn(WriteBatch(std::move(rows)));
     co_return OkStatus();
   }
@@ -67,12 +80,16 @@ class RangeRestore {
     co_return error_;
   }
 
+  Task<WriteResult> WriteRows(std::string rows) {
+    WriteResult result = co_await router_.WriteRows(std::move(rows));
+    if (result.error.ok()) has_client_writes_ = result.has_client_writes;
+    co_return result;
+  }
+
   Task<> WriteBatch(std::string rows) {
     ++write_count_;
     RestoreCounts counts;
-    const RowWriter write_rows = [this](std::string unsaved_rows) {
-      return router_.WriteRows(std::move(unsaved_rows));
-    };
+    const RowWriter write_rows = std::bind_front(&RangeRestore::WriteRows, this);
     const RestoreOptions options{
         .get_cutoff = [this] { return context_.node.topology->GetCutoff(); }};
     error_.Update(
@@ -89,6 +106,7 @@ class RangeRestore {
   const HashRange hash_range_;
   proto::BackupCounts& counts_;
   WriteRouter router_;
+  bool has_client_writes_ = true;
   int write_count_ = 0;
   Status error_;
   Signal write_ended_;

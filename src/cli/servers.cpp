@@ -135,7 +135,10 @@ Status RunNode(NodeConfig config) {
   });
   if (const Status status = node.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
-  if (node.IsUsingBackupFileSystem()) std::_Exit(EXIT_SUCCESS);
+  if (node.IsUsingBackupFileSystem()) {
+    FlushLog();
+    std::_Exit(EXIT_SUCCESS);
+  }
   return OkStatus();
 }
 

@@ -177,6 +177,7 @@ Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows r
   if (response.ok()) {
     result.inserted_count += response->inserted_count();
     result.duplicate_count += response->duplicate_count();
+    result.has_client_writes |= response->has_client_writes();
     result.token_index = std::max(result.token_index, response->version());
     shard.last_progress_time = runtime_.clock.GetTime();
   } else if (IsMisrouted(response.status())) {

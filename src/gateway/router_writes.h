@@ -20,6 +20,7 @@ struct WriteResult {
   Status error;  // Not OK exactly when unsaved_indexes is not empty.
   // Whether the batch was refused before any row was sent, because a shard is congested.
   bool was_refused = false;
+  bool has_client_writes = false;  // As in proto::WriteResponse, for any shard.
 };
 
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one
@@ -43,6 +44,8 @@ class WriteRouter {
   NodeId GetKnownWriter(const proto::Shard& shard) const;
   // Sets WriteRequest::is_restore in all later requests.
   void MarkAsRestoring() { request_.set_is_restore(true); }
+  // The same for WriteRequest::is_background.
+  void MarkAsBackground() { request_.set_is_background(true); }
 
  private:
   struct ShardWrite;

@@ -135,7 +135,7 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const auto max_rate = double(settings.max_transfer_bytes_per_second);
   const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
   const bool are_lookups_slow = lookups_.FinishInterval();
-  const bool are_syncs_slow = syncs_.FinishInterval();
+  const bool are_syncs_slow = syncs_.FinishInterval() && !should_ignore_syncs_;
   const bool is_loop_slow = loop_delays_.FinishInterval();
   if (IsIdle(now)) {
     adaptive_rate_ = kInitialRate;
@@ -155,7 +155,7 @@ void TransferPacer::AdjustRate(TimePoint now) {
   }
   adaptive_rate_ = std::clamp(adaptive_rate_, min_rate, max_rate);
   rate_ = now < probe_end_time_ ? min_rate : adaptive_rate_;
-  has_delayed_chunk_ = false;
+  has_delayed_chunk_ = should_ignore_syncs_ = false;
   adjustment_time_ = now;
   LogDebug("adjusted the bulk transfer rate", {{"bytes_per_second", uint64_t(rate_)},
                                                {"slow_lookups", are_lookups_slow},

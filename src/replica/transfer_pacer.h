@@ -48,6 +48,8 @@ class TransferPacer {
   // latency excludes the wait for the event loop, which the pacer samples itself.
   void RecordLookup(Duration latency);
   void RecordSync(Duration latency) { syncs_.AddSample(latency, IsSteady()); }
+  // Slow syncs do not lower the rate at its next adjustment, because no client waits for them.
+  void IgnoreSyncs() { should_ignore_syncs_ = true; }
 
   // Waits, in arrival order, until byte_count bytes may be sent. Returns false at deadline.
   Task<bool> AcquireBytes(uint64_t byte_count, TimePoint deadline);
@@ -74,6 +76,7 @@ class TransferPacer {
   // In bytes. A chunk is sent when it is not negative, so a chunk may exceed the burst size.
   double balance_ = 0;
   bool has_delayed_chunk_ = false;  // Since adjustment_time_.
+  bool should_ignore_syncs_ = false;
   TimePoint update_time_ = TimePoint::min();
   TimePoint adjustment_time_ = TimePoint::min();
   // A probe sends at the lowest rate, to measure the steady latencies again during a long transfer.

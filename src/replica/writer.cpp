@@ -11,6 +11,7 @@ constexpr uint32_t kMaxHopCount = 2;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kForwardTimeout = 4s;
 constexpr Duration kConfirmTimeout = 500ms;
+constexpr Duration kClientIdleDelay = 1s;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
 // Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
 constexpr size_t kMinBacklogBytes = 2 * kMiB;
@@ -48,7 +49,11 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   large_request_bytes_ += large_byte_count;
   const bool has_backlog = GetQueuedBytes() >= kMinBacklogBytes;
   const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
+  if (!request.is_background()) client_write_time_ = *admission;
   auto response = co_await WriteRows(std::move(*request.mutable_rows()));
+  if (response.ok() && request.is_background()) {
+    response->set_has_client_writes(client_write_time_ > *admission - kClientIdleDelay);
+  }
   if (response.ok() && !has_backlog) {
     response->set_service_time_us((context_.GetTime() - *admission) / 1us);
   }

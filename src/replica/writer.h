@@ -34,6 +34,7 @@ class Writer {
   PeerGroup& peers_;
   DuplicateChecker checker_;
   GroupCommitter committer_;
+  TimePoint client_write_time_ = TimePoint::min();
   size_t admitted_bytes_ = 0;
   size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.

@@ -103,6 +103,17 @@ TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilAProbeShowsThatItIsNotTheCaus
   EXPECT_NEAR(MeasureRate(), 400, 4);
 }
 
+TEST_F(TransferPacerTest, IgnoresSlowSyncsOnlyWhileItIsToldTo) {
+  StartSenders(2);
+  sync_latency_ = 30ms;
+  for (int index = 0; index < 100; ++index) {
+    pacer_.IgnoreSyncs();
+    world_.RunFor(100ms);
+  }
+  EXPECT_GT(sent_byte_count_, 3000 * kMiB);
+  EXPECT_NEAR(MeasureRate(), 16, 1);
+}
+
 TEST_F(TransferPacerTest, BacksOffWhileTheEventLoopIsLate) {
   StartSenders(2);
   world_.RunFor(5s);
