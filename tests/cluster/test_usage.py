@@ -47,6 +47,12 @@ def test_help_describes_the_selected_command():
         (["settings", "get", "rate"], "max_transfer_rate"),
         (["settings", "set", "rebuild_delay"], "value"),
         (["local", "add-node"], "--dir"),
+        (["backup"], "a directory or a subcommand"),
+        (["backup", "list"], "directory"),
+        (["backup", "prun", "a"], "not expected: a"),
+        (["backup", "delete", "a"], "name"),
+        (["backup", "prune", "a", "--keep=0"], "--keep"),
+        (["restore"], "directory"),
     ],
 )
 def test_usage_error(arguments, expected_text):

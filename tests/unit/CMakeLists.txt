@@ -1,5 +1,5 @@
 # One executable per layer: tests/unit/<layer>/*.cpp becomes <layer>_test.
-foreach(layer common runtime metrics event part manifest storage rpc coordinator replica query gateway repair recovery node cli)
+foreach(layer common runtime metrics event part manifest storage rpc coordinator replica query gateway repair backup recovery node cli)
   file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   if(sources)
     add_executable(${layer}_test ${sources})

@@ -9,10 +9,11 @@ constexpr Duration kPollInterval = 50ms;
 
 }  // namespace
 
-OperationFixture::OperationFixture()
-    : RecoveryFixture([](Scenario& scenario) {
+OperationFixture::OperationFixture(const std::function<void(Scenario&)>& adjust_scenario)
+    : RecoveryFixture([&](Scenario& scenario) {
         scenario.shard_count = 1;
         scenario.node_count = 6;
+        if (adjust_scenario) adjust_scenario(scenario);
       }),
       rpc_(cluster_.GetClientRuntime()),
       coordinators_(cluster_.GetClientRuntime(), rpc_, cluster_.GetCoordinatorAddresses()) {}

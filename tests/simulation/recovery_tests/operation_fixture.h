@@ -8,7 +8,7 @@ namespace waybill {
 // One shard on three nodes, and a spare node in each rack.
 class OperationFixture : public RecoveryFixture {
  protected:
-  OperationFixture();
+  explicit OperationFixture(const std::function<void(Scenario&)>& adjust_scenario = nullptr);
 
   // Repeats the request while it is retryable. Returns when the operation has finished.
   Task<Status> RunOperation(proto::OperationSpec spec);

@@ -49,6 +49,7 @@ class RecoveryFixture : public testing::TestWithParam<uint64_t> {
   SimulatedCluster cluster_;
   SimulatedLogStore& log_store_;
   std::set<std::string> acknowledged_rows_;
+  std::set<std::string> sent_rows_;
   proto::Topology topology_;
 
  private:
@@ -58,7 +59,6 @@ class RecoveryFixture : public testing::TestWithParam<uint64_t> {
 
   SimulatedProcess& operator_process_;
   std::set<std::string> stopped_names_;
-  std::set<std::string> sent_rows_;
   LogIndex token_index_ = 0;
   TaskScope load_;
 };

@@ -166,6 +166,7 @@ SimulatedDisk::SimulatedDisk(Scheduler& scheduler, const EventOwner& owner)
     : scheduler_(scheduler), owner_(owner) {}
 
 StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path, OpenMode mode) {
+  if (IsMounted(path)) return mounted_disk_->OpenFile(path, mode);
   RETURN_IF_ERROR(BeginAccess(path));
   const std::string name = NormalizePath(path);
   if (directories_.contains(name)) {
@@ -184,16 +185,19 @@ StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path,
 }
 
 Status SimulatedDisk::RenameFile(const std::string& source_path, const std::string& target_path) {
-  const auto source = files_.find(NormalizePath(source_path));
-  if (source == files_.end()) return MakeNotFoundError(source_path);
+  if (IsMounted(source_path)) return mounted_disk_->RenameFile(source_path, target_path);
+  if (!files_.contains(NormalizePath(source_path))) return MakeNotFoundError(source_path);
   const std::string target = NormalizePath(target_path);
   RETURN_IF_ERROR(CheckDirectory(GetParentPath(target)));
   RETURN_IF_ERROR(BeginMutation(source_path));
+  const auto source = files_.find(NormalizePath(source_path));
+  if (source == files_.end()) return MakeNotFoundError(source_path);  // The hook has removed it.
   ChangeEntry({.removed_path = source->first, .added_path = target, .inode = source->second});
   return OkStatus();
 }
 
 Status SimulatedDisk::RemoveFile(const std::string& path) {
+  if (IsMounted(path)) return mounted_disk_->RemoveFile(path);
   const std::string name = NormalizePath(path);
   if (!files_.contains(name)) return MakeNotFoundError(path);
   RETURN_IF_ERROR(BeginMutation(path));
@@ -202,6 +206,7 @@ Status SimulatedDisk::RemoveFile(const std::string& path) {
 }
 
 Status SimulatedDisk::CreateDirectories(const std::string& path) {
+  if (IsMounted(path)) return mounted_disk_->CreateDirectories(path);
   RETURN_IF_ERROR(BeginAccess(path));
   const std::string name = NormalizePath(path);
   if (name.empty() || directories_.contains(name)) return OkStatus();
@@ -213,6 +218,7 @@ Status SimulatedDisk::CreateDirectories(const std::string& path) {
 }
 
 StatusOr<std::vector<DirectoryEntry>> SimulatedDisk::ListDirectory(const std::string& path) {
+  if (IsMounted(path)) return mounted_disk_->ListDirectory(path);
   const std::string name = NormalizePath(path);
   RETURN_IF_ERROR(CheckDirectory(name));
   std::vector<DirectoryEntry> entries;
@@ -228,6 +234,7 @@ StatusOr<std::vector<DirectoryEntry>> SimulatedDisk::ListDirectory(const std::st
 }
 
 Status SimulatedDisk::SyncDirectory(const std::string& path) {
+  if (IsMounted(path)) return mounted_disk_->SyncDirectory(path);
   const std::string name = NormalizePath(path);
   RETURN_IF_ERROR(CheckDirectory(name));
   RETURN_IF_ERROR(BeginMutation(path));

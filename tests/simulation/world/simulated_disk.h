@@ -54,6 +54,12 @@ class SimulatedDisk final : public FileSystem {
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override;
   StatusOr<uint64_t> GetCapacityBytes(const std::string& path) override;
 
+  // The paths below mount_point then belong to disk, as with a network file system. Null unmounts.
+  void Mount(std::string mount_point, SimulatedDisk* disk) {
+    mount_point_ = std::move(mount_point);
+    mounted_disk_ = disk;
+  }
+
   DiskOptions& GetOptions() { return options_; }
   uint64_t GetMutationCount() const { return mutation_count_; }
   uint64_t GetSyncCount() const { return sync_count_; }
@@ -117,6 +123,9 @@ class SimulatedDisk final : public FileSystem {
     void Apply(FileTable& files) const;
   };
 
+  bool IsMounted(const std::string& path) const {
+    return mounted_disk_ != nullptr && !owner_.is_halted && path.starts_with(mount_point_);
+  }
   Status BeginAccess(const std::string& path) const;
   Status BeginMutation(const std::string& path);
   Status WaitForDevice(const std::string& path);
@@ -129,6 +138,8 @@ class SimulatedDisk final : public FileSystem {
   Scheduler& scheduler_;
   const EventOwner& owner_;
   DiskOptions options_;
+  std::string mount_point_;
+  SimulatedDisk* mounted_disk_ = nullptr;
   std::set<std::string> directories_;
   FileTable files_;
   FileTable durable_files_;

@@ -45,6 +45,27 @@ TEST_F(OperationAdmissionTest, RefusesMalformedSpecsAndUnknownNames) {
   ExpectRefusal(MakeSpec(OPERATION_KIND_MERGE_SHARDS, {1, 1}), "not adjacent");
 }
 
+TEST_F(OperationAdmissionTest, AdmitsOneBackupAndOneRestoreBesideOtherOperations) {
+  for (const proto::OperationKind kind : {OPERATION_KIND_BACKUP, OPERATION_KIND_RESTORE}) {
+    proto::OperationSpec spec = MakeSpec(kind);
+    for (const std::string& directory :
+         {std::string(), std::string("relative"), std::string("/a\n"), std::string(2000, '/')}) {
+      spec.set_directory(directory);
+      EXPECT_EQ(CheckSpecFields(spec).code(), StatusCode::kInvalidArgument) << directory;
+    }
+    spec.set_directory("/backups");
+    model_.AppendCommand(AdmitOperation(model_.MakeView(), spec, 0).value());
+    const ClusterView view = model_.MakeView();
+    // A running backup began too early to stand for a new one.
+    EXPECT_EQ(FindRepeatedOperation(view.operations, 7, spec).value() == nullptr,
+              kind == OPERATION_KIND_BACKUP);
+    spec.set_directory("/other");
+    EXPECT_THAT(AdmitOperation(view, spec, 0).status().ToString(), HasSubstr("is another"));
+  }
+  EXPECT_EQ(model_.GetOperation(1).backup().name(), "19700101T000000.000Z");
+  EXPECT_EQ(model_.SubmitOperation(MakeSpec(OPERATION_KIND_REBALANCE)).status(), OkStatus());
+}
+
 TEST_F(OperationAdmissionTest, KeepsThreeCompleteReplicasOnSeparateRacks) {
   ExpectRefusal(MakeSpec(OPERATION_KIND_REMOVE_REPLICA, {1}, 1), "fewer than three");
   ExpectRefusal(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 5), "rack");

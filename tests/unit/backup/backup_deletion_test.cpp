@@ -1,0 +1,113 @@
+#include "backup/backup_deletion.h"
+
+#include "backup/backup_locks.h"
+#include "unit/backup/backup_fixture.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum StatusCode;
+
+// Two backups that share one of their two parts.
+class BackupDeletionTest : public BackupFixture {
+ protected:
+  BackupDeletionTest() {
+    WriteBackup(kFirstName, {old_entry_, shared_entry_});
+    WriteBackup(kSecondName, {shared_entry_, new_entry_});
+  }
+
+  bool HasPart(const ManifestEntry& entry) { return directory_.HasPart(entry.part).value(); }
+
+  const ManifestEntry old_entry_ = StorePart(MakeRows("a", 10));
+  const ManifestEntry shared_entry_ = StorePart(MakeRows("b", 10));
+  const ManifestEntry new_entry_ = StorePart(MakeRows("c", 10));
+};
+
+TEST_F(BackupDeletionTest, RemovesOnlyUnreferencedFilesOfItsOwn) {
+  const ManifestEntry orphan = StorePart(MakeRows("d", 10));
+  const std::string foreign_path = directory_.GetPath("parts/00", "README");
+  disk_.OverwriteFile(foreign_path, "text");
+  const DeletionResult result = DeleteBackups(directory_, {.kept_count = 1}).value();
+  EXPECT_THAT(result.deleted_names, ElementsAre(kFirstName));
+  EXPECT_EQ(result.removed_file_count, 4) << "two parts and two manifests";
+  EXPECT_FALSE(HasPart(old_entry_) || HasPart(orphan));
+  EXPECT_EQ(disk_.GetCachedContents(foreign_path), "text");
+  EXPECT_THAT(ListErrors(kSecondName), IsEmpty());
+  EXPECT_THAT(ListLocks(directory_).value(), IsEmpty());
+}
+
+TEST_F(BackupDeletionTest, DeletesNothingIfANameIsUnknownOrARemainingBackupIsUnreadable) {
+  disk_.CorruptByte(directory_.GetDescriptorPath(kSecondName), 30);
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  EXPECT_THAT(DeleteBackups(directory_, {.names = {kSecondName, kThirdName}}).status(),
+              IsError(kNotFound, kThirdName));
+  EXPECT_THAT(DeleteBackups(directory_, {.names = {kFirstName}}).status(),
+              IsError(kDataLoss, "nothing was deleted"));
+  EXPECT_EQ(disk_.TakeSnapshot(), snapshot);
+  EXPECT_EQ(DeleteBackups(directory_, {.names = {kSecondName}}).status(), OkStatus());
+  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+}
+
+TEST_F(BackupDeletionTest, ListedBackupsAreIntactAfterAPowerLossAtEachStep) {
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  Status status = absl::UnknownError("");
+  for (uint64_t step = 0; !status.ok(); ++step) {
+    disk_.RestoreSnapshot(snapshot);
+    process_.ArmCrash(step, CrashKind::kPowerLoss);
+    status = DeleteBackups(directory_, {.names = {kFirstName}}).status();
+    process_.DisarmCrash();
+    world_.RunFor(1ms);
+    for (const auto names = directory_.ListBackups(); const std::string& name : *names) {
+      EXPECT_THAT(ListErrors(name), IsEmpty()) << "step " << step;
+    }
+    ASSERT_EQ(DeleteBackups(directory_, {.kept_count = 1, .should_break_locks = true}).status(),
+              OkStatus());
+    EXPECT_FALSE(HasPart(old_entry_));
+  }
+}
+
+TEST_F(BackupDeletionTest, BackupAndDeletionExcludeEachOther) {
+  ASSERT_EQ(BeginDeletion(directory_, 7, false), OkStatus());
+  EXPECT_THAT(BeginBackup(directory_, kThirdName), IsError(kUnavailable, "running deletion"));
+  ASSERT_EQ(EndDeletion(directory_, 7), OkStatus());
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  EXPECT_THAT(DeleteBackups(directory_, {.kept_count = 1}).status(),
+              IsError(kUnavailable, "running backup"));
+  EXPECT_TRUE(HasPart(old_entry_));
+  EXPECT_THAT(ListLocks(directory_).value(), ElementsAre(testing::StartsWith(kThirdName)));
+}
+
+TEST_F(BackupDeletionTest, ForcedDeletionAtEachStepOfACommitLeavesNoDamagedBackup) {
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  const auto descriptor = WriteManifests(kThirdName, {StorePart(MakeRows("d", 10))});
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  std::set<bool> outcomes;
+  for (uint64_t step = 0; !outcomes.contains(true); ++step) {
+    disk_.RestoreSnapshot(snapshot);
+    disk_.SetMutationHook(step, [&] {
+      EXPECT_EQ(DeleteBackups(directory_, {.should_break_locks = true}).status(), OkStatus());
+    });
+    const bool is_published = Publish(kThirdName, descriptor).ok();
+    outcomes.insert(is_published);
+    EXPECT_EQ(directory_.FindBackup(kThirdName).ok(), is_published);
+    if (is_published) EXPECT_THAT(ListErrors(kThirdName), IsEmpty()) << "step " << step;
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(BackupDeletionTest, BackupTakesOverFromAnInterruptedOne) {
+  const std::string later_name = "20260304T000000.000Z";
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  disk_.OverwriteFile(
+      directory_.GetPath("staging", BackupDirectory::MakeStagingPrefix(kThirdName, 1)), "bytes");
+  ASSERT_EQ(BeginBackup(directory_, later_name), OkStatus());
+  EXPECT_THAT(directory_.ListFiles("staging").value(), IsEmpty());
+  EXPECT_THAT(CheckBackupLock(directory_, kThirdName), IsError(kNotFound, "lock file"));
+  ASSERT_EQ(EndBackup(directory_, kThirdName), OkStatus());
+  EXPECT_EQ(CheckBackupLock(directory_, later_name), OkStatus());
+}
+
+}  // namespace
+}  // namespace waybill
