@@ -41,7 +41,7 @@ Status CreateLock(const BackupDirectory& directory, std::string_view lock_name) 
 
 Status CheckLock(const BackupDirectory& directory, std::string_view lock_name) {
   const std::string path = directory.GetPath(kLocksName, lock_name);
-  const Status status = directory.GetFileSystem().OpenFile(path, OpenMode::kRead).status();
+  Status status = directory.GetFileSystem().OpenFile(path, OpenMode::kRead).status();
   if (!absl::IsNotFound(status)) return status;
   return MakeError(StatusCode::kNotFound, "the lock file {} is missing", path);
 }

@@ -17,14 +17,14 @@ Status AddMountHint(const Status& status) {
 
 // Runs function(directory, name) as a job.
 template <typename Function>
-auto RunOnDirectory(const BackupTaskContext& context, Function function) {
+auto RunOnDirectory(const BackupTaskContext& context, const Function& function) {
   return context.worker.RunJob([directory = context.directory, name = context.name, function] {
     return function(directory, name);
   });
 }
 
 Task<Status> CheckLock(const BackupTaskContext& context) {
-  co_return AddMountHint(co_await RunOnDirectory(context, CheckBackupLock));
+  co_return AddMountHint(co_await RunOnDirectory(context, &CheckBackupLock));
 }
 
 Task<StatusOr<proto::BackupDescriptor>> ReadDescriptor(const BackupTaskContext& context) {
@@ -139,7 +139,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
                             request.name(), response};
   switch (request.kind()) {
     case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:
-      co_return co_await RunOnDirectory(context, BeginBackup);
+      co_return co_await RunOnDirectory(context, &BeginBackup);
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
@@ -147,7 +147,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
     case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
       co_return co_await CommitBackup(context, request);
     case proto::BACKUP_TASK_KIND_ABORT_BACKUP:
-      co_return co_await RunOnDirectory(context, EndBackup);
+      co_return co_await RunOnDirectory(context, &EndBackup);
     case proto::BACKUP_TASK_KIND_BEGIN_RESTORE:
       co_return co_await BeginRestore(context);
     case proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR:
