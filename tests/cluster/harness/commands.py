@@ -38,7 +38,7 @@ def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=Non
     return result
 
 
-def run_waybill_json(*arguments, **options):
+def run_waybill_json(*arguments: object, **options: Any) -> Any:
     return json.loads(run_waybill(*arguments, "--json", **options).stdout)
 
 
