@@ -88,7 +88,15 @@ At 16 x 3 and half the standard load, in two consecutive runs of 10 s, with API 
 | plaintext | 2.60 | 0.23 | 0.50 | 40 |
 | secured | 3.21 | 0.23 | 0.50 | 47 |
 
-When other work left that cluster about three cores, the secured one fell behind, and its
+`rack_restart.py --shards 8 --parts 200 --duration 14 --down-seconds 2 --load-factor 0.3`, one run
+each, without a retry or a failure:
+
+| | cores | ack p99, ms | lookup p99, ms | rack ready after, s |
+|---|---|---|---|---|
+| plaintext | 1.5 | 23 | 4.5 | 0.50 |
+| secured | 2.0 | 34 | 5.7 | 0.66 |
+
+When other work left the 16 x 3 cluster about three cores, the secured one fell behind, and its
 acknowledged rate dropped to a few percent of the offered rate. Handshakes were 2 to 6% of its CPU, so
 they were not the main cause. An 8 x 3 cluster pinned to three busy cores at 1.5 times the standard
 load collapsed in plaintext too, for 11 s against 34 s, and the sampled errors were "shard is
