@@ -19,8 +19,9 @@ CLIENT_COUNT = 8
 HISTORY_SECONDS = 12
 
 
-def read_cpu_ms(pid: int) -> float:
-    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
+def read_cpu_ms(pattern: str) -> float:
+    """pattern selects threads, as a path below /proc."""
+    paths = Path("/proc").glob(f"{pattern}/schedstat")
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e6
 
 
@@ -33,18 +34,18 @@ def send_requests(api: Api, end_time: float) -> list[float]:
     return latencies_ms
 
 
-def measure_round(api: Api, pids: dict[str, int], duration_seconds: float) -> dict[str, float]:
-    initial_cpu_ms = {role: read_cpu_ms(pid) for role, pid in pids.items()}
+def measure_round(api: Api, threads: dict[str, str], duration_seconds: float) -> dict[str, float]:
+    initial_cpu_ms = {role: read_cpu_ms(pattern) for role, pattern in threads.items()}
     time.sleep(duration_seconds)
-    middle_cpu_ms = {role: read_cpu_ms(pid) for role, pid in pids.items()}
+    middle_cpu_ms = {role: read_cpu_ms(pattern) for role, pattern in threads.items()}
     end_times = [time.monotonic() + duration_seconds] * CLIENT_COUNT
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         results = executor.map(lambda end_time: send_requests(api, end_time), end_times)
         latencies_ms = [latency for result in results for latency in result]
     figures = {"requests": len(latencies_ms), "median_ms": statistics.median(latencies_ms)}
-    for role, pid in pids.items():
+    for role, pattern in threads.items():
         idle_cpu_ms = middle_cpu_ms[role] - initial_cpu_ms[role]
-        added_cpu_ms = read_cpu_ms(pid) - middle_cpu_ms[role] - idle_cpu_ms
+        added_cpu_ms = read_cpu_ms(pattern) - middle_cpu_ms[role] - idle_cpu_ms
         figures[f"{role}_cpu_ms_per_request"] = added_cpu_ms / len(latencies_ms)
     return {name: round(value, 2) for name, value in figures.items()}
 
@@ -55,11 +56,15 @@ def run_scenario() -> None:
         scenario.start_cluster()
         cluster = scenario.cluster
         [appender] = [entry for entry in cluster.get_status()["coordinators"] if entry["active"]]
-        all_pids = cluster.get_pids()
-        pids = {"coordinator": all_pids[appender["name"]], "node": all_pids["node-0"]}
+        pids = cluster.get_pids()
+        threads = {
+            "coordinator": f"{pids[appender['name']]}/task/*",
+            "node": f"{pids['node-0']}/task/*",
+            "node_event_loop": f"{pids['node-0']}/task/{pids['node-0']}",
+        }
         api = cluster.get_api("node-0")
         for _ in range(ROUND_COUNT):
-            figures = measure_round(api, pids, arguments.duration)
+            figures = measure_round(api, threads, arguments.duration)
             figures["bytes"] = len(api.get_response("/v1/cluster", history=HISTORY_SECONDS).body)
             print(json.dumps(figures), flush=True)
 

@@ -118,9 +118,10 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state,
       node.set_topology_version(heartbeat->topology_version);
       *node.mutable_reports() = heartbeat->reports;
       *node.mutable_disk() = heartbeat->disk;
-    } else if (const auto last = heartbeats_.find(process.id());
-               last != heartbeats_.end() && last->second.time >= run_start_time) {
-      node.set_down_duration_ms((clock_.GetTime() - last->second.time) / 1ms);
+    } else {
+      const auto last = heartbeats_.find(process.id());
+      const TimePoint time = last == heartbeats_.end() ? run_start_time : last->second.time;
+      node.set_down_duration_ms((clock_.GetTime() - std::max(time, run_start_time)) / 1ms);
     }
     const auto reason = halt_reasons_.find(process.id());
     if (reason != halt_reasons_.end() && reason->second.incarnation == process.incarnation()) {

@@ -86,7 +86,7 @@ void TrafficTracker::RecordReport(const proto::Incarnation& sender,
     Totals& totals = open_intervals_[interval_start_time];
     totals.writes.AddCounts(report.writes(), weight);
     totals.lookups.AddCounts(report.lookups(), weight);
-    totals.event_count += weight * double(report.acknowledged_event_count());
+    totals.event_count += weight * double(report.inserted_event_count());
     time = end_time;
   }
 }

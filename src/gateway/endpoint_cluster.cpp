@@ -11,11 +11,15 @@ EndpointResult DescribeCluster(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(
       const auto history_seconds,
       call.parameters.GetInteger("history", 0, TrafficTracker::kHistoryDuration.count()));
-  CO_ASSIGN_OR_RETURN(const auto status,
+  CO_ASSIGN_OR_RETURN(auto status,
                       co_await call.router.GetClusterStatus(history_seconds.value_or(0)));
-  nlohmann::ordered_json document = RenderClusterStatus(status);
-  if (history_seconds) AddClusterHistory(status, document);
-  co_return MakeJsonResponse(document);
+  // At 144 nodes this would delay the event loop's lookups by over a millisecond.
+  auto render = [status = std::move(status), has_history = history_seconds.has_value()] {
+    nlohmann::ordered_json document = RenderClusterStatus(status);
+    if (has_history) AddClusterHistory(status, document);
+    return MakeJsonResponse(document);
+  };
+  co_return co_await RunOnWorker(call.runtime.workers, Lane::kCompute, std::move(render));
 }
 
 EndpointResult DescribeParts(EndpointCall& call) {

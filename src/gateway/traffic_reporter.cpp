@@ -36,14 +36,12 @@ std::optional<proto::TrafficReport> TrafficReporter::TakeReport(TimePoint now) {
   AddEndpoint(metrics_.GetEndpoint(Endpoint::kIngest), *report.mutable_writes());
   AddEndpoint(metrics_.GetEndpoint(Endpoint::kTimeline), *report.mutable_lookups());
   AddEndpoint(metrics_.GetEndpoint(Endpoint::kLatest), *report.mutable_lookups());
-  report.set_acknowledged_event_count(metrics_.inserted_event_count +
-                                      metrics_.duplicate_event_count);
+  report.set_inserted_event_count(metrics_.inserted_event_count);
 
   const proto::TrafficReport previous = std::exchange(previous_totals_, report);
   SubtractCounts(previous.writes(), *report.mutable_writes());
   SubtractCounts(previous.lookups(), *report.mutable_lookups());
-  report.set_acknowledged_event_count(report.acknowledged_event_count() -
-                                      previous.acknowledged_event_count());
+  report.set_inserted_event_count(report.inserted_event_count() - previous.inserted_event_count());
   return report;
 }
 

@@ -1,6 +1,9 @@
 """The operator page in headless Chromium, on real clusters."""
 
 import contextlib
+import datetime
+import itertools
+import time
 import urllib.parse
 
 import pytest
@@ -26,6 +29,7 @@ from harness.waiting import wait_until
 HOSTILE_NAME = "<img src=x onerror=alert(1)>\"'&amp;\u202e\n</script>"
 SHOWN_NAME = "<img src=x onerror=alert(1)>\"'&amp;\\u202e\\u000a</script>"
 HOSTILE_RACK = "__proto__"
+SAMPLE_SECONDS = 2
 
 
 @pytest.fixture
@@ -236,32 +240,54 @@ def get_history(api):
     return api.get_response("/v1/cluster", history=300).parse_json()["traffic_history"]
 
 
-def count_recorded_events(api):
-    return round(sum(2 * sample["writes"]["events_per_second"] for sample in get_history(api)))
+def wait_for_samples(api, start_time):
+    """Return the samples from start_time on, once one of them has begun after this call."""
+    min_end_time = time.time() + SAMPLE_SECONDS
+
+    def find_samples():
+        samples = [sample for sample in get_history(api) if get_end_time(sample) >= start_time]
+        return samples and get_end_time(samples[-1]) >= min_end_time and samples
+
+    return wait_until(find_samples, "a new traffic sample")
 
 
-def wait_for_new_samples(api, sample_count):
-    expected_count = len(get_history(api)) + sample_count
-    wait_until(lambda: len(get_history(api)) >= expected_count, "traffic samples")
+def get_end_time(sample):
+    return datetime.datetime.fromisoformat(sample["time"]).timestamp()
+
+
+def measure_recorded_events(apis):
+    """Save 100 events through each node. Return the recorded and the inserted count.
+
+    Return None if a takeover has left a gap in the samples.
+    """
+    start_time = get_end_time(wait_for_samples(apis[0], time.time())[-1])
+    inserted_count = sum(api.save_events(make_batch(100))["inserted"] for api in apis)
+    wait_for_samples(apis[0], start_time)
+    samples = wait_for_samples(apis[0], start_time)
+    end_times = map(get_end_time, samples)
+    if any(
+        abs(end - start - SAMPLE_SECONDS) > 0.01 for start, end in itertools.pairwise(end_times)
+    ):
+        return None
+    rates = [sample["writes"]["events_per_second"] for sample in samples]
+    return round(SAMPLE_SECONDS * sum(rates)), inserted_count
 
 
 def test_traffic_adds_up_across_a_node_restart_and_a_takeover(cluster, browser, tmp_path):
     api, other_api = cluster.get_api("node-0"), cluster.get_api("node-1")
-
-    def save_and_expect(event_count, expected_total):
-        wait_for_new_samples(api, 1)
-        other_api.save_events(make_batch(event_count))
-        api.save_events(make_batch(event_count))
-        wait_until(lambda: count_recorded_events(api) == expected_total, "the recorded events")
-
-    save_and_expect(500, 1000)
-    cluster.kill_processes("node-1")
-    cluster.bring_up()
-    save_and_expect(100, 1200)
-    wait_for_new_samples(api, 1)
+    other_api.save_events(make_batch(500))
+    early_samples = wait_for_samples(api, 0)
+    wait_for_samples(api, 0)  # Meanwhile the standby coordinators copy early_samples.
     [appender] = [entry for entry in cluster.get_status()["coordinators"] if entry["active"]]
-    cluster.kill_processes(appender["name"])
-    save_and_expect(10, 1220)
+    cluster.kill_processes("node-1", appender["name"])
+    cluster.start_processes("node-1")
+    wait_until(other_api.is_ready, "the restarted node")
+
+    # A loaded machine can cause another takeover, which drops a few seconds by design.
+    counts = wait_until(lambda: measure_recorded_events([api, other_api]), "contiguous samples")
+    recorded_count, inserted_count = counts
+    assert recorded_count == inserted_count > 0
+    assert early_samples[-1] in get_history(api)
 
     browser.open_page(api.url)
     with run_load([api.url, other_api.url], tmp_path):

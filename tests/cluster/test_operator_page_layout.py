@@ -114,11 +114,13 @@ def test_every_condition_has_its_own_letter_in_both_color_schemes(browser, statu
     ):
         replica["state"] = state
     replicas[4]["missing_parts"] = 2
+    status["traffic"] = None
     status["nodes"][3 * 5]["disk_full"] = True
     browser.replace_status(status)
     letters = browser.evaluate_for_each("#map .cell", "element.textContent")
     assert letters[:9] == ["H", "C", "S", "L", "M", "F", "", "", "✕"]
     for text in (
+        "A coordinator has just taken over",
         "node-15 has a full disk",
         "1 replica is catching up",
         "1 replica is missing parts",

@@ -88,9 +88,9 @@ Status RunLocalUp(const UpOptions& options, OutputFormat format) {
           : "";
   return PrintResult(cluster, format,
                      fmt::format("The cluster in {} is ready, with {} nodes.\n"
-                                 "Endpoint: {}\n{}",
+                                 "Endpoint: {}\nOperator page: {}/ui\n{}",
                                  EscapeText(cluster.GetDirectory()), endpoints.size(),
-                                 endpoints.front(), security_lines));
+                                 endpoints.front(), endpoints.front(), security_lines));
 }
 
 Status RunLocalDown(const std::string& directory, OutputFormat format) {

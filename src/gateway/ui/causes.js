@@ -24,6 +24,10 @@ function formatSubject(processes, noun, singularVerb = "is", pluralVerb = "are")
   return `${formatCount(processes.length, noun)} ${pluralVerb}`;
 }
 
+function canCommit(cluster) {
+  return cluster.freeze_reason === null && cluster.coordinator_error === null;
+}
+
 function* findCommitCauses(cluster) {
   if (cluster.freeze_reason !== null) {
     const detail = `${cluster.freeze_reason}. See "Lost etcd data" in the manual.`;
@@ -35,18 +39,19 @@ function* findCommitCauses(cluster) {
   }
 }
 
-function* findShardCauses({ shards, freeze_reason, coordinator_error }) {
+function* findShardCauses(cluster) {
+  const { shards } = cluster;
   const restoring = shards.filter((shard) => shard.restoring.length > 0);
   if (restoring.length > 0) {
     const nodeNames = [...new Set(restoring.flatMap((shard) => shard.restoring))];
     yield {
       level: "outage",
       summary: `a recovery is restoring ${formatCount(restoring.length, "shard")}`,
-      detail: `${listShardIds(restoring)}: no requests are served before ${formatList(nodeNames)} finish.`,
+      detail: `${listShardIds(restoring)}: waiting for ${formatList(nodeNames)}.`,
     };
   }
   const unwritable = shards.filter((shard) => !shard.writable && shard.restoring.length === 0);
-  if (unwritable.length > 0 && freeze_reason === null && coordinator_error === null) {
+  if (unwritable.length > 0 && canCommit(cluster)) {
     yield {
       level: "outage",
       summary: `writes fail on ${unwritable.length} of ${formatCount(shards.length, "shard")}`,
@@ -67,7 +72,8 @@ function* findShardCauses({ shards, freeze_reason, coordinator_error }) {
 
 function describeDownNodes(nodes) {
   const durations = nodes.map((node) => node.down_seconds).filter((value) => value !== null);
-  const since = durations.length > 0 ? ` for ${formatDuration(Math.max(...durations))}` : "";
+  const since =
+    durations.length > 0 ? ` for at least ${formatDuration(Math.min(...durations))}` : "";
   return `No heartbeat${since} from ${listNames(nodes)}.`;
 }
 
@@ -92,7 +98,11 @@ function* findDownNodeCauses(cluster) {
     ["notice", "spare node", otherNodes.filter((node) => node.replicaCount === 0)],
   ]) {
     if (nodes.length === 0) continue;
-    yield { level, summary: `${formatSubject(nodes, noun)} down`, detail: describeDownNodes(nodes) };
+    yield {
+      level,
+      summary: `${formatSubject(nodes, noun)} down`,
+      detail: describeDownNodes(nodes),
+    };
   }
 }
 
@@ -144,6 +154,12 @@ function* findTrafficCauses({ traffic }) {
 }
 
 function* findNotices(cluster) {
+  if (cluster.traffic === null && canCommit(cluster)) {
+    const detail =
+      "A coordinator has just taken over, and knows neither the traffic nor its peers' states " +
+      "yet. If this line stays, the coordinators are displacing each other.";
+    yield { level: "notice", detail };
+  }
   for (const { id, state, error, finish_time } of cluster.finished_operations) {
     const ageMs = Date.parse(cluster.time) - Date.parse(finish_time);
     if (state !== "failed" || ageMs > FAILED_OPERATION_NOTICE_MS) continue;

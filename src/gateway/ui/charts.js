@@ -105,7 +105,7 @@ function renderChart(chart, pointedSample) {
   const figures = chart.series.map((entry) => {
     const value = traffic?.[chart.kind][entry.member] ?? null;
     if (entry === ERROR_SERIES && !value) return null;
-    const number = element("b", {}, value === null ? "–" : chart.formatValue(value));
+    const number = element("b", {}, value === null ? "n/a" : chart.formatValue(value));
     return element("span.figure", { class: entry.className }, number, " ", entry.label);
   });
   const currentPeriod = traffic === null ? "no current data" : "last 10 s";
@@ -127,7 +127,10 @@ function findPointedSample() {
 
 function redrawCharts() {
   const pointedSample = findPointedSample();
-  patchChildren(container, CHARTS.map((chart) => renderChart(chart, pointedSample)));
+  patchChildren(
+    container,
+    CHARTS.map((chart) => renderChart(chart, pointedSample)),
+  );
 }
 
 // A response has only the recent samples, and none while no coordinator answers.

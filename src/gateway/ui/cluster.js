@@ -56,9 +56,13 @@ export function groupByVersion(cluster) {
   return groupByName(registered, (process) => process.binary_version);
 }
 
+function sortByName(processes) {
+  return processes.toSorted((left, right) => compareNames(left.name, right.name));
+}
+
 // Links each replica to its node and shard. A key identifies a cell of the map across refreshes.
 export function buildCluster(status) {
-  const nodes = status.nodes.map((node) => ({ ...node, replicaCount: 0 }));
+  const nodes = sortByName(status.nodes).map((node) => ({ ...node, replicaCount: 0 }));
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const shards = status.shards.map((entry) => {
     const shard = { ...entry, key: String(entry.id) };
@@ -69,7 +73,9 @@ export function buildCluster(status) {
       const isWriter = shard.writer === node.name && node.state === "up";
       return { ...replica, key, shard, node, isWriter, condition: getCondition(replica, node) };
     });
+    shard.replicas.sort((left, right) => compareNames(left.node.rack, right.node.rack));
     return shard;
   });
-  return { ...status, nodes, shards, replicas: shards.flatMap((shard) => shard.replicas) };
+  const replicas = shards.flatMap((shard) => shard.replicas);
+  return { ...status, nodes, shards, replicas, coordinators: sortByName(status.coordinators) };
 }

@@ -6,7 +6,7 @@ import { formatBytes, formatCount, formatDuration, formatInteger, formatList } f
 
 function describeState({ condition, membership, node, shard }) {
   let text = describeCondition(condition).label;
-  if (node.down_seconds !== null) text += ` for ${formatDuration(node.down_seconds)}`;
+  if (node.down_seconds !== null) text += ` for at least ${formatDuration(node.down_seconds)}`;
   if (membership !== "active" && membership !== condition) text += `, ${membership}`;
   if (shard.writer === node.name) text += node.state === "up" ? ", writer" : ", last writer";
   return node.drained ? `${text}, drained` : text;
@@ -48,7 +48,11 @@ export function renderDetails(shard, selectedKey) {
     formatBytes(shard.bytes),
     `hashes ${shard.hash_range.first.slice(0, 4)}–${shard.hash_range.last.slice(0, 4)}`,
   ];
-  const header = element("tr", {}, [...COLUMNS.keys()].map((name) => element("th", {}, name)));
+  const header = element(
+    "tr",
+    {},
+    [...COLUMNS.keys()].map((name) => element("th", {}, name)),
+  );
   const rows = shard.replicas.map((replica) => {
     const cells = [...COLUMNS.values()].map((render) => element("td", {}, render(replica)));
     return element("tr", { "aria-current": replica.key === selectedKey }, cells);

@@ -15,7 +15,7 @@ export function formatInteger(value) {
 
 // For example "12.3K".
 export function formatShortNumber(value) {
-  return value >= 100 && value < 10000 ? formatInteger(value) : SHORT_FORMAT.format(value);
+  return SHORT_FORMAT.format(value);
 }
 
 export function formatCount(count, singular, plural = `${singular}s`) {

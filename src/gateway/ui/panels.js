@@ -113,7 +113,8 @@ function renderCoordinators({ coordinators, etcd_members }) {
 
 function renderDisks({ nodes }) {
   const measured = nodes.filter((node) => getUsedDiskFraction(node) !== null);
-  const getRank = (node) => Number(node.disk_full) + Math.round(getUsedDiskFraction(node) * 100) / 100;
+  const getRank = (node) =>
+    Number(node.disk_full) + Math.round(getUsedDiskFraction(node) * 100) / 100;
   measured.sort((left, right) => getRank(right) - getRank(left));
   const renderDisk = (node) => {
     const fraction = getUsedDiskFraction(node);
@@ -159,6 +160,7 @@ function renderVersions(cluster) {
 
 // A backup has the events that were acknowledged before its start.
 function renderLastBackup(cluster) {
+  if (cluster.time === null) return renderRow("Last backup", "unknown");
   const last = cluster.finished_operations.find(
     ({ kind, state }) => kind === "backup" && state === "done",
   );
@@ -177,7 +179,8 @@ function renderDataLifetime(cluster) {
     "Backups and retention",
     renderLastBackup(cluster),
     renderRow("Retention", duration),
-    cutoff && renderNote(`Events before ${cutoff.slice(0, 16).replace("T", " ")} UTC have expired.`),
+    cutoff &&
+      renderNote(`Events before ${cutoff.slice(0, 16).replace("T", " ")} UTC have expired.`),
   );
 }
 
@@ -198,7 +201,10 @@ export function formatSummary({ cluster_id, nodes, shards }) {
     `cluster ${cluster_id}`,
     formatCount(shards.length, "shard"),
     formatCount(nodes.length, "node"),
-    formatCount(sumBy(shards, (shard) => shard.row_count), "event"),
+    formatCount(
+      sumBy(shards, (shard) => shard.row_count),
+      "event",
+    ),
     formatBytes(sumBy(shards, (shard) => shard.bytes)),
   ].join(" · ");
 }

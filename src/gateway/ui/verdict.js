@@ -78,6 +78,11 @@ export function renderVerdict({ level, headline, details }) {
     { class: level },
     element("span.symbol", { "aria-hidden": true }, symbol),
     element("h1", { "aria-live": "polite" }, element("strong", {}, `${label}:`), " ", headline),
-    details.length > 0 && element("ul", {}, details.map((detail) => element("li", {}, detail))),
+    details.length > 0 &&
+      element(
+        "ul",
+        {},
+        details.map((detail) => element("li", {}, detail)),
+      ),
   );
 }

@@ -18,7 +18,7 @@ proto::TrafficReport MakeReport(uint64_t sequence_number, Duration interval, int
   proto::TrafficReport report;
   report.set_sequence_number(sequence_number);
   report.set_interval_us(interval / 1us);
-  report.set_acknowledged_event_count(interval / 1ms);
+  report.set_inserted_event_count(interval / 1ms);
   auto& bucket_counts = *report.mutable_lookups()->mutable_latency_bucket_counts();
   bucket_counts.Resize(bucket_index, 0);
   bucket_counts.Add(interval / 10ms);
@@ -182,6 +182,7 @@ TEST_F(ClusterTrafficTest, HistorySurvivesATakeover) {
   world_.RunFor(20s);
 
   const proto::ClusterStatusResponse after = GetStatus();
+  EXPECT_NEAR(double(after.nodes(1).down_duration_ms()), 19'000, 1100);
   EXPECT_NEAR(after.traffic().events_per_second(), 1000, 20);
   EXPECT_GE(after.traffic_history_size(), 16);
   EXPECT_EQ(after.traffic_history(0).time_us(), before.traffic_history(0).time_us());

@@ -30,7 +30,7 @@ TEST(TrafficReporterTest, EachReportCoversTheTimeSinceThePreviousOne) {
     const proto::TrafficReport report = reporter.TakeReport(time).value_or(proto::TrafficReport());
     EXPECT_EQ(report.sequence_number(), number);
     EXPECT_EQ(report.interval_us(), 1'100'000);
-    EXPECT_EQ(report.acknowledged_event_count(), 9);
+    EXPECT_EQ(report.inserted_event_count(), 7);
     EXPECT_EQ(CountRequests(report.writes()), 1);
     EXPECT_EQ(report.writes().error_count(), 2);
     EXPECT_EQ(CountRequests(report.lookups()), 2);
