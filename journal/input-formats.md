@@ -64,19 +64,22 @@ fault, and no inconsistent counter without an error. The target `gzip_member` co
 
 ## Through a cluster
 
-`benchmarks/cluster/input_formats.py --shards 2`, one run with zlib. Requests are medians.
+`benchmarks/cluster/input_formats.py --shards 2`, in ms. Each cell has a run with zlib and a run with
+ISA-L, so the rows without gzip show the noise. Requests are medians.
 
-| input | request of 1,000, ms | request of 150,000, ms | file of 900,000, ms | its CPU in the command, ms |
+| input | request of 1,000 | request of 150,000 | file of 900,000 | its CPU time in the command |
 |---|---|---|---|---|
-| NDJSON | 13 | 422 | 1989 | 450 |
-| NDJSON in gzip | 18 | 603 | 2099 | 1130 |
-| NDJSON in zstd | 17 | 566 | 2279 | 720 |
-| JSON | 17 | 598 | 2083 | 400 |
-| CSV | 14 | 304 | 1553 | 210 |
-| CSV in gzip | 15 | 440 | 1943 | 680 |
+| NDJSON | 13, 15 | 422, 389 | 1989, 1846 | 450, 330 |
+| NDJSON in gzip | 18, 14 | 603, 416 | 2099, 1339 | 1130, 660 |
+| NDJSON in zstd | 17, 14 | 566, 450 | 2279, 1188 | 720, 840 |
+| JSON | 17, 14 | 598, 414 | 2083, 1130 | 400, 420 |
+| CSV | 14, 13 | 304, 618 | 1553, 1445 | 210, 320 |
+| CSV in gzip | 15, 16 | 440, 341 | 1943, 2776 | 680, 590 |
 
-The command waits for the cluster in every case. A JSON array of 3 million events and 830 MB, on one
-line and in zstd, took 56 MiB of RSS and 9.6 s, while one node was killed.
+The noise exceeds the differences between the formats, except in the command's CPU time.
+
+A JSON array of 3 million events and 830 MB, on one line and in zstd, took
+56 MiB of RSS and 9.6 s, while one node was killed.
 
 ## Memory
 

@@ -32,7 +32,7 @@ std::string RenderBatch(const StatusOr<ParsedBatch>& batch) {
 
 std::string ParseNumberCell(std::string_view field, std::string_view cell,
                             bool has_decimal_comma = false) {
-  const std::string text = RenderBatch(
+  std::string text = RenderBatch(
       ParseBatch(fmt::format("shipment_id;event_time;{}\na;1772716680000;{}", field, cell),
                  {.format = BatchFormat::kCsv, .has_decimal_comma = has_decimal_comma}));
   if (!text.starts_with('{')) return text;
