@@ -57,7 +57,7 @@ StatusOr<bool> TlsSession::AdvanceHandshake(std::string_view& input, TlsSink sin
   const bool is_complete = SSL_do_handshake(ssl_.get()) == 1;
   input = input_;
   if (is_complete) FinishHandshake();
-  if (is_complete || SSL_want_read(ssl_.get())) return is_complete;
+  if (is_complete || SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return is_complete;
   return TakeError();
 }
 
@@ -104,10 +104,10 @@ DecryptResult TlsSession::Decrypt(std::string_view input, std::span<char> output
       result.size += size;
       continue;
     }
-    if (SSL_want_read(ssl)) break;
-    result.status = SSL_get_error(ssl, 0) == SSL_ERROR_ZERO_RETURN
-                        ? MakeAlertError(SSL_AD_CLOSE_NOTIFY)
-                        : TakeError();
+    const int error = SSL_get_error(ssl, 0);
+    if (error == SSL_ERROR_WANT_READ) break;
+    result.status =
+        error == SSL_ERROR_ZERO_RETURN ? MakeAlertError(SSL_AD_CLOSE_NOTIFY) : TakeError();
     break;
   }
   return result;

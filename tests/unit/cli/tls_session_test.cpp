@@ -100,6 +100,18 @@ TEST_P(TlsSessionTest, UpdatesItsKey) {
   EXPECT_EQ(size_t(std::ranges::count(sizes, sizes.front())), sizes.size() - 1);
 }
 
+TEST(TlsHandshakeTest, FailsOnPlaintextAndOnAnAlert) {
+  const auto tls = TlsContext::Create(IssueCredentials(CreateAuthority())).value();
+  for (const auto& [reply, expected_text] :
+       {std::pair("HTTP/1.1 400 Bad Request\r\n"s, "does not use TLS"),
+        {"\x15\x03\x03\0\x02\x02\x28"s, "handshake failure"}}) {
+    TlsSession client(*tls, "127.0.0.1");
+    std::string_view input = reply;
+    const Status status = client.AdvanceHandshake(input, [](auto /*output*/) {}).status();
+    EXPECT_NE(GetMessage(status).find(expected_text), std::string_view::npos) << status;
+  }
+}
+
 // Two ends with fixed secrets, so that a test can send any record.
 struct RecordPair {
   std::string Seal(TlsContentType type, std::string_view content) {
