@@ -88,6 +88,12 @@ So there are two modes, and the writer chooses: its reply to a restore's batch s
 other write in the last second. The coordinator's traffic figures lag by seconds, and event times cannot
 tell a recent backup from live writes.
 
+With 48 shards on the one disk, at a load average of 145, full groups made the restore repeat 46% of
+its events, which then counted as duplicates; in two quieter runs it was 1% and none, and single commits
+took 1.2 s against a timeout of 2 s. A write that fails or takes 300 ms now also selects the small
+batches. Two runs with that repeated nothing, and took 1.8 and 2.4 s against 3.2 and 2.3 s; the overload
+of the first run did not recur, so its effect there is not measured.
+
 Building parts for the target and adding them to its manifest would skip the insert parts and the first
 merges. It was not built: it needs a second commit path and a second duplicate check.
 

@@ -17,6 +17,8 @@ constexpr WriteLimits kSharedShardLimits{256 * kKiB, 2};
 constexpr WriteLimits kIdleShardLimits{896 * kKiB, 8};
 // Far below the backlog of insert parts at which a shard refuses all writes.
 constexpr uint64_t kMaxUnmergedBytes = 32 * kMiB;
+// Slower commits are near their timeout, after which the rows would be sent and checked again.
+constexpr Duration kMaxWriteLatency = 300ms;
 constexpr Duration kMergePollInterval = 10ms;
 constexpr Duration kCheckpointInterval = 1s;
 
@@ -54,12 +56,10 @@ class RangeRestore {
   }
 
  private:
-  WriteLimits GetLimits() const {
-    return has_client_writes_ ? kSharedShardLimits : kIdleShardLimits;
-  }
+  WriteLimits GetLimits() const { return should_yield_ ? kSharedShardLimits : kIdleShardLimits; }
 
   Task<Status> StartWrite(std::string rows) {
-    if (!has_client_writes_) context_.node.transfers->GetPacer().IgnoreSyncs();
+    if (!should_yield_) context_.node.transfers->GetPacer().IgnoreSyncs();
     co_await context_.AcquireBytes(rows.size());
     while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
     CO_RETURN_IF_ERROR(co_await WaitForWrites(GetLimits().batch_count - 1));
@@ -81,8 +81,10 @@ class RangeRestore {
   }
 
   Task<WriteResult> WriteRows(std::string rows) {
+    const TimePoint start_time = clock_.GetTime();
     WriteResult result = co_await router_.WriteRows(std::move(rows));
-    if (result.error.ok()) has_client_writes_ = result.has_client_writes;
+    should_yield_ = result.has_client_writes || !result.error.ok() ||
+                    clock_.GetTime() - start_time > kMaxWriteLatency;
     co_return result;
   }
 
@@ -106,7 +108,7 @@ class RangeRestore {
   const HashRange hash_range_;
   proto::BackupCounts& counts_;
   WriteRouter router_;
-  bool has_client_writes_ = true;
+  bool should_yield_ = true;
   int write_count_ = 0;
   Status error_;
   Signal write_ended_;
