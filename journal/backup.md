@@ -99,3 +99,28 @@ merges. It was not built: it needs a second commit path and a second duplicate c
 
 A restore can outrun the merges of insert parts, and at 64 MiB of them a shard refuses every write. The
 restore pauses at 32 MiB.
+
+## Result
+
+One run of `backup.py` with its defaults, while the load average fell from about 80 to 20. It backs up
+6.5 million events of two shards under the standard load, and restores them into three. Rates are for
+each shard, and include the wait for the insert merge and the pacer's ramp. A p99 is the median and the
+maximum of the one-second values, in ms.
+
+| phase | seconds | rate | ack p99 | lookup p99 |
+|---|---|---|---|---|
+| steady | | | 13, 17 | 1.1, 1.2 |
+| full backup | 4.2 | 61 MB/s | 18, 30 | 1.2, 1.5 |
+| incremental backup, 7 MB | 1.1 | | 29, 30 | 1.3, 1.5 |
+| offline verification | 0.6 | 800 MB/s in all | | |
+| restore, idle | 4.6 | 470,000 events/s | | |
+| the same restore again | 1.7 | 1,290,000 events/s | | |
+| steady | | | 18, 23 | 1.0, 2.8 |
+| restore, under load | 11.6 | 188,000 events/s | 26, 45 | 1.8, 8.3 |
+
+An idle shard of 1.1 GiB was backed up in 5.5 s, and left one page of each copy in the page cache. With
+the target frozen for 63 s under the standard load, no request failed or was retried; the first replica
+gave up after 60 s, and the backup finished once the file system was thawed.
+
+The simulator's backup tests passed 150 seeds each. Pinning at once failed the test for pins in 3 of 6
+seeds. Omitting the insert parts and the visible ranges, together, failed 2 of 12 runs.
