@@ -77,7 +77,7 @@ Json RenderVerification(const std::string& name, const BackupVerification& verif
 std::string FormatVerification(const std::string& name, const BackupVerification& verification) {
   std::string text;
   for (const Status& error : verification.errors) text += EscapeText(GetMessage(error)) + '\n';
-  return text + fmt::format("Backup {} is {}: {} events in {} parts, {}.\n", name,
+  return text + fmt::format("Backup {} is {}: {} event(s) in {} part(s), {}.\n", name,
                             verification.error_count == 0 ? "intact" : "DAMAGED",
                             verification.totals.row_count(), verification.totals.part_count(),
                             FormatByteCount(verification.totals.byte_count()));

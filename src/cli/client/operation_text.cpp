@@ -65,18 +65,18 @@ std::string FormatBackupResult(const Json& operation) {
     const Json& restore = operation["restore"];
     if (!HasValue(restore, "events")) return "";
     return fmt::format(
-        "Of the {} events of backup {}: {} inserted, {} already present, {} expired.\n",
+        "Of the {} event(s) of backup {}: {} inserted, {} already present, {} expired.\n",
         GetCount(restore, "events"), EscapeText(FormatCell(restore, "name")),
         GetCount(restore, "inserted"), GetCount(restore, "duplicates"),
         GetCount(restore, "expired"));
   }
   if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";
   const Json& backup = operation["backup"];
-  return fmt::format(
-      "Backup {} has {} events in {} parts, {}; {} parts, {}, were already present.\n",
-      EscapeText(FormatCell(backup, "name")), GetCount(backup, "events"), GetCount(backup, "parts"),
-      FormatByteCount(GetCount(backup, "bytes")), GetCount(backup, "reused_parts"),
-      FormatByteCount(GetCount(backup, "reused_bytes")));
+  return fmt::format("Backup {} has {} event(s) in {} part(s), {}; it reuses {} part(s), {}.\n",
+                     EscapeText(FormatCell(backup, "name")), GetCount(backup, "events"),
+                     GetCount(backup, "parts"), FormatByteCount(GetCount(backup, "bytes")),
+                     GetCount(backup, "reused_parts"),
+                     FormatByteCount(GetCount(backup, "reused_bytes")));
 }
 
 std::string FormatPlan(const Json& plan) {
