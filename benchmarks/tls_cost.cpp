@@ -12,16 +12,15 @@ namespace {
 
 using internal::TlsSession;
 
-std::shared_ptr<TlsContext> CreateContext(bool is_mutual) {
+std::shared_ptr<TlsContext> CreateContext() {
   const Identity authority = CreateAuthority();
   const std::string pem =
       IssueCertificate(authority, {"node", CertificateRole::kNode, {"127.0.0.1"}}, 1)
           .EncodeWithKey();
-  return TlsContext::Create({authority.EncodeCertificate(), pem, pem}, {.is_mutual = is_mutual})
-      .value();
+  return TlsContext::Create({authority.EncodeCertificate(), pem, pem}).value();
 }
 
-// Both ends of a connection.
+// Both ends of a mutually authenticated connection.
 struct SessionPair {
   explicit SessionPair(const TlsContext& tls) : client(tls, "127.0.0.1"), server(tls, "") {
     std::string bytes;
@@ -37,15 +36,14 @@ struct SessionPair {
 };
 
 void MeasureHandshake(benchmark::State& state) {
-  const auto tls = CreateContext(true);
+  const auto tls = CreateContext();
   while (state.KeepRunning()) SessionPair pair(*tls);
 }
 BENCHMARK(MeasureHandshake)->Unit(benchmark::kMicrosecond);
 
 // With many connections, each message finds its connection's state outside the CPU caches.
-// A mutual connection uses TlsRecords, and any other OpenSSL's records.
 void MeasureMessage(benchmark::State& state) {
-  const auto tls = CreateContext(state.range(2) != 0);
+  const auto tls = CreateContext();
   const std::string message(state.range(0), 'x');
   std::vector<char> buffer(2 * kMiB);
   const size_t initial_byte_count = mallinfo2().uordblks;
@@ -64,11 +62,13 @@ void MeasureMessage(benchmark::State& state) {
       double(mallinfo2().uordblks - initial_byte_count) / double(2 * pairs.size());
 }
 BENCHMARK(MeasureMessage)
-    ->ArgNames({"bytes", "connections", "mutual"})
-    ->ArgsProduct({{200, 2000, kMiB}, {1}, {0, 1}});
+    ->ArgNames({"bytes", "connections"})
+    ->Args({200, 1})
+    ->Args({2000, 1})
+    ->Args({kMiB, 1});
 BENCHMARK(MeasureMessage)
-    ->ArgNames({"bytes", "connections", "mutual"})
-    ->ArgsProduct({{200}, {5000}, {0, 1}})
+    ->ArgNames({"bytes", "connections"})
+    ->Args({200, 5000})
     ->Iterations(500'000);
 
 }  // namespace

@@ -55,13 +55,14 @@ the first three seconds of load on a new 16 x 3 cluster:
 That is one run each. In the round before, both TLS runs were overloaded throughout; see below. The
 150 ms probably include the driver's own handshakes.
 
-## Records
+## Records: an own layer was built, measured and removed
 
 With `SSL_write` and `SSL_read` (commit "Use TLS on every port, and create certificates with one
 command"), OpenSSL took 14% of the nodes' CPU at 8 x 3, and AES-GCM itself under a third of that. The
 rest was flat: buffers, BIO calls, parameter look-ups, all on cold state. The kernel here has no TLS
-module. So after a mutual TLS 1.3 handshake, `TlsRecords` takes the traffic secrets, frees the `SSL`
-object and calls the cipher itself.
+module. So the commit "Encrypt the records of mutual TLS connections directly" added `TlsRecords`:
+after a mutual TLS 1.3 handshake, it took the traffic secrets, freed the `SSL` object and called the
+cipher itself.
 
 | | OpenSSL's records | `TlsRecords` |
 |---|---|---|
@@ -75,11 +76,15 @@ A loop of bare cipher calls had suggested a factor of four, and the result is tw
 the gain is 2 to 3.5 points, because HTTP and the cipher remain. It should grow with the shard count,
 which multiplies the internal messages of a batch.
 
-The price is 250 lines of protocol code. HTTP therefore stays with OpenSSL, where any client can
-connect. The tests run `TlsRecords` against OpenSSL in both roles, including a key update, and the
-launcher runs it against Go's implementation in etcd.
+The commit "Let OpenSSL handle every TLS record" removed it. It passed its tests against OpenSSL in
+both roles and against Go's implementation in etcd, but it was 250 lines of security-critical
+protocol code that gets none of OpenSSL's audits and fixes, and it needed the traffic secrets through
+the key log callback. That is too much to maintain for 2 to 3.5 points of CPU. By the table above,
+OpenSSL's records also cost a node with 286 connections about 6 MB.
 
 ## Total cost
+
+These runs were made before `TlsRecords` was removed, so the present cost is a little higher.
 
 At 16 x 3 and half the standard load, in two consecutive runs of 10 s, with API keys:
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "runtime/certificate.h"
-#include "runtime/tls_session.h"
 
 namespace waybill {
 namespace {
@@ -38,7 +37,7 @@ std::shared_ptr<SSL_CTX> CreateOpenSslContext() {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // An idle connection holds no buffer, and the peer does not parse a CA that it already has.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_keylog_callback(context, internal::TlsSession::CaptureSecret);
+  SSL_CTX_set_read_ahead(context, 1);
   return {context, SSL_CTX_free};
 }
 

@@ -13,9 +13,6 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& server_host
   SSL_set_bio(ssl, bio, bio);
 
   const TlsPolicy& policy = context.GetPolicy();
-  if (policy.is_mutual && SSL_get_certificate(ssl) != nullptr) {
-    secrets_ = std::make_unique<TrafficSecrets>();
-  }
   const bool is_server = server_host.empty();
   is_server ? SSL_set_accept_state(ssl) : SSL_set_connect_state(ssl);
   if (is_server && !policy.is_mutual) return;
@@ -51,49 +48,23 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
   return kMethod;
 }
 
-StatusOr<bool> TlsSession::AdvanceHandshake(std::string_view& input, TlsSink sink) {
+StatusOr<bool> TlsSession::AdvanceHandshake(std::string_view& input, Sink sink) {
   input_ = input;
   sink_ = &sink;
   const bool is_complete = SSL_do_handshake(ssl_.get()) == 1;
   input = input_;
-  if (is_complete) FinishHandshake();
   if (is_complete || SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return is_complete;
   return TakeError();
 }
 
-void TlsSession::CaptureSecret(const SSL* ssl, const char* line) {
-  const auto& secrets = static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(ssl)))->secrets_;
-  const std::string_view text = line;
-  const bool is_of_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (secrets == nullptr || (!is_of_server && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")))
-    return;
-  Secret& secret =
-      is_of_server == (SSL_is_server(ssl) != 0) ? secrets->sending : secrets->receiving;
-  WAYBILL_CHECK(OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.bytes.data()),
-                                      secret.bytes.size(), &secret.size, line + text.rfind(' ') + 1,
-                                      '\0') == 1);
+bool TlsSession::HasPeerRole(std::string_view role_name) const {
+  X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
+  return certificate != nullptr && HasDnsName(*certificate, role_name);
 }
 
-// OpenSSL has not read ahead, and a server sends no ticket, so no record has used the secrets.
-void TlsSession::FinishHandshake() {
-  SSL* const ssl = ssl_.get();
-  X509* const certificate = SSL_get0_peer_certificate(ssl);
-  is_peer_admin_ = certificate != nullptr && HasDnsName(*certificate, kAdminRoleName);
-  const std::unique_ptr<TrafficSecrets> secrets = std::move(secrets_);
-  if (secrets == nullptr || SSL_version(ssl) != TLS1_3_VERSION || SSL_has_pending(ssl) != 0) {
-    return SSL_set_read_ahead(ssl, 1);
-  }
-  WAYBILL_CHECK(SSL_get_num_tickets(ssl) == 0);
-  const SSL_CIPHER* const suite = SSL_get_current_cipher(ssl);
-  records_.emplace(EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(suite)),
-                   SSL_CIPHER_get_handshake_digest(suite), secrets->sending.GetView(),
-                   secrets->receiving.GetView());
-  ssl_.reset();
-}
-
-DecryptResult TlsSession::Decrypt(std::string_view input, std::span<char> output, TlsSink sink) {
-  WAYBILL_CHECK(output.size() > input.size() + 2 * kMaxTlsRecordSize);
-  if (records_) return records_->Decrypt(input, output, sink);
+TlsSession::DecryptResult TlsSession::Decrypt(std::string_view input, std::span<char> output,
+                                              Sink sink) {
+  WAYBILL_CHECK(output.size() > input.size() + 2 * kMaxRecordSize);
   input_ = input;
   sink_ = &sink;
   SSL* const ssl = ssl_.get();
@@ -106,35 +77,29 @@ DecryptResult TlsSession::Decrypt(std::string_view input, std::span<char> output
     }
     const int error = SSL_get_error(ssl, 0);
     if (error == SSL_ERROR_WANT_READ) break;
-    result.status =
-        error == SSL_ERROR_ZERO_RETURN ? MakeAlertError(SSL_AD_CLOSE_NOTIFY) : TakeError();
+    result.status = error == SSL_ERROR_ZERO_RETURN
+                        ? absl::UnavailableError("the peer closed the connection")
+                        : TakeError();
     break;
   }
   return result;
 }
 
-Status TlsSession::Encrypt(std::string_view plaintext, TlsSink sink) {
-  const bool is_key_update_due = encrypted_byte_count_ >= kKeyUpdateByteCount;
-  encrypted_byte_count_ = (is_key_update_due ? 0 : encrypted_byte_count_) + plaintext.size();
-  if (records_) {
-    if (is_key_update_due) records_->ScheduleKeyUpdate();
-    records_->Encrypt(plaintext, sink);
-    return OkStatus();
-  }
+Status TlsSession::Encrypt(std::string_view plaintext, Sink sink) {
   input_ = {};
   sink_ = &sink;
   SSL* const ssl = ssl_.get();
-  if (is_key_update_due && SSL_version(ssl) == TLS1_3_VERSION &&
-      SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
-    return TakeError();
+  if (encrypted_byte_count_ >= kKeyUpdateByteCount && SSL_version(ssl) == TLS1_3_VERSION) {
+    encrypted_byte_count_ = 0;
+    if (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return TakeError();
   }
+  encrypted_byte_count_ += plaintext.size();
   size_t size = 0;
   if (SSL_write_ex(ssl, plaintext.data(), plaintext.size(), &size) == 1) return OkStatus();
   return TakeError();
 }
 
-void TlsSession::SendClose(TlsSink sink) {
-  if (records_) return records_->SendAlert(SSL_AD_CLOSE_NOTIFY, sink);
+void TlsSession::SendClose(Sink sink) {
   input_ = {};
   sink_ = &sink;
   if (SSL_shutdown(ssl_.get()) < 0) ERR_clear_error();
@@ -151,7 +116,7 @@ Status TlsSession::TakeError() const {
   } else if (reason_code == SSL_R_WRONG_VERSION_NUMBER) {
     reason = "the peer does not use TLS";
   } else if (reason_code > SSL_AD_REASON_OFFSET && reason_code < SSL_AD_REASON_OFFSET + 256) {
-    return MakeAlertError(reason_code - SSL_AD_REASON_OFFSET);
+    reason = fmt::format("the peer refused the connection: {}", reason);
   }
   return MakeError(StatusCode::kFailedPrecondition, "TLS: {}", reason);
 }

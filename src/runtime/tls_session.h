@@ -1,23 +1,33 @@
 // Internal to EventLoop.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <openssl/ssl.h>
 
-#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
 
+#include "common/bytes.h"
+#include "runtime/certificate.h"
 #include "runtime/tls_context.h"
-#include "runtime/tls_records.h"
 
 namespace waybill::internal {
 
 // One side of the TLS protocol, without I/O. One thread at a time may use it.
-//
-// OpenSSL runs the handshake. After a mutual one with TLS 1.3, TlsRecords takes over. Any other
-// connection stays with OpenSSL, which includes all those of the public HTTP port.
 class TlsSession {
  public:
+  // Receives the bytes for the peer.
+  using Sink = absl::FunctionRef<void(std::string_view)>;
+
+  static constexpr size_t kMaxRecordSize = 16 * kKiB;  // Of plaintext.
   // Far below the limit for one AES-GCM key, which RFC 8446 puts at 2^24.5 full records.
   static constexpr size_t kKeyUpdateByteCount = 1024 * kMiB;
+
+  struct DecryptResult {
+    size_t size = 0;
+    Status status;  // kUnavailable after an orderly close. After any other error, do not encrypt.
+  };
 
   // A client verifies that the certificate is valid for server_host. Empty: this is the server.
   TlsSession(const TlsContext& context, const std::string& server_host);
@@ -25,43 +35,23 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
 
   // Returns whether the handshake is complete. Only then may it leave bytes in input.
-  StatusOr<bool> AdvanceHandshake(std::string_view& input, TlsSink sink);
-  bool IsPeerAdmin() const { return is_peer_admin_; }
-  bool UsesOwnRecords() const { return records_.has_value(); }
+  StatusOr<bool> AdvanceHandshake(std::string_view& input, Sink sink);
+  bool HasPeerRole(std::string_view role_name) const;
 
   // Consumes all of input. output needs room for it, and for two records of earlier input.
-  DecryptResult Decrypt(std::string_view input, std::span<char> output, TlsSink sink);
-  Status Encrypt(std::string_view plaintext, TlsSink sink);
-  void SendClose(TlsSink sink);
-
-  // The key log callback of every SSL_CTX, which is how OpenSSL exports the traffic secrets.
-  static void CaptureSecret(const SSL* ssl, const char* line);
+  DecryptResult Decrypt(std::string_view input, std::span<char> output, Sink sink);
+  Status Encrypt(std::string_view plaintext, Sink sink);
+  void SendClose(Sink sink);
 
  private:
-  struct Secret {
-    ~Secret() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
-    std::string_view GetView() const { return {bytes.data(), size}; }
-
-    std::array<char, EVP_MAX_MD_SIZE> bytes{};
-    size_t size = 0;
-  };
-  struct TrafficSecrets {
-    Secret sending;
-    Secret receiving;
-  };
-
   static const BIO_METHOD* GetBioMethod();
-  void FinishHandshake();
   Status TakeError() const;
 
-  size_t encrypted_byte_count_ = 0;  // With the current key.
-  std::optional<TlsRecords> records_;
-  OpenSslPointer<SSL, SSL_free> ssl_;        // Null once records_ is set.
-  std::unique_ptr<TrafficSecrets> secrets_;  // Set during a handshake that may lead to records_.
-  bool is_peer_admin_ = false;
+  OpenSslPointer<SSL, SSL_free> ssl_;
   // What the BIO reads and writes during a call.
   std::string_view input_;
-  const TlsSink* sink_ = nullptr;
+  const Sink* sink_ = nullptr;
+  size_t encrypted_byte_count_ = 0;  // With the current key.
 };
 
 }  // namespace waybill::internal

@@ -13,6 +13,7 @@ constexpr Duration kRefusalTimeout = 2s;
 // Of one event loop. A peer that has not authenticated holds no more memory than these.
 constexpr size_t kMaxHandshakeCount = 4096;
 constexpr size_t kMinQueueCapacity = 2 * kKiB;
+constexpr char kHandshakeRecordType = 22;
 
 std::string FormatPlaintextRefusal() {
   constexpr std::string_view kBody =
@@ -74,7 +75,7 @@ TlsStream::~TlsStream() {
 
 void TlsStream::SendBytes(std::string_view bytes) {
   if (state_ == State::kFailed || state_ == State::kRefusing) return;
-  constexpr size_t kRecordSize = kMaxTlsRecordSize;
+  constexpr size_t kRecordSize = TlsSession::kMaxRecordSize;
   if (state_ == State::kOpen && plaintext_queue_.size() + bytes.size() >= kRecordSize) {
     // Whole records are encrypted without a copy to the queue.
     const size_t head_size = std::min(bytes.size(), -plaintext_queue_.size() % kRecordSize);
@@ -101,7 +102,7 @@ void TlsStream::HandleData(std::string_view bytes) {
   if (is_half_closed_) return;
   if (state_ == State::kOpen) return DeliverPlaintext(bytes);
   if (state_ != State::kHandshaking) return;
-  if (!handshake_->has_started && TlsContentType(bytes.front()) != TlsContentType::kHandshake) {
+  if (!handshake_->has_started && bytes.front() != kHandshakeRecordType) {
     socket_.SendBytes(FormatPlaintextRefusal());
     return FailHandshake(absl::FailedPreconditionError("TLS: the peer does not use TLS"));
   }
@@ -178,7 +179,7 @@ void TlsStream::FinishHandshakeStep() {
   if (!handshake.result.ok()) return FailHandshake(handshake.result.status());
   if (*handshake.result) {
     session_ = std::move(handshake.session);
-    has_admin_rights_ = session_->IsPeerAdmin();
+    has_admin_rights_ = session_->HasPeerRole(kAdminRoleName);
     early_input_ = std::move(handshake.input);
     has_early_input_ = true;
     state_ = State::kOpen;
@@ -226,7 +227,7 @@ void TlsStream::EncryptQueue() {
 void TlsStream::DeliverPlaintext(std::string_view ciphertext) {
   std::vector<char>& buffer = context_.plaintext_buffer;
   if (buffer.empty()) {
-    buffer.resize(context_.receive_buffer.size() + 3 * kMaxTlsRecordSize);
+    buffer.resize(context_.receive_buffer.size() + 3 * TlsSession::kMaxRecordSize);
   }
   auto [size, status] =
       session_->Decrypt(ciphertext, buffer, [this](auto bytes) { socket_.SendBytes(bytes); });

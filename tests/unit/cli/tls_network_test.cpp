@@ -8,8 +8,8 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
-#include "runtime/tls_records.h"
 #include "runtime/tls_runtime.h"
+#include "runtime/tls_session.h"
 #include "support/recorded_connection.h"
 #include "support/reserved_port.h"
 #include "tls_test_data.h"
@@ -79,7 +79,7 @@ TEST_P(TlsNetworkTest, KeepsWritesOfEverySizeInOrder) {
   EXPECT_EQ(client.connection->GetQueuedByteCount(), kMiB);
   ASSERT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].received == expected; }));
 
-  constexpr size_t kRecordSize = internal::kMaxTlsRecordSize;
+  constexpr size_t kRecordSize = internal::TlsSession::kMaxRecordSize;
   constexpr std::array<size_t, 6> kSizes = {
       0, 1, kRecordSize - 1, kRecordSize, kRecordSize + 1, 100'000};
   expected.clear();
