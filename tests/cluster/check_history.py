@@ -6,13 +6,15 @@ the cluster must then become healthy. The events stay in the cluster. They are d
 2025, and the cluster must hold no other event of those years, so each cluster allows one run.
 
 The result is a line of JSON. The exit code is 1 if the history has a violation.
-WAYBILL_BINARY selects a binary other than build/waybill.
+WAYBILL_BINARY selects a binary other than build/waybill. A secured cluster needs WAYBILL_CA_FILE,
+and a key with the role write in WAYBILL_API_KEY.
 """
 
 import argparse
 import collections
 import concurrent.futures
 import json
+import os
 import signal
 import sys
 import threading
@@ -20,6 +22,7 @@ from pathlib import Path
 
 from harness.checker import find_violations, summarize_violations
 from harness.commands import run_waybill_json
+from harness.credentials import CREDENTIALS_BY_URL, Credentials
 from harness.recorded_load import READER_COUNT, WRITER_COUNT, RecordedLoad
 from harness.waiting import wait_until
 
@@ -31,13 +34,19 @@ class RemoteCluster:
 
     def __init__(self, endpoints):
         self.endpoints = endpoints
+        self.credentials = Credentials(
+            os.environ.get("WAYBILL_CA_FILE"), api_key=os.environ.get("WAYBILL_API_KEY")
+        )
 
     def get_status(self):
-        return run_waybill_json("status", "--endpoint", self.endpoints)
+        environment = self.credentials.build_environment()
+        return run_waybill_json("status", "--endpoint", self.endpoints, environment=environment)
 
     def list_processes(self, role):
         assert role == "node", role
-        return {node["name"]: node for node in self.get_status()["nodes"] if node["http_url"]}
+        nodes = {node["name"]: node for node in self.get_status()["nodes"] if node["http_url"]}
+        CREDENTIALS_BY_URL.update({node["http_url"]: self.credentials for node in nodes.values()})
+        return nodes
 
 
 class RemoteLoad(RecordedLoad):

@@ -11,11 +11,17 @@ from harness.waiting import wait_until
 SCRIPT_PATH = Path(__file__).with_name("check_history.py")
 
 
-def test_checks_history_through_a_restart_and_refuses_a_second_run(cluster, tmp_path):
+def test_checks_history_through_a_restart_and_refuses_a_second_run(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards=2", "--secure")
+    environment = {
+        "WAYBILL_CA_FILE": cluster.ca_path,
+        "WAYBILL_API_KEY": cluster.create_key("write")["key"],
+    }
     history_path = tmp_path / "history.ndjson"
     command_line = [sys.executable, SCRIPT_PATH, "--endpoint", cluster.get_api().url]
     flags = ["--duration=3600", "--history", history_path]
-    with start_command(tmp_path / "first", command_line + flags) as command:
+    with start_command(tmp_path / "first", command_line + flags, environment) as command:
         wait_until(
             lambda: "every shard has served" in command.read_stderr() or not command.is_running(),
             "the start of the load",
@@ -31,6 +37,6 @@ def test_checks_history_through_a_restart_and_refuses_a_second_run(cluster, tmp_
     write_count = sum("writes" in record for record in records)
     assert write_count == sum(result["writes_by_status"].values())
 
-    with start_command(tmp_path / "second", command_line) as command:
+    with start_command(tmp_path / "second", command_line, environment) as command:
         command.wait_for_exit(1)
     assert f"already holds {result['stored_events']} events" in command.read_stderr()
