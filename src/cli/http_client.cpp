@@ -318,6 +318,11 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
                                                                     : endpoint.idle_sessions.end(),
                                   std::move(session));
   }
+  if (options_.tls == nullptr &&
+      GetMessage(response.status()).find("certificate is not trusted") != std::string_view::npos) {
+    co_return MakeError(response.status().code(), "{}; set --ca-file or WAYBILL_CA_FILE",
+                        response.status());
+  }
   if (options_.on_refusal && response.ok() &&
       IsRetryable(Status(GetStatusCode(response->status_code), ""))) {
     options_.on_refusal(runtime_.clock.GetTime() - start_time);

@@ -128,6 +128,10 @@ std::string FormatByteCount(uint64_t byte_count) {
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
 }
 
+std::string FormatCount(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
 
 void PrintJson(const Json& value) {

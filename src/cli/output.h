@@ -36,6 +36,9 @@ std::string FormatCell(const Json& object, const std::string& key);
 // For example "1.5 MiB".
 std::string FormatByteCount(uint64_t byte_count);
 
+// For example "1 event" or "2 events". The plural of noun must be regular.
+std::string FormatCount(uint64_t count, std::string_view noun);
+
 // These write to standard output. FlushOutput reports the failure of any earlier write.
 void PrintText(std::string_view text);
 void PrintJson(const Json& value);

@@ -50,8 +50,9 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
                {"overreplicated_shards", result.overreplicated_shard_ids}});
     return OkStatus();
   }
-  PrintText(fmt::format("Recovered {} events in {} parts, in epoch {}.\n", result.row_count,
-                        result.part_count, result.epoch));
+  PrintText(fmt::format("Recovered {} in {}, in epoch {}.\n",
+                        FormatCount(result.row_count, "event"),
+                        FormatCount(result.part_count, "part"), result.epoch));
   if (!result.absent_node_names.empty()) {
     PrintText(EscapeText(fmt::format("These nodes will catch up when they return: {}",
                                      fmt::join(result.absent_node_names, ", "))) +

@@ -117,7 +117,7 @@ StatusOr<int64_t> ResolveLocalSeconds(std::string_view text, int64_t local_secon
   if (!time_zone) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} has no time zone; append Z or an offset such as +01:00, or set the "
-                     "timezone parameter to an IANA name such as Europe/Berlin",
+                     "timezone parameter (--timezone) to an IANA name such as Europe/Berlin",
                      QuoteText(text));
   }
   const absl::TimeZone::TimeInfo info = time_zone->At(absl::CivilSecond(1970) + local_seconds);

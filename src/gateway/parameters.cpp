@@ -55,12 +55,14 @@ Status Parameters::AddQueryString(std::string_view query) {
   return OkStatus();
 }
 
-Status Parameters::AddValue(std::string_view name, std::string value) {
+Status Parameters::AddValue(std::string_view name, std::string value,
+                            std::span<const std::string_view> other_names) {
   const auto accepted_name = std::ranges::find(accepted_names_, name);
   if (accepted_name == accepted_names_.end()) {
+    std::vector<std::string_view> names(other_names.begin(), other_names.end());
+    names.insert(names.end(), accepted_names_.begin(), accepted_names_.end());
     return MakeError(StatusCode::kInvalidArgument, "unknown parameter {}; accepted: {}{}",
-                     QuoteText(name), fmt::join(accepted_names_, ", "),
-                     accepted_names_.empty() ? "none" : "");
+                     QuoteText(name), fmt::join(names, ", "), names.empty() ? "none" : "");
   }
   if (FindValue(name) != nullptr) {
     return MakeError(StatusCode::kInvalidArgument, "parameter {} is repeated", QuoteText(name));

@@ -26,7 +26,9 @@ class Parameters {
 
   // Each fails on a name that is unknown or already present.
   Status AddQueryString(std::string_view query);
-  Status AddValue(std::string_view name, std::string value);
+  // The error for an unknown name also lists other_names, which the caller handles itself.
+  Status AddValue(std::string_view name, std::string value,
+                  std::span<const std::string_view> other_names = {});
 
   const std::string* FindValue(std::string_view name) const;
   // Returns an index into choices. The first is the default.

@@ -80,7 +80,7 @@ Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
     std::string_view text;
     const Status text_status = ReadParameterText(reader, value, text);
     // An unknown name is the more helpful error.
-    RETURN_IF_ERROR(call.parameters.AddValue(key, std::string(text)));
+    RETURN_IF_ERROR(call.parameters.AddValue(key, std::string(text), member_names));
     return AddContext(text_status, context);
   });
 }

@@ -136,6 +136,8 @@ def test_ingest_reports_the_line_in_the_file(shared_cluster, api, tmp_path):
 def test_ingest_timezone(shared_cluster, api):
     [event] = make_timeline(1)
     text = encode_ndjson([event | {"event_time": "2026-03-04 19:00:00"}])
+    result = shared_cluster.run_command("ingest", "-", input_text=text, expected_exit_code=1)
+    assert "--timezone" in result.stderr
     shared_cluster.run_command("ingest", "-", "--timezone=America/New_York", input_text=text)
     assert api.get_timeline(event["shipment_id"])["events"] == [event]
 

@@ -69,6 +69,13 @@ def test_failed_operation_is_printed_once_as_json():
     assert error_line == "waybill: operation 7 failed: disk full"
 
 
+def test_cause_of_a_failure_is_printed_once_as_text():
+    with serve_operation(format_operation("failed", error="disk full")) as (url, _):
+        result = run_waybill("rebalance", "--wait", "--endpoint", url, expected_exit_code=1)
+    assert result.stdout.endswith("Operation 7 (rebalance) has failed.\n")
+    assert result.stderr == "waybill: operation 7 failed: disk full\n"
+
+
 def test_terminal_shows_one_updating_line():
     responses = [
         format_operation(

@@ -54,6 +54,11 @@ def test_groups_are_sorted_and_large_integers_keep_their_digits(api, customer):
     assert response.parse_json()["rows"] == [{"max:x": 10**30 + 1, "count": 1}]
 
 
+def test_unknown_member_lists_the_accepted_ones(api):
+    message = api.run_query("/v1/query", {"filter": {}}).parse_error(400)["message"]
+    assert 'unknown parameter "filter"; accepted: where, group_by, aggregates, token' in message
+
+
 def test_group_limits_are_refusals(api, customer):
     for _ in range(10):
         api.save_events(make_batch(10_000, customer_id=customer))

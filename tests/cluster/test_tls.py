@@ -137,6 +137,7 @@ def test_client_verifies_the_server(secured_cluster, foreign_directory):
             expected_exit_code=1,
         )
         assert "certificate is not trusted" in result.stderr
+        assert ("set --ca-file" in result.stderr) == (not flags)
 
 
 def test_administrative_calls_need_an_administrator(secured_cluster, foreign_directory):

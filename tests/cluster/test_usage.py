@@ -23,7 +23,9 @@ def test_help_describes_the_selected_command():
     [
         ([], "a command is required"),
         (["local"], "a command is required"),
-        (["stauts"], "stauts"),
+        (["stauts"], "unknown command 'stauts'"),
+        (["retention", "--dir", "a"], "a command is required; expected one of show, set"),
+        (["local", "status", "--dir", "a"], "unknown command 'status'; expected one of up, down"),
         (["local", "list"], "--dir"),
         (["get"], "shipment_id"),
         (["get", "s", "--limit=0"], "--limit"),

@@ -77,9 +77,10 @@ Json RenderVerification(const std::string& name, const BackupVerification& verif
 std::string FormatVerification(const std::string& name, const BackupVerification& verification) {
   std::string text;
   for (const Status& error : verification.errors) text += EscapeText(GetMessage(error)) + '\n';
-  return text + fmt::format("Backup {} is {}: {} event(s) in {} part(s), {}.\n", name,
+  return text + fmt::format("Backup {} is {}: {} in {}, {}.\n", name,
                             verification.error_count == 0 ? "intact" : "DAMAGED",
-                            verification.totals.row_count(), verification.totals.part_count(),
+                            FormatCount(verification.totals.row_count(), "event"),
+                            FormatCount(verification.totals.part_count(), "part"),
                             FormatByteCount(verification.totals.byte_count()));
 }
 
@@ -149,7 +150,8 @@ Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat form
     return OkStatus();
   }
   for (const std::string& name : result.deleted_names) PrintText("Deleted backup " + name + ".\n");
-  PrintText(fmt::format("Removed {} unreferenced file(s), {}.\n", result.removed_file_count,
+  PrintText(fmt::format("Removed {}, {}.\n",
+                        FormatCount(result.removed_file_count, "unreferenced file"),
                         FormatByteCount(result.removed_byte_count)));
   return OkStatus();
 }

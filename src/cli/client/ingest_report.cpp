@@ -103,10 +103,11 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
   if (format == OutputFormat::kJson) {
     PrintJson(BuildJsonSummary());
   } else {
-    PrintText(fmt::format("Saved {} events: {} new, {} already stored.\n", GetSavedCount(),
-                          inserted_count_, duplicate_count_));
+    PrintText(fmt::format("Saved {}: {} new, {} already stored.\n",
+                          FormatCount(GetSavedCount(), "event"), inserted_count_,
+                          duplicate_count_));
     if (rejected_count_ > 0)
-      PrintText(fmt::format("Rejected {} invalid events.\n", rejected_count_));
+      PrintText(fmt::format("Rejected {}.\n", FormatCount(rejected_count_, "invalid event")));
     if (!token_.empty()) PrintText(fmt::format("Token: {}\n", EscapeText(token_)));
   }
   if (!failure_) return OkStatus();

@@ -102,7 +102,9 @@ void PrintOperation(const Json& operation, OutputFormat format) {
 
 // Prints operation. Fails if it has ended in another state than expected_state.
 Status ReportOutcome(const Json& operation, std::string_view expected_state, OutputFormat format) {
-  PrintOperation(operation, format);
+  Json printed_operation = operation;
+  if (format == OutputFormat::kText) printed_operation.erase("error");  // The result has it.
+  PrintOperation(printed_operation, format);
   const std::string state = FormatCell(operation, "state");
   const uint64_t operation_id = GetCount(operation, "id");
   if (IsUnfinished(operation)) {

@@ -64,19 +64,19 @@ std::string FormatBackupResult(const Json& operation) {
   if (HasValue(operation, "restore")) {
     const Json& restore = operation["restore"];
     if (!HasValue(restore, "events")) return "";
-    return fmt::format(
-        "Of the {} event(s) of backup {}: {} inserted, {} already present, {} expired.\n",
-        GetCount(restore, "events"), EscapeText(FormatCell(restore, "name")),
-        GetCount(restore, "inserted"), GetCount(restore, "duplicates"),
-        GetCount(restore, "expired"));
+    return fmt::format("Of the {} of backup {}: {} inserted, {} already present, {} expired.\n",
+                       FormatCount(GetCount(restore, "events"), "event"),
+                       EscapeText(FormatCell(restore, "name")), GetCount(restore, "inserted"),
+                       GetCount(restore, "duplicates"), GetCount(restore, "expired"));
   }
   if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";
   const Json& backup = operation["backup"];
-  return fmt::format("Backup {} has {} event(s) in {} part(s), {}; it reuses {} part(s), {}.\n",
-                     EscapeText(FormatCell(backup, "name")), GetCount(backup, "events"),
-                     GetCount(backup, "parts"), FormatByteCount(GetCount(backup, "bytes")),
-                     GetCount(backup, "reused_parts"),
-                     FormatByteCount(GetCount(backup, "reused_bytes")));
+  return fmt::format(
+      "Backup {} has {} in {}, {}; it reuses {}, {}.\n", EscapeText(FormatCell(backup, "name")),
+      FormatCount(GetCount(backup, "events"), "event"),
+      FormatCount(GetCount(backup, "parts"), "part"), FormatByteCount(GetCount(backup, "bytes")),
+      FormatCount(GetCount(backup, "reused_parts"), "part"),
+      FormatByteCount(GetCount(backup, "reused_bytes")));
 }
 
 std::string FormatPlan(const Json& plan) {
@@ -86,8 +86,8 @@ std::string FormatPlan(const Json& plan) {
   uint64_t byte_count = 0;
   for (const Json& step : steps) byte_count += GetCount(step, "bytes");
   return FormatSteps(plan, true) +
-         fmt::format("{} would take {} step(s) and copy {}. Nothing was changed.\n", request,
-                     steps.size(), FormatByteCount(byte_count));
+         fmt::format("{} would take {} and copy {}. Nothing was changed.\n", request,
+                     FormatCount(steps.size(), "step"), FormatByteCount(byte_count));
 }
 
 }  // namespace

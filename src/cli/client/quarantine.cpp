@@ -131,21 +131,24 @@ std::string FormatInspection(const Json& report) {
     }
     text += (text.empty() ? "" : "\n") + FormatTable(rows);
   }
-  return text;
+  return text.empty() ? "No entries.\n" : text;
 }
 
 std::string FormatRestoration(const Json& report) {
-  std::string text = fmt::format(
-      "Inserted {} new events; {} were already stored, and {} were unreadable.\n",
-      GetCount(report, "inserted"), GetCount(report, "duplicates"), GetCount(report, "unreadable"));
+  std::string text = fmt::format("Inserted {}; {} already stored, {} unreadable.\n",
+                                 FormatCount(GetCount(report, "inserted"), "new event"),
+                                 GetCount(report, "duplicates"), GetCount(report, "unreadable"));
   if (const uint64_t count = GetCount(report, "expired"); count > 0) {
-    text += fmt::format("Skipped {} events that are older than the retention cutoff.\n", count);
+    text +=
+        fmt::format("Skipped {} older than the retention cutoff.\n", FormatCount(count, "event"));
   }
   return text;
 }
 
 std::string FormatPurge(const Json& report) {
-  return fmt::format("{}Purged {} entries.\n", FormatList(report), report.at("entries").size());
+  const size_t entry_count = report.at("entries").size();
+  return fmt::format("{}Purged {} {}.\n", FormatList(report), entry_count,
+                     entry_count == 1 ? "entry" : "entries");
 }
 
 StatusOr<Json> RunAndPrint(Operation operation, const QuarantineOptions& options,

@@ -33,6 +33,23 @@ void ApplyConfigFile(CLI::App& command, const std::string& path) {
   }
 }
 
+CLI::App* FindSelectedCommand(CLI::App& root) {
+  CLI::App* selected = &root;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  return selected;
+}
+
+CLI::ParseError MakeSubcommandError(const CLI::App& group) {
+  std::vector<std::string> names;
+  for (const CLI::App* command : group.get_subcommands(nullptr))
+    names.push_back(command->get_name());
+  const std::vector<std::string> arguments = group.remaining();
+  const std::string cause = arguments.empty() || arguments.front().starts_with('-')
+                                ? "a command is required"
+                                : fmt::format("unknown command '{}'", arguments.front());
+  return {fmt::format("{}; expected one of {}", cause, fmt::join(names, ", ")), kUsageExitCode};
+}
+
 }  // namespace
 
 CommandSet::CommandSet()
@@ -64,11 +81,15 @@ void CommandSet::AddConfigFlag(CLI::App& command, std::vector<std::string> requi
 
 const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
                                                       const char* const* arguments) {
-  root_.parse(argument_count, arguments);
-  CLI::App* selected = &root_;
-  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::ExtrasError&) {
+    // A group takes no flags, so its missing subcommand is the more helpful error.
+    if (commands_.contains(FindSelectedCommand(root_))) throw;
+  }
+  CLI::App* const selected = FindSelectedCommand(root_);
   const auto entry = commands_.find(selected);
-  if (entry == commands_.end()) throw CLI::RequiredError("a command");
+  if (entry == commands_.end()) throw MakeSubcommandError(*selected);
   const Command& command = entry->second;
   if (!command.config_path.empty()) ApplyConfigFile(*selected, command.config_path);
   for (const std::string& flag : command.required_flags) {

@@ -57,7 +57,7 @@ TEST_F(OperationTextTest, PlanSumsItsSteps) {
   operation_.clear_id();
   const std::string text = FormatOperation(RenderOperation(status_));
   EXPECT_THAT(text, HasSubstr("second move"));
-  EXPECT_THAT(text, HasSubstr("2 step(s) and copy 100.0 MiB"));
+  EXPECT_THAT(text, HasSubstr("2 steps and copy 100.0 MiB"));
 }
 
 }  // namespace

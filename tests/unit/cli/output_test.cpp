@@ -35,6 +35,12 @@ TEST(OutputTest, FormatsByteCounts) {
   EXPECT_EQ(FormatByteCount(UINT64_MAX), "16.0 EiB");
 }
 
+TEST(OutputTest, UsesTheSingularOnlyForOne) {
+  EXPECT_EQ(FormatCount(0, "event"), "0 events");
+  EXPECT_EQ(FormatCount(1, "event"), "1 event");
+  EXPECT_EQ(FormatCount(2, "event"), "2 events");
+}
+
 TEST(OutputTest, QuotesCsvCellsAndDisarmsFormulas) {
   EXPECT_EQ(FormatCsvRow({"a", std::nullopt, "", "b,\"c\"", "d\ne"}),
             "a,,\"\",\"b,\"\"c\"\"\",\"d\ne\"\r\n");
