@@ -7,12 +7,14 @@ import subprocess
 
 from harness.waiting import TIMEOUT_SECONDS
 
+# Debian's own: a newer OpenSSL earlier in PATH refuses to issue an expired certificate.
+OPENSSL_PATH = "/usr/bin/openssl"
 COORDINATOR_NAMES = "IP:127.0.0.1,DNS:admin.waybill.invalid,DNS:coordinator.waybill.invalid"
 
 
 def run_openssl(*arguments, input_text=None):
     result = subprocess.run(
-        ["openssl", *map(str, arguments)], input=input_text, capture_output=True, text=True
+        [OPENSSL_PATH, *map(str, arguments)], input=input_text, capture_output=True, text=True
     )
     assert result.returncode == 0, result.stderr
     return result.stdout
