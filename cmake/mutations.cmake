@@ -35,7 +35,7 @@ waybill_add_mutation(single_holder manifest quorum.cpp
   "holder_count >= 2" "holder_count >= 1")
 waybill_add_mutation(always_current coordinator request_handler.cpp
   "response.set_is_current(is_current);" "response.set_is_current(true);")
-waybill_add_mutation(no_quarantine replica shard_state.cpp
+waybill_add_mutation(no_quarantine replica shard_state_parts.cpp
   "context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});"
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp

@@ -128,7 +128,7 @@ class ShardState {
   // A live part becomes missing.
   void QuarantinePart(PartId id, QuarantineReason reason, std::string detail);
   bool HasFoundCorruption() const { return has_found_corruption_; }
-  // Gives up the local copy, but leaves it in the store. A live part becomes missing.
+  // Drops the reference to the local copy, but leaves it in the store. A live part becomes missing.
   void DetachPart(PartId id);
   // The inputs that a missing merge output keeps pin their files, whose space its fetch may need.
   void ReleaseExpiredMergeInputs(int64_t cutoff_us);
