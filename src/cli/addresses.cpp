@@ -2,8 +2,7 @@
 
 #include <arpa/inet.h>
 
-#include <charconv>
-
+#include "common/integer_text.h"
 #include "common/url.h"
 #include "runtime/socket_address.h"
 
@@ -30,10 +29,7 @@ Status ValidateAddress(std::string_view flag, std::string_view address) {
   const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
   if (!host.empty() && host.size() < address.size() &&
       (is_bracketed || host.find_first_of(":/ ") == std::string_view::npos)) {
-    const char* const end = address.data() + address.size();
-    uint16_t port = 0;
-    const auto parsed = std::from_chars(address.data() + host.size() + 1, end, port);
-    if (parsed.ptr == end && port != 0) return OkStatus();
+    if (ParseInteger<uint16_t>(address.substr(host.size() + 1)).value_or(0) != 0) return OkStatus();
   }
   return MakeError(StatusCode::kInvalidArgument,
                    "{} must be HOST:PORT with a port from 1 to 65535, got '{}'", flag, address);

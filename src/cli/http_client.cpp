@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <cctype>
-#include <charconv>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
 
 #include "cli/addresses.h"
 #include "common/bytes.h"
+#include "common/integer_text.h"
 #include "common/url.h"
 #include "runtime/tls_context.h"
 
@@ -173,10 +173,8 @@ StatusOr<std::string> ExtractAddress(std::string_view url) {
   if (address.ends_with('/')) address.remove_suffix(1);
 
   const size_t colon_index = address.rfind(':');
-  const std::string_view port_text = address.substr(colon_index + 1);
-  uint16_t port = 0;
   const bool is_port_valid =
-      std::from_chars(port_text.begin(), port_text.end(), port).ptr == port_text.end() && port != 0;
+      ParseInteger<uint16_t>(address.substr(colon_index + 1)).value_or(0) != 0;
   const auto is_host_character = [](unsigned char character) {
     return std::isalnum(character) != 0 ||
            std::string_view(".-_:[]").find(char(character)) != std::string_view::npos;

@@ -1,6 +1,6 @@
 #include "common/ids.h"
 
-#include <charconv>
+#include "common/integer_text.h"
 
 namespace waybill {
 
@@ -17,12 +17,7 @@ std::optional<PartId> ParsePartId(std::string_view text) {
 }
 
 std::optional<uint64_t> ParseHex64(std::string_view text) {
-  uint64_t value = 0;
-  const char* end = text.data() + text.size();
-  if (text.size() != 16 || std::from_chars(text.data(), end, value, 16).ptr != end) {
-    return std::nullopt;
-  }
-  return value;
+  return text.size() == 16 ? ParseInteger<uint64_t>(text, 16) : std::nullopt;
 }
 
 }  // namespace waybill

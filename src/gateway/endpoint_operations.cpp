@@ -1,9 +1,9 @@
 // The endpoints for operations and settings. Their state is in the coordinators' log.
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "common/hash.h"
+#include "common/integer_text.h"
 #include "gateway/operation_json.h"
 #include "gateway/read_request.h"
 #include "gateway/settings_json.h"
@@ -13,18 +13,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-template <typename Integer>
-std::optional<Integer> ParseDecimal(std::string_view text) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
-
 // Moves "shards" to spec, and the other members of the JSON body to call.parameters.
 Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
   JsonReader reader;
   const auto add_shard_id = [&](JsonValue& element) {
-    const std::optional<ShardId> shard_id = ParseDecimal<ShardId>(element.token);
+    const std::optional<ShardId> shard_id = ParseInteger<ShardId>(element.token);
     if (!shard_id) return MakeTypeError("a shard id", element);
     spec.add_shard_ids(*shard_id);
     return OkStatus();
@@ -87,7 +80,7 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
 }
 
 StatusOr<uint64_t> GetOperationId(const EndpointCall& call) {
-  if (const auto operation_id = ParseDecimal<uint64_t>(call.path_argument)) return *operation_id;
+  if (const auto operation_id = ParseInteger<uint64_t>(call.path_argument)) return *operation_id;
   return MakeError(StatusCode::kInvalidArgument, "the operation id is {}; expected an integer",
                    QuoteText(call.path_argument));
 }

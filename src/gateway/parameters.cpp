@@ -1,8 +1,8 @@
 #include "gateway/parameters.h"
 
 #include <algorithm>
-#include <charconv>
 
+#include "common/integer_text.h"
 #include "event/json_text.h"
 #include "event/timestamp.h"
 
@@ -27,11 +27,13 @@ StatusOr<std::string> DecodePercentEscapes(std::string_view text, PlusSign plus_
     auto byte = uint8_t(text[index] == '+' && plus_sign == PlusSign::kSpace ? ' ' : text[index]);
     if (byte == '%') {
       const std::string_view digits = text.substr(index + 1, 2);
-      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+      const std::optional<uint8_t> escaped_byte = ParseInteger<uint8_t>(digits, 16);
+      if (digits.size() != 2 || !escaped_byte) {
         return MakeError(StatusCode::kInvalidArgument,
                          "{} has a % without two hexadecimal digits; a literal % is %25",
                          QuoteText(text));
       }
+      byte = *escaped_byte;
       index += 2;
     }
     decoded[size++] = char(byte);
@@ -90,10 +92,8 @@ StatusOr<std::optional<uint32_t>> Parameters::GetInteger(std::string_view name, 
                                                          uint32_t max) const {
   const std::string* const text = FindValue(name);
   if (text == nullptr) return std::nullopt;
-  uint32_t value = 0;
-  const char* const end = text->data() + text->size();
-  const auto result = std::from_chars(text->data(), end, value);
-  if (result.ec == std::errc() && result.ptr == end && min <= value && value <= max) return value;
+  const std::optional<uint32_t> value = ParseInteger<uint32_t>(*text);
+  if (value && min <= *value && *value <= max) return value;
   return MakeError(StatusCode::kInvalidArgument,
                    "parameter \"{}\": expected an integer from {} to {}, got {}", name, min, max,
                    QuoteText(*text));

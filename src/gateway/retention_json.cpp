@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "common/integer_text.h"
 #include "event/json_text.h"
 #include "event/timestamp.h"
 #include "manifest/retention.h"
@@ -61,12 +61,9 @@ StatusOr<int64_t> ConsumeTerm(std::string_view& text) {
     return absl::InvalidArgumentError(
         "expected off, or a whole number with a unit (s, min, h, d, w or y), such as 30d");
   }
-  int64_t count = 0;
-  if (std::from_chars(digits.begin(), digits.end(), count).ec != std::errc() ||
-      count > kMaxRetentionUs / unit->duration_us) {
-    return MakeRangeError();
-  }
-  return count * unit->duration_us;
+  const std::optional<int64_t> count = ParseInteger<int64_t>(digits);
+  if (!count || *count > kMaxRetentionUs / unit->duration_us) return MakeRangeError();
+  return *count * unit->duration_us;
 }
 
 StatusOr<int64_t> SumTerms(std::string_view text) {

@@ -3,8 +3,9 @@
 #include <netdb.h>
 
 #include <array>
-#include <charconv>
 #include <cstring>
+
+#include "common/integer_text.h"
 
 namespace waybill::internal {
 namespace {
@@ -35,11 +36,8 @@ StatusOr<HostAndPort> ParseAddress(std::string_view address) {
   if (const size_t colon = address.rfind(':'); colon != std::string_view::npos) {
     std::string_view host = address.substr(0, colon);
     if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-    uint16_t port = 0;
-    const auto [end, error] = std::from_chars(address.begin() + colon + 1, address.end(), port);
-    if (!host.empty() && error == std::errc() && end == address.end()) {
-      return HostAndPort{std::string(host), port};
-    }
+    const std::optional<uint16_t> port = ParseInteger<uint16_t>(address.substr(colon + 1));
+    if (!host.empty() && port) return HostAndPort{std::string(host), *port};
   }
   return MakeError(StatusCode::kInvalidArgument, "address \"{}\" is not HOST:PORT", address);
 }
