@@ -22,11 +22,7 @@ Status MakeSystemError(std::string_view operation, std::string_view object) {
                    "cannot {} {}: {}", operation, object, std::strerror(error));
 }
 
-FileDescriptor::~FileDescriptor() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
-StatusOr<FileDescriptor> FileDescriptor::Open(const std::string& path, int flags, mode_t mode) {
+StatusOr<FileDescriptor> OpenFileDescriptor(const std::string& path, int flags, mode_t mode) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) return MakeSystemError("open", path);
   return FileDescriptor(descriptor);
@@ -44,7 +40,7 @@ StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view nam
 
 StatusOr<std::string> ReadWholeFile(const std::string& path) {
   constexpr size_t kMaxSize = 16 * kMiB;
-  ASSIGN_OR_RETURN(const FileDescriptor file, FileDescriptor::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenFileDescriptor(path, O_RDONLY));
   std::string contents;
   while (contents.size() <= kMaxSize) {
     ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file, path, 16 * kKiB, contents));
@@ -54,7 +50,7 @@ StatusOr<std::string> ReadWholeFile(const std::string& path) {
 }
 
 StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size) {
-  ASSIGN_OR_RETURN(const FileDescriptor file, FileDescriptor::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenFileDescriptor(path, O_RDONLY));
   lseek(file.Get(), -off_t(max_size), SEEK_END);  // Fails, and stays at 0, in a shorter file.
   std::string contents;
   RETURN_IF_ERROR(AppendFromFile(file, path, max_size, contents).status());
@@ -66,7 +62,7 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   const std::string temporary_path = path + ".tmp";
   unlink(temporary_path.c_str());  // One that a crash has left may have another mode.
   ASSIGN_OR_RETURN(const FileDescriptor file,
-                   FileDescriptor::Open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+                   OpenFileDescriptor(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   while (!contents.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(file.Get(), contents.data(), contents.size()));
     if (size < 0) return MakeSystemError("write", temporary_path);
@@ -77,12 +73,12 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
   if (!should_sync) return OkStatus();
   const std::string parent_path = std::filesystem::path(path).parent_path() / ".";
-  ASSIGN_OR_RETURN(const FileDescriptor parent, FileDescriptor::Open(parent_path, O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor parent, OpenFileDescriptor(parent_path, O_RDONLY));
   return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", parent_path);
 }
 
 StatusOr<FileDescriptor> LockDirectory(const std::string& path) {
-  ASSIGN_OR_RETURN(FileDescriptor lock, FileDescriptor::Open(path, O_RDONLY | O_DIRECTORY));
+  ASSIGN_OR_RETURN(FileDescriptor lock, OpenFileDescriptor(path, O_RDONLY | O_DIRECTORY));
   if (TEMP_FAILURE_RETRY(flock(lock.Get(), LOCK_EX)) == 0) return lock;
   return MakeSystemError("lock", path);
 }

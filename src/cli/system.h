@@ -6,34 +6,17 @@
 #include <atomic>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "common/status.h"
+#include "runtime/file_descriptor.h"
 
 namespace waybill {
 
 // Describes errno. It is kNotFound for a missing file, and otherwise kInternal.
 Status MakeSystemError(std::string_view operation, std::string_view object);
 
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
-  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
-    std::swap(descriptor_, other.descriptor_);
-    return *this;
-  }
-  ~FileDescriptor();
-
-  // flags and mode are those of open(2). O_CLOEXEC is added.
-  static StatusOr<FileDescriptor> Open(const std::string& path, int flags, mode_t mode = 0666);
-
-  int Get() const { return descriptor_; }
-
- private:
-  int descriptor_;
-};
+// flags and mode are those of open(2). O_CLOEXEC is added.
+StatusOr<FileDescriptor> OpenFileDescriptor(const std::string& path, int flags, mode_t mode = 0666);
 
 // Appends the result of one read(2) of up to max_size bytes to output. Returns its size, which is
 // 0 at the end of the file. name appears in errors.

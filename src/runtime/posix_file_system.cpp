@@ -16,6 +16,7 @@
 #include <system_error>
 
 #include "common/bytes.h"
+#include "runtime/file_descriptor.h"
 
 namespace waybill {
 namespace {
@@ -34,25 +35,11 @@ Status MakeSystemError(std::string_view operation, std::string_view path, int er
                    std::generic_category().message(error));
 }
 
-class FileDescriptor {
- public:
-  static StatusOr<FileDescriptor> Open(const std::string& path, int flags) {
-    const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644));
-    if (number < 0) return MakeSystemError("open", path);
-    return FileDescriptor(number);
-  }
-  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  ~FileDescriptor() {
-    if (number_ >= 0) close(number_);
-  }
-
-  int GetNumber() const { return number_; }
-
- private:
-  explicit FileDescriptor(int number) : number_(number) {}
-
-  int number_;
-};
+StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
+  const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644));
+  if (number < 0) return MakeSystemError("open", path);
+  return FileDescriptor(number);
+}
 
 class BufferedFile : public File {
  public:
@@ -71,8 +58,8 @@ class BufferedFile : public File {
 
   Status WriteAt(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
-      const ssize_t size = TEMP_FAILURE_RETRY(
-          pwrite(descriptor_.GetNumber(), bytes.data(), bytes.size(), off_t(offset)));
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.Get(), bytes.data(), bytes.size(), off_t(offset)));
       if (size < 0) return MakeSystemError("write", path_);
       offset += size;
       bytes.remove_prefix(size);
@@ -81,20 +68,20 @@ class BufferedFile : public File {
   }
 
   Status LockExclusively() override {
-    if (TEMP_FAILURE_RETRY(flock(descriptor_.GetNumber(), LOCK_EX)) == 0) return OkStatus();
+    if (TEMP_FAILURE_RETRY(flock(descriptor_.Get(), LOCK_EX)) == 0) return OkStatus();
     return MakeSystemError("lock", path_);
   }
 
-  int GetDescriptor() const override { return descriptor_.GetNumber(); }
+  int GetDescriptor() const override { return descriptor_.Get(); }
 
   Status SyncData() override {
-    if (fdatasync(descriptor_.GetNumber()) != 0) return MakeSystemError("sync", path_);
+    if (fdatasync(descriptor_.Get()) != 0) return MakeSystemError("sync", path_);
     return OkStatus();
   }
 
   StatusOr<uint64_t> GetSize() const override {
     struct stat attributes{};
-    if (fstat(descriptor_.GetNumber(), &attributes) != 0) return MakeSystemError("stat", path_);
+    if (fstat(descriptor_.Get(), &attributes) != 0) return MakeSystemError("stat", path_);
     return uint64_t(attributes.st_size);
   }
 
@@ -104,7 +91,7 @@ class BufferedFile : public File {
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
     const ssize_t size =
-        TEMP_FAILURE_RETRY(preadv2(descriptor_.GetNumber(), &buffer, 1, off_t(offset), flags));
+        TEMP_FAILURE_RETRY(preadv2(descriptor_.Get(), &buffer, 1, off_t(offset), flags));
     if (size >= 0) return size_t(size);
     // EOPNOTSUPP: this file system cannot promise not to block.
     if (flags != 0 && (errno == EAGAIN || errno == EOPNOTSUPP)) return MakeWouldBlockError();
@@ -120,7 +107,7 @@ class BufferedFile : public File {
   }
 
   const std::string& GetPath() const { return path_; }
-  int GetDescriptorNumber() const { return descriptor_.GetNumber(); }
+  int GetDescriptorNumber() const { return descriptor_.Get(); }
 
  private:
   const FileDescriptor descriptor_;
@@ -212,7 +199,7 @@ class PosixUnlinkedFile final : public UnlinkedFile {
 
   bool FreeBytes(uint64_t byte_count) override {
     size_ -= std::min(size_, byte_count);
-    return ftruncate(descriptor_.GetNumber(), off_t(size_)) == 0 && size_ > 0;
+    return ftruncate(descriptor_.Get(), off_t(size_)) == 0 && size_ > 0;
   }
 
  private:
@@ -222,7 +209,7 @@ class PosixUnlinkedFile final : public UnlinkedFile {
 
 // Linux grants a write lease only on a file's sole open description.
 bool IsOnlyOpener(const FileDescriptor& descriptor) {
-  const int number = descriptor.GetNumber();
+  const int number = descriptor.Get();
   // An open during the lease raises this signal, which is ignored by default, instead of SIGIO.
   return fcntl(number, F_SETSIG, SIGURG) == 0 && fcntl(number, F_SETLEASE, F_WRLCK) == 0 &&
          fcntl(number, F_SETLEASE, F_UNLCK) == 0;
@@ -259,7 +246,7 @@ int GetOpenFlags(OpenMode mode) {
 }  // namespace
 
 StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& path, OpenMode mode) {
-  ASSIGN_OR_RETURN(FileDescriptor descriptor, FileDescriptor::Open(path, GetOpenFlags(mode)));
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, GetOpenFlags(mode)));
   if (mode == OpenMode::kReadDirect || mode == OpenMode::kWriteDirect) {
     return std::make_unique<DirectFile>(std::move(descriptor), path);
   }
@@ -280,12 +267,12 @@ Status PosixFileSystem::RemoveFile(const std::string& path) {
 }
 
 StatusOr<std::unique_ptr<UnlinkedFile>> PosixFileSystem::UnlinkFile(const std::string& path) {
-  auto descriptor = FileDescriptor::Open(path, O_RDWR | O_NOFOLLOW);
+  auto descriptor = OpenDescriptor(path, O_RDWR | O_NOFOLLOW);
   RETURN_IF_ERROR(RemoveFile(path));
   // Truncation would also empty the file for a hard link or an open handle, such as a backup's.
   struct stat attributes{};
-  if (!descriptor.ok() || fstat(descriptor->GetNumber(), &attributes) != 0 ||
-      attributes.st_nlink != 0 || !IsOnlyOpener(*descriptor)) {
+  if (!descriptor.ok() || fstat(descriptor->Get(), &attributes) != 0 || attributes.st_nlink != 0 ||
+      !IsOnlyOpener(*descriptor)) {
     return nullptr;
   }
   return std::make_unique<PosixUnlinkedFile>(*std::move(descriptor), attributes.st_size);
@@ -341,13 +328,13 @@ StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectory(const std::
 }
 
 Status PosixFileSystem::SyncDirectory(const std::string& path) {
-  ASSIGN_OR_RETURN(const FileDescriptor directory, FileDescriptor::Open(path, O_DIRECTORY));
-  return fsync(directory.GetNumber()) == 0 ? OkStatus() : MakeSystemError("sync", path);
+  ASSIGN_OR_RETURN(const FileDescriptor directory, OpenDescriptor(path, O_DIRECTORY));
+  return fsync(directory.Get()) == 0 ? OkStatus() : MakeSystemError("sync", path);
 }
 
 StatusOr<std::unique_ptr<DirectoryLock>> PosixFileSystem::LockDirectory(const std::string& path) {
-  ASSIGN_OR_RETURN(FileDescriptor directory, FileDescriptor::Open(path, O_DIRECTORY));
-  if (flock(directory.GetNumber(), LOCK_EX | LOCK_NB) == 0) {
+  ASSIGN_OR_RETURN(FileDescriptor directory, OpenDescriptor(path, O_DIRECTORY));
+  if (flock(directory.Get(), LOCK_EX | LOCK_NB) == 0) {
     return std::make_unique<PosixDirectoryLock>(std::move(directory));
   }
   if (errno != EWOULDBLOCK) return MakeSystemError("lock", path);

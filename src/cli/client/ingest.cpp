@@ -24,7 +24,7 @@ std::string GetInputName(const std::string& path) {
 }
 
 StatusOr<FileDescriptor> OpenInput(const std::string& path) {
-  if (path != kStandardInputPath) return FileDescriptor::Open(path, O_RDONLY);
+  if (path != kStandardInputPath) return OpenFileDescriptor(path, O_RDONLY);
   const int descriptor = fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0);
   if (descriptor < 0) return MakeSystemError("read", GetInputName(path));
   return FileDescriptor(descriptor);

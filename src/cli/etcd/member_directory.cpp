@@ -121,7 +121,7 @@ bool DecodeRecord(std::string_view bytes, Crc32c& checksum, etcd::WalRecord& rec
 
 // Each record follows a little-endian word with its size, and its padding in the highest byte.
 Status ReadWalFile(const std::string& path, bool is_last_file, WalContents& contents) {
-  ASSIGN_OR_RETURN(FileDescriptor file, FileDescriptor::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(FileDescriptor file, OpenFileDescriptor(path, O_RDONLY));
   FileReader reader(std::move(file), path);
   Crc32c checksum;
   etcd::WalRecord record;
@@ -292,7 +292,7 @@ Status ArchiveMemberDirectory(const std::string& path) {
     return MakeError(StatusCode::kInternal, "cannot move {} to {}: {}", member_path, archive_path,
                      error.message());
   }
-  ASSIGN_OR_RETURN(const FileDescriptor directory, FileDescriptor::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor directory, OpenFileDescriptor(path, O_RDONLY));
   return fsync(directory.Get()) == 0 ? OkStatus() : MakeSystemError("sync", path);
 }
 

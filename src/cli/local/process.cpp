@@ -83,8 +83,8 @@ struct ChildDescriptors {
 
 StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
   ChildDescriptors descriptors;
-  ASSIGN_OR_RETURN(descriptors.input, FileDescriptor::Open("/dev/null", O_RDONLY));
-  ASSIGN_OR_RETURN(descriptors.log, FileDescriptor::Open(log_path, O_WRONLY | O_CREAT | O_APPEND));
+  ASSIGN_OR_RETURN(descriptors.input, OpenFileDescriptor("/dev/null", O_RDONLY));
+  ASSIGN_OR_RETURN(descriptors.log, OpenFileDescriptor(log_path, O_WRONLY | O_CREAT | O_APPEND));
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError("create", "a pipe");
   descriptors.barrier_reader = FileDescriptor(pipe_ends[0]);

@@ -19,7 +19,7 @@ bool HasReachedSize(const std::string& path, uint64_t size) {
 
 // Continues to the end of source, including what is appended meanwhile.
 Status CopyContents(const FileDescriptor& source, const std::string& path, size_t chunk_size) {
-  ASSIGN_OR_RETURN(const auto copy, FileDescriptor::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
+  ASSIGN_OR_RETURN(const auto copy, OpenFileDescriptor(path, O_WRONLY | O_CREAT | O_TRUNC));
   while (true) {
     const ssize_t size = sendfile(copy.Get(), source.Get(), nullptr, chunk_size);
     if (size < 0) return MakeSystemError("write", path);
@@ -28,7 +28,7 @@ Status CopyContents(const FileDescriptor& source, const std::string& path, size_
 }
 
 Status CopyAndTruncate(const std::string& path, uint64_t max_size) {
-  ASSIGN_OR_RETURN(const auto file, FileDescriptor::Open(path, O_RDWR));
+  ASSIGN_OR_RETURN(const auto file, OpenFileDescriptor(path, O_RDWR));
   const bool is_locked = flock(file.Get(), LOCK_EX | LOCK_NB) == 0;
   if (!is_locked || !HasReachedSize(path, max_size)) return OkStatus();  // Another was first.
   const Status copy_status = CopyContents(file, path + ".1", max_size);

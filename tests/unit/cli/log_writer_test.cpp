@@ -41,7 +41,7 @@ class LogWriterTest : public testing::Test {
 
   TemporaryDirectory directory_;
   const std::string path_ = directory_.GetPath() + "/log";
-  const FileDescriptor file_ = *FileDescriptor::Open(path_, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor file_ = *OpenFileDescriptor(path_, O_WRONLY | O_CREAT | O_APPEND);
 };
 
 TEST_F(LogWriterTest, WritesTypedFieldsAsJson) {
@@ -93,8 +93,7 @@ TEST_F(LogWriterTest, KeepsHostileTextWithinOnePrintableLine) {
 TEST_F(LogWriterTest, WritesTextToATerminal) {
   const FileDescriptor primary(posix_openpt(O_RDWR | O_NOCTTY));
   ASSERT_EQ(unlockpt(primary.Get()), 0);
-  const FileDescriptor terminal =
-      *FileDescriptor::Open(ptsname(primary.Get()), O_WRONLY | O_NOCTTY);
+  const FileDescriptor terminal = *OpenFileDescriptor(ptsname(primary.Get()), O_WRONLY | O_NOCTTY);
   LogWriter writer(terminal.Get(), "node-1", {});
   WriteEvent(writer, LogLevel::kInfo, "an event", {{"shard", 7}, {"path", "a b"}});
   std::string text;
@@ -159,7 +158,7 @@ TEST_P(BlockedPipeTest, DropsLinesWithoutBlockingAndReportsTheirCount) {
 INSTANTIATE_TEST_SUITE_P(DescriptorFlags, BlockedPipeTest, testing::Values(0, O_NONBLOCK));
 
 TEST_F(LogWriterTest, CountsTheLinesThatAFullDiskRefuses) {
-  const FileDescriptor full_device = *FileDescriptor::Open("/dev/full", O_WRONLY);
+  const FileDescriptor full_device = *OpenFileDescriptor("/dev/full", O_WRONLY);
   LogWriter writer(full_device.Get(), "node-1", {});
   WriteEvent(writer, LogLevel::kInfo, "a lost event");
   while (writer.GetCounters().dropped_count == 0) writer.Flush();
