@@ -8,6 +8,7 @@
 #include <random>
 
 #include "cli/client/bench_command.h"
+#include "cli/client/json_requests.h"
 #include "cli/local/local_cluster.h"
 #include "cli/session.h"
 
@@ -55,8 +56,8 @@ Status RemoveCluster(const std::string& directory) {
 
 // Returns the name of the killed node.
 StatusOr<std::string> KillWriter(const LocalCluster& cluster) {
-  ASSIGN_OR_RETURN(Json status,
-                   FetchJsonObject({.directory = cluster.GetDirectory()}, "/v1/cluster"));
+  ASSIGN_OR_RETURN(Json status, FetchJsonObject({.directory = cluster.GetDirectory()},
+                                                {.target = "/v1/cluster"}));
   const Json& shard = status["shards"][0];
   ASSIGN_OR_RETURN(const auto writers, cluster.SelectByName({FormatCell(shard, "writer")}));
   const ProcessHandle handle = cluster.GetHandle(writers[0]);

@@ -7,7 +7,7 @@
 #include "backup/backup_deletion.h"
 #include "backup/backup_locks.h"
 #include "backup/backup_verification.h"
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
 #include "cli/run_task.h"
 #include "event/timestamp.h"
 #include "runtime/posix_file_system.h"

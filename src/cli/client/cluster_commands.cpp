@@ -3,7 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "cli/client/operation_text.h"
 #include "cli/client/retention_commands.h"
 
@@ -50,8 +51,7 @@ std::string FormatNodes(const Json& nodes) {
     const Json load = node.value("load", Json());
     row.push_back(load.is_number() ? fmt::format("{:.2f}", load.get<double>()) : "-");
     if (IsTrue(node, "drained")) row.emplace_back("drained");
-    if (node.value("halt_reason", Json()).is_string())
-      row.push_back(FormatCell(node, "halt_reason"));
+    if (HasString(node, "halt_reason")) row.push_back(FormatCell(node, "halt_reason"));
     if (node.value("disk_full", false)) row.emplace_back("the disk is full");
     if (const uint64_t count = node.value("quarantined_parts", uint64_t{0}); count > 0) {
       row.push_back(fmt::format("{} in quarantine", count));
@@ -78,7 +78,7 @@ std::string FormatUnavailableParts(const Json& shards) {
 std::string FormatOperationSummary(const Json& status) {
   std::string text;
   if (IsTrue(status, "maintenance_mode")) text += "Maintenance mode is on.\n";
-  if (status.value("rebuild_suspension_reason", Json()).is_string()) {
+  if (HasString(status, "rebuild_suspension_reason")) {
     text += "Automatic rebuilds are suspended: " +
             EscapeText(FormatCell(status, "rebuild_suspension_reason")) + '\n';
   }
@@ -125,10 +125,10 @@ std::string FormatClusterStatus(const Json& status) {
   text += FormatDownProcesses(GetArray(status, "etcd_members"), "etcd member");
   if (status.contains("retention")) text += FormatRetention(status.at("retention"));
   text += FormatUnavailableParts(status.at("shards"));
-  if (status.value("freeze_reason", Json()).is_string()) {
+  if (HasString(status, "freeze_reason")) {
     text += "Freeze: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
   }
-  if (status.value("coordinator_error", Json()).is_string()) {
+  if (HasString(status, "coordinator_error")) {
     text += "No coordinator is available, so writes and strong reads fail: " +
             EscapeText(FormatCell(status, "coordinator_error")) + '\n';
   }
@@ -156,7 +156,7 @@ std::string FormatParts(const Json& response) {
 
 Status FetchAndPrint(const ConnectionOptions& connection, const std::string& target,
                      OutputFormat format, std::string (*format_text)(const Json&)) {
-  ASSIGN_OR_RETURN(const Json response, FetchJsonObject(connection, target));
+  ASSIGN_OR_RETURN(const Json response, FetchJsonObject(connection, {.target = target}));
   if (format == OutputFormat::kJson) {
     PrintJson(response);
     return OkStatus();

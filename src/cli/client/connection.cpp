@@ -3,23 +3,15 @@
 #include <absl/strings/str_split.h>
 
 #include <cstdlib>
-#include <nlohmann/json.hpp>
 
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
-#include "cli/run_task.h"
 #include "cli/tls/tls_files.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kRetryReportInterval = 1s;
-
-Task<StatusOr<std::string>> FetchBody(Runtime& runtime, const ConnectionOptions& options,
-                                      const std::string& target) {
-  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options));
-  co_return co_await client->FetchBody({.target = target});
-}
 
 }  // namespace
 
@@ -83,17 +75,6 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
                                       .attempt_timeout = options.attempt_timeout,
                                       .total_timeout = options.total_timeout,
                                       .on_retry = report_retry});
-}
-
-StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target) {
-  ASSIGN_OR_RETURN(const std::string body, RunTask(FetchBody, options, target));
-  return ParseJsonObject(target, body);
-}
-
-StatusOr<Json> ParseJsonObject(std::string_view target, const std::string& body) {
-  Json object = Json::parse(body, nullptr, false);
-  if (!object.is_object()) return MakeMalformedResponseError(target, "it is not a JSON object");
-  return object;
 }
 
 std::string AddQueryParameters(

@@ -46,11 +46,6 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(
     Runtime& runtime, const ConnectionOptions& options,
     EndpointSelection selection = EndpointSelection::kRoundRobin);
 
-// Blocks. Returns the JSON object that answers a GET of target.
-StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const std::string& target);
-// body is the response to target.
-StatusOr<Json> ParseJsonObject(std::string_view target, const std::string& body);
-
 // Returns target with the parameters whose values are not empty added to its query.
 std::string AddQueryParameters(
     std::string target,

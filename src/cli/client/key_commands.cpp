@@ -4,7 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "cli/coordinator_call.h"
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"

@@ -3,7 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "cli/client/operation_text.h"
 #include "cli/run_task.h"
 #include "runtime/backoff.h"
@@ -164,14 +165,16 @@ Status RunCancelOperation(const OperationOptions& options, OutputFormat format) 
 }
 
 Status RunShowOperation(const OperationOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json operation,
-                   FetchJsonObject(options.connection, GetOperationTarget(options.operation_id)));
+  ASSIGN_OR_RETURN(
+      const Json operation,
+      FetchJsonObject(options.connection, {.target = GetOperationTarget(options.operation_id)}));
   PrintOperation(operation, format);
   return OkStatus();
 }
 
 Status RunListOperations(const OperationOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json list, FetchJsonObject(options.connection, kOperationsTarget));
+  ASSIGN_OR_RETURN(const Json list,
+                   FetchJsonObject(options.connection, {.target = kOperationsTarget}));
   format == OutputFormat::kJson ? PrintJson(list)
                                 : PrintText(FormatOperationTable(GetArray(list, "operations")));
   return OkStatus();
@@ -180,7 +183,7 @@ Status RunListOperations(const OperationOptions& options, OutputFormat format) {
 Status RunSafeToStop(const SafeToStopOptions& options, OutputFormat format) {
   const std::string target =
       fmt::format("/v1/nodes/{}/safe-to-stop", EncodeUrlComponent(options.node_name));
-  ASSIGN_OR_RETURN(const Json answer, FetchJsonObject(options.connection, target));
+  ASSIGN_OR_RETURN(const Json answer, FetchJsonObject(options.connection, {.target = target}));
   if (format == OutputFormat::kJson) PrintJson(answer);
   if (IsTrue(answer, "safe")) {
     if (format == OutputFormat::kText) {

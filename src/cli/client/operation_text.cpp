@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
 
 namespace waybill {
 namespace {

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "cli/run_task.h"
 
 namespace waybill {
@@ -67,7 +69,7 @@ Task<StatusOr<Json>> InspectEntries(Runtime& runtime, const QuarantineOptions& o
   co_return report;
 }
 
-bool HasFailed(const Json& entry) { return entry.value("failure", Json()).is_string(); }
+bool HasFailed(const Json& entry) { return HasString(entry, "failure"); }
 
 Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));

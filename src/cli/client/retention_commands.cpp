@@ -5,8 +5,8 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "cli/client/job_polling.h"
-#include "cli/run_task.h"
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "gateway/retention_json.h"
 
 namespace waybill {
@@ -14,22 +14,12 @@ namespace {
 
 constexpr const char* kRetentionTarget = "/v1/retention";
 
-Task<StatusOr<Json>> PostRetention(Runtime& runtime, const ConnectionOptions& connection,
-                                   const Json& body) {
-  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
-  co_return co_await PostJson(*client, kRetentionTarget, body);
-}
-
-bool HasText(const Json& object, const std::string& key) {
-  return object.contains(key) && object.at(key).is_string();
-}
-
 std::string FormatPlan(const Json& plan) {
   return FormatTable(
              {{"DURATION", "CUTOFF", "EXPIRING_MIN", "EXPIRING_MAX", "STORED", "NEEDS_YES"},
               {FormatCell(plan, "duration"), FormatCell(plan, "cutoff"),
                FormatCell(plan, "min_expired_events"), FormatCell(plan, "max_expired_events"),
-               FormatCell(plan, "stored_events"), HasText(plan, "warning") ? "yes" : "no"}}) +
+               FormatCell(plan, "stored_events"), HasString(plan, "warning") ? "yes" : "no"}}) +
          "This was a dry run; nothing was changed.\n";
 }
 
@@ -51,10 +41,10 @@ Status AskForConfirmation(const Json& plan) {
 
 std::string FormatRetention(const Json& retention) {
   std::string text = "Retention is " + FormatCell(retention, "duration");
-  if (HasText(retention, "cutoff")) {
+  if (HasString(retention, "cutoff")) {
     text += "; the events before " + FormatCell(retention, "cutoff") + " have expired";
   }
-  if (HasText(retention, "ingest_cutoff") &&
+  if (HasString(retention, "ingest_cutoff") &&
       FormatCell(retention, "ingest_cutoff") != FormatCell(retention, "cutoff")) {
     text += "; those before " + FormatCell(retention, "ingest_cutoff") + " are expiring";
   }
@@ -62,7 +52,8 @@ std::string FormatRetention(const Json& retention) {
 }
 
 Status RunShowRetention(const RetentionOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json retention, FetchJsonObject(options.connection, kRetentionTarget));
+  ASSIGN_OR_RETURN(const Json retention,
+                   FetchJsonObject(options.connection, {.target = kRetentionTarget}));
   format == OutputFormat::kJson ? PrintJson(retention) : PrintText(FormatRetention(retention));
   return OkStatus();
 }
@@ -70,16 +61,18 @@ Status RunShowRetention(const RetentionOptions& options, OutputFormat format) {
 Status RunSetRetention(const RetentionOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(ParseRetentionDuration(options.duration).status());
   Json body = {{"duration", options.duration}, {"dry_run", true}};
-  ASSIGN_OR_RETURN(Json response, RunTask(PostRetention, options.connection, body));
+  ASSIGN_OR_RETURN(Json response,
+                   FetchJsonObject(options.connection, MakeJsonRequest(kRetentionTarget, body)));
   if (!options.is_dry_run) {
     const Json plan = response.value("plan", Json());
-    const bool has_warning = HasText(plan, "warning");
+    const bool has_warning = HasString(plan, "warning");
     if (has_warning && !options.is_confirmed) RETURN_IF_ERROR(AskForConfirmation(plan));
     // With the revision, an attempt that has timed out cannot undo a later command.
     body.update({{"dry_run", false},
                  {"confirm", has_warning || options.is_confirmed},
                  {"revision", GetCount(response, "revision")}});
-    ASSIGN_OR_RETURN(response, RunTask(PostRetention, options.connection, body));
+    ASSIGN_OR_RETURN(response,
+                     FetchJsonObject(options.connection, MakeJsonRequest(kRetentionTarget, body)));
   }
   if (format == OutputFormat::kJson) {
     PrintJson(response);

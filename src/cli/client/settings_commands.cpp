@@ -2,22 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/client/job_polling.h"
-#include "cli/run_task.h"
+#include "cli/client/json_requests.h"
 #include "gateway/settings_json.h"
 
 namespace waybill {
 namespace {
 
 constexpr const char* kSettingsTarget = "/v1/settings";
-
-Task<StatusOr<Json>> PostSetting(Runtime& runtime, const SettingsOptions& options) {
-  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
-  // A query parameter is a text, whatever the setting's type.
-  const std::string target =
-      fmt::format("{}?{}={}", kSettingsTarget, options.name, EncodeUrlComponent(options.value));
-  co_return co_await PostJson(*client, target, Json::object());
-}
 
 std::string FormatSettings(const Json& settings) {
   std::vector<TableRow> rows = {{"SETTING", "VALUE"}};
@@ -34,7 +25,8 @@ std::vector<std::string> ListSettingNames() {
 }
 
 Status RunGetSettings(const SettingsOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json settings, FetchJsonObject(options.connection, kSettingsTarget));
+  ASSIGN_OR_RETURN(const Json settings,
+                   FetchJsonObject(options.connection, {.target = kSettingsTarget}));
   if (options.name.empty()) {
     format == OutputFormat::kJson ? PrintJson(settings) : PrintText(FormatSettings(settings));
   } else if (format == OutputFormat::kJson) {
@@ -46,7 +38,11 @@ Status RunGetSettings(const SettingsOptions& options, OutputFormat format) {
 }
 
 Status RunSetSetting(const SettingsOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json settings, RunTask(PostSetting, options));
+  // A query parameter is a text, whatever the setting's type.
+  const std::string target =
+      fmt::format("{}?{}={}", kSettingsTarget, options.name, EncodeUrlComponent(options.value));
+  ASSIGN_OR_RETURN(const Json settings,
+                   FetchJsonObject(options.connection, MakeJsonRequest(target, Json::object())));
   format == OutputFormat::kJson ? PrintJson(settings) : PrintText(FormatSettings(settings));
   return OkStatus();
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
 #include "cli/run_task.h"
 
 namespace waybill {

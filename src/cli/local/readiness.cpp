@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
 #include "cli/etcd/member_directory.h"
+#include "cli/http_client.h"
 #include "cli/run_task.h"
 #include "common/url.h"
 #include "coordinator/coordinator_client.h"
