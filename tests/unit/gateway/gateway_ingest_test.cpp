@@ -1,0 +1,109 @@
+// POST /v1/events.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "gateway/cursor.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace waybill {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(GatewayTest, CountsInsertedAndDuplicateEvents) {
+  EXPECT_EQ(ParseBody(IngestLines(MakeLines(5, 5))).at("inserted"), 5);
+  // This body is large enough for a worker thread.
+  const Json expected = {{"inserted", 9995},
+                         {"duplicates", 5},
+                         {"token", FormatToken(kClusterId, MemoryStore::kWriteVersion)}};
+  EXPECT_EQ(ParseBody(IngestLines(MakeLines(10'000, 10'000))), expected);
+  EXPECT_EQ(ParseBody(SendPost("/v1/events", "[" + MakeLine("new", 0) + "]",
+                               "Content-Type: Application/JSON ; charset=utf-8\r\n"))
+                .at("inserted"),
+            1);
+}
+
+TEST_F(GatewayTest, RefusesAWholeBatchWhileAShardIsCongested) {
+  store_.delay = 500ms;
+  ParseBody(IngestLines(MakeLines(10, 10)));
+  RawHttpClient holder(world_, client_process_, "gateway:80");
+  holder.SendBytes(FormatPostRequest(
+      "/v1/events", MakeLine("large", 0, std::string(700 * kKiB, 'x')), kNdjsonHeader));
+  world_.RunFor(100ms);
+  const std::string refused_line = MakeLine("large", 1, std::string(600 * kKiB, 'x'));
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line), 429),
+              HasSubstr("is overloaded"));
+  // Only a refusal by the first events does not notice the invalid line.
+  EXPECT_THAT(
+      GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line + refused_line + "{"), 429),
+      HasSubstr("is overloaded"));
+  EXPECT_EQ(ParseBody(holder.ReadResponse().value()).at("inserted"), 1);
+  EXPECT_EQ(store_.rows.size(), 11);
+  EXPECT_EQ(ParseBody(IngestLines(refused_line)).at("inserted"), 1);
+}
+
+TEST_F(GatewayTest, GivesAnEmptyBatchAValidToken) {
+  const std::string token = ParseBody(IngestLines("")).at("token");
+  EXPECT_EQ(ParseBody(SendGet("/v1/shipments/a/events?token=" + token)).at("events"),
+            Json::array());
+}
+
+TEST_F(GatewayTest, SavesNothingFromAnInvalidBatch) {
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(2, 2) + "{\"city\":1}"), 400),
+              HasSubstr(R"(line 3: field "city")"));
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(2, 2) + "{\"\xff\":1}"), 400),
+              HasSubstr("UTF-8"));
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLine("a", 0, std::string(kMiB, 'x'))), 413),
+              HasSubstr("line 1"));
+  EXPECT_THAT(store_.rows, testing::IsEmpty());
+}
+
+TEST_F(GatewayTest, ListsUnsavedEventsByTheirIndexInTheBatch) {
+  store_.unavailable_range = kShardRanges[1];
+  std::string lines;
+  Json expected_unsaved;
+  for (int index = 0; index < 30; ++index) {
+    const std::string id = std::to_string(index);
+    lines += index % 3 == 0 ? "{}\n\n" : MakeLine(id, 0);
+    if (index % 3 != 0 && kShardRanges[1].Contains(HashShipmentId(id))) {
+      expected_unsaved.push_back(index);
+    }
+  }
+  const ParsedResponse response = IngestLines(lines, "?on_invalid=report");
+  EXPECT_THAT(GetErrorMessage(response, 503), HasSubstr("no quorum"));
+  const Json body = ParseBody(response, 503);
+  EXPECT_EQ(body.at("unsaved"), expected_unsaved);
+  EXPECT_EQ(body.at("token"), FormatToken(kClusterId, MemoryStore::kWriteVersion));
+  ASSERT_EQ(body.at("rejected").size(), 10);
+  EXPECT_EQ(body.at("rejected")[1].at("index"), 3);
+  EXPECT_EQ(body.at("rejected")[1].at("line"), 5);
+  EXPECT_EQ(body.at("rejected")[1].at("field"), "shipment_id");
+}
+
+TEST_F(GatewayTest, AppliesTheTimeZone) {
+  const std::string line = R"({"shipment_id":"a","event_time":"2026-03-05 08:00:00"})";
+  EXPECT_THAT(GetErrorMessage(IngestLines(line), 400), HasSubstr("timezone"));
+  ParseBody(IngestLines(line, "?timezone=Etc/GMT+5"));
+  const Json events = ReadTimeline(
+      "/v1/shipments/a/events?from=2026-03-05+14:00:00+01:00&"
+      "to=2026-03-05T22:00:01&timezone=Asia%2FTokyo");
+  EXPECT_EQ(events.at(0).at("event_time"), "2026-03-05T13:00:00.000000Z");
+}
+
+TEST_F(GatewayTest, NamesTheAcceptedBodyFormats) {
+  for (const char* header :
+       {"", "Content-Type: application/x-www-form-urlencoded\r\n", "Content-Type: text/xml\r\n"}) {
+    EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "{}", header), 415),
+                HasSubstr("application/x-ndjson, application/json, text/csv"));
+  }
+  const std::string headers = std::string(kJsonHeader) + "Content-Encoding: ";
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "{}", headers + "br\r\n"), 415),
+              HasSubstr("gzip or zstd"));
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/shipments/latest", "{}", headers + "gzip\r\n"), 415),
+              HasSubstr("uncompressed"));
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "", headers + "gzip\r\n"), 400),
+              HasSubstr("truncated"));
+}
+
+}  // namespace
+}  // namespace waybill
