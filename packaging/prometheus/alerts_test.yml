@@ -213,7 +213,7 @@ tests:
         exp_samples: [{labels: '{alertname="WaybillCertificateExpiring", instance="n"}', value: 1}]
       - {expr: *firing, eval_time: 25m, exp_samples: []}
 
-  - name: a backup that the cluster has forgotten, and a cutoff that stands still
+  - name: a backup that the cluster no longer lists, and a cutoff that does not advance
     interval: 1m
     input_series:
       - *cluster_view

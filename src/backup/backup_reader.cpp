@@ -3,7 +3,7 @@
 namespace waybill {
 namespace {
 
-// Bounds the duration of a call if the parts are tiny.
+// Bounds the duration of a call if the parts are very small.
 constexpr size_t kMaxPartsPerBatch = 256;
 
 }  // namespace

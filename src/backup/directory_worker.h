@@ -7,7 +7,7 @@
 
 namespace waybill {
 
-// Runs a node's calls to the backup file system, which may hang or fail without harm to the node:
+// Runs a node's calls to the backup file system, which may hang or fail without affecting the node:
 // they have their own threads, a timeout and a bounded queue, and a failed sync fails only its job.
 class DirectoryWorker {
  public:

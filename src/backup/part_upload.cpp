@@ -23,7 +23,7 @@ class StagedPart {
 
   StagedDownload& GetDownload() { return download_; }
 
-  Status Publish() {
+  Status PublishFile() {
     RETURN_IF_ERROR(download_.Finish());
     FileSystem& file_system = directory_.GetFileSystem();
     RETURN_IF_ERROR(file_system.CreateDirectories(
@@ -80,7 +80,7 @@ Task<Status> UploadPart(const BackupTaskContext& context, std::shared_ptr<const 
         co_await CopyBytes(context, part, staged, read_chunk, &StagedDownload::AppendChunk));
     on_chunk(size);
   }
-  co_return co_await context.worker.RunJob([staged] { return staged->Publish(); });
+  co_return co_await context.worker.RunJob([staged] { return staged->PublishFile(); });
 }
 
 }  // namespace waybill

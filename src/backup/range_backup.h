@@ -11,7 +11,7 @@ struct RangeSnapshot {
 };
 
 // The version is at least min_version, and otherwise as old as the merged parts allow: the later
-// insert parts would be hundreds of tiny files. index must have reached min_version.
+// insert parts would be hundreds of small files. index must have reached min_version.
 RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIndex min_version);
 
 // Copies the parts that the directory lacks from this node's replica, and writes the manifest of

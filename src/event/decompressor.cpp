@@ -26,8 +26,8 @@ class GzipDecompressor final : public Decompressor {
                : "a block is damaged";
   }
 
-  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
-                            bool is_frame_start) override {
+  StatusOr<bool> DecompressBytes(std::string_view& input, std::span<char>& output,
+                                 bool is_frame_start) override {
     if (is_frame_start) StartMember();
     state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(input.data()));
     state_.avail_in = uint32_t(input.size());
@@ -75,8 +75,8 @@ class ZstdDecompressor final : public Decompressor {
            (byte & ZSTD_MAGIC_SKIPPABLE_MASK) == uint8_t(ZSTD_MAGIC_SKIPPABLE_START);
   }
 
-  StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
-                            bool is_frame_start) override {
+  StatusOr<bool> DecompressBytes(std::string_view& input, std::span<char>& output,
+                                 bool is_frame_start) override {
     if (is_frame_start && !CanStartFrame(input.front())) {
       return MakeDataError(ZSTD_getErrorString(ZSTD_error_prefix_unknown));
     }
@@ -115,7 +115,7 @@ Status Decompressor::AppendOutput(std::string_view& input, size_t max_size, std:
   std::span<char> unwritten = std::span(output).last(max_size);
   Status status;
   while (status.ok() && !unwritten.empty() && (!unread.empty() || has_pending_output_)) {
-    const StatusOr<bool> is_frame_end = Decompress(unread, unwritten, !is_within_frame_);
+    const StatusOr<bool> is_frame_end = DecompressBytes(unread, unwritten, !is_within_frame_);
     status = is_frame_end.status();
     has_frame_ = true;
     is_within_frame_ = !is_frame_end.value_or(false);

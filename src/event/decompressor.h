@@ -31,8 +31,8 @@ class Decompressor {
   explicit Decompressor(std::string_view format_name) : format_name_(format_name) {}
 
   // Removes the prefixes that it has read and written. Returns whether it completed a frame.
-  virtual StatusOr<bool> Decompress(std::string_view& input, std::span<char>& output,
-                                    bool is_frame_start) = 0;
+  virtual StatusOr<bool> DecompressBytes(std::string_view& input, std::span<char>& output,
+                                         bool is_frame_start) = 0;
   Status MakeDataError(std::string_view cause) const;
 
  private:

@@ -98,7 +98,7 @@ Status InputDecoder::ConvertPendingBytes(std::string& text) {
     if (pending_bytes_.size() < kSignatureSize && !is_at_end_) return OkStatus();
     RETURN_IF_ERROR(SelectCharset());
   }
-  if (converter_) return Transcode(text);
+  if (converter_) return TranscodeText(text);
   text += RemoveByteOrderMark(pending_bytes_);
   std::string().swap(pending_bytes_);
   return OkStatus();
@@ -128,7 +128,7 @@ Status InputDecoder::SelectCharset() {
   return OkStatus();
 }
 
-Status InputDecoder::Transcode(std::string& text) {
+Status InputDecoder::TranscodeText(std::string& text) {
   char* source = pending_bytes_.data();
   size_t unread_size = pending_bytes_.size();
   size_t unwritten_size = unread_size / 2 * 3;  // The most that UTF-16 grows.

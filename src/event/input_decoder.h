@@ -38,7 +38,7 @@ class InputDecoder {
   // Moves what it can from pending_bytes_ to text.
   Status ConvertPendingBytes(std::string& text);
   Status SelectCharset();
-  Status Transcode(std::string& text);
+  Status TranscodeText(std::string& text);
 
   std::optional<ContentEncoding> encoding_;
   size_t max_window_size_;

@@ -6,8 +6,8 @@
 
 namespace waybill {
 
-// Finds the records in a text that arrives in pieces, judging only by line ends, quotes and
-// brackets. It reads each byte once, and its results do not depend on the sizes of the pieces.
+// Finds the records in a text that arrives in chunks, judging only by line ends, quotes and
+// brackets. It reads each byte once, and its results do not depend on the sizes of the chunks.
 class RecordSplitter {
  public:
   explicit RecordSplitter(BatchFormat format) : format_(format) {}

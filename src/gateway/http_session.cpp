@@ -164,7 +164,7 @@ void HttpSession::PaceRetry(ServerResponse& response) {
     return;
   ExtendRetryDelay(context_.retry_pacer.ScheduleRetry(parser_->GetBodySize(), clock_.GetTime()),
                    response);
-  // Stalled uploads give up their memory before the retry.
+  // Stalled uploads release their memory before the retry.
   if (response.status_code == 429 &&
       clock_.GetTime() >= context_.overload_time + kOverloadInterval) {
     context_.overload_time = clock_.GetTime();

@@ -21,7 +21,7 @@ struct ValidSlot {
 };
 
 StatusOr<ValidSlot> ReadValidSlot(File& file) {
-  // An earlier run may have died between an overwrite and its sync.
+  // An earlier run may have crashed between an overwrite and its sync.
   RETURN_IF_ERROR(file.SyncData());
   ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(file));
   ValidSlot slot{.size = bytes.size() / kSlotCount};

@@ -81,7 +81,7 @@ std::optional<std::string> InflateWithZlib(std::string_view& input) {
   return text.substr(0, stream.total_out);
 }
 
-// In pieces of any size, a member gives the same bytes as with zlib.
+// In chunks of any size, a member gives the same bytes as with zlib.
 bool FuzzGzipMember(std::string_view input) {
   const uint8_t mode = ConsumeModeByte(input);
   const std::string member = mode & 1 ? CompressGzip(input) : std::string(input);
@@ -109,7 +109,7 @@ bool FuzzRecordReader(std::string_view input) {
   constexpr std::array<std::optional<BatchFormat>, 4> kFormats = {
       BatchFormat::kNdjson, BatchFormat::kJson, BatchFormat::kCsv, std::nullopt};
   const uint8_t mode = ConsumeModeByte(input);
-  // How much a decompressor emits before it notices damage depends on the pieces.
+  // How much a decompressor emits before it notices damage depends on the chunks.
   if (input.starts_with('\x1f') || input.starts_with('\x28') || input.starts_with('\x50')) {
     return false;
   }

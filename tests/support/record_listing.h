@@ -8,14 +8,14 @@
 
 namespace waybill {
 
-// Gives input to a RecordReader in pieces. Returns "POSITION: TEXT" for each record, or "POSITION:
+// Gives input to a RecordReader in chunks. Returns "POSITION: TEXT" for each record, or "POSITION:
 // SIZE bytes" for one without text, and then the message of any error.
 inline std::vector<std::string> ListRecords(std::string_view input,
                                             std::optional<BatchFormat> format,
-                                            size_t piece_size = kMaxBatchSize) {
+                                            size_t chunk_size = kMaxBatchSize) {
   RecordReader reader(format, std::nullopt, kMaxZstdWindowSize);
   std::vector<std::string> listing;
-  std::string_view piece = input.substr(0, 0);
+  std::string_view chunk = input.substr(0, 0);
   for (Record record;;) {
     const StatusOr<bool> has_record = reader.ReadRecord(record);
     if (!has_record.ok()) listing.emplace_back(GetMessage(has_record.status()));
@@ -24,8 +24,8 @@ inline std::vector<std::string> ListRecords(std::string_view input,
       listing.push_back(
           record.position.FormatText() + ": " +
           (record.text.empty() ? fmt::format("{} bytes", record.size) : std::string(record.text)));
-    } else if (!reader.DecodeInput(piece, piece.end() == input.end())) {
-      piece = input.substr(piece.data() - input.data(), piece.size() + piece_size);
+    } else if (!reader.DecodeInput(chunk, chunk.end() == input.end())) {
+      chunk = input.substr(chunk.data() - input.data(), chunk.size() + chunk_size);
     }
   }
 }

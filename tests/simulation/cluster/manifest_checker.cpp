@@ -122,7 +122,7 @@ void ManifestChecker::RelistParts(ShardModel& shard, const proto::ShardEdit& edi
     part->second.is_relisted = true;
     shard.live_parts.emplace(id, &part->second);
     for (ModelEvent* event : part->second.events) {
-      if (!shard.Shows(*event) || ++event->visible_entry_count == 1) continue;
+      if (!shard.IsEventVisible(*event) || ++event->visible_entry_count == 1) continue;
       verdict_.ReportSafetyViolation("exactly once", "a recovery lists {} twice",
                                      event->Describe());
     }
@@ -174,7 +174,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   EventList changed_events;
   const auto change_visibility = [&](const CommittedPart& part, int change) {
     for (ModelEvent* event : part.events) {
-      if (!shard.Shows(*event)) continue;
+      if (!shard.IsEventVisible(*event)) continue;
       event->visible_entry_count += change;
       changed_events.push_back(event);
     }

@@ -118,7 +118,7 @@ std::set<PartId> ManifestChecker::FilterHealthyParts(const Server& node,
       const ShardModel& shard = GetShardForHash(event->GetRow().GetHash());
       if (!shard.HasReplicaOn(node)) return false;
       if (shard.live_parts.contains(id)) return true;
-      return shard.Shows(*event) &&
+      return shard.IsEventVisible(*event) &&
              std::none_of(std::ranges::find(event->part_ids, id), event->part_ids.end(),
                           [&](PartId output_id) { return stored_ids.contains(output_id); });
     });
@@ -240,7 +240,7 @@ void ManifestChecker::CheckReplicaIsComplete(std::string_view check, const Shard
     if (HasCopy(disk.parts, *part) || HasUnhealedDamage(node, id)) continue;
     // A later merge output may be missing, as long as its inputs are there.
     const auto is_missing = [&](const ModelEvent* event) {
-      return shard.Shows(*event) && event->commit_version <= version &&
+      return shard.IsEventVisible(*event) && event->commit_version <= version &&
              !HasEvent(disk.parts, *event) && !HasUnhealedDamage(node, *event);
     };
     if (part->version > version && std::ranges::none_of(part->events, is_missing)) continue;

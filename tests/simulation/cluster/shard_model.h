@@ -44,7 +44,7 @@ struct ShardModel {
   bool Contains(const ModelEvent& event) const {
     return hash_range.Contains(event.GetRow().GetHash());
   }
-  bool Shows(const ModelEvent& event) const {
+  bool IsEventVisible(const ModelEvent& event) const {
     return Contains(event) && event.GetRow().GetTime() >= cutoff_us;
   }
 

@@ -29,7 +29,7 @@ class BackupTest : public OperationFixture {
     spec.set_directory(kPath);
     return RunOperation(spec);
   }
-  Status BackUp() { return world_.RunTask(StartOperation(proto::OPERATION_KIND_BACKUP), 30min); }
+  Status RunBackup() { return world_.RunTask(StartOperation(proto::OPERATION_KIND_BACKUP), 30min); }
 
   void LimitTransfers(uint64_t bytes_per_second) {
     proto::UpdateSettingsRequest request;
@@ -100,7 +100,7 @@ TEST_P(BackupTest, HasEveryEarlierEventDespiteFaults) {
   LimitTransfers(16 * kKiB);
   const RowSet expected_rows = acknowledged_rows_;
   StartFaults();
-  ASSERT_EQ(BackUp(), OkStatus());
+  ASSERT_EQ(RunBackup(), OkStatus());
   file_server_.LosePower(UnsyncedData::kDropped);
   const RowSet rows = ReadBackupRows();
   EXPECT_TRUE(std::ranges::includes(rows, expected_rows)) << "an event is lost";
@@ -111,7 +111,7 @@ TEST_P(BackupTest, HasEveryEarlierEventDespiteFaults) {
 }
 
 TEST_P(BackupTest, RestoreResumesAndCountsEachEventOnce) {
-  ASSERT_EQ(BackUp(), OkStatus());
+  ASSERT_EQ(RunBackup(), OkStatus());
   const uint64_t row_count = ReadBackupRows().size();
   LimitTransfers(4 * kKiB);
   StartFaults();
@@ -145,19 +145,19 @@ TEST_P(BackupTest, FailsIfOneNodeLacksTheMount) {
     SimulatedDisk& disk = node->process.GetDisk();
     disk.Mount(kRoot, nullptr);
     ASSERT_EQ(disk.CreateDirectories(kRoot), OkStatus());
-    EXPECT_THAT(BackUp().ToString(), HasSubstr("same file system"));
+    EXPECT_THAT(RunBackup().ToString(), HasSubstr("same file system"));
     disk.Mount(kRoot, &shared_disk_);
   }
   EXPECT_THAT(BackupDirectory::Open(shared_disk_, kPath)->ListBackups().value(), IsEmpty());
-  EXPECT_EQ(BackUp(), OkStatus());
+  EXPECT_EQ(RunBackup(), OkStatus());
 }
 
 TEST_P(BackupTest, FailedWriteOrSyncStopsNoNodeAndLeavesNoDamagedBackup) {
-  ASSERT_EQ(BackUp(), OkStatus());
+  ASSERT_EQ(RunBackup(), OkStatus());
   int failure_count = 0;
   for (uint64_t step = GetParam() % 3; step < 30; step += 3) {
     shared_disk_.FailMutation(step, absl::InternalError("failure of the file server"));
-    const Status status = BackUp();
+    const Status status = RunBackup();
     if (!status.ok()) {
       ++failure_count;
       EXPECT_THAT(status.ToString(), HasSubstr("failure of the file server"));
@@ -175,7 +175,7 @@ TEST_P(BackupTest, DamagedReplicaDoesNotReachTheBackup) {
   for (const auto& [path, bytes] : disk.TakeSnapshot().files) {
     if (path.ends_with(".part")) disk.CorruptByte(path, 0);
   }
-  ASSERT_EQ(BackUp(), OkStatus());
+  ASSERT_EQ(RunBackup(), OkStatus());
   EXPECT_TRUE(std::ranges::includes(ReadBackupRows(), acknowledged_rows_));
 }
 

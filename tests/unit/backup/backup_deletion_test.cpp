@@ -89,7 +89,7 @@ TEST_F(BackupDeletionTest, ForcedDeletionAtEachStepOfACommitLeavesNoDamagedBacku
     disk_.SetMutationHook(step, [&] {
       EXPECT_EQ(DeleteBackups(directory_, {.should_break_locks = true}).status(), OkStatus());
     });
-    const bool is_published = Publish(kThirdName, descriptor).ok();
+    const bool is_published = PublishBackup(kThirdName, descriptor).ok();
     outcomes.insert(is_published);
     EXPECT_EQ(directory_.FindBackup(kThirdName).ok(), is_published);
     if (is_published) EXPECT_THAT(ListErrors(kThirdName), IsEmpty()) << "step " << step;

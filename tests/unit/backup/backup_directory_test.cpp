@@ -51,11 +51,11 @@ TEST_F(BackupDirectoryTest, FindsTheLatestOrTheNamedBackup) {
 TEST_F(BackupDirectoryTest, PublishedBackupSurvivesAPowerLoss) {
   ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
   const auto descriptor = WriteManifests(kFirstName, {StorePart(MakeRows("a", 100))});
-  ASSERT_EQ(Publish(kFirstName, descriptor), OkStatus());
+  ASSERT_EQ(PublishBackup(kFirstName, descriptor), OkStatus());
   process_.LosePower(UnsyncedData::kDropped);
   EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
   ASSERT_EQ(EndBackup(directory_, kFirstName), OkStatus());
-  EXPECT_EQ(Publish(kFirstName, descriptor), OkStatus()) << "a repeated commit";
+  EXPECT_EQ(PublishBackup(kFirstName, descriptor), OkStatus()) << "a repeated commit";
 }
 
 TEST_F(BackupDirectoryTest, RefusesRangesThatDoNotCoverEveryHashOnce) {

@@ -47,14 +47,15 @@ proto::BackupDescriptor BackupFixture::WriteManifests(const std::string& name,
   return descriptor;
 }
 
-Status BackupFixture::Publish(const std::string& name, const proto::BackupDescriptor& descriptor) {
+Status BackupFixture::PublishBackup(const std::string& name,
+                                    const proto::BackupDescriptor& descriptor) {
   return PublishDescriptor(directory_, name, EncodeBackupRecord(descriptor, 1), 3);
 }
 
 void BackupFixture::WriteBackup(const std::string& name,
                                 const std::vector<ManifestEntry>& entries) {
   ASSERT_EQ(BeginBackup(directory_, name), OkStatus());
-  ASSERT_EQ(Publish(name, WriteManifests(name, entries)), OkStatus());
+  ASSERT_EQ(PublishBackup(name, WriteManifests(name, entries)), OkStatus());
   ASSERT_EQ(EndBackup(directory_, name), OkStatus());
 }
 

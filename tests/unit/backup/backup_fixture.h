@@ -31,7 +31,7 @@ class BackupFixture : public testing::Test {
   proto::BackupDescriptor WriteManifests(const std::string& name,
                                          const std::vector<ManifestEntry>& entries,
                                          int64_t cutoff_us = 0);
-  Status Publish(const std::string& name, const proto::BackupDescriptor& descriptor);
+  Status PublishBackup(const std::string& name, const proto::BackupDescriptor& descriptor);
   void WriteBackup(const std::string& name, const std::vector<ManifestEntry>& entries);
   // The errors of a verification.
   std::vector<Status> ListErrors(const std::string& name);

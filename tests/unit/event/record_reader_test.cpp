@@ -13,49 +13,49 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-// Also checks that pieces of several sizes give the same records.
-std::vector<std::string> ListInPieces(std::string_view input, std::optional<BatchFormat> format) {
+// Also checks that chunks of several sizes give the same records.
+std::vector<std::string> ListInChunks(std::string_view input, std::optional<BatchFormat> format) {
   std::vector<std::string> listing = ListRecords(input, format);
-  for (const size_t piece_size : {1, 2, 3, 17}) {
-    EXPECT_EQ(ListRecords(input, format, piece_size), listing) << piece_size;
+  for (const size_t chunk_size : {1, 2, 3, 17}) {
+    EXPECT_EQ(ListRecords(input, format, chunk_size), listing) << chunk_size;
   }
   return listing;
 }
 
 TEST(RecordReaderTest, EveryKindOfLineEndCountsOnce) {
-  EXPECT_THAT(ListInPieces("\ufeffa\r\nb\rc\n\r\n \t\r\r\n d \n\ufeffe", BatchFormat::kNdjson),
+  EXPECT_THAT(ListInChunks("\ufeffa\r\nb\rc\n\r\n \t\r\r\n d \n\ufeffe", BatchFormat::kNdjson),
               ElementsAre("line 1: a", "line 2: b", "line 3: c", "line 7: d", "line 8: e"));
 }
 
 TEST(RecordReaderTest, JsonValuesEndAtTheirOwnBracket) {
   const std::string value =
       R"({"a text longer than a block":"]}\\\"{[ and more of it \\","b":[{}]})";
-  EXPECT_THAT(ListInPieces("[\r\n" + value + ",{\r\n},\r7 ]\n{}[]", BatchFormat::kJson),
+  EXPECT_THAT(ListInChunks("[\r\n" + value + ",{\r\n},\r7 ]\n{}[]", BatchFormat::kJson),
               ElementsAre("line 2, array index 0: " + value, "line 2, array index 1: {\r\n}",
                           "line 4, array index 2: 7 ", "line 5: {}"));
 }
 
 TEST(RecordReaderTest, TruncatedJsonIsAnError) {
-  EXPECT_THAT(ListInPieces("[{},\n", BatchFormat::kJson),
+  EXPECT_THAT(ListInChunks("[{},\n", BatchFormat::kJson),
               ElementsAre(testing::_, StartsWith("line 2: invalid JSON: expected the rest")));
-  EXPECT_THAT(ListInPieces("[\n{\"a\n\n", BatchFormat::kJson),
+  EXPECT_THAT(ListInChunks("[\n{\"a\n\n", BatchFormat::kJson),
               ElementsAre(StartsWith("line 2: invalid JSON: expected an object with closed")));
 }
 
 TEST(RecordReaderTest, CsvRowsSpanLinesOnlyWithinQuotedCells) {
-  EXPECT_THAT(ListInPieces("\nsep=;\r\nshipment_id;event_time;\"a\nb\"\n"
+  EXPECT_THAT(ListInChunks("\nsep=;\r\nshipment_id;event_time;\"a\nb\"\n"
                            "1; \"x\r\n\"\"\ny\";z\r2;5\" pipe,\"\n;;\n\"\";\"\"\n3",
                            BatchFormat::kCsv),
               ElementsAre("line 5: 1; \"x\r\n\"\"\ny\";z", "line 8: 2;5\" pipe,\"", "line 11: 3"));
-  EXPECT_THAT(ListInPieces("shipment_id,event_time\n1,2\n3,\"4\n5,6\n", BatchFormat::kCsv),
+  EXPECT_THAT(ListInChunks("shipment_id,event_time\n1,2\n3,\"4\n5,6\n", BatchFormat::kCsv),
               ElementsAre("line 2: 1,2", "line 3: a quoted cell has no closing quote"));
 }
 
 TEST(RecordReaderTest, FirstCharacterSelectsTheFormat) {
-  EXPECT_THAT(ListInPieces("\n {,\n}", std::nullopt), ElementsAre("line 2: {,", "line 3: }"));
-  EXPECT_THAT(ListInPieces("\n[{\n}]", std::nullopt), ElementsAre("line 2, array index 0: {\n}"));
-  EXPECT_THAT(ListInPieces("shipment_id,event_time\na", std::nullopt), ElementsAre("line 2: a"));
-  EXPECT_THAT(ListInPieces(" \n", std::nullopt), ElementsAre());
+  EXPECT_THAT(ListInChunks("\n {,\n}", std::nullopt), ElementsAre("line 2: {,", "line 3: }"));
+  EXPECT_THAT(ListInChunks("\n[{\n}]", std::nullopt), ElementsAre("line 2, array index 0: {\n}"));
+  EXPECT_THAT(ListInChunks("shipment_id,event_time\na", std::nullopt), ElementsAre("line 2: a"));
+  EXPECT_THAT(ListInChunks(" \n", std::nullopt), ElementsAre());
 }
 
 TEST(RecordReaderTest, EveryEncodingGivesTheSameText) {
@@ -70,7 +70,7 @@ TEST(RecordReaderTest, EveryEncodingGivesTheSameText) {
          {bytes, CompressGzip(bytes), CompressZstd(bytes),
           CompressGzip(head) + CompressGzip("") + CompressGzip(tail),
           std::string("\x50\x2a\x4d\x18\1\0\0\0x", 9) + CompressZstd(head) + CompressZstd(tail)}) {
-      EXPECT_THAT(ListInPieces(input, BatchFormat::kNdjson),
+      EXPECT_THAT(ListInChunks(input, BatchFormat::kNdjson),
                   ElementsAre("line 1: K\u00f6ln", "line 2: \U0001f4e6 \u6df1\u5733"));
     }
   }
@@ -87,7 +87,7 @@ TEST(RecordReaderTest, DecodingErrorFollowsTheRecordsBeforeIt) {
            {zstd.substr(0, zstd.size() - 1), "invalid zstd data: it is truncated"},
            {gzip + "trailer", "invalid gzip data"},
            {zstd + "trailer", "invalid zstd data"}}) {
-    EXPECT_THAT(ListInPieces(input, BatchFormat::kNdjson),
+    EXPECT_THAT(ListInChunks(input, BatchFormat::kNdjson),
                 ElementsAre("line 1: a", "line 2: b",
                             testing::AllOf(StartsWith("line 3: "), HasSubstr(expected_cause))));
   }
@@ -99,7 +99,7 @@ TEST(RecordReaderTest, NamesAnUnsupportedFormat) {
            {EncodeUnicode("{}", true).substr(2), "UTF-16 without a byte order mark"},
            {"PK\3\4....", ".xlsx"},
            {CompressGzip(CompressZstd("{}")), "compressed twice"}}) {
-    EXPECT_THAT(ListInPieces(input, std::nullopt), ElementsAre(HasSubstr(expected_cause)));
+    EXPECT_THAT(ListInChunks(input, std::nullopt), ElementsAre(HasSubstr(expected_cause)));
   }
 }
 
