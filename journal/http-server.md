@@ -25,3 +25,17 @@ The server has to run in the simulator, answer 30,000 lookups a second cheaply, 
 One run on a local cluster of 2 x 3 nodes, on a machine with a load average of 55. A batch of 190,000
 events (63 MB) was acknowledged in 0.63 s, and the gateway, also a replica, peaked at 109 MB RSS. A
 client that sent all of a 70 MiB body before reading got its 413 after 0.12 s.
+
+## Memory that connections hold
+
+A review found that the budgets covered request bodies and large responses, but not what each of
+4,096 connections could hold beside them: one 256 KiB read of pipelined input, 128 KiB of small
+unread responses, and 16 KiB in each reused header string. None of that needs an API key. Pipelined
+input now has a budget, responses count from 8 KiB, and large header strings are freed. Input beyond
+the budget has already been read, so it is dropped and the next request gets a 429. Peak RSS of one
+node, one run each:
+
+| about 4,000 connections that | before | after |
+|---|---|---|
+| pipeline requests for a 7 KB file of `/ui` and never read | 1,005 MiB | 53 MiB |
+| send five requests, each with another 15 KiB header | 352 MiB | below the test's limit of 256 MiB |

@@ -40,6 +40,7 @@ void AddHttpMetrics(const HttpServer& server, MetricSet& metrics) {
   }
   for (const auto& [resource, budget] : {std::pair{"connections", &server.GetConnectionBudget()},
                                          {"request_bytes", &context.request_budget},
+                                         {"pipelined_bytes", &context.input_budget},
                                          {"response_bytes", &context.response_budget}}) {
     metrics.AddGauge("waybill_http_resource_usage", "The HTTP server's use of a bounded resource.",
                      budget->GetReservedAmount(), {{"resource", resource}});

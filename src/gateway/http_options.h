@@ -16,8 +16,13 @@ struct HttpServerOptions {
   // Requests of up to small_request_size may use this much more, whatever large ones hold.
   size_t small_request_allowance_bytes = 8 * kMiB;
   size_t small_request_size = 512 * kKiB;
-  // For the large responses that clients have not yet read.
+  // For the pipelined requests that wait for the response to an earlier one.
+  size_t input_budget_bytes = 16 * kMiB;
+  // For the responses that clients have not yet read.
   size_t response_budget_bytes = 32 * kMiB;
+  // Responses of up to small_response_size may use this much more, whatever large ones hold.
+  size_t small_response_allowance_bytes = 8 * kMiB;
+  size_t small_response_size = 64 * kKiB;
   // Between requests. It exceeds the idle timeout of common clients, so that they close first.
   Duration idle_timeout = 120s;
   // While the server drains: how long it still accepts connections, and how long an idle one stays

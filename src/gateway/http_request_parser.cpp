@@ -12,6 +12,9 @@ namespace {
 namespace http = boost::beast::http;
 using boost::beast::iequals;
 
+// Otherwise a connection could keep max_header_size in each field, from one request each.
+constexpr size_t kMaxRetainedCapacity = 512;
+
 void AppendHeaderValue(std::string_view value, std::string& values) {
   if (!values.empty()) values += ", ";
   values += value;
@@ -26,7 +29,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
         &request.token, &request.authorization, &request.host, &request.origin, &request.fetch_site,
         &request.fetch_destination, &request.body}) {
-    text->clear();
+    text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.expects_continue = false;
   header_limit(uint32_t(options.max_header_size));

@@ -26,7 +26,9 @@ struct HttpServerContext {
   HeaderCheck check_header;  // May be empty.
   Budget request_budget{options.request_budget_bytes, options.small_request_size,
                         options.small_request_allowance_bytes};
-  Budget response_budget{options.response_budget_bytes};
+  Budget input_budget{options.input_budget_bytes};
+  Budget response_budget{options.response_budget_bytes, options.small_response_size,
+                         options.small_response_allowance_bytes};
   RetryPacer retry_pacer;
   RequestMetrics metrics;
   std::optional<TimePoint> drain_start_time;

@@ -12,8 +12,11 @@ namespace {
 
 // Reading pauses while more pipelined input than this waits for a response.
 constexpr size_t kMaxBufferedInputSize = 64 * kKiB;
-// The next request or chunk waits while the send queue is larger than this.
-constexpr size_t kMaxSendQueueSize = 64 * kKiB;
+// The next chunk of a stream waits while the send queue is larger than this.
+constexpr size_t kMaxStreamQueueSize = 64 * kKiB;
+// Every connection may hold these amounts of input and of unread responses without a budget.
+constexpr size_t kMaxUnreservedInputSize = 2 * kKiB;
+constexpr size_t kMaxUnreservedOutputSize = 8 * kKiB;
 constexpr Duration kSendProgressInterval = 250ms;
 // How long input is discarded after a refusal: since the last byte, and in total.
 constexpr Duration kLingerIdleTimeout = 2s;
@@ -67,6 +70,7 @@ Task<> HttpSession::ServeRequests() {
 Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   state_ = State::kDiscarding;
   ReleaseRequestBody();
+  ReleaseInput();
   connection_->SetReadingEnabled(true);
   PaceRetry(refusal);
   QueueResponse(refusal, false);
@@ -82,17 +86,30 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
 
 void HttpSession::HandleData(std::string_view bytes) {
   last_activity_time_ = clock_.GetTime();
-  if (state_ == State::kDiscarding || state_ == State::kClosed) return;
+  if (state_ == State::kDiscarding || state_ == State::kClosed || has_dropped_input_) return;
   if (state_ == State::kReading && input_.empty()) {
     input_.assign(bytes.substr(ParseInput(bytes)));
   } else {
     input_ += bytes;
     if (state_ == State::kReading) ParseBufferedInput();
   }
-  if (state_ == State::kResponding && input_.size() > kMaxBufferedInputSize) {
+  if (input_.capacity() > kMaxUnreservedInputSize &&
+      !input_reservation_.TryGrow(context_.input_budget, input_.capacity())) {
+    ReleaseInput();
+    has_dropped_input_ = true;
+    if (state_ == State::kReading) RefuseDroppedRequest();
+  } else if (state_ == State::kResponding && input_.size() > kMaxBufferedInputSize) {
     is_reading_enabled_ = false;
     connection_->SetReadingEnabled(false);
   }
+}
+
+void HttpSession::RefuseDroppedRequest() {
+  parser_->GetRefusal() = MakeErrorResponse(
+      429, fmt::format("the pipelined requests waiting on this node would exceed {} bytes",
+                       context_.options.input_budget_bytes));
+  request_end_time_ = last_activity_time_;
+  SetState(State::kDiscarding);
 }
 
 void HttpSession::HandleClose(const Status&) { SetState(State::kClosed); }
@@ -128,6 +145,7 @@ void HttpSession::StartRequest() {
   state_ = State::kReading;
   received_size_ = 0;
   last_activity_time_ = clock_.GetTime();
+  if (has_dropped_input_) return RefuseDroppedRequest();
   if (!input_.empty()) ParseBufferedInput();
   if (state_ == State::kReading && !std::exchange(is_reading_enabled_, true)) {
     connection_->SetReadingEnabled(true);
@@ -151,7 +169,12 @@ size_t HttpSession::ParseInput(std::string_view bytes) {
 
 void HttpSession::ParseBufferedInput() {
   input_.erase(0, ParseInput(input_));
-  if (input_.empty()) input_.shrink_to_fit();
+  if (input_.empty()) ReleaseInput();
+}
+
+void HttpSession::ReleaseInput() {
+  FreeBuffer(input_);
+  input_reservation_ = {};
 }
 
 void HttpSession::ReleaseRequestBody() {
@@ -220,7 +243,7 @@ Task<bool> HttpSession::SendResponse(ServerResponse response) {
   Reservation reservation;
   if (response.stream && !parser_->IsHttp11()) {
     response = MakeErrorResponse(505, "a streamed response needs the chunked coding of HTTP/1.1");
-  } else if (response.body.size() > kMaxSendQueueSize &&
+  } else if (response.body.size() > kMaxUnreservedOutputSize &&
              !reservation.TryGrow(context_.response_budget, response.body.size())) {
     response = MakeErrorResponse(
         429, fmt::format("the unread responses of this node would exceed {} bytes",
@@ -228,13 +251,16 @@ Task<bool> HttpSession::SendResponse(ServerResponse response) {
   }
   QueueResponse(response, should_keep_alive_);
   std::string().swap(response.body);
-  if (response.stream && request_.method != "HEAD") co_return co_await SendStream(*response.stream);
-  co_return connection_->GetQueuedByteCount() <= kMaxSendQueueSize ||
-      co_await WaitForSendQueue(kMaxSendQueueSize);
+  if (response.stream && request_.method != "HEAD") {
+    if (!co_await SendStream(*response.stream)) co_return false;
+  } else if (connection_->GetQueuedByteCount() <= kMaxUnreservedOutputSize) {
+    co_return true;
+  }
+  co_return co_await WaitForSendQueue(0);  // A queue keeps its capacity until it is empty.
 }
 
 Task<bool> HttpSession::SendStream(BodyStream& stream) {
-  while (co_await WaitForSendQueue(kMaxSendQueueSize)) {
+  while (co_await WaitForSendQueue(kMaxStreamQueueSize)) {
     const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
     if (!chunk.ok()) {
       // The missing last chunk tells the client that the body is incomplete.

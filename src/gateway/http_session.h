@@ -31,6 +31,8 @@ class HttpSession final : private ConnectionHandler {
   // Returns how many bytes it consumed.
   size_t ParseInput(std::string_view bytes);
   void ParseBufferedInput();
+  void RefuseDroppedRequest();
+  void ReleaseInput();
   void ReleaseRequestBody();
   void ProbeClient();
   void PaceRetry(ServerResponse& response);
@@ -52,6 +54,8 @@ class HttpSession final : private ConnectionHandler {
   ServerRequest request_;
   std::optional<HttpRequestParser> parser_;
   std::string input_;  // Received and not yet consumed by the parser.
+  Reservation input_reservation_;
+  bool has_dropped_input_ = false;  // It exceeded the budget, so the next request is refused.
   bool is_reading_enabled_ = true;
   bool has_input_ended_ = false;
   bool is_handler_running_ = false;

@@ -117,9 +117,13 @@ def test_csv_that_repeats_a_long_column_name(api):
     assert_all_refused(api, lambda: api.post_body(body, "text/csv"), "stored form")
 
 
-def test_connection_count(api):
+def raise_descriptor_limit():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def test_connection_count(api):
+    raise_descriptor_limit()
     request = b"GET /healthz HTTP/1.1\r\nPadding: " + b"x" * 15 * KIB + b"\r\n\r\n"
     with contextlib.ExitStack() as stack:
         connections = []
@@ -131,6 +135,18 @@ def test_connection_count(api):
         assert len(connections) > MAX_CONNECTION_COUNT - CLIENT_COUNT
         connections[0].socket.sendall(request)
         connections[0].read_response().parse_json()
+    write_and_read_event(api)
+
+
+def test_connections_keep_no_input_of_earlier_requests(api):
+    raise_descriptor_limit()
+    names = ["Content-Type", "Content-Encoding", "Authorization", "Waybill-Token", "Sec-Fetch-Dest"]
+    requests = [f"GET /healthz HTTP/1.1\r\n{name}: {'x' * 15 * KIB}\r\n\r\n" for name in names]
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_CONNECTION_COUNT - CLIENT_COUNT):
+            connection = stack.enter_context(RawConnection(api.url, "".join(requests).encode()))
+            for _ in requests:
+                connection.read_response().parse_json()
     write_and_read_event(api)
 
 

@@ -25,6 +25,7 @@ constexpr HttpServerOptions kOptions{.max_connection_count = 3,
                                      .request_budget_bytes = 1 * kMiB,
                                      .small_request_allowance_bytes = 4 * kKiB,
                                      .small_request_size = 1 * kKiB,
+                                     .input_budget_bytes = 64 * kKiB,
                                      .response_budget_bytes = 3 * kMiB};
 
 struct StreamState {
@@ -320,6 +321,42 @@ TEST_F(HttpServerTest, BoundsUnreadResponses) {
   EXPECT_EQ(client.SendRequest(FormatGetRequest("/large")).result_int(), 429);
   world_.RunFor(kOptions.stall_timeout);
   EXPECT_EQ(client.SendRequest(FormatGetRequest("/large")).result_int(), 200);
+}
+
+TEST_F(HttpServerTest, CountsTheSmallResponsesOfAClientThatNeverReads) {
+  const Budget& budget = server_->GetContext().response_budget;
+  RawHttpClient& client = Connect();
+  client.SetReadingEnabled(false);
+  constexpr size_t kBodySize = 16 * kKiB;
+  for (int count = 0; count < 200; ++count) {
+    client.SendBytes(FormatPostRequest("/", std::string(kBodySize, 'x')));
+  }
+  world_.RunFor(10s);
+  EXPECT_EQ(budget.GetReservedAmount(), kBodySize + 1);
+  world_.RunFor(kOptions.stall_timeout);
+  EXPECT_EQ(budget.GetReservedAmount(), 0);
+}
+
+TEST_F(HttpServerTest, BoundsThePipelinedInputOfAllConnections) {
+  const std::string body(40 * kKiB, 'x');
+  const std::string requests = FormatGetRequest("/slow") + FormatPostRequest("/", body);
+  RawHttpClient& holder = Connect();
+  holder.SendBytes(requests);
+  world_.RunFor(1s);
+  RawHttpClient& refused = Connect();
+  refused.SendBytes(requests);
+  world_.RunFor(1s);
+  EXPECT_EQ(Connect().SendRequest(FormatPostRequest("/", body)).result_int(), 200);
+
+  EXPECT_EQ(holder.ReadResponse().value().body(), "/slow");
+  EXPECT_EQ(holder.ReadResponse().value().body(), "/" + body);
+  EXPECT_EQ(refused.ReadResponse().value().body(), "/slow");
+  const ParsedResponse refusal = refused.ReadResponse().value();
+  EXPECT_EQ(refusal.result_int(), 429);
+  EXPECT_THAT(refusal.body(), HasSubstr("pipelined"));
+  EXPECT_FALSE(refusal.keep_alive());
+  EXPECT_EQ(answered_count_, 4);
+  EXPECT_EQ(server_->GetContext().input_budget.GetReservedAmount(), 0);
 }
 
 TEST_F(HttpServerTest, LimitsConnections) {
