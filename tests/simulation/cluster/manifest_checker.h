@@ -130,6 +130,7 @@ class ManifestChecker {
   void CheckPlacement();
 
   void ApplyRetention(const proto::LogRecord& record);
+  void CheckRaisedCutoff(const proto::Retention& retention);
   void CheckAutomaticAdvance(const proto::Retention& retention);
   void ApplyExpiry(ShardModel& shard, int64_t cutoff_us);
   bool IsExpiryEdit(const proto::ShardEffect& effect) const;

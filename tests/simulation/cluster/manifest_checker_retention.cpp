@@ -71,8 +71,23 @@ void ManifestChecker::ApplyRetention(const proto::LogRecord& record) {
   } else if (retention.revision() == retention_.revision()) {
     CheckAutomaticAdvance(retention);
   }
+  if (!record.has_initial_topology() && cutoff_us > ReadCutoff(retention_)) {
+    CheckRaisedCutoff(retention);
+  }
   if (cutoff_us != ReadCutoff(retention_)) cutoff_time_ = world_.GetElapsedTime();
   retention_ = retention;
+}
+
+// Every other check exempts the events below the cutoff, so the cutoff itself must be justified.
+void ManifestChecker::CheckRaisedCutoff(const proto::Retention& retention) {
+  if (std::ranges::count(scenario_.faults.kinds, FaultKind::kWallClockJump) > 0) return;
+  const int64_t max_time_us =
+      kSimulatedEpochUs + (world_.GetElapsedTime() + kMaxWallClockError) / 1us;
+  if (retention.duration_us() == 0 ||
+      retention.cutoff_us() > max_time_us - retention.duration_us()) {
+    verdict_.ReportSafetyViolation("retention", "version {:#x} has {{{}}}, but no clock exceeds {}",
+                                   log_index_, retention.ShortDebugString(), max_time_us);
+  }
 }
 
 void ManifestChecker::CheckAutomaticAdvance(const proto::Retention& retention) {

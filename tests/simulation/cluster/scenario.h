@@ -11,6 +11,9 @@
 
 namespace waybill {
 
+// Of a server, unless the scenario has FaultKind::kWallClockJump.
+inline constexpr Duration kMaxWallClockError = 2s;
+
 enum class FaultKind : uint8_t {
   kCrash,
   kPowerLoss,

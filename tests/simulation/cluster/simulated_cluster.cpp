@@ -138,7 +138,8 @@ Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
   server.process.SetClockOptions(
       {.drift_ppm = world_.GetRandom().DrawChoice<int64_t>({-max_drift_ppm, 0, max_drift_ppm}),
        .min_reading_step = scenario_.min_clock_step});
-  server.process.SetWallClockError(world_.GetRandom().DrawDuration({-2s, 2s}));
+  server.process.SetWallClockError(
+      world_.GetRandom().DrawDuration({-kMaxWallClockError, kMaxWallClockError}));
   server.process.SetCrashHandler([this, &server] {
     spdlog::info("{} is down", server.GetName());
     server.client_requests->CancelTasks();

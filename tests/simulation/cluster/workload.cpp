@@ -295,8 +295,9 @@ void Workload::CheckOutcome(std::string_view name, const Server& node, const Sta
   spdlog::debug("client: {} through {} took {} us: {}", name, node.GetName(), duration / 1us,
                 status.ToString());
   world_.IncrementCounter(fmt::format("{}.{}", name, status.ok() ? "succeeded" : "refused"));
-  if (!status.ok() && !IsOutdatedCutoffError(status) &&
-      (!IsRetryable(status) || !scenario_.HasFaults())) {
+  // RecordCutoffRefusal has checked the cause of a refused write.
+  const bool is_expired_write = name == "write" && IsOutdatedCutoffError(status);
+  if (!status.ok() && !is_expired_write && (!IsRetryable(status) || !scenario_.HasFaults())) {
     verdict_.ReportLivenessViolation("request error", "{} through {}: {}", name, node.GetName(),
                                      status.ToString());
   }

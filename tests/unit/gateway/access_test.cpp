@@ -17,6 +17,7 @@ namespace {
 using testing::AnyOf;
 using testing::HasSubstr;
 using testing::Not;
+using testing::UnorderedElementsAre;
 
 constexpr std::array kRoles = {proto::KEY_ROLE_ADMIN, proto::KEY_ROLE_WRITE, proto::KEY_ROLE_READ};
 
@@ -115,15 +116,19 @@ TEST(KeyTextTest, EveryDigitOfAGeneratedKeyTakesEveryValue) {
 }
 
 TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
-  std::map<proto::KeyRole, std::set<std::string>> paths;
-  for (const Route& route : GetRoutes()) paths[route.required_role].emplace(route.path);
-  EXPECT_THAT(paths[proto::KEY_ROLE_NONE],
-              testing::ElementsAre("/healthz", "/readyz", "/ui", "/ui/"));
-  EXPECT_THAT(paths[proto::KEY_ROLE_READ],
-              testing::ElementsAre("/metrics", "/metrics/cluster", "/metrics/targets",
-                                   "/v1/cluster", "/v1/export", "/v1/query", "/v1/retention",
-                                   "/v1/shipments/", "/v1/shipments/latest"));
-  EXPECT_THAT(paths[proto::KEY_ROLE_WRITE], testing::ElementsAre("/v1/events"));
+  std::map<proto::KeyRole, std::vector<std::string>> routes;
+  for (const Route& route : GetRoutes()) {
+    routes[route.required_role].push_back(
+        fmt::format("{} {}{}", route.method, route.path, route.path_suffix));
+  }
+  EXPECT_THAT(routes[proto::KEY_ROLE_NONE],
+              UnorderedElementsAre("GET /healthz", "GET /readyz", "GET /ui", "GET /ui/"));
+  EXPECT_THAT(routes[proto::KEY_ROLE_READ],
+              UnorderedElementsAre("GET /metrics", "GET /metrics/cluster", "GET /metrics/targets",
+                                   "GET /v1/cluster", "GET /v1/export", "POST /v1/query",
+                                   "GET /v1/retention", "GET /v1/shipments//events",
+                                   "POST /v1/shipments/latest"));
+  EXPECT_THAT(routes[proto::KEY_ROLE_WRITE], UnorderedElementsAre("POST /v1/events"));
 }
 
 TEST_F(AccessTest, EveryRouteNeedsItsRole) {
