@@ -18,7 +18,8 @@ from typing import Any
 
 from harness.commands import BINARY_PATH, REPOSITORY_ROOT
 from harness.ports import reserve_ports
-from resource_usage import MIB, read_cpu_seconds, read_peak_rss_mib
+from harness.units import MIB
+from resource_usage import read_cpu_seconds, read_peak_rss_mib
 
 DRIVER_PATH = REPOSITORY_ROOT / "build/coordinator_load"
 HOST_INDEXES = range(3)

@@ -23,7 +23,7 @@ def get_writer(cluster: Cluster) -> str:
     return str(cluster.get_status()["shards"][SHARD_INDEX]["writer"])
 
 
-def flip_bit(path: Path) -> None:
+def flip_random_bit(path: Path) -> None:
     with path.open("r+b") as file:
         offset = random.randrange(os.fstat(file.fileno()).st_size)
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
@@ -97,7 +97,7 @@ def run_cases(scenario: Scenario, arguments: argparse.Namespace) -> None:
     run_case("steady", [])
     for name, action in [
         ("every part missing", lambda: damage_writer(cluster, Path.unlink)),
-        ("every part corrupt", lambda: damage_writer(cluster, flip_bit)),
+        ("every part corrupt", lambda: damage_writer(cluster, flip_random_bit)),
         ("verify", run_verify),
     ]:
         run_case(name, [Step(start_seconds, name, action)])

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.memory import read_memory_mib
+from harness.units import MIB
 
-MIB = 1 << 20
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 WRITTEN_BYTES_PATTERN = re.compile(r"^write_bytes: (\d+)", re.MULTILINE)
 

@@ -6,7 +6,9 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import reserve_cluster  # noqa: E402
 from harness.commands import BINARY_PATH  # noqa: E402
+from harness.etcd import EtcdMembers  # noqa: E402
 from harness.network import start_isolated_cluster  # noqa: E402
+from harness.ports import reserve_ports  # noqa: E402
 
 SHARD_COUNT = 2
 
@@ -37,6 +39,13 @@ def pytest_configure():
 
 
 @pytest.fixture
+def base_port():
+    """The first port of a reserved range."""
+    with reserve_ports() as port:
+        yield port
+
+
+@pytest.fixture
 def new_cluster(tmp_path):
     """A directory and ports for a cluster that the test starts."""
     with reserve_cluster(tmp_path / "cluster") as cluster:
@@ -48,6 +57,12 @@ def cluster(new_cluster):
     """A running cluster that the test may damage."""
     new_cluster.bring_up("--shards", SHARD_COUNT)
     return new_cluster
+
+
+@pytest.fixture
+def members(cluster):
+    """The etcd members of cluster."""
+    return EtcdMembers(cluster)
 
 
 @pytest.fixture

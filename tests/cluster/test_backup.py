@@ -1,6 +1,5 @@
 """Backups and restores on real processes."""
 
-import contextlib
 import json
 import os
 import shlex
@@ -9,7 +8,7 @@ import shutil
 import pytest
 
 from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
+from harness.commands import BINARY_PATH, run_tool, run_waybill, run_waybill_json
 from harness.disk_faults import describe_directory, flip_bit
 from harness.events import assert_stored_once, make_batch
 from harness.load import run_load
@@ -24,11 +23,13 @@ from harness.operations import (
     submit_operation,
     wait_for_operation,
 )
-from harness.power_loss import find_skip_reason, run_tool, unmount_when_unused
+from harness.power_loss import find_skip_reason, mount_file_system
 from harness.retention import DAY, get_retention, make_aged_events
 from harness.scenarios import list_part_ids, wait_for_insert_merges
+from harness.units import MIB
 from harness.waiting import wait_until
 
+NO_JOURNAL_FLAGS = ("-O", "^has_journal")
 SKIP_REASON = find_skip_reason()
 needs_mounts = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
 
@@ -52,21 +53,6 @@ def target(tmp_path):
 def directory(tmp_path):
     yield tmp_path / "backups"
     shutil.rmtree(tmp_path / "backups", ignore_errors=True)
-
-
-@contextlib.contextmanager
-def mount_file_system(mount_point, size_mib):
-    image_path = mount_point.with_suffix(".img")
-    mount_point.mkdir()
-    with image_path.open("xb") as image:
-        image.truncate(size_mib << 20)
-    run_tool("mkfs.ext4", "-q", "-b", 4096, "-m", 0, "-O", "^has_journal", image_path)
-    run_tool("mount", "-t", "ext4", "-o", "loop", image_path, mount_point)
-    image_path.unlink()
-    try:
-        yield
-    finally:
-        unmount_when_unused(mount_point)
 
 
 def export_lines(cluster):
@@ -269,7 +255,7 @@ def test_backup_root_and_absent_node(new_cluster, tmp_path):
 @needs_mounts
 def test_full_file_system_fails_only_the_backup(source, directory):
     pids = source.get_pids()
-    with mount_file_system(directory, 2):
+    with mount_file_system(directory, 2 * MIB, *NO_JOURNAL_FLAGS):
         assert "No space left on device" in get_failure(source, "backup", directory)
         assert list_backup_names(directory) == []
         assert_serving(source)
@@ -279,7 +265,7 @@ def test_full_file_system_fails_only_the_backup(source, directory):
 
 @needs_mounts
 def test_hung_file_system_stalls_only_the_backup(source, directory):
-    with mount_file_system(directory, 64):
+    with mount_file_system(directory, 64 * MIB, *NO_JOURNAL_FLAGS):
         with limit_transfers(source):
             operation_id = submit_operation(source, "backup", directory)
             wait_until(lambda: list(directory.glob("staging/*.partial")), "a staged part")
@@ -306,7 +292,7 @@ def test_missing_mount_on_one_node(new_cluster, directory, tmp_path):
     new_cluster.run_command("local", "stop", "node-1")
     new_cluster.run_command("local", "start", "node-1", "--binary", wrapper_path)
     new_cluster.wait_until_healthy()
-    with mount_file_system(directory, 16):
+    with mount_file_system(directory, 16 * MIB, *NO_JOURNAL_FLAGS):
         error = get_failure(new_cluster, "backup", directory)
         assert error.startswith("node-1: ") and "same file system" in error
         assert list_backup_names(directory) == []

@@ -30,12 +30,6 @@ def ca_directory(tmp_path):
     return directory
 
 
-@pytest.fixture
-def base_port():
-    with reserve_ports() as port:
-        yield port
-
-
 def run_certs(directory, *arguments):
     return run_waybill_json("certs", *arguments, "--ca-dir", directory)
 

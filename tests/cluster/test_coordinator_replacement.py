@@ -7,14 +7,8 @@ from pathlib import Path
 import pytest
 
 from harness.commands import run_waybill, start_command, start_waybill
-from harness.etcd import EtcdMembers
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
-
-
-@pytest.fixture
-def members(cluster):
-    return EtcdMembers(cluster)
 
 
 def replace_host(cluster, old_index, new_index, **options):

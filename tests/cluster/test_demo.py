@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness.commands import start_waybill
-from harness.ports import RANGE_SIZE, is_port_free, reserve_ports
+from harness.ports import RANGE_SIZE, is_port_free
 from harness.waiting import wait_until
 
 
@@ -15,12 +15,6 @@ def temporary_root(tmp_path):
     path = tmp_path / "temporary"
     path.mkdir()
     return path
-
-
-@pytest.fixture
-def base_port():
-    with reserve_ports() as port:
-        yield port
 
 
 def start_demo(temporary_root, *flags, environment=None):

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from harness.etcd import EtcdMembers
 from harness.events import make_timeline
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
@@ -14,11 +13,6 @@ NAMES = ("etcd-0", "etcd-1", "etcd-2")
 MARKER_KEY = "test/marker"
 SNAPSHOT_ENTRY_COUNT = 5000
 LOG_FILE_SIZE = 64_000_000
-
-
-@pytest.fixture
-def members(cluster):
-    return EtcdMembers(cluster)
 
 
 def corrupt_log(directory):

@@ -7,9 +7,9 @@ import pytest
 from harness.etcd import EtcdMembers, send_request
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
+from harness.units import MIB
 from harness.waiting import wait_until
 
-MIB = 1 << 20
 CHECKPOINT_RECORD_COUNT = 2000
 FILLER_SIZE = MIB // 4
 FILLER_PREFIX = "test/filler/"

@@ -7,6 +7,7 @@ import os
 import pytest
 
 from harness.cluster import reserve_cluster
+from harness.commands import run_tool
 from harness.events import assert_stored_once, make_batch, sort_events
 from harness.operations import (
     add_node_beside,
@@ -19,16 +20,16 @@ from harness.operations import (
     wait_for_operation,
     wait_for_replica_state,
 )
-from harness.power_loss import find_skip_reason, run_tool, unmount_when_unused
+from harness.power_loss import find_skip_reason, mount_file_system
 from harness.retention import DAY, make_aged_events, save_merged_events
 from harness.scenarios import wait_for_empty_directories
+from harness.units import MIB
 from harness.waiting import wait_until
 
 SKIP_REASON = find_skip_reason()
 pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
-MIB = 1 << 20
 DISK_BYTES = 100 * MIB
 RESERVE_BYTES = 16 * MIB
 
@@ -39,14 +40,7 @@ def cluster(tmp_path):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
         for name in NODE_NAMES:
-            image_path, mount_point = tmp_path / f"{name}.img", cluster.directory / name / "data"
-            mount_point.mkdir(parents=True)
-            with image_path.open("xb") as image:
-                image.truncate(DISK_BYTES)
-            run_tool("mkfs.ext4", "-q", "-b", 4096, "-m", 0, image_path)
-            run_tool("mount", "-t", "ext4", "-o", "loop", image_path, mount_point)
-            image_path.unlink()
-            stack.callback(unmount_when_unused, mount_point)
+            stack.enter_context(mount_file_system(cluster.directory / name / "data", DISK_BYTES))
         stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
         cluster.bring_up("--shards", 1)
         yield cluster

@@ -15,8 +15,7 @@ from harness.events import (
     make_shipment_id,
     make_timeline,
 )
-
-MIB = 1 << 20
+from harness.units import MIB
 
 
 def test_every_field_round_trips(api):

@@ -20,9 +20,8 @@ from harness.events import (
 )
 from harness.input_formats import CONTENT_TYPES, FILE_SUFFIXES, compress_bytes, encode_events
 from harness.raw_http import RawConnection, format_post_header
+from harness.units import KIB
 from harness.waiting import wait_until
-
-KIB = 1 << 10
 
 
 def make_varied_batch(event_count):

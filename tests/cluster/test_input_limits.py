@@ -15,10 +15,9 @@ from harness.events import encode_ndjson, make_event, make_shipment_id, make_tim
 from harness.input_formats import compress_bytes
 from harness.memory import read_memory_mib
 from harness.raw_http import RawConnection, format_post_header
+from harness.units import KIB, MIB
 from harness.waiting import wait_until
 
-KIB = 1 << 10
-MIB = 1 << 20
 MAX_NODE_RSS_MIB = 256
 MAX_COMMAND_RSS_MIB = 128
 # RLIMIT_DATA also counts thread stacks and untouched allocations.

@@ -11,9 +11,9 @@ from harness.api import Api
 from harness.commands import BINARY_PATH
 from harness.ports import reserve_ports
 from harness.prometheus import sum_samples
+from harness.units import MIB
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
-MIB = 1 << 20
 INVALID_FRAME = b"GET / HTTP/1.1\r\n" * 8
 
 

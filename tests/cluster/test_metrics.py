@@ -2,14 +2,13 @@
 
 import re
 import shutil
-import subprocess
 
 import pytest
 
 from harness import disk_faults
 from harness.api import build_timeline_path
 from harness.cluster import reserve_cluster
-from harness.commands import REPOSITORY_ROOT
+from harness.commands import REPOSITORY_ROOT, run_tool
 from harness.events import make_batch, make_timeline
 from harness.prometheus import CONFIG_DIRECTORY, list_alert_rules, start_prometheus, sum_samples
 from harness.waiting import wait_until
@@ -39,14 +38,7 @@ def prometheus(cluster, tmp_path_factory):
 
 
 def run_promtool(*arguments, input_text=""):
-    result = subprocess.run(
-        ["promtool", *arguments],
-        input=input_text,
-        cwd=CONFIG_DIRECTORY,
-        capture_output=True,
-        text=True,
-    )
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_tool("promtool", *arguments, input_text=input_text, cwd=CONFIG_DIRECTORY)
 
 
 def fetch_metrics(cluster, name, path="/metrics"):

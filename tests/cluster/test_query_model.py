@@ -11,7 +11,7 @@ from harness.query_model import (
     draw_aggregate_query,
     draw_events,
     draw_filter,
-    format_time,
+    format_zoned_time,
 )
 
 INITIAL_BATCH_COUNT = 8
@@ -77,7 +77,10 @@ def test_queries_equal_sqlite(cluster, tmp_path):
     checker = QueryChecker(apis, random.Random(1))
     for _ in range(INITIAL_BATCH_COUNT):
         checker.save_batch(2000)
-    initial_events = {"to": format_time(END_TIME), "where": {"batch": {"lt": INITIAL_BATCH_COUNT}}}
+    initial_events = {
+        "to": format_zoned_time(END_TIME),
+        "where": {"batch": {"lt": INITIAL_BATCH_COUNT}},
+    }
     long_scans = [PagedScan(initial_events | {"order": order}) for order in ("asc", "desc")]
 
     def restart_node(name):

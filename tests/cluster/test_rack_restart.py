@@ -14,7 +14,7 @@ PART_COUNT = 1500
 MAX_START_UP_REQUEST_COUNT = 15
 
 
-def list_part_files(cluster):
+def list_part_inodes(cluster):
     """Return the inode of each part file. A part that is fetched again gets a new one."""
     return {
         path: path.stat().st_ino
@@ -32,7 +32,7 @@ def test_restart_under_load(new_cluster, tmp_path, double_count, should_restart_
     cluster = new_cluster
     cluster.bring_up("--shards", SHARD_COUNT)
     data = rack_restart.generate_parts(cluster, PART_COUNT)
-    generated_files = list_part_files(cluster)
+    generated_files = list_part_inodes(cluster)
     assert len(generated_files) == 3 * SHARD_COUNT * PART_COUNT
     names = rack_restart.select_nodes(cluster, double_count)
     nodes = cluster.list_processes("node")
@@ -56,7 +56,7 @@ def test_restart_under_load(new_cluster, tmp_path, double_count, should_restart_
 
     rack_restart.check_data(cluster, data, load.acknowledged_event_count)
     cluster.run_command("local", "stop", *nodes)  # Merges of the load's parts delete files.
-    assert generated_files.items() <= list_part_files(cluster).items()
+    assert generated_files.items() <= list_part_inodes(cluster).items()
 
 
 def test_coordinator_requests_do_not_depend_on_the_part_count(tmp_path):

@@ -25,10 +25,10 @@ from harness.scenarios import (
     wait_for_empty_directories,
     wait_for_insert_merges,
 )
+from harness.units import KIB
 from harness.waiting import wait_until
 from harness.workload import SECONDS_PER_DAY
 
-KIB = 1024
 SHARD_ID = 1
 DONORS = ("node-0", "node-1", "node-2")
 RECIPIENT = "node-3"

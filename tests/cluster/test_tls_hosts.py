@@ -8,9 +8,9 @@ import textwrap
 
 from harness.commands import (
     BINARY_PATH,
-    COMMAND_TIMEOUT_SECONDS,
     REPOSITORY_ROOT,
     build_environment,
+    run_tool,
     start_waybill,
 )
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
@@ -28,17 +28,12 @@ def read_code_blocks(language):
 
 
 def run_script(script, directory, input_text=""):
-    result = subprocess.run(
-        ["bash", "-euc", f'waybill() {{ "$BINARY" "$@"; }}\n{script}'],
+    return run_tool(
+        *("bash", "-euc", f'waybill() {{ "$BINARY" "$@"; }}\n{script}'),
+        input_text=input_text,
         cwd=directory,
         env=build_environment({"BINARY": BINARY_PATH}),
-        input=input_text,
-        capture_output=True,
-        text=True,
-        timeout=COMMAND_TIMEOUT_SECONDS,
     )
-    assert result.returncode == 0, result.stderr
-    return result.stdout
 
 
 def install_host(directory, role, config, rack_number):

@@ -3,8 +3,8 @@
 import contextlib
 import socket
 import ssl
-import subprocess
 
+from harness.commands import run_tool
 from harness.waiting import TIMEOUT_SECONDS
 
 # Debian's own: a newer OpenSSL earlier in PATH refuses to issue an expired certificate.
@@ -13,11 +13,7 @@ COORDINATOR_NAMES = "IP:127.0.0.1,DNS:admin.waybill.invalid,DNS:coordinator.wayb
 
 
 def run_openssl(*arguments, input_text=None):
-    result = subprocess.run(
-        [OPENSSL_PATH, *map(str, arguments)], input=input_text, capture_output=True, text=True
-    )
-    assert result.returncode == 0, result.stderr
-    return result.stdout
+    return run_tool("openssl", *arguments, input_text=input_text)
 
 
 def issue_identity(path, authority_path, day_count=1, names=COORDINATOR_NAMES):

@@ -1,4 +1,4 @@
-"""Runs the waybill binary."""
+"""Runs the waybill binary and other programs."""
 
 import contextlib
 import json
@@ -19,6 +19,22 @@ def build_environment(overrides):
     """Return the environment without the variables that may belong to a real cluster."""
     inherited = {name: value for name, value in os.environ.items() if name not in CLUSTER_VARIABLES}
     return inherited | {name: str(value) for name, value in (overrides or {}).items()}
+
+
+def run_tool(*arguments, input_text=None, **options):
+    """Return the standard output of a program that must succeed. options go to subprocess.run."""
+    result = subprocess.run(
+        list(map(str, arguments)),
+        input=input_text,
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_SECONDS,
+        **options,
+    )
+    assert result.returncode == 0, (
+        f"{arguments} exited with {result.returncode}:\n{result.stderr}\n{result.stdout}"
+    )
+    return result.stdout
 
 
 def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=None, group_id=None):

@@ -12,7 +12,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness.commands import BINARY_PATH, COMMAND_TIMEOUT_SECONDS
+from harness.commands import BINARY_PATH, run_tool
 from harness.waiting import wait_until
 
 VOLATILE_DISK_PATH = BINARY_PATH.with_name("waybill_volatile_disk")
@@ -31,14 +31,6 @@ def find_skip_reason() -> str | None:
     )
 
 
-def run_tool(*arguments):
-    result = subprocess.run(
-        list(map(str, arguments)), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
-    )
-    assert result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
-    return result.stdout.strip()
-
-
 def unmount_when_unused(mount_point):
     """A killed process, or a loop device that is detaching, holds its files for a moment."""
     command_line = ["umount", "--no-canonicalize", "--internal-only", mount_point]
@@ -46,6 +38,22 @@ def unmount_when_unused(mount_point):
         lambda: subprocess.run(command_line, capture_output=True).returncode == 0,
         f"unmounting {mount_point}",
     )
+
+
+@contextlib.contextmanager
+def mount_file_system(mount_point, size_bytes, *mkfs_flags):
+    """Create mount_point, and mount an empty ext4 file system without reserved blocks on it."""
+    image_path = mount_point.with_suffix(".img")
+    mount_point.mkdir(parents=True)
+    with image_path.open("xb") as image:
+        image.truncate(size_bytes)
+    run_tool("mkfs.ext4", "-q", "-b", SECTOR_BYTES, "-m", 0, *mkfs_flags, image_path)
+    run_tool("mount", "-t", "ext4", "-o", "loop", image_path, mount_point)
+    image_path.unlink()
+    try:
+        yield
+    finally:
+        unmount_when_unused(mount_point)
 
 
 class DiskSet:
@@ -91,7 +99,9 @@ class DiskSet:
             self.mount_disk(self.device_directory / name, mount_point)
 
     def mount_disk(self, disk_path, mount_point):
-        device = run_tool("losetup", "--find", "--show", "--sector-size", SECTOR_BYTES, disk_path)
+        device = run_tool(
+            "losetup", "--find", "--show", "--sector-size", SECTOR_BYTES, disk_path
+        ).strip()
         try:
             run_tool("mount", "-t", "ext4", "-o", "errors=remount-ro", device, mount_point)
             self.mounts.callback(unmount_when_unused, mount_point)

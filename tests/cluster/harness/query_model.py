@@ -37,7 +37,7 @@ OPERATORS = {"gte": ">=", "gt": ">", "lt": "<", "lte": "<="}
 NUMBER_TYPES = "('integer', 'real')"
 
 
-def format_time(time):
+def format_zoned_time(time):
     return time.isoformat(timespec="microseconds").replace("+00:00", "Z")
 
 
@@ -46,7 +46,7 @@ def draw_time(rng):
     offset = datetime.timedelta(minutes=rng.uniform(0, SPAN_MINUTES - 1))
     if rng.random() < 0.5:
         offset -= offset % datetime.timedelta(hours=1)
-    return format_time(START_TIME + offset)
+    return format_zoned_time(START_TIME + offset)
 
 
 def draw_events(rng, batch_number, event_count):
@@ -85,7 +85,7 @@ def draw_filter(rng):
     """Return the members that select events. "to" always excludes those of a background load."""
     fields = rng.sample(["shipment_id", "event_time", *FIELD_VALUES], rng.choice([0, 1, 1, 2, 3]))
     query = {"where": {field: draw_condition(rng, field) for field in fields}}
-    query["to"] = format_time(END_TIME)
+    query["to"] = format_zoned_time(END_TIME)
     if rng.random() < 0.5:
         query["from"], query["to"] = sorted([draw_time(rng), draw_time(rng)])
     return query
@@ -113,7 +113,7 @@ def convert_to_sql(value):
 def find_bucket_start(time_text, unit, zone_name):
     time = datetime.datetime.fromisoformat(time_text).astimezone(zoneinfo.ZoneInfo(zone_name))
     start = time.replace(**dict.fromkeys(BUCKET_FIELDS[unit], 0))
-    return format_time(start.replace(fold=0) if unit == "day" else start)
+    return format_zoned_time(start.replace(fold=0) if unit == "day" else start)
 
 
 def build_condition(field, condition, parameters):
