@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "event/byte_search.h"
 #include "event/csv_cells.h"
 #include "event/event_parser.h"
 #include "event/utf8.h"
@@ -64,6 +65,17 @@ Status SortColumns(std::vector<CsvColumn>& columns) {
                    QuoteText(duplicate->name));
 }
 
+// Runs for every row, so it searches for the name's rarest letter.
+bool MayNameEventTime(std::string_view text) {
+  constexpr size_t kNameSize = kFieldNames[kEventTimeIndex].size();
+  for (size_t index = 0; (index = FindAnyByte(text, index + 1, 'v', 'V')) < text.size();) {
+    const std::string_view name = text.substr(index - 1, kNameSize);
+    if (absl::ascii_tolower(name.back()) == 'e' && FindColumnField(name) == kEventTimeIndex)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
@@ -112,6 +124,22 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
       "but it is {}",
       missing_columns,
       declared_delimiter ? "the delimiter of the sep= line" : "commas, semicolons, tabs or |",
+      QuoteText(text));
+}
+
+StatusOr<bool> IsRepeatedHeader(std::string_view text, const CsvHeader& header) {
+  if (!MayNameEventTime(text)) return false;
+  const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter);
+  if (!other.ok()) return false;
+  // An event may have the required names as values, but its time starts with a digit.
+  const size_t time_index =
+      std::ranges::find(header.columns, kEventTimeIndex, &CsvColumn::field_index)->cell_index;
+  const auto time = std::ranges::find(other->columns, time_index, &CsvColumn::cell_index);
+  if (time != other->columns.end() && absl::ascii_isdigit(time->name[0])) return false;
+  if (other->columns == header.columns) return true;
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the row is a second CSV header with other columns, {}; send each file separately",
       QuoteText(text));
 }
 

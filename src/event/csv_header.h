@@ -13,6 +13,8 @@ struct CsvColumn {
   size_t cell_index = 0;
   size_t field_index = 0;  // As FindEventField returns it.
   std::string name;        // Empty for a column that must have no values.
+
+  bool operator==(const CsvColumn&) const = default;
 };
 
 struct CsvHeader {
@@ -32,5 +34,9 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
 
 // Without a declared delimiter, uses the one of kCsvDelimiters that yields the required columns.
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter);
+
+// Concatenated files have a header each. Returns whether the row text is one, and fails if its
+// columns differ from those of header, since the next rows would then fill the wrong fields.
+StatusOr<bool> IsRepeatedHeader(std::string_view text, const CsvHeader& header);
 
 }  // namespace waybill

@@ -96,9 +96,10 @@ StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
                      record.size, kMaxEventSize);
   }
   if (csv_header_) {
-    // Concatenated files repeat the header.
-    return !IsBlankCsvRow(record.text, {&csv_header_->delimiter, 1}) &&
-           RemoveByteOrderMark(record.text) != csv_header_->text;
+    if (IsBlankCsvRow(record.text, {&csv_header_->delimiter, 1})) return false;
+    ASSIGN_OR_RETURN(const bool is_header,
+                     IsRepeatedHeader(RemoveByteOrderMark(record.text), *csv_header_));
+    return !is_header;
   }
   if (IsBlankCsvRow(record.text, kCsvDelimiters)) return false;
   if (!declared_delimiter_) {

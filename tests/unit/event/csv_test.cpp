@@ -39,6 +39,23 @@ std::string ParseNumberCell(std::string_view field, std::string_view cell,
   return text.substr(text.rfind(':') + 1, text.rfind('}') - text.rfind(':') - 1);
 }
 
+TEST(CsvTest, SecondHeaderWithOtherColumnsEndsTheInput) {
+  const std::string first_file = "shipment_id,event_time,city,status\na,1772716680000,b,c\n";
+  const auto parse_after = [&](const std::string& header) {
+    return ParseBatch(first_file + header + "\nd,1772716680000,e,f\n", kReportingCsv);
+  };
+  for (const char* const header :
+       {"shipment_id,event_time,status,city", "\xef\xbb\xbfShipment ID,EVENT-TIME,city,carrier",
+        "event_time,shipment_id,city,status", "shipment_id,event_time"}) {
+    EXPECT_THAT(RenderBatch(parse_after(header)),
+                AllOf(StartsWith("line 3: "), HasSubstr("second CSV header")));
+  }
+  EXPECT_THAT(ListIds(parse_after("\"Shipment ID\", Event Time,CITY,status")),
+              ElementsAre("a", "d"));
+  EXPECT_THAT(ListIds(parse_after("x,1772716680000,shipment_id,event_time")),
+              ElementsAre("a", "x", "d"));
+}
+
 TEST(CsvTest, SpellingsOfOneTableEqualItsJson) {
   const std::string expected = RenderBatch(ParseBatch(
       R"({"shipment_id":"007","event_time":1772716680000,"weight_kg":1.5,"zip":"02108","a":"1"})"
