@@ -1,4 +1,8 @@
 # One executable per layer: tests/unit/<layer>/*.cpp becomes <layer>_test.
+# With sanitizers, these layers' tests take a minute or more on one core.
+set(coordinator_shard_count 16)
+set(storage_shard_count 4)
+set(part_shard_count 2)
 foreach(layer common runtime metrics event part manifest storage rpc coordinator replica query gateway repair backup recovery node cli)
   file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   if(sources)
@@ -7,9 +11,8 @@ foreach(layer common runtime metrics event part manifest storage rpc coordinator
     target_link_libraries(${layer}_test PRIVATE
       waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck ZLIB::ZLIB)
     set(test_names ${layer}_test)
-    if(layer STREQUAL coordinator)
-      # With sanitizers, its seeded tests take minutes on one core.
-      waybill_add_sharded_test(${layer}_test 8 test_names)
+    if(DEFINED ${layer}_shard_count)
+      waybill_add_sharded_test(${layer}_test ${${layer}_shard_count} test_names)
     else()
       add_test(NAME ${layer}_test COMMAND ${layer}_test)
     endif()
