@@ -92,6 +92,24 @@ At 48 x 3 with 60,000 lookups/s, the processors were the limit. A million events
 639 ms on 22.9 cores; of two million, 1.6 million were acknowledged. Neither run had a refusal or a
 failure, since the driver's 512 batches in flight fit in the 144 minimum windows.
 
+### Open: goodput collapses when the event loops lack CPU time
+
+The minimum window and the retry pacer are constants that assume a full core. A TSan build has about
+a tenth of one, and serves about 25,000 events/s on one shard. Offered 60,000 for 8 s in batches of
+250, with the default attempt timeout of 2 s, it acknowledged nothing from the eighth second until the
+client gave up 40 s later. All three event loops were saturated by retries, the writer role moved
+seven times in 30 s, and no answer was wrong. A release build on three shared cores showed the same
+for five seconds.
+
+| attempt, one run each on a busy machine | result |
+|---|---|
+| A write that is cancelled after 500 ms marks its shard as congested, since otherwise only a reply does | The same collapse |
+| And a congested gateway refuses a batch if a timer is over 50 ms late, with a retry delay of 40 times that | Nearly nothing for 24 s, then 3,500 to 16,000 events/s |
+
+Neither was kept. Reasoned, not measured: the minimum window must shrink after timeouts, and the
+pacer's rate must follow the CPU time that receiving takes, without slowing recovery from a failover.
+`test_failovers_have_no_sanitizer_report[tsan]` runs near this limit on a busy machine.
+
 ## Cliffs
 
 From `benchmarks/cluster/cliffs.py`. "Standard" is a second driver with the standard load. The two
