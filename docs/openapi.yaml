@@ -864,7 +864,8 @@ components:
           type: string
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
                  request_timeout, conflict, limit_exceeded, unsupported_media_type, overloaded,
-                 header_too_large, internal, not_implemented, unavailable, http_version_not_supported]
+                 header_too_large, internal, not_implemented, unavailable, http_version_not_supported,
+                 tls_required]
         message: {type: string}
         retryable: {type: boolean}
         retry_after_ms: {type: integer, description: Present if the error is retryable.}

@@ -29,6 +29,34 @@ launcher has other default ports, and the two run side by side.
 
 The QEMU run was done once, by hand; the automated test only analyzes the units.
 
+## The manual on separate machines
+
+The package was installed with `dpkg` on 12 virtual machines: three coordinator hosts, six nodes in
+three racks, two spares and a client. They ran no systemd, so each unit's `ExecStart` ran as the user
+`waybill`, without the sandbox. The load was `waybill bench --verify` over TLS, at 20,800 events/s and
+1,250 lookups/s. Each row is one run, on 2 shared vCPUs a server and a tunnelled network.
+
+| under load | longest wait of a write, ms | result |
+|---|---|---|
+| Nothing | 77 | |
+| A key rotation, a certificate renewal, the first step of a CA rotation | 84 | No retry. |
+| The other two steps, a node replacement, a coordinator replacement | 62 | 151 retries, no failure. |
+| A rack loses power, twice | 693 | |
+| Each coordinator host is paused for 8 s | 412 | No retry. |
+| A rack is cut off from the others, but not from the client; then one way | 1,966 | Lookups waited up to 7.6 s. |
+| Every server loses power, and starts 4 s later, with a retention of 7 min | 7,522 | 189 `unknown` quarantine entries, from which a restore inserted nothing. |
+
+The two runs with faults found all 4,167,000 and 1,980,000 acknowledged events. `check_history.py` ran beside
+the three rows before the last, and found no violation in 8,007 writes and 8,306 reads. Without load,
+`recover` returned all 5,965,885 events and the keys after etcd was erased.
+
+| did not work as written | change |
+|---|---|
+| A renewed `identity.pem` with its source's owner and mode, which is what the recommended `rsync` can leave, is unreadable to the servers. etcd then refused every new connection. | The manual gives the two commands. |
+| `check_history.py` could not use TLS or a key. | It reads the commands' variables. |
+| etcd warned about the mode 0750 of its directory. | 0700. |
+| The cut-off rack's nodes stayed ready, and took 0.8 to 1.5 s for each refusal. | Only documented. A node cannot tell its own partition from the loss of all coordinators, when a 503 from `/readyz` would remove every node from a load balancer. Not measured: clients could avoid an endpoint after a slow 503. |
+
 ## Completion
 
 A script could ask the binary at each keystroke. In a checkout the command is `./waybill`, which may
