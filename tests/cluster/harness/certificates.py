@@ -13,7 +13,7 @@ COORDINATOR_NAMES = "IP:127.0.0.1,DNS:admin.waybill.invalid,DNS:coordinator.wayb
 
 
 def run_openssl(*arguments, input_text=None):
-    return run_tool("openssl", *arguments, input_text=input_text)
+    return run_tool(OPENSSL_PATH, *arguments, input_text=input_text)
 
 
 def issue_identity(path, authority_path, day_count=1, names=COORDINATOR_NAMES):
