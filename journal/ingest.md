@@ -94,11 +94,12 @@ failure, since the driver's 512 batches in flight fit in the 144 minimum windows
 
 ### Open: goodput collapses when the event loops lack CPU time
 
-The minimum window and the retry pacer are constants that assume a full core. A TSan build has about
-a tenth of one, and serves about 25,000 events/s on one shard. Offered 60,000 for 8 s in batches of
+The minimum window and the retry pacer are constants that assume a full core. A TSan build is far
+slower, and serves about 25,000 events/s on one shard. Offered 60,000 for 8 s in batches of
 250, with the default attempt timeout of 2 s, it acknowledged nothing from the eighth second until the
-client gave up 40 s later. All three event loops were saturated by retries, the writer role moved
-seven times in 30 s, and no answer was wrong. A release build on three shared cores showed the same
+client gave up 40 s later. With the first attempt below, retries saturated all three event loops, and
+the nodes logged seven writer takeovers in 30 s. No answer was wrong.
+A release build on three shared cores showed the same
 for five seconds.
 
 | attempt, one run each on a busy machine | result |
