@@ -17,6 +17,12 @@ constexpr size_t kMaxVerifications = 8;
 constexpr int kMaxReportedFindings = 100;
 // A verification is idle for this multiple of its read time, so that it slows down on a busy disk.
 constexpr int kIdleTimeFactor = 3;
+// While they take writes, the nodes of a crowded host together verify at this multiple of the rate
+// of one node. A smaller part is charged kMinChargedBytes, since it costs requests, not bandwidth.
+constexpr int64_t kHostRateFactor = 3;
+constexpr int64_t kMaxUndelayedNodeCount = 12;
+constexpr uint64_t kMinChargedBytes = 128 * kKiB;
+constexpr Duration kIdleShardDelay = 1s;
 constexpr Duration kFreshnessTimeout = 5s;
 constexpr Duration kHealPollInterval = 100ms;
 // How long healing may make no progress: with parts in transit, and with only unavailable ones.
@@ -29,6 +35,16 @@ constexpr Duration kDirectoryCheckIntervalPerPart = 3ms;
 
 Duration ComputeReadTime(uint64_t byte_count, uint64_t bytes_per_second) {
   return Duration(int64_t(1e9 * double(byte_count) / double(bytes_per_second)));
+}
+
+int64_t CountNodesOnSameHost(const Topology& topology, NodeId node_id) {
+  const auto get_host = [](std::string_view address) {
+    return address.substr(0, address.rfind(':'));
+  };
+  const std::string_view host = get_host(topology.FindProcess(node_id)->rpc_address());
+  return std::ranges::count_if(topology.GetMessage().processes(), [&](const proto::Process& other) {
+    return other.role() == proto::ROLE_NODE && get_host(other.rpc_address()) == host;
+  });
 }
 
 }  // namespace
@@ -261,6 +277,7 @@ Task<Status> Scrubber::WaitUntilHealed(LogIndex version, proto::VerifyResponse& 
 // One read serves every verification that had started before it. The newest parts go first, because
 // writes need them.
 Task<> Scrubber::RunVerificationChecks() {
+  const uint64_t bytes_per_second = context_.options.scrub.verify_bytes_per_second;
   while (true) {
     const std::vector jobs(verifications_.begin(), verifications_.end());
     const auto oldest_job =
@@ -270,8 +287,10 @@ Task<> Scrubber::RunVerificationChecks() {
       continue;
     }
     const PartId id = *(*oldest_job)->unchecked_parts.rbegin();
-    const auto stored = state_.FindStoredPart(id);
-    const uint64_t byte_count = stored ? stored->part->GetInfo().byte_count : 0;
+    const LivePart* const part = state_.GetIndex().FindPart(id);
+    const bool is_stored = part != nullptr && part->stored != nullptr;
+    const uint64_t byte_count = is_stored ? part->entry.part.byte_count : 0;
+    if (is_stored) co_await SleepFor(context_.runtime.clock, DrawSharedDiskDelay(byte_count));
     const TimePoint start_time = context_.GetTime();
     const StatusOr<bool> is_damaged = co_await CheckPart(id, ReadPath::kDisk);
     for (const auto& job : jobs) {
@@ -282,13 +301,27 @@ Task<> Scrubber::RunVerificationChecks() {
       }
     }
     unchecked_parts_changed_.NotifyAll();
-    if (!stored || is_damaged.value_or(false)) continue;
+    if (!is_stored || is_damaged.value_or(false)) continue;
     co_await SleepUntil(
         context_.runtime.clock,
-        start_time +
-            std::max((1 + kIdleTimeFactor) * (context_.GetTime() - start_time),
-                     ComputeReadTime(byte_count, context_.options.scrub.verify_bytes_per_second)));
+        start_time + std::max((1 + kIdleTimeFactor) * (context_.GetTime() - start_time),
+                              ComputeReadTime(byte_count, bytes_per_second)));
   }
+}
+
+// The nodes of one host are assumed to share a disk. The delay is random and precedes the read,
+// because they all start together, and have parts of the same sizes.
+Duration Scrubber::DrawSharedDiskDelay(uint64_t byte_count) {
+  const int64_t node_count = CountNodesOnSameHost(*context_.topology, context_.node_id);
+  const auto& insert_parts = state_.GetIndex().GetInsertParts();
+  if (node_count <= kMaxUndelayedNodeCount || insert_parts.empty() ||
+      insert_parts.rbegin()->second->listed_time < context_.GetTime() - kIdleShardDelay) {
+    return {};
+  }
+  const Duration mean_delay = ComputeReadTime(std::max(byte_count, kMinChargedBytes),
+                                              context_.options.scrub.verify_bytes_per_second) *
+                              node_count / kHostRateFactor;
+  return mean_delay * int64_t(context_.runtime.random() % 200) / 100;
 }
 
 Task<> Scrubber::RunScrub() {

@@ -52,6 +52,7 @@ class Scrubber {
 
   Task<> RunSuspectChecks();
   Task<> RunVerificationChecks();
+  Duration DrawSharedDiskDelay(uint64_t byte_count);
   Task<> RunScrub();
   Task<> RunDirectoryChecks();
 
