@@ -112,3 +112,21 @@ the cause is not established. Such a replica no longer fetches insert parts that
 
 The first version counted the 200 ms from the commit also for a part that was fetched later, and so
 blamed the disks of healthy nodes after each restart.
+
+## A rack that restarts on the shared disk
+
+At 48 x 3 under the full load, the longest wait of all node faults came not from a failure but from
+the restart of 48 nodes: 572 and 870 ms in two runs. A quarter of the machine was idle meanwhile. In
+that second the disk read 700 MB and wrote as much again, and an append took 100 ms.
+
+Each node read its segments, and rewrote those with records, 4 MiB at a time. So 200 MB could be ahead
+of one of etcd's syncs. It now uses direct requests of 128 KiB, one at a time.
+
+| worst one-second ack p99 of a restart, ms | |
+|---|---|
+| before | 819, 548, 623, 442 |
+| with [shared ticks](group-commit.md#shared-ticks) | 373 |
+| and small requests | 130, 320, 266, 344 |
+
+These were not alternating runs. The restarted nodes also zero 800 MB of new huge pages, which took
+8% of the machine; that was left alone.
