@@ -11,14 +11,17 @@ from phase_runner import PhaseRunner
 from repair import damage_writer
 from scenario import create_parser, open_scenario
 
+# Covers every shard's tier merge, which the other phases meet too, and a whole verification.
+LONG_PHASE_SECONDS = 60
+
 
 def run_scenario() -> None:
-    parser = create_parser(__doc__, shard_count=48, duration_seconds=20, preload_seconds=15)
+    parser = create_parser(__doc__, shard_count=48, duration_seconds=15, preload_seconds=5)
     with open_scenario(parser.parse_args()) as scenario:
         scenario.start_cluster()
         cluster = scenario.cluster
         runner = PhaseRunner(scenario)
-        runner.run_phase("steady")
+        runner.run_phase("steady", duration_seconds=LONG_PHASE_SECONDS)
 
         def list_shard_ids() -> list[int]:
             return [shard["id"] for shard in cluster.get_status()["shards"]]
@@ -39,10 +42,10 @@ def run_scenario() -> None:
             run_operation(cluster, "node", "replace", replaced_name, new_name)
             run_operation(cluster, "node", "drain", drained_name)
 
+        runner.run_phase("heal, verify", heal_and_verify, LONG_PHASE_SECONDS)
         runner.run_phase("replace, drain", replace_and_drain)
         runner.forget_nodes([replaced_name, drained_name])
         runner.run_phase("split, merge", split_and_merge)
-        runner.run_phase("heal, verify", heal_and_verify)
         runner.print_table()
 
 

@@ -15,10 +15,17 @@ class PhaseRunner:
         self.cluster = scenario.cluster
         self.results: dict[str, Result] = {}
 
-    def run_phase(self, name: str, action: Callable[[], object] | None = None) -> None:
+    def run_phase(
+        self,
+        name: str,
+        action: Callable[[], object] | None = None,
+        duration_seconds: int | None = None,
+    ) -> None:
         cluster = self.cluster
         steps = [Step(START_SECONDS, name, action)] if action else []
-        result = self.results[name] = self.scenario.run_load(steps, cluster.forgotten_node_names)
+        result = self.results[name] = self.scenario.run_load(
+            steps, cluster.forgotten_node_names, duration_seconds=duration_seconds
+        )
         self.scenario.arguments.preload_seconds = 0  # Only the first phase preloads.
         assert_settled(cluster)
         self.scenario.report_result(
