@@ -148,7 +148,7 @@ class QueryRouter::FanOut {
   const std::shared_ptr<CancellationQueue> cancellations_ = router_.cancellations_;
   Reservation slot_;
   Reservation memory_;
-  size_t max_call_count_ = kMaxConcurrentCallCount;
+  size_t max_call_count_ = router_.ComputeMaxCallCount();
   std::deque<RangeCall> queued_calls_;
   std::list<HashRange> pending_ranges_;
   std::deque<Reply> replies_;

@@ -4,11 +4,15 @@
 
 #include "gateway/query_fan_out.h"
 #include "gateway/read_request.h"
+#include "manifest/crowded_host.h"
 #include "query/group_table.h"
 
 namespace waybill {
 namespace {
 
+// For one query. They bound the answers in memory, and the cores that the query occupies.
+constexpr size_t kMaxCallCount = 16;
+constexpr size_t kMaxCrowdedHostCallCount = 2;
 // What a shard may return grows by this factor with each round of calls for one page.
 constexpr size_t kShareGrowthFactor = 4;
 
@@ -98,6 +102,13 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
     byte_share *= kShareGrowthFactor;
   }
   co_return page;
+}
+
+size_t QueryRouter::ComputeMaxCallCount() const {
+  if (!CheckTopology(topology_).ok() || !writer_.HasRecentWrites()) return kMaxCallCount;
+  const NodeId node_id = topology_->GetMessage().shards(0).replicas(0).node_id();
+  const bool is_crowded = CountNodesOnSameHost(*topology_, node_id) > kMaxUncrowdedNodeCount;
+  return is_crowded ? kMaxCrowdedHostCallCount : kMaxCallCount;
 }
 
 // A lost cancellation costs only time: the replica stops at the query's deadline.

@@ -16,9 +16,6 @@ namespace waybill {
 // result covers all of those shards, or is an error. Destroying a task cancels the replicas' work.
 class QueryRouter {
  public:
-  // For one query. It bounds the answers in memory, and the cores that the query occupies.
-  static constexpr size_t kMaxConcurrentCallCount = 16;
-
   QueryRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology,
               ReplicaReader& reader, const WriteRouter& writer);
 
@@ -40,6 +37,7 @@ class QueryRouter {
     Signal call_added;
   };
 
+  size_t ComputeMaxCallCount() const;
   Task<> SendCancellations();
 
   Runtime& runtime_;

@@ -24,6 +24,7 @@ constexpr size_t kMaxLingeringRowCount = 100;
 constexpr size_t kMinLingeringBatchCount = 4;
 // Far above the delay of a live batch that is retried under overload.
 constexpr Duration kMinLateAge = 1min;
+constexpr Duration kRecentWriteAge = 5s;
 
 bool IsLateBatch(std::span<const RowView> rows, const Clock& clock) {
   const int64_t cutoff_us = clock.GetWallTimeUs() - kMinLateAge / 1us;
@@ -75,6 +76,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
     co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
 
+  last_write_time_ = runtime_.clock.GetTime();
   BatchWrite batch;
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), topology);
   if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
@@ -97,6 +99,10 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   co_await batch.senders.WaitForAll();
   std::ranges::sort(batch.result.unsaved_indexes);
   co_return std::move(batch.result);
+}
+
+bool WriteRouter::HasRecentWrites() const {
+  return last_write_time_ > runtime_.clock.GetTime() - kRecentWriteAge;
 }
 
 // The batches of one interval resume in the same event, so their frames for one writer share one

@@ -46,6 +46,7 @@ class WriteRouter {
   void MarkAsRestoring() { request_.set_is_restore(true); }
   // The same for WriteRequest::is_background.
   void MarkAsBackground() { request_.set_is_background(true); }
+  bool HasRecentWrites() const;
 
  private:
   struct ShardWrite;
@@ -88,6 +89,7 @@ class WriteRouter {
   TopologyWatcher& topology_;
   absl::flat_hash_map<ShardId, ShardRoute> routes_;
   TimePoint congestion_end_time_ = TimePoint::min();  // The latest of any shard.
+  TimePoint last_write_time_ = TimePoint::min();
   TimePoint linger_end_time_ = TimePoint::min();
   size_t small_batch_count_ = 0;  // In the interval that ends at linger_end_time_.
   bool is_lingering_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/crowded_host.h"
 
 namespace waybill {
 namespace {
@@ -20,7 +21,6 @@ constexpr int kIdleTimeFactor = 3;
 // While they take writes, the nodes of a crowded host together verify at this multiple of the rate
 // of one node. A smaller part is charged kMinChargedBytes, since it costs requests, not bandwidth.
 constexpr int64_t kHostRateFactor = 3;
-constexpr int64_t kMaxUndelayedNodeCount = 12;
 constexpr uint64_t kMinChargedBytes = 128 * kKiB;
 constexpr Duration kIdleShardDelay = 1s;
 constexpr Duration kFreshnessTimeout = 5s;
@@ -35,16 +35,6 @@ constexpr Duration kDirectoryCheckIntervalPerPart = 3ms;
 
 Duration ComputeReadTime(uint64_t byte_count, uint64_t bytes_per_second) {
   return Duration(int64_t(1e9 * double(byte_count) / double(bytes_per_second)));
-}
-
-int64_t CountNodesOnSameHost(const Topology& topology, NodeId node_id) {
-  const auto get_host = [](std::string_view address) {
-    return address.substr(0, address.rfind(':'));
-  };
-  const std::string_view host = get_host(topology.FindProcess(node_id)->rpc_address());
-  return std::ranges::count_if(topology.GetMessage().processes(), [&](const proto::Process& other) {
-    return other.role() == proto::ROLE_NODE && get_host(other.rpc_address()) == host;
-  });
 }
 
 }  // namespace
@@ -309,12 +299,12 @@ Task<> Scrubber::RunVerificationChecks() {
   }
 }
 
-// The nodes of one host are assumed to share a disk. The delay is random and precedes the read,
-// because they all start together, and have parts of the same sizes.
+// The delay is random and precedes the read, because all nodes start together, and have parts of
+// the same sizes.
 Duration Scrubber::DrawSharedDiskDelay(uint64_t byte_count) {
   const int64_t node_count = CountNodesOnSameHost(*context_.topology, context_.node_id);
   const auto& insert_parts = state_.GetIndex().GetInsertParts();
-  if (node_count <= kMaxUndelayedNodeCount || insert_parts.empty() ||
+  if (node_count <= kMaxUncrowdedNodeCount || insert_parts.empty() ||
       insert_parts.rbegin()->second->listed_time < context_.GetTime() - kIdleShardDelay) {
     return {};
   }
