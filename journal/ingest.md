@@ -92,7 +92,7 @@ At 48 x 3 with 60,000 lookups/s, the processors were the limit. A million events
 639 ms on 22.9 cores; of two million, 1.6 million were acknowledged. Neither run had a refusal or a
 failure, since the driver's 512 batches in flight fit in the 144 minimum windows.
 
-### Open: goodput collapses when the event loops lack CPU time
+### Goodput collapses when the event loops lack CPU time
 
 The minimum window and the retry pacer are constants that assume a full core. A TSan build is far
 slower, and serves about 25,000 events/s on one shard. Offered 60,000 for 8 s in batches of
@@ -109,6 +109,7 @@ for five seconds.
 
 Neither was kept. Reasoned, not measured: the minimum window must shrink after timeouts, and the
 pacer's rate must follow the CPU time that receiving takes, without slowing recovery from a failover.
+[Starvation](starvation.md) records the later changes, which were not measured with a TSan build.
 `test_failovers_have_no_sanitizer_report[tsan]` runs near this limit on a busy machine.
 
 ## Cliffs

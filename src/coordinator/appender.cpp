@@ -8,8 +8,9 @@ namespace {
 constexpr size_t kMaxWaiterCount = 65536;
 constexpr Duration kMaxSharingDelay = 50ms;
 // Longer than an etcd leader election, which callers should simply wait out.
-constexpr Duration kLogTimeout = 600ms;
-// The timeout once the log has been silent for kLogTimeout.
+constexpr Duration kMinLogTimeout = 600ms;
+constexpr Duration kMaxLogTimeout = 2400ms;
+// The timeout once the log has been silent for log_timeout_.
 constexpr Duration kOutageTimeout = 50ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kFollowerPollInterval = 25ms;
@@ -26,7 +27,8 @@ Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower
       address_(options.advertised_address),
       min_append_interval_(options.min_append_interval),
       checkpoint_writer_(options.checkpoint_interval_records),
-      history_id_(MakeHistoryId()) {}
+      history_id_(MakeHistoryId()),
+      log_timeout_(kMinLogTimeout) {}
 
 Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   CO_RETURN_IF_ERROR(follower_.GetStopStatus());
@@ -45,7 +47,7 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
     wake_up_.NotifyAll();
   }
   const TimePoint deadline =
-      std::max(unanswered_since_.value_or(append_time) + kLogTimeout, now + kOutageTimeout);
+      std::max(unanswered_since_.value_or(append_time) + log_timeout_, now + kOutageTimeout);
   co_await waiter.completed.WaitUntil(runtime_.clock, deadline);
   if (waiter.result) co_return *waiter.result;
   co_return MakeError(StatusCode::kDeadlineExceeded, "coordinator {} cannot reach etcd: {}",
@@ -92,11 +94,20 @@ TimePoint Appender::GetPollTime() const {
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }
 
+// A command waits for the append in flight and then for its own; the timeout is twice that. It
+// decays with each answer, and so within 12 of them once the log is fast again.
+void Appender::AdaptLogTimeout(Duration latency) {
+  log_timeout_ =
+      std::clamp(std::max(4 * latency, log_timeout_ * 7 / 8), kMinLogTimeout, kMaxLogTimeout);
+}
+
 Task<StatusOr<bool>> Appender::ReadRecords() {
   const ClusterState& state = follower_.GetState();
   const LogIndex previous_index = state.GetIndex();
   const uint64_t previous_history_id = state.GetHistoryId();
+  const TimePoint start_time = runtime_.clock.GetTime();
   CO_ASSIGN_OR_RETURN(has_unread_records_, co_await follower_.ReadRecords());
+  AdaptLogTimeout(runtime_.clock.GetTime() - start_time);
   if (!unanswered_since_) last_log_error_ = OkStatus();
   if (state.GetIndex() == previous_index || IsActive()) co_return has_unread_records_;
 
@@ -149,7 +160,9 @@ Task<Status> Appender::AppendBatch() {
     RequeueBatch();  // The next guarded write settles the outcome.
     co_return result.status();
   }
-  append_latencies_.Record(runtime_.clock.GetTime() - start_time);
+  const Duration latency = runtime_.clock.GetTime() - start_time;
+  append_latencies_.Record(latency);
+  AdaptLogTimeout(latency);
   unanswered_since_.reset();
   last_log_error_ = OkStatus();
   const bool is_head_unchanged = std::exchange(latest_head_, result->head) == result->head;

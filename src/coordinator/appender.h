@@ -70,6 +70,7 @@ class Appender {
   Task<> RunLoop();
   TimePoint GetAppendTime() const;
   TimePoint GetPollTime() const;
+  void AdaptLogTimeout(Duration latency);
   Task<StatusOr<bool>> ReadRecords();
   Task<Status> CatchUpAndAppend();
   Task<Status> AppendBatch();
@@ -97,6 +98,7 @@ class Appender {
   bool has_unread_records_ = true;
   // The start of the oldest attempt to append since the log last answered one.
   std::optional<TimePoint> unanswered_since_;
+  Duration log_timeout_;
   Status last_log_error_;
   LatencyHistogram append_latencies_;
   uint64_t failed_append_count_ = 0;

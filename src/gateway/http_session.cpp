@@ -183,9 +183,13 @@ void HttpSession::ReleaseRequestBody() {
 }
 
 void HttpSession::PaceRetry(ServerResponse& response) {
-  if (!IsRetryableStatusCode(response.status_code) || !parser_ || parser_->GetBodySize() == 0)
-    return;
-  ExtendRetryDelay(context_.retry_pacer.ScheduleRetry(parser_->GetBodySize(), clock_.GetTime()),
+  const size_t size = parser_ ? parser_->GetBodySize() : 0;
+  if (size == 0) return;
+  RetryPacer& pacer = context_.retry_pacer;
+  if (response.status_code == 200) pacer.RecordAcceptance(size, clock_.GetTime());
+  if (!IsRetryableStatusCode(response.status_code)) return;
+  ExtendRetryDelay(response.status_code == 429 ? pacer.ScheduleOverloadRetry(size, clock_.GetTime())
+                                               : pacer.ScheduleRetry(size, clock_.GetTime()),
                    response);
   // Stalled uploads release their memory before the retry.
   if (response.status_code == 429 &&

@@ -9,7 +9,7 @@
 namespace waybill {
 namespace {
 
-// A replica answers or refuses a write within about two seconds.
+// A replica answers or refuses a write within about two seconds, or 3.5 if its part is in flight.
 constexpr Duration kCallTimeout = 5s;
 // No new round of attempts starts this long after the shard last saved a piece of the batch.
 constexpr Duration kRetryWindow = 800ms;
@@ -60,6 +60,19 @@ struct WriteRouter::ShardWrite {
 };
 
 struct WriteRouter::BatchWrite {
+  explicit BatchWrite(const Clock& clock) : clock(clock) {}
+  // A client that times out cancels its batch, so no late reply will show the congestion.
+  ~BatchWrite() {
+    for (const ShardWrite& shard : shards) {
+      if (!shard.lease || shard.lease->GetByteCount() == 0) continue;
+      const TimePoint now = clock.GetTime();
+      if (now - shard.last_progress_time > WriteWindow::kStallDelay) {
+        shard.lease->GetWindow().RecordStall(now);
+      }
+    }
+  }
+
+  const Clock& clock;
   std::unique_ptr<PartitionedBatch> rows;
   std::vector<ShardWrite> shards;
   WriteResult result;
@@ -77,7 +90,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
   }
 
   last_write_time_ = runtime_.clock.GetTime();
-  BatchWrite batch;
+  BatchWrite batch(runtime_.clock);
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), topology);
   if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
     WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
@@ -151,6 +164,7 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   const auto& shards = topology.GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
   const bool should_check_capacity = HasCongestedShard();
+  const TimePoint now = runtime_.clock.GetTime();
   const bool is_late = IsLateBatch(batch.rows->GetRows(), runtime_.clock);
   for (int index = 0; index < shards.size(); ++index) {
     const size_t byte_count = batch.rows->GetByteCount(index);
@@ -159,7 +173,10 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
     ShardWrite& shard = batch.shards[index];
     shard.hash_range = FromProto(shards[index].hash_range());
     shard.unsent_pieces = batch.rows->GetPieces(index);
+    shard.last_progress_time = now;
     shard.lease.emplace(GetRoute(shards[index].id()).GetWindow(is_late), byte_count, shards.size());
+    congestion_end_time_ =
+        std::max(congestion_end_time_, shard.lease->GetWindow().GetStallEndTime());
   }
   return OkStatus();
 }
@@ -223,8 +240,9 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
         const TimePoint now = clock.GetTime();
         window.RecordAcknowledgement(byte_count, now);
         const uint64_t latency_us = (now - send_time) / 1us;
-        if (latency_us > response->service_time_us() + WriteWindow::kTargetDelay / 1us)
-          RecordCongestion(window);
+        const uint64_t delay_us = latency_us - std::min(latency_us, response->service_time_us());
+        if (delay_us > WriteWindow::kTargetDelay / 1us) RecordCongestion(window);
+        if (delay_us > WriteWindow::kStallDelay / 1us) window.RecordStall(now);
         co_return response;
       }
       last_error = response.status();
@@ -288,8 +306,9 @@ WriteRouter::ShardRoute& WriteRouter::GetRoute(ShardId shard_id) {
 }
 
 void WriteRouter::RecordCongestion(WriteWindow& window) {
-  congestion_end_time_ = runtime_.clock.GetTime() + WriteWindow::kCongestionDuration;
-  window.SetCongestionEndTime(congestion_end_time_);
+  const TimePoint end_time = runtime_.clock.GetTime() + WriteWindow::kCongestionDuration;
+  window.SetCongestionEndTime(end_time);
+  congestion_end_time_ = std::max(congestion_end_time_, end_time);
 }
 
 }  // namespace waybill

@@ -7,6 +7,9 @@
 namespace waybill {
 namespace {
 
+// It leaves room for about one standard batch.
+constexpr size_t kStallWindowDivisor = 8;
+
 // With three gateways for each shard, these add up to 3 MiB for a writer: almost two seconds of the
 // standard load, which is therefore not refused after a stall.
 size_t GetMinWindowBytes(size_t shard_count) { return kMiB / shard_count; }
@@ -33,10 +36,12 @@ void WriteWindow::Lease::ReleaseBytes(size_t byte_count) {
 }
 
 bool WriteWindow::HasCapacity(size_t byte_count, size_t shard_count, TimePoint now) const {
-  if (now >= congestion_end_time_) return true;
+  const bool is_stalled = now < stall_end_time_;
+  if (now >= congestion_end_time_ && !is_stalled) return true;
+  const size_t min_bytes = GetMinWindowBytes(shard_count) / (is_stalled ? kStallWindowDivisor : 1);
   const size_t used_bytes =
       IsSmall(byte_count, shard_count) ? small_in_flight_bytes_ : in_flight_bytes_;
-  return used_bytes <= GetMinWindowBytes(shard_count) + size_t(GetRecentBytes(now));
+  return used_bytes <= min_bytes + size_t(GetRecentBytes(now));
 }
 
 void WriteWindow::RecordAcknowledgement(size_t byte_count, TimePoint now) {

@@ -15,6 +15,12 @@ class WriteWindow {
   // How long one sign of congestion keeps the limit in force.
   static constexpr Duration kCongestionDuration = 1s;
 
+  // A delay this long is near the timeouts of clients, whose retries would then repeat all the
+  // work.
+  static constexpr Duration kStallDelay = 1s;
+  // How long such a delay keeps the limit in force, with a lower minimum.
+  static constexpr Duration kStallDuration = 3s;
+
   // Counts one batch's bytes as in flight, until they are released or it is destroyed.
   class Lease {
    public:
@@ -24,6 +30,7 @@ class WriteWindow {
     ~Lease() { ReleaseBytes(byte_count_); }
 
     WriteWindow& GetWindow() const { return *window_; }
+    size_t GetByteCount() const { return byte_count_; }
     void ReleaseBytes(size_t byte_count);
 
    private:
@@ -38,6 +45,8 @@ class WriteWindow {
 
   void RecordAcknowledgement(size_t byte_count, TimePoint now);
   void SetCongestionEndTime(TimePoint time) { congestion_end_time_ = time; }
+  void RecordStall(TimePoint now) { stall_end_time_ = now + kStallDuration; }
+  TimePoint GetStallEndTime() const { return stall_end_time_; }
 
  private:
   double GetRecentBytes(TimePoint now) const;
@@ -48,6 +57,7 @@ class WriteWindow {
   double recent_bytes_ = 0;
   TimePoint acknowledgement_time_;
   TimePoint congestion_end_time_ = TimePoint::min();
+  TimePoint stall_end_time_ = TimePoint::min();
 };
 
 }  // namespace waybill

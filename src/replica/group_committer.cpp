@@ -10,7 +10,10 @@ constexpr Duration kReplicateTimeout = 2s;
 constexpr Backoff kCommitBackoff(2ms, 100ms);
 // A writer that has not heard from a coordinator for this long may have been paused and replaced.
 constexpr Duration kMaxManifestAge = 500ms;
-constexpr Duration kSyncTimeout = 1s;
+constexpr Duration kSyncTimeout = 2s;
+// Added to the deadline of a request whose part is in flight. A failure would only make the client
+// send rows that are about to be stored.
+constexpr Duration kInFlightTimeout = 1500ms;
 
 }  // namespace
 
@@ -33,7 +36,12 @@ Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> b
                                                        arrival_time, context_.GetTime());
   queue_.push_back(submission);
   submitted_.NotifyAll();
-  if (!co_await submission->result.WaitUntil(context_.runtime.clock, deadline)) {
+  Clock& clock = context_.runtime.clock;
+  bool is_decided = co_await submission->result.WaitUntil(clock, deadline);
+  if (!is_decided && std::ranges::count(group_, submission) > 0) {
+    is_decided = co_await submission->result.WaitUntil(clock, deadline + kInFlightTimeout);
+  }
+  if (!is_decided) {
     std::erase(queue_, submission);
     submission->result.SetValue(MakeError(StatusCode::kUnavailable,
                                           "shard {} did not commit in time", state_.GetShardId()));
@@ -93,7 +101,7 @@ Task<Status> GroupCommitter::PrepareToCommit() {
   const bool is_takeover = !IsLastWriter();
   if (is_takeover && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
-  if (is_takeover || state_.GetFreshTime() < now - kMaxManifestAge) {
+  if (is_takeover || std::max(state_.GetFreshTime(), commit_time_) < now - kMaxManifestAge) {
     const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
         context_.runtime.clock, now + kSyncTimeout, [&] {
           if (state_.GetCurrentTime() >= now || !peers_.CheckCanCommit().ok()) return true;
@@ -165,6 +173,7 @@ Task<> GroupCommitter::CommitGroup() {
   if (co_await CommitPart(built->part, head, head_version)) {
     schedule_.RecordSync(trace_.quorum_time - trace_.encoding_end_time);
     const TimePoint end_time = context_.GetTime();
+    commit_time_ = end_time;
     slow_commits_.RecordCommit(trace_, end_time);
     context_.counters.RecordCommit(trace_, end_time);
     for (size_t index = 0; index < group_.size(); ++index) {

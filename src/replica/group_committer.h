@@ -64,6 +64,7 @@ class GroupCommitter {
   CommitSchedule schedule_;
   SlowCommitLog slow_commits_;
   TimePoint pause_end_ = TimePoint::min();
+  TimePoint commit_time_ = TimePoint::min();  // When the last commit ended.
   Signal submitted_;
   Signal commit_ended_;
   TaskScope tasks_;

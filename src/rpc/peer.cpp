@@ -107,13 +107,15 @@ bool Peer::IsExpired(TimePoint now) const {
 
 void Peer::HandleData(std::string_view bytes) {
   last_activity_time_ = context_.runtime.clock.GetTime();
+  if (last_activity_time_ - context_.options.probe_timeout > probe_time_) RecordLateReply();
+  probe_time_ = TimePoint::max();
   const Status status =
       decoder_.DecodeFrames(bytes, [this](const FrameHeader& header, std::string_view payload) {
         return HandleFrame(header, payload);
       });
   if (!status.ok()) return HandleClose(status);
   if (!IsReachable()) return;
-  silent_check_count_ = 0;
+  probe_wait_ = {};
   ScheduleCheck(calls_.empty() ? TimePoint::max()
                                : last_activity_time_ + context_.options.probe_delay);
 }
@@ -126,7 +128,7 @@ void Peer::HandleClose(const Status& cause) {
 void Peer::HandleHandshakeProgress() {
   last_activity_time_ = context_.runtime.clock.GetTime();
   // The probe waits in the send queue, so its timeout starts again.
-  silent_check_count_ = std::min(silent_check_count_, 1);
+  probe_wait_ = std::min(probe_wait_, context_.options.probe_timeout / kChecksPerProbeTimeout);
 }
 
 Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
@@ -149,18 +151,35 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   return OkStatus();
 }
 
+void Peer::RecordLateReply() {
+  timeout_backoff_.RecordLateReply(probe_time_, last_activity_time_);
+  if (address_ != context_.last_late_address &&
+      context_.timeout_backoff.RecordLateReply(probe_time_, last_activity_time_)) {
+    context_.last_late_address = address_;
+  }
+}
+
+Duration Peer::GetProbeTimeout(TimePoint now) const {
+  return std::max({context_.options.probe_timeout, timeout_backoff_.GetMinTimeout(now),
+                   context_.timeout_backoff.GetMinTimeout(now)});
+}
+
 void Peer::CheckReachablePeer(TimePoint now) {
-  const Duration timeout = context_.options.probe_timeout;
-  if (silent_check_count_ == kChecksPerProbeTimeout) {
+  const Duration timeout = GetProbeTimeout(now);
+  if (probe_wait_ >= timeout) {
     return MarkUnreachable(fmt::format("no reply to a probe within {} ms", timeout / 1ms));
   }
-  if (silent_check_count_++ == 0) SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
-  ScheduleCheck(now + timeout / kChecksPerProbeTimeout);
+  if (probe_wait_ == Duration::zero()) {
+    SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
+    probe_time_ = now;
+  }
+  const Duration interval = context_.options.probe_timeout / kChecksPerProbeTimeout;
+  probe_wait_ += interval;
+  ScheduleCheck(now + interval);
 }
 
 void Peer::CheckUnreachablePeer(TimePoint now) {
-  const Duration silence_limit =
-      std::max(kSilentConnectionTimeout, 4 * context_.options.probe_timeout);
+  const Duration silence_limit = std::max(kSilentConnectionTimeout, 4 * GetProbeTimeout(now));
   if (now - last_activity_time_ >= silence_limit) CloseConnection();
   SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
   ScheduleBackgroundProbe(now);
@@ -217,6 +236,7 @@ Connection& Peer::GetOrOpenConnection() {
 
 void Peer::CloseConnection() {
   connection_.reset();
+  probe_time_ = TimePoint::max();
   std::exchange(decoder_, {});  // Assignment alone would keep the buffer's capacity.
 }
 

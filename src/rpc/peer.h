@@ -8,6 +8,7 @@
 #include <string>
 
 #include "rpc/frame.h"
+#include "rpc/probe_timeout_backoff.h"
 #include "runtime/backoff.h"
 #include "runtime/runtime.h"
 
@@ -16,7 +17,8 @@ namespace waybill {
 struct ProbeOptions {
   // A peer that has been silent for this long while a call is pending is probed.
   Duration probe_delay = 50ms;
-  // A peer that leaves the probe unanswered for this long is unreachable.
+  // A peer that leaves the probe unanswered for this long is unreachable. ProbeTimeoutBackoff
+  // extends it on a slow machine.
   Duration probe_timeout = 125ms;
 };
 
@@ -57,6 +59,10 @@ struct PeerContext {
                          boost::intrusive::constant_time_size<false>>
       active_peers;
   size_t unreachable_count = 0;
+  // For all peers. It counts only replies that are not from last_late_address, so that one slow
+  // peer does not delay the detection of another's failure.
+  ProbeTimeoutBackoff timeout_backoff;
+  std::string last_late_address;
 };
 
 // One connection, its pending calls and its failure detector.
@@ -89,6 +95,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void HandleHandshakeProgress() override;
   Status HandleFrame(const FrameHeader& header, std::string_view payload);
 
+  void RecordLateReply();
+  Duration GetProbeTimeout(TimePoint now) const;
   void CheckReachablePeer(TimePoint now);
   void CheckUnreachablePeer(TimePoint now);
   void ScheduleCheck(TimePoint time);
@@ -112,7 +120,10 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Status failure_;  // Why the address is unreachable.
   bool has_identity_mismatch_ = false;
   TimePoint check_time_ = TimePoint::max();  // max: nothing is awaited from the peer.
-  int silent_check_count_ = 0;
+  // The sum of the intervals between the checks since the probe.
+  Duration probe_wait_{};
+  TimePoint probe_time_ = TimePoint::max();  // max: no probe awaits a reply on connection_.
+  ProbeTimeoutBackoff timeout_backoff_;
   Backoff probe_backoff_{10ms, 200ms};
   TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
   TimePoint last_use_time_;

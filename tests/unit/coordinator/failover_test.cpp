@@ -89,6 +89,25 @@ TEST_P(FailoverTest, AppenderThatCannotReachTheLogIsReplaced) {
   EXPECT_LT(longest_commit_, 750ms);
 }
 
+TEST_P(FailoverTest, SlowLogAnswersRequestsAndDoesNotDelayALaterTakeover) {
+  const LogOptions fast_options = store_.GetOptions();
+  store_.GetOptions().latency = {200ms, 240ms};
+  world_.RunFor(5s);
+  const size_t run_count = log_state_.GetHistoryRunCount();
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE)).status(), OkStatus());
+  }
+  EXPECT_EQ(log_state_.GetHistoryRunCount(), run_count);
+
+  store_.GetOptions() = fast_options;
+  world_.RunFor(2s);
+  longest_commit_ = {};
+  GetAppender().log.SetReachable(false);
+  world_.RunFor(2s);
+  StopLoad();
+  EXPECT_LT(longest_commit_, 750ms);
+}
+
 TEST_P(FailoverTest, CoordinatorsThatCannotReachEachOtherDoNotDuel) {
   World::CutLink(hosts_[0].process, hosts_[1].process);
   for (int index = 0; index < 200; ++index) {

@@ -299,7 +299,7 @@ TEST_F(HttpServerTest, RetryDelayGrowsWithTheRefusedBytes) {
   Connect().SendBytes(FormatPostRequest("/slow", std::string(kBodySize, 'x')));
   world_.RunFor(1s);
   ParsedResponse refusal;
-  for (int count = 0; count < 300; ++count) {
+  for (int count = 0; count < 15; ++count) {
     RawHttpClient& client = Connect();
     refusal = client.SendRequest(FormatPostHeader("/", kBodySize));
     ASSERT_EQ(refusal.result_int(), 429);

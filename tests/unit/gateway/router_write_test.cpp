@@ -138,6 +138,34 @@ TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
     EXPECT_EQ(result->error, OkStatus());
 }
 
+TEST_F(RouterTest, StalledShardAdmitsOneBatchAtATime) {
+  // The first shard's share is above an eighth of its minimum window, and below a quarter.
+  const std::string batch = MakeRows(240, {.padding_size = 800});
+  const auto count_refusals = [&] {
+    replicas_[0].delay = 10ms;
+    return std::ranges::count_if(WriteConcurrently({4, batch}),
+                                 [](const auto& result) { return result->was_refused; });
+  };
+
+  replicas_[0].delay = 1500ms;
+  ExpectSaved(batch_);
+  EXPECT_EQ(count_refusals(), 3);
+  world_.RunFor(WriteWindow::kStallDuration);
+  EXPECT_EQ(count_refusals(), 0);
+
+  // A client that times out leaves no reply to measure.
+  for (const Duration client_timeout : {500ms, 2000ms}) {
+    replicas_[0].delay = 3s;
+    std::optional<WriteResult> result;
+    TaskScope writes;
+    writes.Spawn(World::StoreResult(router_.WriteRows(batch_), result));
+    world_.RunFor(client_timeout);
+    writes.CancelTasks();
+    world_.RunFor(1s);
+    EXPECT_EQ(count_refusals(), client_timeout > WriteWindow::kStallDelay ? 3 : 0);
+  }
+}
+
 TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
   const std::string late_batch = MakeRows(2000, {.padding_size = 800});
   const std::string live_batch =

@@ -48,5 +48,21 @@ TEST(RetryPacerTest, SpacesRetriesByTheirSizeUpToTheLimit) {
   EXPECT_EQ(pacer.ScheduleRetry(kSize, now + RetryPacer::kMaxDelay), 0s);
 }
 
+TEST(RetryPacerTest, SpacesOverloadRetriesByTheAcceptedBytes) {
+  // Refuses 100 requests a second, and accepts one for each refusals_per_acceptance.
+  const auto get_final_delay = [](int refusals_per_acceptance) {
+    RetryPacer pacer;
+    Duration delay{};
+    for (int index = 1; index <= 1000; ++index) {
+      const TimePoint now(1h + index * 10ms);
+      if (index % refusals_per_acceptance == 0) pacer.RecordAcceptance(300 * kKiB, now);
+      delay = pacer.ScheduleOverloadRetry(300 * kKiB, now);
+    }
+    return delay;
+  };
+  EXPECT_EQ(get_final_delay(2), 0s);
+  EXPECT_GT(get_final_delay(10), RetryPacer::kMaxDelay - 500ms);
+}
+
 }  // namespace
 }  // namespace waybill

@@ -15,6 +15,21 @@ class FailureDetectionTest : public RpcTest {
     return world_.RunUntil([&] { return client_.IsReachable(kAddress); }, timeout);
   }
 
+  // Returns the outcome of a call during which server_process is paused for duration.
+  StatusCode CallDuringPause(SimulatedProcess& server_process, const char* address,
+                             Duration duration) {
+    server_process.Pause();
+    const auto& reply = SpawnCall(client_.Call(kEchoMethod, {address}, {}, 1h));
+    world_.RunFor(duration);
+    server_process.Resume();
+    world_.RunFor(10ms);
+    return reply.value().status().code();
+  }
+
+  StatusCode CallDuringPause(Duration duration) {
+    return CallDuringPause(server_process_, kAddress, duration);
+  }
+
   uint64_t CountEventsDuring(Duration duration) {
     const uint64_t initial_count = world_.GetEventCount();
     world_.RunFor(duration);
@@ -61,6 +76,39 @@ TEST_F(FailureDetectionTest, PausedServerIsUnreachableUntilItResumes) {
   server_process_.Resume();
   ASSERT_TRUE(WaitUntilReachable(10ms));
   EXPECT_EQ(world_.RunTask(CallEcho("after")).value().rows(), "after");
+}
+
+TEST_F(FailureDetectionTest, TimeoutGrowsAfterThreeLateRepliesInARowAndRecovers) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(CallDuringPause(400ms), StatusCode::kUnavailable);
+  }
+  for (int index = 0; index < 50; ++index) EXPECT_EQ(CallDuringPause(400ms), StatusCode::kOk);
+  EXPECT_EQ(CallDuringPause(1s), StatusCode::kUnavailable);
+  world_.RunFor(3s);
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
+}
+
+TEST_F(FailureDetectionTest, PausesOneSecondApartDoNotExtendTheTimeout) {
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
+    world_.RunFor(1s);
+  }
+}
+
+TEST_F(FailureDetectionTest, OnlySeveralSlowServersExtendTheTimeoutOfAnother) {
+  SimulatedProcess& other_process = world_.AddProcess("other");
+  RpcServer first_server(other_process.GetRuntime());
+  RpcServer second_server(other_process.GetRuntime());
+  ASSERT_TRUE(first_server.Listen("other:1").ok());
+  ASSERT_TRUE(second_server.Listen("other:2").ok());
+
+  for (int index = 0; index < 10; ++index) CallDuringPause(other_process, "other:1", 400ms);
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
+
+  for (const char* address : {"other:1", "other:2", "other:1", "other:2"}) {
+    CallDuringPause(other_process, address, 400ms);
+  }
+  EXPECT_EQ(CallDuringPause(400ms), StatusCode::kOk);
 }
 
 TEST_F(FailureDetectionTest, AbandonedCallsDetectASilentServer) {
