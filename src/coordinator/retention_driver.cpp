@@ -61,7 +61,11 @@ const proto::Retention& RetentionDriver::GetRetention() const {
 
 void RetentionDriver::ObserveCutoff() {
   const int64_t cutoff_us = state_.GetTopology()->GetCutoff();
-  if (std::exchange(cutoff_us_, cutoff_us) == cutoff_us) return;
+  const uint64_t epoch = GetEpoch(state_.GetIndex());
+  // A recovery may have returned to this cutoff from a higher one that this process never saw.
+  if (cutoff_us == cutoff_us_ && epoch == epoch_) return;
+  cutoff_us_ = cutoff_us;
+  epoch_ = epoch;
   cutoff_time_ = clock_.GetTime();
   cutoff_changed_.NotifyAll();
 }

@@ -39,6 +39,7 @@ class RetentionDriver {
   // The topology's cutoff, and when this process first saw it. That is after it was logged, so no
   // restart or takeover counts any time twice.
   int64_t cutoff_us_ = kNoCutoff;
+  uint64_t epoch_ = 0;
   TimePoint cutoff_time_;
   Signal cutoff_changed_;
   TaskScope tasks_;
