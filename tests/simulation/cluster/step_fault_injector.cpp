@@ -1,6 +1,11 @@
 #include "simulation/cluster/step_fault_injector.h"
 
 namespace waybill {
+namespace {
+
+constexpr size_t kNodeRoleCount = size_t(Role::kCoordinator);
+
+}  // namespace
 
 StepFaultInjector::StepFaultInjector(World& world, const Scenario& scenario,
 
@@ -18,7 +23,12 @@ void StepFaultInjector::HandleStep(proto::OperationKind operation_kind, const St
       return pending.second.hash_range.Overlaps(step.hash_range);
     });
   }
-  if (!fault_injector_.IsActive() || !random_.DrawBool(scenario_.faults.step_fault_probability))
+  const double probability = scenario_.faults.step_fault_probability;
+  // These are so rare that a thousand seeds would otherwise miss some of their faults.
+  const bool is_rare =
+      step.kind == StepKind::kMerge || operation_kind == proto::OPERATION_KIND_REMOVE_REPLICA;
+  if (!fault_injector_.IsActive() ||
+      !random_.DrawBool(is_rare && probability > 0 ? 1 : probability))
     return;
   pending_steps_[++step_count_] = step;
   // The delays reach the reply to the append, the news of it, and the evidence for the next step.
@@ -32,12 +42,19 @@ void StepFaultInjector::HandleStep(proto::OperationKind operation_kind, const St
 }
 
 void StepFaultInjector::InjectFault(proto::OperationKind operation_kind, const Step& step) {
-  const auto role = Role(random_.DrawIndex(kRoleNames.size()));
+  auto role = Role(random_.DrawIndex(kRoleNames.size()));
   // A coordinator has no disk, and a node's is often spared.
   const AimedFault fault = role != Role::kCoordinator && random_.DrawBool(0.35)
                                ? AimedFault::kDestroy
                                : AimedFault(random_.DrawIndex(size_t(AimedFault::kDestroy)));
-  Server* const target = SelectTarget(role, step);
+  Server* target = SelectTarget(role, step);
+  // Many scenarios let only one node lose data, so it is looked for in the other roles too.
+  for (size_t attempt = 1; attempt < kNodeRoleCount && fault == AimedFault::kDestroy &&
+                           (target == nullptr || !fault_injector_.MayLoseData(*target));
+       ++attempt) {
+    role = Role((size_t(role) + 1) % kNodeRoleCount);
+    target = SelectTarget(role, step);
+  }
   if (target == nullptr || !target->IsRunning() || !InjectServerFault(fault, *target)) return;
   const std::string counter_name =
       fmt::format("aimed.{}.{}.{}.{}", GetOperationName(operation_kind), GetStepName(step.kind),
