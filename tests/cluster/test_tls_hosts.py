@@ -49,7 +49,8 @@ def install_host(directory, role, config, rack_number):
 
 
 def test_steps_of_the_manual(tmp_path):
-    create_script, *other_scripts = read_code_blocks("sh")
+    create_script, install_script, *other_scripts = read_code_blocks("sh")
+    assert "/etc/waybill/tls" in install_script  # install_host does this below the host's root.
     configs = dict(zip(("etcd", "coordinator", "node"), read_code_blocks("toml"), strict=True))
     with enter_network_namespace(), contextlib.ExitStack() as servers:
         # Every address of the subnet is then local, and connections come from another than the
