@@ -18,12 +18,19 @@ A node counts the nodes that advertise its host. Above twelve, and only while wr
   reach their large parts together.
 - A query asks two shards at a time instead of 16. Its median time rose from about 300 to 900 ms.
 
-RESULTS
+With that, the mean one-second lookup p99 rose 1.0, 2.1 and 1.3 times in three runs, and its median 0.9,
+1.8 and 1.6 times. The last queries of a busy period end up to two seconds into the quiet one, which
+flatters the mean. These runs were on another machine than those above.
+
+The verification had one run, with a worst 10 s p99 of 199 ms against a steady 108, and a longest wait
+of 259 ms. That wait came 20 s into the verification, and its cause was not traced.
 
 ## Not kept
 
 - **`SCHED_IDLE` for the query threads.** An event loop would preempt them at once. In two runs, the
   dashboards had not finished their last queries ten seconds after they were stopped.
+- **One shard at a time.** The queries took twice as long again, and in two of three runs they ran past
+  the end of the load. The third had a ratio of 1.4.
 - **The transfer pacer for verification** (reasoned). Its floor of 16 MiB/s is 2.3 GB/s for 144 nodes.
 - **Lower limits for everybody** (reasoned) would slow down clusters that have a machine for each node.
 

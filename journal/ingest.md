@@ -139,3 +139,13 @@ now tries the previous event's key order first, and copies a number that is alre
 `event_benchmark` on the busy machine, three alternating runs, as a multiple of the same run's plain
 event, which cancels most of the noise: 51, 47 and 58 before; 37, 45 and 43 with the key order; 40, 31
 and 34 with both.
+
+## Longer runs
+
+The peak rates above do not last. In runs of 60 s on an idle machine, 1.5 million offered events/s gave
+1.13 and 1.16 million, on 8 to 9 cores. A run at 1.2 million held for 30 s; then the disk's mean write
+wait rose from 2 to 12 ms while its throughput fell from 1,400 to 600 MB/s. That run also lost time to
+the host. The cluster writes about 1,150 bytes for each event, so 1.8 million would need all of the
+disk's 2.1 GB/s. Under `cliffs.py --cases overload` the rate falls steadily, from 1.7 to 0.5 million in
+20 s, which would fit a duplicate check that grows with the age of the retried events. Neither case has
+been profiled. At 48 x 3, twice the standard load saturates the processors at about 900,000 events/s.
