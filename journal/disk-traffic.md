@@ -130,3 +130,13 @@ of one of etcd's syncs. It now uses direct requests of 128 KiB, one at a time.
 
 These were not alternating runs. The restarted nodes also zero 800 MB of new huge pages, which took
 8% of the machine; that was left alone.
+
+## Open: slow writes from the 80th second of the node faults
+
+Two of seven runs of `node_faults.py --shards 48` had longest waits of 1,140 and 645 ms on a quiet host.
+In both, the one-second ack p99 was erratic from about second 78 to about second 110, also between the
+faults, and the lookup p99 of the run was normal. That interval begins when the second paused node
+resumes, and after about 45 GB of disk writes. After the first run I blamed the host's disk, but the
+same interval twice is no coincidence. The candidates are a state that the pause leaves in that shard,
+and a limit of the virtual disk. No logs were kept; `--log-dir` and the result's `machine` samples would
+tell them apart.
