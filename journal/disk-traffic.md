@@ -133,10 +133,13 @@ These were not alternating runs. The restarted nodes also zero 800 MB of new hug
 
 ## Open: slow writes from the 80th second of the node faults
 
-Two of seven runs of `node_faults.py --shards 48` had longest waits of 1,140 and 645 ms on a quiet host.
+Two of eight runs of `node_faults.py --shards 48` had longest waits of 1,140 and 645 ms on a quiet host.
 In both, the one-second ack p99 was erratic from about second 78 to about second 110, also between the
 faults, and the lookup p99 of the run was normal. That interval begins when the second paused node
 resumes, and after about 45 GB of disk writes. After the first run I blamed the host's disk, but the
 same interval twice is no coincidence. The candidates are a state that the pause leaves in that shard,
 and a limit of the virtual disk. No logs were kept; `--log-dir` and the result's `machine` samples would
 tell them apart.
+
+The eighth run, on another machine, kept both but did not show the interval. Its longest wait, 505 ms,
+came when the rack was paused; that second had a p99 of 311 to 368 ms in the four runs within the bound.
