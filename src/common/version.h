@@ -1,4 +1,4 @@
-// The version table: which formats each cluster version writes.
+// The version table: which formats each cluster version writes, and which features it has.
 #pragma once
 
 #include <array>
@@ -20,6 +20,7 @@ struct FormatVersions {
 inline constexpr ClusterVersion kMinClusterVersion = 1;
 inline constexpr std::array kVersionTable = {
     FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
+    FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 2, .message = 1},
 };
 inline constexpr ClusterVersion kMaxClusterVersion = kMinClusterVersion + kVersionTable.size() - 1;
 
@@ -30,6 +31,19 @@ inline constexpr FormatVersions kMaxReadableFormats = kVersionTable.back();
 constexpr FormatVersions GetFormatVersions(ClusterVersion version) {
   return kVersionTable.at(version - kMinClusterVersion);
 }
+
+// A behaviour or a protocol on which the binaries of two cluster versions would disagree.
+struct Feature {
+  std::string_view name;  // The subject of the error that refuses it.
+  ClusterVersion first_version;
+
+  constexpr bool IsEnabledIn(ClusterVersion version) const { return version >= first_version; }
+};
+
+inline constexpr Feature kAcceptedLossFeature{"accepting the loss of a part", 2};
+inline constexpr Feature kCommitOrderFeature{"ordering by commit", 2};
+inline constexpr Feature kFieldMatchingFeature{"this query", 2};
+inline constexpr Feature kNarrowRolesFeature{"this key role", 2};
 
 std::string_view GetBinaryVersion();
 

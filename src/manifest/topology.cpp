@@ -28,6 +28,14 @@ Topology::Topology(proto::Topology message) : message_(std::move(message)) {
   }
 }
 
+Status Topology::CheckFeature(Feature feature) const {
+  if (HasFeature(feature)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} needs cluster version {}, but the cluster has version {}; upgrade every "
+                   "process, then run `waybill upgrade finalize`",
+                   feature.name, feature.first_version, message_.cluster_version());
+}
+
 const proto::Process* Topology::FindProcess(NodeId id) const {
   return FindMessage(message_.processes(), process_index_by_id_, id);
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/status.h"
 #include "common/version.h"
 #include "manifest/proto_conversion.h"
 #include "proto/topology.pb.h"
@@ -22,6 +23,9 @@ class Topology {
   ClusterId GetClusterId() const { return message_.cluster_id(); }
   LogIndex GetVersion() const { return message_.version(); }
   FormatVersions GetFormats() const { return GetFormatVersions(message_.cluster_version()); }
+  bool HasFeature(Feature feature) const { return feature.IsEnabledIn(message_.cluster_version()); }
+  // kInvalidArgument, with the remedy, unless the cluster version has feature.
+  Status CheckFeature(Feature feature) const;
   // Events below it are invalid. No shard's cutoff is higher.
   int64_t GetCutoff() const { return ReadCutoff(message_.retention()); }
 
