@@ -28,6 +28,10 @@ enum class OpenMode : uint8_t {
   kWrite,        // Reads and writes. Creates the file if it does not exist.
   kTruncate,     // As kWrite, and empties an existing file. For one sequential pass and a sync.
   kWriteDirect,  // As kWrite, bypassing the page cache. Offsets and sizes are whole disk blocks.
+  // As kWrite and kWriteDirect, but a missing file is kNotFound. A writer that relies on the file's
+  // contents must use these: otherwise it would continue in an empty file after a removal.
+  kUpdate,
+  kUpdateDirect,
 };
 
 class File {
@@ -87,6 +91,8 @@ class FileSystem {
   virtual StatusOr<std::string> ResolvePath(const std::string& path) { return path; }
   // Creates path and its missing parents durably. An existing directory is not an error.
   virtual Status CreateDirectories(const std::string& path) = 0;
+  // Fails unless the directory is empty.
+  virtual Status RemoveDirectory(const std::string& path) = 0;
   // Sorted by name.
   virtual StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) = 0;
   // Makes the creations, renames and removals in path durable.

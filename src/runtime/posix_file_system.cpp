@@ -239,6 +239,10 @@ int GetOpenFlags(OpenMode mode) {
       return O_RDWR | O_CREAT | O_TRUNC;
     case OpenMode::kWriteDirect:
       return O_RDWR | O_CREAT | O_DIRECT;
+    case OpenMode::kUpdate:
+      return O_RDWR;
+    case OpenMode::kUpdateDirect:
+      return O_RDWR | O_DIRECT;
   }
   __builtin_unreachable();
 }
@@ -247,7 +251,7 @@ int GetOpenFlags(OpenMode mode) {
 
 StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& path, OpenMode mode) {
   ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, GetOpenFlags(mode)));
-  if (mode == OpenMode::kReadDirect || mode == OpenMode::kWriteDirect) {
+  if ((GetOpenFlags(mode) & O_DIRECT) != 0) {
     return std::make_unique<DirectFile>(std::move(descriptor), path);
   }
   if (mode == OpenMode::kTruncate) {
@@ -300,6 +304,10 @@ Status PosixFileSystem::CreateDirectories(const std::string& path) {
     if (is_created) RETURN_IF_ERROR(SyncDirectory(parent));
   }
   return OkStatus();
+}
+
+Status PosixFileSystem::RemoveDirectory(const std::string& path) {
+  return rmdir(path.c_str()) == 0 ? OkStatus() : MakeSystemError("remove", path);
 }
 
 StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectory(const std::string& path) {

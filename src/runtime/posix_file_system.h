@@ -14,6 +14,7 @@ class PosixFileSystem final : public FileSystem {
 
   StatusOr<std::string> ResolvePath(const std::string& path) override;
   Status CreateDirectories(const std::string& path) override;
+  Status RemoveDirectory(const std::string& path) override;
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;

@@ -81,7 +81,7 @@ class ManifestJournal::JournalFile {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     file_.reset();
     RETURN_IF_ERROR(ReplaceFileDurably(file_system_, directory_, name_, bytes));
-    ASSIGN_OR_RETURN(file_, file_system_.OpenFile(JoinPath(directory_, name_), OpenMode::kWrite));
+    ASSIGN_OR_RETURN(file_, file_system_.OpenFile(JoinPath(directory_, name_), OpenMode::kUpdate));
     size_ = bytes.size();
     return OkStatus();
   }

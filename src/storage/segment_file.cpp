@@ -11,7 +11,7 @@ SegmentFile::SegmentFile(FileSystem& file_system, std::string directory, Segment
 StatusOr<bool> SegmentFile::PreallocateChunk(uint64_t size) {
   std::string bytes;
   if (preallocated_size_ == 0) {
-    RETURN_IF_ERROR(OpenFile());
+    RETURN_IF_ERROR(OpenFile(OpenMode::kWriteDirect));
     bytes = EncodeSegmentHeader(identity_);
   }
   bytes.resize(std::min(kZeroFillChunkBytes, size - preallocated_size_));
@@ -29,7 +29,7 @@ Status SegmentFile::WriteRecords(uint64_t offset,
   std::string bytes;
   if (!is_created_) {
     WAYBILL_CHECK(offset == kSegmentHeaderBytes);
-    RETURN_IF_ERROR(OpenFile());
+    RETURN_IF_ERROR(OpenFile(OpenMode::kWriteDirect));
     bytes = EncodeSegmentHeader(identity_);
     offset = 0;
   }
@@ -57,7 +57,7 @@ Status SegmentFile::ChangeGeneration(uint64_t generation) {
   identity_.generation = generation;
   RETURN_IF_ERROR(SyncDirectory());
   is_created_ = true;
-  return OpenFile();  // So that errors name the new path.
+  return OpenFile(OpenMode::kUpdateDirect);  // So that errors name the new path.
 }
 
 Status SegmentFile::RemoveFile() {
@@ -81,9 +81,8 @@ std::string SegmentFile::GetPath(uint64_t generation) const {
   return JoinPath(directory_, FormatSegmentFileName(generation));
 }
 
-Status SegmentFile::OpenFile() {
-  ASSIGN_OR_RETURN(file_,
-                   file_system_.OpenFile(GetPath(identity_.generation), OpenMode::kWriteDirect));
+Status SegmentFile::OpenFile(OpenMode mode) {
+  ASSIGN_OR_RETURN(file_, file_system_.OpenFile(GetPath(identity_.generation), mode));
   // An asynchronous write can outlive a killed process, and must not land on a newer record.
   return file_->LockExclusively();
 }

@@ -42,7 +42,7 @@ class SegmentFile {
   void AppendRecords(uint64_t offset, std::span<const std::shared_ptr<const Part>> parts,
                      std::string& bytes) const;
   std::string GetPath(uint64_t generation) const;
-  Status OpenFile();
+  Status OpenFile(OpenMode mode);
   Status SyncDirectory();
 
   FileSystem& file_system_;

@@ -87,8 +87,8 @@ Status StagedDownload::Finish() {
 
 Status StagedDownload::WriteLastBytes() {
   if (is_resumable_) {
-    // A direct write cannot end within a disk block.
-    ASSIGN_OR_RETURN(file_, staging_.OpenPartialFile(expected_.info.id, OpenMode::kWrite));
+    // A direct write cannot end within a disk block. The file may have been removed meanwhile.
+    ASSIGN_OR_RETURN(file_, staging_.OpenPartialFile(expected_.info.id, OpenMode::kUpdate));
   }
   RETURN_IF_ERROR(file_->WriteAt(written_size_, buffer_));
   RETURN_IF_ERROR(SyncFile());

@@ -29,7 +29,7 @@ StatusOr<std::string> ReadSegmentFile(FileSystem& file_system, const std::string
 // no longer considers dirty. A torn write of identical bytes changes nothing.
 Status PersistRecords(FileSystem& file_system, const std::string& path, std::string_view bytes,
                       const SegmentRecord& last_record) {
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kWriteDirect));
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kUpdateDirect));
   const size_t end_offset = last_record.payload.data() + last_record.payload.size() - bytes.data();
   for (uint64_t offset = 0; offset < end_offset; offset += kRequestBytes) {
     std::string chunk(bytes.substr(offset, kRequestBytes));

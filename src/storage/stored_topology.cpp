@@ -42,9 +42,7 @@ Status OverwriteSpareSlot(FileSystem& file_system, const std::string& data_direc
   // The replacement may have failed after its rename.
   RETURN_IF_ERROR(file_system.SyncDirectory(data_directory));
   const std::string path = JoinPath(data_directory, kTopologyFileName);
-  // OpenMode::kWrite would create a missing file.
-  RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kRead).status());
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kWrite));
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kUpdate));
   ASSIGN_OR_RETURN(const ValidSlot slot, ReadValidSlot(*file));
   if (record.size() > slot.size) {
     return MakeError(StatusCode::kResourceExhausted, "the record has {} bytes, but a slot has {}",

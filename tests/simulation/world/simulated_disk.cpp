@@ -32,6 +32,12 @@ Status MakeCrashedError(const std::string& path) {
 }
 
 bool IsReadOnly(OpenMode mode) { return mode == OpenMode::kRead || mode == OpenMode::kReadDirect; }
+bool IsUpdate(OpenMode mode) {
+  return mode == OpenMode::kUpdate || mode == OpenMode::kUpdateDirect;
+}
+bool IsDirectWrite(OpenMode mode) {
+  return mode == OpenMode::kWriteDirect || mode == OpenMode::kUpdateDirect;
+}
 
 }  // namespace
 
@@ -117,7 +123,7 @@ class SimulatedDisk::Handle final : public File {
     if (status.ok()) {
       ++disk_.sync_count_;
       inode_->PersistAll();
-    } else if (!disk_.owner_.is_halted && mode_ != OpenMode::kWriteDirect) {
+    } else if (!disk_.owner_.is_halted && !IsDirectWrite(mode_)) {
       inode_->dirty_sectors.clear();
     }
     return status;
@@ -130,7 +136,7 @@ class SimulatedDisk::Handle final : public File {
 
  private:
   Status CheckAccess(uint64_t offset = 0, size_t size = 0) const {
-    WAYBILL_CHECK(mode_ != OpenMode::kWriteDirect ||
+    WAYBILL_CHECK(!IsDirectWrite(mode_) ||
                   (offset % kDiskBlockSize == 0 && size % kDiskBlockSize == 0));
     if (generation_ != disk_.handle_generation_) return MakeCrashedError(path_);
     return disk_.BeginAccess(path_);
@@ -173,7 +179,7 @@ StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path,
     return MakeError(StatusCode::kInternal, "{}: Is a directory", path);
   }
   if (!files_.contains(name)) {
-    if (IsReadOnly(mode)) return MakeNotFoundError(path);
+    if (IsReadOnly(mode) || IsUpdate(mode)) return MakeNotFoundError(path);
     RETURN_IF_ERROR(CheckDirectory(GetParentPath(name)));
     RETURN_IF_ERROR(BeginMutation(path));
     ChangeEntry({.added_path = name, .inode = std::make_shared<Inode>()});
@@ -192,6 +198,7 @@ Status SimulatedDisk::RenameFile(const std::string& source_path, const std::stri
   RETURN_IF_ERROR(BeginMutation(source_path));
   const auto source = files_.find(NormalizePath(source_path));
   if (source == files_.end()) return MakeNotFoundError(source_path);  // The hook has removed it.
+  RETURN_IF_ERROR(CheckDirectory(GetParentPath(target)));
   ChangeEntry({.removed_path = source->first, .added_path = target, .inode = source->second});
   return OkStatus();
 }
@@ -214,6 +221,18 @@ Status SimulatedDisk::CreateDirectories(const std::string& path) {
   RETURN_IF_ERROR(CreateDirectories(GetParentPath(name)));
   RETURN_IF_ERROR(BeginMutation(path));
   directories_.insert(name);
+  return OkStatus();
+}
+
+Status SimulatedDisk::RemoveDirectory(const std::string& path) {
+  if (IsMounted(path)) return mounted_disk_->RemoveDirectory(path);
+  RETURN_IF_ERROR(BeginMutation(path));
+  ASSIGN_OR_RETURN(const auto entries, ListDirectory(path));
+  if (!entries.empty()) return MakeError(StatusCode::kInternal, "{}: Directory not empty", path);
+  const std::string name = NormalizePath(path);
+  PersistEntryChanges(
+      [&](const EntryChange& change) { return GetParentPath(change.removed_path) == name; });
+  directories_.erase(name);
   return OkStatus();
 }
 

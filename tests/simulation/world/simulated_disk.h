@@ -36,7 +36,7 @@ struct DiskSnapshot {
 // A machine's file system, with its page cache. Tests may call it directly, outside any job.
 //
 // A mutation is an OpenFile that creates or truncates, WriteAt, SyncData, RenameFile, RemoveFile,
-// CreateDirectories or SyncDirectory. Unaligned direct I/O aborts.
+// CreateDirectories, RemoveDirectory or SyncDirectory. Unaligned direct I/O aborts.
 class SimulatedDisk final : public FileSystem {
  public:
   static constexpr std::string_view kIoErrorMessage = "Input/output error";
@@ -48,6 +48,7 @@ class SimulatedDisk final : public FileSystem {
   Status RenameFile(const std::string& source_path, const std::string& target_path) override;
   Status RemoveFile(const std::string& path) override;
   Status CreateDirectories(const std::string& path) override;
+  Status RemoveDirectory(const std::string& path) override;
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;

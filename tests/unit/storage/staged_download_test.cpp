@@ -114,6 +114,14 @@ TEST_F(StagedDownloadTest, ResumesBeforeACorruptByteOfThePartialFile) {
   ExpectDurablePart();
 }
 
+TEST_F(StagedDownloadTest, FailsIfItsFileIsRemovedBeforeTheLastWrite) {
+  ASSERT_OK(OpenDownload());
+  ASSERT_OK(AppendChunks(bytes.substr(0, kMiB)));
+  disk.EraseFile(GetPartialPath());
+  EXPECT_TRUE(absl::IsNotFound(CompleteDownload()));
+  EXPECT_THAT(ListFiles("staging"), IsEmpty());
+}
+
 TEST_F(StagedDownloadTest, DiscardsAPartialFileThatIsLargerThanThePart) {
   disk.OverwriteFile(GetPartialPath(), std::string(bytes) + "x");
   EXPECT_TRUE(absl::IsUnavailable(OpenDownload()));
