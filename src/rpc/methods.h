@@ -43,6 +43,7 @@ inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinato
 inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUpdateKeysMethod{410};
 inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
     kUpdateRetentionMethod{450};
+inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossResponse> kAcceptLossMethod{445};
 inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
 inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
     kStandbyHeartbeatMethod{430};
