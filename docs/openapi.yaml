@@ -183,7 +183,7 @@ paths:
                 group_by:
                   type: array
                   maxItems: 8
-                  items: {type: string, description: "A field, `minute`, `hour` or `day`."}
+                  items: {type: string, description: "A field, `minute`, `hour`, `day`, `week`, `month` or `year`."}
                 aggregates:
                   type: array
                   maxItems: 16

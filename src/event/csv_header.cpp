@@ -14,21 +14,12 @@
 namespace waybill {
 namespace {
 
-// Ignores letter case, and reads a space or a hyphen as an underscore.
-size_t FindColumnField(std::string_view name) {
-  std::string key(name);
-  for (char& character : key) {
-    character = character == ' ' || character == '-' ? '_' : absl::ascii_tolower(character);
-  }
-  return FindEventField(key);
-}
-
 CsvHeader MakeHeader(const CsvCells& row, std::string_view text, char delimiter) {
   CsvHeader header{.delimiter = delimiter, .text = std::string(text)};
   for (std::string_view name : row.GetCells()) {
     name = TrimTrailingWhitespace(name);
     while (name.starts_with(' ')) name.remove_prefix(1);
-    const size_t field_index = FindColumnField(name);
+    const size_t field_index = FindEventFieldInAnySpelling(name);
     header.columns.push_back(
         {.cell_index = header.columns.size(),
          .field_index = field_index,
@@ -70,7 +61,8 @@ bool MayNameEventTime(std::string_view text) {
   constexpr size_t kNameSize = kFieldNames[kEventTimeIndex].size();
   for (size_t index = 0; (index = FindAnyByte(text, index + 1, 'v', 'V')) < text.size();) {
     const std::string_view name = text.substr(index - 1, kNameSize);
-    if (absl::ascii_tolower(name.back()) == 'e' && FindColumnField(name) == kEventTimeIndex)
+    if (absl::ascii_tolower(name.back()) == 'e' &&
+        FindEventFieldInAnySpelling(name) == kEventTimeIndex)
       return true;
   }
   return false;

@@ -1,5 +1,7 @@
 #include "event/event_parser.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "event/csv_values.h"
@@ -52,6 +54,14 @@ Status ReadDouble(const JsonValue& value, double& number) {
 }  // namespace
 
 size_t FindEventField(std::string_view name) { return FindFieldIndex(name, 0); }
+
+size_t FindEventFieldInAnySpelling(std::string_view name) {
+  std::string key(name);
+  for (char& character : key) {
+    character = character == ' ' || character == '-' ? '_' : absl::ascii_tolower(character);
+  }
+  return FindEventField(key);
+}
 
 Status ValidateShipmentId(std::string_view shipment_id) {
   if (!shipment_id.empty() && shipment_id.size() <= kMaxShipmentIdSize) return OkStatus();

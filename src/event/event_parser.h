@@ -32,6 +32,8 @@ inline constexpr size_t kExtraFieldIndex = kFieldNames.size();
 
 // Returns the index of a name in kFieldNames, or kExtraFieldIndex.
 size_t FindEventField(std::string_view name);
+// The same, but ignores letter case, and reads a space or a hyphen as an underscore.
+size_t FindEventFieldInAnySpelling(std::string_view name);
 
 Status ValidateShipmentId(std::string_view shipment_id);
 

@@ -3,19 +3,24 @@
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/query_body.h"
+#include "gateway/query_field_check.h"
 
 namespace waybill {
 namespace {
 
 template <typename Request>
-Request MakeRequest(QueryBody& body) {
+Request MakeRequest(const QueryBody& body) {
   Request request;
-  *request.mutable_options() = std::move(body.options);
-  *request.mutable_filter() = std::move(body.filter);
+  *request.mutable_options() = body.options;
+  *request.mutable_filter() = body.filter;
   return request;
 }
 
-StatusOr<proto::ScanRequest> MakeScanRequest(const Parameters& parameters, QueryBody& body) {
+std::string_view GetCursorPrefix(const QueryBody& body) {
+  return body.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE ? kFlexibleCursorPrefix : "";
+}
+
+StatusOr<proto::ScanRequest> MakeScanRequest(const Parameters& parameters, const QueryBody& body) {
   auto request = MakeRequest<proto::ScanRequest>(body);
   ASSIGN_OR_RETURN(const bool is_descending, parameters.GetChoice("order", {"asc", "desc"}));
   request.set_is_descending(is_descending);
@@ -23,14 +28,15 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const Parameters& parameters, Query
   request.set_max_row_count(limit.value_or(kDefaultPageRowCount));
   request.set_max_byte_count(kMaxPageBytes);
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
-    ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(*cursor, is_descending));
+    const std::string position = cursor->substr(GetCursorPrefix(body).size());
+    ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
     ToProto(after, request.mutable_after());
   }
   return request;
 }
 
 StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& parameters,
-                                                       QueryBody& body) {
+                                                       const QueryBody& body) {
   for (const std::string_view name : {"limit", "cursor", "order"}) {
     if (parameters.FindValue(name) == nullptr) continue;
     return MakeError(StatusCode::kInvalidArgument,
@@ -39,11 +45,11 @@ StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& paramet
                      name);
   }
   auto request = MakeRequest<proto::AggregateRequest>(body);
-  *request.mutable_grouping() = std::move(*body.grouping);
+  *request.mutable_grouping() = *body.grouping;
   return request;
 }
 
-std::string RenderPage(const RowPage& page) {
+std::string RenderPage(const RowPage& page, std::string_view cursor_prefix) {
   std::string json = R"({"events":[)";
   for (const auto& [key, row] : page.GetRows()) {
     if (json.back() != '[') json += ',';
@@ -52,7 +58,7 @@ std::string RenderPage(const RowPage& page) {
   json += ']';
   if (page.IsTruncated()) {
     const ScanKey& last_key = page.GetRows().rbegin()->first;
-    json += fmt::format(R"(,"next_cursor":"{}")",
+    json += fmt::format(R"(,"next_cursor":"{}{}")", cursor_prefix,
                         FormatScanCursor(last_key, page.GetOrder().is_descending));
   }
   json += "}\n";
@@ -72,11 +78,18 @@ EndpointResult QueryEvents(EndpointCall& call) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await queries.ComputeAggregates(std::move(request), timeout));
+    if (MayLackValues(response.body)) {
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+    }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call.parameters, body));
     CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(std::move(request), timeout));
-    response.body = co_await RunOnWorker(call.runtime.workers, Lane::kQuery,
-                                         [page] { return RenderPage(*page); });
+    if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+    }
+    response.body = co_await RunOnWorker(
+        call.runtime.workers, Lane::kQuery,
+        [page, prefix = GetCursorPrefix(body)] { return RenderPage(*page, prefix); });
   }
   co_return response;
 }

@@ -3,9 +3,11 @@
 #include "event/event_parser.h"
 #include "event/json_number.h"
 #include "gateway/read_request.h"
+#include "gateway/routing.h"
 #include "manifest/proto_conversion.h"
 #include "query/accumulator.h"
 #include "query/json_cell.h"
+#include "query/row_filter.h"
 
 namespace waybill {
 namespace {
@@ -20,6 +22,18 @@ Status CheckParsedCount(int count) {
                    kMaxConditionValueCount);
 }
 
+StatusOr<proto::FieldMatching> ChooseFieldMatching(const EndpointCall& call) {
+  RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
+  const bool has_feature = call.router.GetTopology()->HasFeature(kFieldMatchingFeature);
+  const std::string* const cursor = call.parameters.FindValue("cursor");
+  const bool is_flexible = cursor ? cursor->starts_with(kFlexibleCursorPrefix) : has_feature;
+  if (is_flexible && !has_feature) {
+    return absl::UnavailableError(
+        "the cursor is of a later cluster version than this node has received");
+  }
+  return is_flexible ? proto::FIELD_MATCHING_FLEXIBLE : proto::FIELD_MATCHING_LITERAL;
+}
+
 class QueryBodyReader {
  public:
   explicit QueryBodyReader(EndpointCall& call) : call_(call) {}
@@ -31,7 +45,10 @@ class QueryBodyReader {
                                                          : ReadGroupingList(key, value);
                                  }));
     RETURN_IF_ERROR(LoadReadOptions(call_, body_.options));
-    RETURN_IF_ERROR(AddContext(ResolveTimeCondition(), R"(member "where": field "event_time")"));
+    ASSIGN_OR_RETURN(const proto::FieldMatching matching, ChooseFieldMatching(call_));
+    body_.filter.set_matching(matching);
+    grouping_.set_matching(matching);
+    RETURN_IF_ERROR(AddContext(ResolveTimeConditions(), R"(member "where": field "event_time")"));
     if (grouping_.keys_size() + grouping_.aggregates_size() > 0) {
       if (grouping_.aggregates().empty()) grouping_.add_aggregates();  // A count.
       ASSIGN_OR_RETURN(const auto time_zone, call_.parameters.GetTimeZone());
@@ -70,7 +87,8 @@ class QueryBodyReader {
     if (std::ranges::count(conditions, name, &proto::Condition::field) > 0) {
       return absl::InvalidArgumentError("duplicate key");
     }
-    ASSIGN_OR_RETURN(const Field field, Field::FromName(name));
+    // The kind of a field does not depend on the matching.
+    ASSIGN_OR_RETURN(const Field field, Field::FromName(name, proto::FIELD_MATCHING_LITERAL));
     proto::Condition& condition = *conditions.Add();
     condition.set_field(std::string(name));
     if (value.IsObject()) return ReadRange(field.kind, value, condition);
@@ -107,7 +125,7 @@ class QueryBodyReader {
     if (!is_lower && name != "lte" && name != "lt") {
       return MakeError(StatusCode::kInvalidArgument,
                        "unknown operator {}; expected gte, gt, lt or lte (to match an object, put "
-                       "it in a list)",
+                       "it in a list; to match a member, name it as FIELD.MEMBER)",
                        QuoteText(name));
     }
     if (value.IsNull()) return OkStatus();
@@ -153,28 +171,43 @@ class QueryBodyReader {
     return std::string(FindJsonMember(members, R"("")"));
   }
 
-  // Converts the times of a condition on event_time to cells, and narrows the read to them.
-  Status ResolveTimeCondition() {
+  Status ResolveTimeConditions() {
+    const bool is_flexible = body_.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE;
+    const auto find_field = is_flexible ? FindEventFieldInAnySpelling : FindEventField;
     auto& conditions = *body_.filter.mutable_conditions();
-    const auto condition = std::ranges::find(conditions, "event_time", &proto::Condition::field);
-    if (condition == conditions.end()) return OkStatus();
+    for (auto condition = conditions.begin(); condition != conditions.end();) {
+      const bool is_time = find_field(condition->field()) == kEventTimeIndex;
+      if (is_time) RETURN_IF_ERROR(ResolveTimeCondition(*condition));
+      // The read's time range replaces a range of times.
+      condition = is_time && IsRange(*condition) ? conditions.erase(condition) : condition + 1;
+    }
+    return OkStatus();
+  }
+
+  // Converts the times of a condition on event_time to cells, and narrows the read to them.
+  Status ResolveTimeCondition(proto::Condition& condition) {
     ASSIGN_OR_RETURN(const auto time_zone, call_.parameters.GetTimeZone());
-    const bool is_range = condition->has_lower() || condition->has_upper();
-    TimeRange times = is_range ? TimeRange{} : TimeRange::MakeEmpty();
-    for (std::string& cell : *condition->mutable_cells()) {
-      ASSIGN_OR_RETURN(const int64_t time_us, ParseTimestamp(cell, time_zone));
+    // Under another spelling of the name, the values were read as those of an extra field.
+    const bool has_json_cells = condition.field() != "event_time";
+    condition.set_field("event_time");
+    const auto parse_time = [&](std::string_view cell) {
+      const bool is_quoted = has_json_cells && cell.starts_with('"');
+      return ParseTimestamp(is_quoted ? GetJsonContents(cell) : cell, time_zone);
+    };
+    TimeRange times = IsRange(condition) ? TimeRange{} : TimeRange::MakeEmpty();
+    for (std::string& cell : *condition.mutable_cells()) {
+      ASSIGN_OR_RETURN(const int64_t time_us, parse_time(cell));
       times.Include(time_us);
       cell = EncodeTimeCell(time_us);
     }
-    if (condition->has_lower()) {
-      ASSIGN_OR_RETURN(times.first, ParseTimestamp(condition->lower().cell(), time_zone));
-      times.first += condition->lower().is_inclusive() ? 0 : 1;
+    if (condition.has_lower()) {
+      ASSIGN_OR_RETURN(times.first, parse_time(condition.lower().cell()));
+      times.first += condition.lower().is_inclusive() ? 0 : 1;
     }
-    if (condition->has_upper()) {
-      ASSIGN_OR_RETURN(times.last, ParseTimestamp(condition->upper().cell(), time_zone));
-      times.last -= condition->upper().is_inclusive() ? 0 : 1;
+    if (condition.has_upper()) {
+      ASSIGN_OR_RETURN(times.last, parse_time(condition.upper().cell()));
+      times.last -= condition.upper().is_inclusive() ? 0 : 1;
     }
-    if (is_range) conditions.erase(condition);
     proto::ReadOptions& options = body_.options;
     if (options.has_time_range()) times = times.Intersect(FromProto(options.time_range()));
     ToProto(times, options.mutable_time_range());

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "gateway/endpoints.h"
 #include "proto/query.pb.h"
 
 namespace waybill {
+
+// Precedes the cursor of a scan with FIELD_MATCHING_FLEXIBLE, so that all pages of a scan match
+// alike, even if the upgrade is finalized between them.
+inline constexpr std::string_view kFlexibleCursorPrefix = "f";
 
 struct QueryBody {
   proto::ReadOptions options;

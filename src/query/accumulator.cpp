@@ -40,7 +40,8 @@ std::string FormatAggregateName(const proto::Aggregate& aggregate) {
                      aggregate.field().empty() ? "" : ":", aggregate.field());
 }
 
-StatusOr<Accumulator> Accumulator::Create(const proto::Aggregate& aggregate) {
+StatusOr<Accumulator> Accumulator::Create(const proto::Aggregate& aggregate,
+                                          proto::FieldMatching matching) {
   if (!proto::AggregateFunction_IsValid(aggregate.function())) {
     return MakeError(StatusCode::kInvalidArgument, "unknown aggregate function {}",
                      int(aggregate.function()));
@@ -49,7 +50,7 @@ StatusOr<Accumulator> Accumulator::Create(const proto::Aggregate& aggregate) {
   if (aggregate.function() == proto::AGGREGATE_FUNCTION_COUNT && aggregate.field().empty()) {
     return accumulator;
   }
-  ASSIGN_OR_RETURN(Field field, Field::FromName(aggregate.field()));
+  ASSIGN_OR_RETURN(Field field, Field::FromName(aggregate.field(), matching));
   if (accumulator.HasSums() && field.kind != FieldKind::kNumber &&
       field.kind != FieldKind::kExtra) {
     return MakeError(StatusCode::kInvalidArgument, "aggregate {}: {} is not a number field",
@@ -71,7 +72,8 @@ bool Accumulator::HasExtremes() const {
 
 void Accumulator::SetGroupCount(size_t group_count) {
   counts_.resize(group_count);
-  if (HasSums()) sums_.resize(group_count);
+  if (HasBinarySums()) sums_.resize(group_count);
+  if (HasDecimalSums()) decimal_sums_.resize(group_count);
   if (HasExtremes()) extreme_cells_.resize(group_count);
 }
 
@@ -81,6 +83,13 @@ Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
     for (const uint32_t group_id : group_ids) ++counts_[group_id];
     return OkStatus();
   }
+  if (reader_->IsFlexible() && (HasSums() || HasExtremes())) {
+    reader_->LoadColumns(batch, rows);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      RETURN_IF_ERROR(AddFlexibleValues(group_ids[index], reader_->FindValues(rows[index])));
+    }
+    return OkStatus();
+  }
   if (HasSums()) return AddNumbers(reader_->ReadNumbers(batch, rows), rows, group_ids);
   const bool should_check_type = HasExtremes() && reader_->GetKind() == FieldKind::kExtra;
   const StringColumn column = reader_->ReadCells(batch, rows);
@@ -88,6 +97,20 @@ Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
     const std::string_view cell = column.GetValue(rows[index]);
     if (IsAbsent(cell) || (should_check_type && !IsNumberOrString(cell))) continue;
     AddCell(group_ids[index], cell, 1);
+  }
+  return OkStatus();
+}
+
+Status Accumulator::AddFlexibleValues(uint32_t group_id, const PathValues& values) {
+  for (const std::string_view cell : values.cells) {
+    if (HasExtremes()) {
+      if (IsNumberOrString(cell)) AddCell(group_id, ConvertNumericString(cell, number_buffer_), 1);
+    } else if (const std::optional<JsonNumber> number = ParseNumericCell(cell)) {
+      const std::optional<size_t> allocated_bytes = decimal_sums_[group_id].AddNumber(*number);
+      if (!allocated_bytes) return MakeOverflowError();
+      allocated_bytes_ += *allocated_bytes;
+      ++counts_[group_id];
+    }
   }
   return OkStatus();
 }
@@ -125,6 +148,11 @@ Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate&
   if (HasExtremes()) RETURN_IF_ERROR(CheckCell(reader_->GetKind(), message.extreme_cell()));
   AddCell(group_id, message.extreme_cell(), message.value_count());
   if (!HasSums()) return OkStatus();
+  if (HasDecimalSums()) {
+    const auto allocated_bytes = decimal_sums_[group_id].AddPartialSum(message.decimal_sum());
+    allocated_bytes_ += allocated_bytes.value_or(0);
+    return allocated_bytes ? OkStatus() : MakeOverflowError();
+  }
   ASSIGN_OR_RETURN(const size_t allocated_bytes, sums_[group_id].AddMessage(message.sum()));
   allocated_bytes_ += allocated_bytes;
   return OkStatus();
@@ -132,26 +160,32 @@ Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate&
 
 size_t Accumulator::GetMemoryBytes() const {
   return allocated_bytes_ + counts_.capacity() * sizeof(uint64_t) +
-         sums_.capacity() * sizeof(ExactSum) + extreme_cells_.capacity() * sizeof(std::string);
+         sums_.capacity() * sizeof(ExactSum) + decimal_sums_.capacity() * sizeof(DecimalSum) +
+         extreme_cells_.capacity() * sizeof(std::string);
 }
 
 void Accumulator::StoreMessage(uint32_t group_id, proto::PartialAggregate& message) const {
   message.set_value_count(counts_[group_id]);
-  if (HasSums()) sums_[group_id].StoreMessage(*message.mutable_sum());
+  if (HasDecimalSums()) message.set_decimal_sum(decimal_sums_[group_id].FormatSum());
+  if (HasBinarySums()) sums_[group_id].StoreMessage(*message.mutable_sum());
   if (HasExtremes()) message.set_extreme_cell(extreme_cells_[group_id]);
 }
 
 Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
   const uint64_t count = counts_[group_id];
+  const uint64_t divisor = aggregate_.function() == proto::AGGREGATE_FUNCTION_AVG ? count : 1;
   if (aggregate_.function() == proto::AGGREGATE_FUNCTION_COUNT) {
     output += fmt::to_string(count);
   } else if (count == 0) {
     output += "null";
   } else if (HasExtremes()) {
     AppendCellJson(reader_->GetKind(), extreme_cells_[group_id], output);
+  } else if (HasDecimalSums()) {
+    const std::optional<std::string> result = decimal_sums_[group_id].FormatQuotient(divisor);
+    if (!result) return MakeOverflowError();
+    output += *result;
   } else {
-    const bool is_average = aggregate_.function() == proto::AGGREGATE_FUNCTION_AVG;
-    const double result = sums_[group_id].ComputeQuotient(is_average ? count : 1);
+    const double result = sums_[group_id].ComputeQuotient(divisor);
     if (std::isinf(result)) return MakeOverflowError();
     AppendCellJson(FieldKind::kNumber, EncodeNumberCell(result), output);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "proto/query.pb.h"
+#include "query/decimal_sum.h"
 #include "query/exact_sum.h"
 #include "query/field.h"
 
@@ -19,7 +20,8 @@ std::string FormatAggregateName(const proto::Aggregate& aggregate);
 class Accumulator {
  public:
   // Fails if the function does not apply to the field.
-  static StatusOr<Accumulator> Create(const proto::Aggregate& aggregate);
+  static StatusOr<Accumulator> Create(const proto::Aggregate& aggregate,
+                                      proto::FieldMatching matching);
 
   bool IsRowCount() const { return !reader_; }
   void SetGroupCount(size_t group_count);
@@ -40,7 +42,11 @@ class Accumulator {
   explicit Accumulator(proto::Aggregate aggregate) : aggregate_(std::move(aggregate)) {}
 
   bool HasSums() const;
+  bool HasDecimalSums() const { return HasSums() && reader_->IsFlexible(); }
+  bool HasBinarySums() const { return HasSums() && !reader_->IsFlexible(); }
   bool HasExtremes() const;
+  // Adds the values of one event to a sum or an extreme.
+  Status AddFlexibleValues(uint32_t group_id, const PathValues& values);
   Status AddNumbers(std::span<const double> numbers, const RowSelection& rows,
                     std::span<const uint32_t> group_ids);
   void AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count);
@@ -50,8 +56,10 @@ class Accumulator {
   std::optional<FieldReader> reader_;
   std::vector<uint64_t> counts_;
   std::vector<ExactSum> sums_;
+  std::vector<DecimalSum> decimal_sums_;
   std::vector<std::string> extreme_cells_;
-  size_t allocated_bytes_ = 0;  // By the elements of those two vectors.
+  size_t allocated_bytes_ = 0;  // By the elements of those three vectors.
+  std::string number_buffer_;
 };
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 
+#include "event/event_parser.h"
 #include "event/json_number.h"
 #include "event/json_text.h"
 #include "event/timestamp.h"
@@ -36,7 +37,7 @@ size_t FindName(const std::array<std::string_view, kCount>& names, std::string_v
 
 }  // namespace
 
-StatusOr<Field> Field::FromName(std::string_view name) {
+StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matching) {
   if (name.empty() || name.size() > kMaxFieldNameSize) {
     return MakeError(StatusCode::kInvalidArgument, "a field name has 1 to {} bytes, but {} has {}",
                      kMaxFieldNameSize, QuoteText(name), name.size());
@@ -53,6 +54,10 @@ StatusOr<Field> Field::FromName(std::string_view name) {
   } else if (FindName(kNumberFieldNames, name) < kNumberFieldNames.size()) {
     field.kind = FieldKind::kNumber;
     field.index = FindName(kNumberFieldNames, name);
+  } else if (matching == proto::FIELD_MATCHING_FLEXIBLE) {
+    field.is_flexible = true;
+    const size_t known_index = FindEventFieldInAnySpelling(name);
+    if (known_index != kExtraFieldIndex) field.known_name = kFieldNames[known_index];
   }
   return field;
 }
@@ -95,6 +100,40 @@ void AppendCellJson(FieldKind kind, std::string_view cell, std::string& output) 
   }
 }
 
+FieldReader::FieldReader(Field field) : field_(std::move(field)) {
+  if (!field_.known_name) return;
+  known_reader_ = std::make_unique<FieldReader>(
+      *Field::FromName(*field_.known_name, proto::FIELD_MATCHING_LITERAL));
+}
+
+void FieldReader::LoadColumns(ColumnBatch& batch, const RowSelection& rows) {
+  built_cells_.clear();
+  extra_column_ = batch.ReadExtraFields();
+  if (known_reader_) known_column_ = known_reader_->ReadCells(batch, rows);
+}
+
+const PathValues& FieldReader::FindValues(size_t row_index) {
+  const std::string_view members = extra_column_.GetValue(row_index);
+  if (!FindPathValues(members, field_.quoted_name, LetterCase::kExact, values_) &&
+      !FindKnownValue(row_index)) {
+    FindPathValues(members, field_.quoted_name, LetterCase::kAny, values_);
+  }
+  return values_;
+}
+
+bool FieldReader::FindKnownValue(size_t row_index) {
+  if (!known_reader_ || IsAbsent(known_column_.GetValue(row_index))) return false;
+  std::string& cell = built_cells_.emplace_back();
+  AppendCellJson(known_reader_->GetKind(), known_column_.GetValue(row_index), cell);
+  if (const std::optional<JsonNumber> number = ParseJsonNumber(cell)) {
+    const Decimal decimal = NormalizeNumber(*number);
+    cell.clear();
+    AppendDecimal(decimal, cell);
+  }
+  values_.cells.emplace_back(cell);
+  return true;
+}
+
 template <typename CellGetter>
 StringColumn FieldReader::MakeColumn(const RowSelection& rows, CellGetter get_cell) {
   codes_.resize(rows.back() + 1);
@@ -124,6 +163,14 @@ StringColumn FieldReader::ReadCells(ColumnBatch& batch, const RowSelection& rows
       });
     case FieldKind::kExtra:
       break;
+  }
+  if (field_.is_flexible) {
+    LoadColumns(batch, rows);
+    return MakeColumn(rows, [this](size_t row_index) -> std::string_view {
+      const PathValues& values = FindValues(row_index);
+      if (values.cells.empty()) return {};
+      return values.is_list ? built_cells_.emplace_back(values.FormatArray()) : values.cells[0];
+    });
   }
   return MakeColumn(rows, [this, members = batch.ReadExtraFields()](size_t row_index) {
     return FindJsonMember(members.GetValue(row_index), field_.quoted_name);

@@ -5,12 +5,17 @@
 #pragma once
 
 #include <compare>
+#include <deque>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "part/column_batch.h"
+#include "proto/query.pb.h"
+#include "query/field_path.h"
 
 namespace waybill {
 
@@ -18,11 +23,14 @@ enum class FieldKind : uint8_t { kShipmentId, kTime, kString, kNumber, kExtra };
 
 struct Field {
   // A name that is not a known field is an extra field.
-  static StatusOr<Field> FromName(std::string_view name);
+  static StatusOr<Field> FromName(std::string_view name, proto::FieldMatching matching);
 
   FieldKind kind = FieldKind::kExtra;
-  size_t index = 0;         // In kStringFieldNames or kNumberFieldNames.
-  std::string quoted_name;  // As a canonical JSON string.
+  size_t index = 0;          // In kStringFieldNames or kNumberFieldNames.
+  std::string quoted_name;   // As a canonical JSON string.
+  bool is_flexible = false;  // An extra field with FIELD_MATCHING_FLEXIBLE.
+  // The known field whose name differs only in spelling, as "status" does from "Status".
+  std::optional<std::string_view> known_name;
 };
 
 std::string EncodeNumberCell(double number);
@@ -37,14 +45,20 @@ void AppendCellJson(FieldKind kind, std::string_view cell, std::string& output);
 // Reads one field from batches. A result is valid until the next call, and only for the given rows.
 class FieldReader {
  public:
-  explicit FieldReader(Field field) : field_(std::move(field)) {}
+  explicit FieldReader(Field field);
 
   FieldKind GetKind() const { return field_.kind; }
+  bool IsFlexible() const { return field_.is_flexible; }
+  // The values of a path through an array are one cell, an array.
   StringColumn ReadCells(ColumnBatch& batch, const RowSelection& rows);
   // For a number or an extra field. Any value but a number is NaN.
   std::span<const double> ReadNumbers(ColumnBatch& batch, const RowSelection& rows);
+  // For a flexible field: FindValues takes one of the rows of the last LoadColumns.
+  void LoadColumns(ColumnBatch& batch, const RowSelection& rows);
+  const PathValues& FindValues(size_t row_index);
 
  private:
+  bool FindKnownValue(size_t row_index);
   // Returns the column in which each of rows has the cell get_cell(row_index).
   template <typename CellGetter>
   StringColumn MakeColumn(const RowSelection& rows, CellGetter get_cell);
@@ -54,6 +68,12 @@ class FieldReader {
   std::vector<std::string_view> cells_;
   std::vector<uint16_t> codes_;
   std::vector<double> numbers_;
+
+  std::unique_ptr<FieldReader> known_reader_;  // Of Field::known_name.
+  StringColumn known_column_;
+  StringColumn extra_column_;
+  PathValues values_;
+  std::deque<std::string> built_cells_;  // Its elements never move.
 };
 
 }  // namespace waybill

@@ -15,9 +15,11 @@ constexpr size_t kCachedMinuteCount = 4096;
 
 }  // namespace
 
-StatusOr<GroupKey> GroupKey::Create(std::string_view name, absl::TimeZone time_zone) {
-  const std::optional<TimeBuckets> buckets = TimeBuckets::FromName(name, time_zone);
-  ASSIGN_OR_RETURN(Field field, Field::FromName(buckets ? "event_time" : name));
+StatusOr<GroupKey> GroupKey::Create(std::string_view name, proto::FieldMatching matching,
+                                    absl::TimeZone time_zone) {
+  std::optional<TimeBuckets> buckets;
+  if (TimeBuckets::IsUnitName(name, matching)) buckets = TimeBuckets::FromName(name, time_zone);
+  ASSIGN_OR_RETURN(Field field, Field::FromName(buckets ? "event_time" : name, matching));
   return GroupKey(std::move(field), buckets);
 }
 

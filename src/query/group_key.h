@@ -16,7 +16,8 @@ namespace waybill {
 // One element of "group_by". It numbers its distinct values from 0, in the order of their arrival.
 class GroupKey {
  public:
-  static StatusOr<GroupKey> Create(std::string_view name, absl::TimeZone time_zone);
+  static StatusOr<GroupKey> Create(std::string_view name, proto::FieldMatching matching,
+                                   absl::TimeZone time_zone);
 
   // Sets ids[i] to the id of the value of rows[i].
   void AssignIds(ColumnBatch& batch, const RowSelection& rows, std::span<uint32_t> ids);

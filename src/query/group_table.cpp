@@ -77,13 +77,13 @@ StatusOr<GroupTable> GroupTable::Create(const proto::Grouping& grouping) {
   GroupTable table;
   table.keys_.reserve(grouping.keys_size());
   for (const std::string& name : grouping.keys()) {
-    ASSIGN_OR_RETURN(GroupKey key, GroupKey::Create(name, time_zone));
+    ASSIGN_OR_RETURN(GroupKey key, GroupKey::Create(name, grouping.matching(), time_zone));
     RETURN_IF_ERROR(AddColumnName(name, table.column_names_));
     if (!table.keys_.empty()) table.pair_ids_.emplace_back();
     table.keys_.push_back(std::move(key));
   }
   for (const proto::Aggregate& aggregate : grouping.aggregates()) {
-    ASSIGN_OR_RETURN(Accumulator accumulator, Accumulator::Create(aggregate));
+    ASSIGN_OR_RETURN(Accumulator accumulator, Accumulator::Create(aggregate, grouping.matching()));
     RETURN_IF_ERROR(AddColumnName(FormatAggregateName(aggregate), table.column_names_));
     table.accumulators_.push_back(std::move(accumulator));
   }

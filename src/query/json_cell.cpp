@@ -30,13 +30,6 @@ size_t MeasureToken(std::string_view text) {
   return text.size();
 }
 
-// Removes a token and its separator from text.
-std::string_view ConsumeToken(std::string_view& text) {
-  const std::string_view token = text.substr(0, MeasureToken(text));
-  text.remove_prefix(std::min(token.size() + 1, text.size()));
-  return token;
-}
-
 Decimal ParseDecimal(std::string_view cell) {
   return NormalizeNumber(ParseJsonNumber(cell).value_or(JsonNumber()));
 }
@@ -58,7 +51,7 @@ std::strong_ordering CompareNumbers(std::string_view left, std::string_view righ
 
 // The result refers to cell or to buffer.
 std::string_view UnquoteString(std::string_view cell, std::string& buffer) {
-  const std::string_view text = cell.substr(1, cell.size() - 2);
+  const std::string_view text = GetJsonContents(cell);
   // Every escape of canonical JSON is also one of C.
   const bool is_unescaped = text.find('\\') != std::string_view::npos &&
                             absl::CUnescape({text.data(), text.size()}, &buffer);
@@ -83,10 +76,27 @@ JsonType GetJsonType(std::string_view cell) {
   }
 }
 
+std::string_view ConsumeJsonToken(std::string_view& text) {
+  const std::string_view token = text.substr(0, MeasureToken(text));
+  text.remove_prefix(std::min(token.size() + 1, text.size()));
+  return token;
+}
+
+std::optional<JsonNumber> ParseNumericCell(std::string_view cell) {
+  return ParseJsonNumber(cell.starts_with('"') ? GetJsonContents(cell) : cell);
+}
+
+std::string_view ConvertNumericString(std::string_view cell, std::string& buffer) {
+  if (!cell.starts_with('"')) return cell;
+  const std::optional<JsonNumber> number = ParseNumericCell(cell);
+  buffer.clear();
+  return number && AppendDecimal(NormalizeNumber(*number), buffer) ? buffer : cell;
+}
+
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name) {
   while (!members.empty()) {
-    const std::string_view key = ConsumeToken(members);
-    const std::string_view value = ConsumeToken(members);
+    const std::string_view key = ConsumeJsonToken(members);
+    const std::string_view value = ConsumeJsonToken(members);
     if (key == quoted_name && !value.empty()) return value;
   }
   return {};

@@ -4,7 +4,11 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
+
+#include "event/json_number.h"
 
 namespace waybill {
 
@@ -13,6 +17,19 @@ enum class JsonType : uint8_t { kBoolean, kNumber, kString, kArray, kObject };
 
 // cell must not be empty.
 JsonType GetJsonType(std::string_view cell);
+
+// Removes a key, a value or an element, and its separator, from the start of text.
+std::string_view ConsumeJsonToken(std::string_view& text);
+
+// Returns the text between the quotes, brackets or braces of cell.
+constexpr std::string_view GetJsonContents(std::string_view cell) {
+  return cell.size() < 2 ? std::string_view() : cell.substr(1, cell.size() - 2);
+}
+
+// Returns the number that cell is, or that its string spells exactly.
+std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
+// Returns the number's cell, in buffer, for a string that spells one, and otherwise cell.
+std::string_view ConvertNumericString(std::string_view cell, std::string& buffer);
 
 // Returns the value of a top-level member, or an absent cell. members is RowFields::extra_fields.
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name);

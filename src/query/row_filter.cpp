@@ -9,10 +9,6 @@
 namespace waybill {
 namespace {
 
-bool IsRange(const proto::Condition& condition) {
-  return condition.has_lower() || condition.has_upper();
-}
-
 Status CheckCondition(FieldKind kind, const proto::Condition& condition) {
   if (size_t(condition.cells_size()) > kMaxConditionValueCount) {
     return MakeError(StatusCode::kOutOfRange, "\"where\" lists {} values of {}; the limit is {}",
@@ -48,7 +44,7 @@ StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
   }
   RowFilter filter;
   for (const proto::Condition& condition : message.conditions()) {
-    ASSIGN_OR_RETURN(Field field, Field::FromName(condition.field()));
+    ASSIGN_OR_RETURN(Field field, Field::FromName(condition.field(), message.matching()));
     RETURN_IF_ERROR(CheckCondition(field.kind, condition));
     filter.conditions_.emplace_back(std::move(field), condition);
   }
@@ -70,6 +66,11 @@ RowFilter::Condition::Condition(Field field, proto::Condition message)
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
   const StringColumn column = reader_.ReadCells(batch, rows);
+  if (reader_.IsFlexible()) {
+    KeepRows(rows,
+             [&](size_t row_index) { return AcceptsFlexibleCell(column.GetValue(row_index)); });
+    return;
+  }
   if (column.dictionary.size() >= rows.size()) {
     KeepRows(rows, [&](size_t row_index) { return AcceptsCell(column.GetValue(row_index)); });
     return;
@@ -87,6 +88,19 @@ bool RowFilter::Condition::AcceptsCell(std::string_view cell) const {
   if (!IsRange(message_)) return std::binary_search(cells.begin(), cells.end(), cell);
   return (!message_.has_lower() || IsWithinBound(cell, message_.lower(), /*is_lower=*/true)) &&
          (!message_.has_upper() || IsWithinBound(cell, message_.upper(), /*is_lower=*/false));
+}
+
+bool RowFilter::Condition::AcceptsFlexibleCell(std::string_view cell) {
+  if (AcceptsCell(cell)) return true;
+  if (!cell.starts_with('[')) {
+    const std::string_view number = ConvertNumericString(cell, number_buffer_);
+    return number.data() != cell.data() && AcceptsCell(number);
+  }
+  for (std::string_view elements = GetJsonContents(cell); !elements.empty();) {
+    const std::string_view element = ConsumeJsonToken(elements);
+    if (!element.empty() && element != "null" && AcceptsFlexibleCell(element)) return true;
+  }
+  return false;
 }
 
 bool RowFilter::Condition::IsWithinBound(std::string_view cell, const proto::Bound& bound,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/range.h"
@@ -8,6 +9,10 @@
 #include "query/field.h"
 
 namespace waybill {
+
+inline bool IsRange(const proto::Condition& condition) {
+  return condition.has_lower() || condition.has_upper();
+}
 
 // Returns the sorted hashes of the shipments that filter accepts, if it lists them.
 std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& filter);
@@ -32,11 +37,14 @@ class RowFilter {
 
    private:
     bool AcceptsCell(std::string_view cell) const;
+    // Also tries the number that a string spells, and the elements of an array.
+    bool AcceptsFlexibleCell(std::string_view cell);
     bool IsWithinBound(std::string_view cell, const proto::Bound& bound, bool is_lower) const;
 
     FieldReader reader_;
     proto::Condition message_;  // Its cells are sorted.
     std::vector<uint8_t> accepted_codes_;
+    std::string number_buffer_;
   };
 
   std::vector<Condition> conditions_;

@@ -1,33 +1,59 @@
 #include "query/time_bucket.h"
 
+#include <algorithm>
+#include <array>
+
 #include "event/timestamp.h"
 
 namespace waybill {
+namespace {
 
-using namespace std::chrono_literals;
+// In the order of TimeBuckets::Unit.
+constexpr std::array<std::string_view, 6> kUnitNames = {"minute", "hour",  "day",
+                                                        "week",   "month", "year"};
+
+}  // namespace
+
+bool TimeBuckets::IsUnitName(std::string_view name, proto::FieldMatching matching) {
+  const std::optional<TimeBuckets> buckets = FromName(name, {});
+  return buckets && (buckets->unit_ <= Unit::kDay || matching == proto::FIELD_MATCHING_FLEXIBLE);
+}
 
 std::optional<TimeBuckets> TimeBuckets::FromName(std::string_view unit_name,
                                                  absl::TimeZone time_zone) {
-  if (unit_name == "minute") return TimeBuckets(1min, time_zone);
-  if (unit_name == "hour") return TimeBuckets(1h, time_zone);
-  if (unit_name == "day") return TimeBuckets(24h, time_zone);
-  return std::nullopt;
+  const auto* const name = std::ranges::find(kUnitNames, unit_name);
+  if (name == kUnitNames.end()) return std::nullopt;
+  return TimeBuckets(Unit(name - kUnitNames.begin()), time_zone);
+}
+
+absl::CivilSecond TimeBuckets::TruncateTime(absl::CivilSecond time) const {
+  switch (unit_) {
+    case Unit::kMinute:
+      return absl::CivilMinute(time);
+    case Unit::kHour:
+      return absl::CivilHour(time);
+    case Unit::kDay:
+      return absl::CivilDay(time);
+    case Unit::kWeek:
+      return absl::PrevWeekday(absl::CivilDay(time) + 1, absl::Weekday::monday);
+    case Unit::kMonth:
+      return absl::CivilMonth(time);
+    case Unit::kYear:
+      break;
+  }
+  return absl::CivilYear(time);
 }
 
 int64_t TimeBuckets::FindStart(int64_t time_us) const {
   const absl::Time time = absl::FromUnixMicros(time_us);
-  absl::CivilSecond start = absl::ToCivilMinute(time, time_zone_);
-  if (unit_ == 1h) start = absl::CivilHour(start);
-  if (unit_ == 24h) start = absl::CivilDay(start);
-
+  const absl::CivilSecond start = TruncateTime(absl::ToCivilSecond(time, time_zone_));
   const absl::TimeZone::TimeInfo info = time_zone_.At(start);
   if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) return absl::ToUnixMicros(info.trans);
-  return absl::ToUnixMicros(unit_ != 24h && info.post <= time ? info.post : info.pre);
+  return absl::ToUnixMicros(unit_ < Unit::kDay && info.post <= time ? info.post : info.pre);
 }
 
 bool TimeBuckets::IsWithinOneBucket(TimeRange time_range) const {
-  return uint64_t(time_range.last) - uint64_t(time_range.first) < uint64_t(unit_.count()) &&
-         FindStart(time_range.first) == FindStart(time_range.last) &&
+  return FindStart(time_range.first) == FindStart(time_range.last) &&
          time_zone_.At(absl::FromUnixMicros(time_range.first)).offset ==
              time_zone_.At(absl::FromUnixMicros(time_range.last)).offset;
 }

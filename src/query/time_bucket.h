@@ -2,20 +2,22 @@
 
 #include <absl/time/time.h>
 
-#include <chrono>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/range.h"
+#include "proto/query.pb.h"
 
 namespace waybill {
 
-// Divides time into the minutes, hours or days of a time zone. An hour or a minute that occurs
-// twice when the UTC offset changes is two buckets; a day is always one.
+// Divides time into the calendar units of a time zone. An hour or a minute that occurs twice when
+// the UTC offset changes is two buckets; a longer unit is always one. A week starts on Monday.
 class TimeBuckets {
  public:
-  // Returns nothing unless unit_name is minute, hour or day.
+  static bool IsUnitName(std::string_view name, proto::FieldMatching matching);
+  // Returns nothing unless unit_name is minute, hour, day, week, month or year.
   static std::optional<TimeBuckets> FromName(std::string_view unit_name, absl::TimeZone time_zone);
 
   // Returns the first instant of the bucket that contains time_us.
@@ -26,10 +28,13 @@ class TimeBuckets {
   std::string FormatStart(int64_t start_us) const;
 
  private:
-  TimeBuckets(std::chrono::microseconds unit, absl::TimeZone time_zone)
-      : unit_(unit), time_zone_(time_zone) {}
+  enum class Unit : uint8_t { kMinute, kHour, kDay, kWeek, kMonth, kYear };
 
-  std::chrono::microseconds unit_;
+  TimeBuckets(Unit unit, absl::TimeZone time_zone) : unit_(unit), time_zone_(time_zone) {}
+
+  absl::CivilSecond TruncateTime(absl::CivilSecond time) const;
+
+  Unit unit_;
   absl::TimeZone time_zone_;
 };
 

@@ -4,9 +4,11 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
+#include "event/event_parser.h"
 #include "event/json_text.h"
-#include "event/row.h"
+#include "query/field_path.h"
 #include "query/query_limits.h"
 
 namespace waybill {
@@ -14,12 +16,7 @@ namespace {
 
 constexpr std::string_view kExtraColumnName = "extra_fields";
 
-std::vector<std::string> ListKnownFields() {
-  std::vector<std::string> names = {"shipment_id", "event_time"};
-  names.insert(names.end(), kStringFieldNames.begin(), kStringFieldNames.end());
-  names.insert(names.end(), kNumberFieldNames.begin(), kNumberFieldNames.end());
-  return names;
-}
+std::vector<std::string> ListKnownFields() { return {kFieldNames.begin(), kFieldNames.end()}; }
 
 }  // namespace
 
@@ -34,6 +31,12 @@ struct RecordPrinter::Member {
     } else {
       text = json = TrimTrailingWhitespace(simdjson::to_json_string(value));
     }
+  }
+
+  void AppendJson(std::string& members) const {
+    if (!members.empty()) members += ',';
+    AppendJsonString(name, members);
+    members.append(":").append(json);
   }
 
   std::string_view name;
@@ -77,21 +80,39 @@ void RecordPrinter::PrintHeader() {
   }
 }
 
+std::optional<std::string> RecordPrinter::FindText(std::span<const Member> members,
+                                                   std::string_view name) {
+  if (const auto member = std::ranges::find(members, name, &Member::name);
+      member != members.end()) {
+    return member->json == "null" ? std::nullopt : std::optional(std::string(member->text));
+  }
+  if (FindEventField(name) != kExtraFieldIndex) return std::nullopt;
+  if (const size_t index = FindEventFieldInAnySpelling(name); index != kExtraFieldIndex) {
+    if (auto text = FindText(members, kFieldNames[index])) return text;
+  }
+  std::string members_json;
+  for (const Member& member : members) member.AppendJson(members_json);
+  std::string quoted_name;
+  AppendJsonString(name, quoted_name);
+  PathValues values;
+  if (!FindPathValues(members_json, quoted_name, LetterCase::kExact, values) &&
+      !FindPathValues(members_json, quoted_name, LetterCase::kAny, values)) {
+    return std::nullopt;
+  }
+  if (values.is_list) return values.FormatArray();
+  const std::string_view cell = values.cells[0];
+  return cell.starts_with('"') ? nlohmann::json::parse(cell).get<std::string>() : std::string(cell);
+}
+
 CsvRow RecordPrinter::SelectCells(std::span<const Member> members) const {
-  CsvRow cells(columns_.size());
-  for (size_t index = 0; index < columns_.size(); ++index) {
-    const auto member = std::ranges::find(members, columns_[index], &Member::name);
-    if (member != members.end() && member->json != "null") cells[index] = member->text;
-  }
+  CsvRow cells;
+  for (const std::string& name : columns_) cells.push_back(FindText(members, name));
   if (!has_extra_column_) return cells;
-  std::string object;
+  std::string extra_members;
   for (const Member& member : members) {
-    if (std::ranges::find(columns_, member.name) != columns_.end()) continue;
-    object += object.empty() ? '{' : ',';
-    AppendJsonString(member.name, object);
-    object.append(":").append(member.json);
+    if (FindEventField(member.name) == kExtraFieldIndex) member.AppendJson(extra_members);
   }
-  cells.push_back(object.empty() ? CsvRow::value_type() : object + '}');
+  cells.push_back(extra_members.empty() ? CsvRow::value_type() : '{' + extra_members + '}');
   return cells;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -43,6 +44,9 @@ class RecordPrinter {
 
   void PrintHeader();
   void PrintMembers(std::span<const Member> members);
+  // Resolves name as a query does.
+  static std::optional<std::string> FindText(std::span<const Member> members,
+                                             std::string_view name);
   CsvRow SelectCells(std::span<const Member> members) const;
 
   bool is_json_;

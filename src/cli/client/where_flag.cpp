@@ -78,7 +78,8 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
     return absl::InvalidArgumentError(
         "expected FIELD=VALUE, FIELD>=BOUND, FIELD>BOUND, FIELD<BOUND or FIELD<=BOUND");
   }
-  ASSIGN_OR_RETURN(const Field field, Field::FromName(TrimSpaces(text.substr(0, index))));
+  ASSIGN_OR_RETURN(const Field field, Field::FromName(TrimSpaces(text.substr(0, index)),
+                                                      proto::FIELD_MATCHING_LITERAL));
   const std::string_view operand = TrimSpaces(text.substr(index + match->symbol.size()));
   FieldCondition& condition = conditions[field.quoted_name];
   if (match->bound_name.empty()) {

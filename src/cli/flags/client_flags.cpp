@@ -111,7 +111,8 @@ void AddQueryCommand(CommandSet& commands) {
                   "or a JSON object; repeatable")
       ->allow_extra_args(false);
   CLI::Option* const group_by =
-      AddListFlag(command, "--group-by", options.group_keys, "Field names, or minute, hour or day");
+      AddListFlag(command, "--group-by", options.group_keys,
+                  "Field names, or minute, hour, day, week, month or year");
   CLI::Option* const aggregates =
       AddListFlag(command, "--aggregates,--aggregate", options.aggregates,
                   "count, or count, sum, min, max or avg with :FIELD");

@@ -18,7 +18,21 @@ TEST(TimeBucketTest, TruncatesInTheZone) {
             "2026-03-05T05:00:00.000000+05:45");
   EXPECT_EQ(FormatBucket("day", "America/New_York", "2026-03-05T04:59:59Z"),
             "2026-03-04T00:00:00.000000-05:00");
-  EXPECT_FALSE(TimeBuckets::FromName("week", absl::UTCTimeZone()));
+  EXPECT_FALSE(TimeBuckets::FromName("quarter", {}));
+}
+
+TEST(TimeBucketTest, WeeksMonthsAndYearsFollowTheZonesCalendar) {
+  EXPECT_EQ(FormatBucket("week", "UTC", "2026-01-04T23:59:59Z"), "2025-12-29T00:00:00.000000Z");
+  EXPECT_EQ(FormatBucket("week", "Asia/Tokyo", "2026-01-04T15:00:00Z"),
+            "2026-01-05T00:00:00.000000+09:00");
+  EXPECT_EQ(FormatBucket("month", "Europe/Berlin", "2026-03-31T21:59:59Z"),
+            "2026-03-01T00:00:00.000000+01:00");
+  EXPECT_EQ(FormatBucket("month", "Europe/Berlin", "2026-03-31T22:00:00Z"),
+            "2026-04-01T00:00:00.000000+02:00");
+  EXPECT_EQ(FormatBucket("month", "America/Asuncion", "2023-10-15T00:00:00Z"),
+            "2023-10-01T01:00:00.000000-03:00");
+  EXPECT_EQ(FormatBucket("year", "America/New_York", "2026-01-01T04:59:59Z"),
+            "2025-01-01T00:00:00.000000-05:00");
 }
 
 TEST(TimeBucketTest, RepeatedHourIsTwoBucketsOfOneDay) {

@@ -1,0 +1,19 @@
+// Tells an empty answer from a field name that the query cannot resolve.
+#pragma once
+
+#include <string_view>
+
+#include "gateway/query_body.h"
+
+namespace waybill {
+
+// Whether the response to an aggregate query may have a key or an aggregate without any value.
+bool MayLackValues(std::string_view rows_json);
+
+// Any name may be that of an extra field, also "day" in "where" or, in cluster version 1,
+// "recipient.zip". So only the events show whether the name asks for something unsupported. Fails
+// if none that the rest of the query selects has such a field. It runs a query for each such name,
+// so call it only after a result without values.
+Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
+
+}  // namespace waybill

@@ -1,0 +1,187 @@
+"""How queries match names and values, in cluster version 2 and before it."""
+
+import decimal
+import json
+import uuid
+
+import pytest
+
+from harness.commands import BINARY_PATH
+from harness.events import format_time, make_event, make_shipment_id
+from harness.releases import get_release_binary
+
+
+class CustomerEvents:
+    """Saves and queries events with a customer_id of their own."""
+
+    def __init__(self, api):
+        self.api = api
+        self.customer_id = f"C{uuid.uuid4().hex}"
+
+    def save_fields(self, *field_sets):
+        base = {"event_time": format_time(0), "customer_id": self.customer_id}
+        self.api.save_events(
+            [base | {"shipment_id": make_shipment_id()} | fields for fields in field_sets]
+        )
+
+    def save_csv_column(self, name, *cells):
+        lines = [f"Shipment ID,Event Time,Customer ID,{name}"]
+        lines += [
+            f"{make_shipment_id()},{format_time(0)},{self.customer_id},{cell}" for cell in cells
+        ]
+        self.api.post_body("\n".join(lines).encode(), "text/csv").parse_json()
+
+    def send_query(self, where=None, **members):
+        members["where"] = {"customer_id": self.customer_id} | (where or {})
+        return self.api.run_query("/v1/query", members, consistency="strong")
+
+    def get_rows(self, **members):
+        response = self.send_query(**members)
+        response.parse_json()
+        rows = json.loads(response.body, parse_float=decimal.Decimal)["rows"]
+        return [list(row.values()) for row in rows]
+
+    def count_matches(self, where):
+        count = len(self.send_query(where).parse_json()["events"])
+        assert self.get_rows(where=where, aggregates=["count"]) == [[count]]
+        return count
+
+
+@pytest.fixture
+def events(api):
+    return CustomerEvents(api)
+
+
+def test_numeric_strings_count_as_numbers(events):
+    events.save_csv_column("pieces", "9", "10.0")
+    events.save_fields({"pieces": 20})
+    aggregates = ["sum:pieces", "avg:pieces", "min:pieces", "max:pieces"]
+    assert events.get_rows(aggregates=aggregates) == [[39, 13, 9, 20]]
+
+    events.save_fields(*({"pieces": text} for text in ("007", " 8", "+8", "8.", "0x8")))
+    assert events.get_rows(aggregates=["sum:pieces", "count:pieces"]) == [[39, 8]]
+    assert events.count_matches({"pieces": {"gte": 5}}) == 3
+    assert events.count_matches({"pieces": [7, 8, 10, 20]}) == 2
+    assert events.count_matches({"pieces": ["007", "20"]}) == 1
+    assert events.count_matches({"pieces": {"gte": "8"}}) == 2
+
+
+def test_sums_and_comparisons_keep_every_digit(events):
+    large = 2**53 + 1
+    events.save_fields({"price": 19.99, "serial": str(large)}, {"price": 4.99, "serial": 2})
+    assert events.get_rows(
+        aggregates=["sum:price", "avg:price", "sum:serial", "avg:serial", "max:serial"]
+    ) == [list(map(decimal.Decimal, ["24.98", "12.49", large + 2, "4503599627370497.5", large]))]
+    assert events.count_matches({"serial": {"gt": large - 1}}) == 1
+    assert events.count_matches({"serial": large - 1}) == 0
+    events.save_fields({"price": "1e400"})
+    assert "range" in events.send_query(aggregates=["sum:price"]).parse_error(413)["message"]
+
+
+def test_paths_and_elements_match(events):
+    events.save_fields(
+        {"recipient": {"zip": "10115"}, "tags": ["fragile", "cold"], "sizes": [1, 9]},
+        {"recipient": {"zip": "x"}, "recipient.zip": "10115", "tags": "cold"},
+        {"recipient": {"zip": None}, "items": [{"price": 0.1}, {"price": "0.2"}, {}]},
+    )
+    assert events.count_matches({"recipient.zip": "10115"}) == 2
+    assert events.count_matches({"recipient.zip": None}) == 1
+    assert events.count_matches({"tags": "cold"}) == 2
+    assert events.count_matches({"tags": [["fragile", "cold"]]}) == 1
+    assert events.count_matches({"tags[0]": "fragile"}) == 1
+    assert events.count_matches({"sizes": {"gt": 5}}) == 1
+    assert events.count_matches({"sizes": {"gt": 2, "lt": 8}}) == 0
+    assert events.count_matches({"items.price": 0.2}) == 1
+    assert events.get_rows(group_by=["recipient.zip"]) == [[None, 1], ["10115", 2]]
+    assert events.get_rows(aggregates=["sum:items.price", "count:items.price", "max:sizes[]"]) == [
+        [decimal.Decimal("0.3"), 1, 9]
+    ]
+
+
+def test_a_missing_name_matches_in_any_letter_case(events):
+    events.save_csv_column("ServiceLevel", "express")
+    events.save_fields({"status": "lost", "weight_kg": 1e-5}, {"status": "lost", "Status": "own"})
+    assert events.count_matches({"ServiceLevel": "express"}) == 1
+    assert events.count_matches({"Status": "lost"}) == 1
+    assert events.count_matches({"STATUS": "lost"}) == 2
+    assert events.count_matches({"Weight_KG": 1e-5}) == 1
+    assert events.count_matches({"Event_Time": "2026-03-05 01:00:00+01:00"}) == 3
+    assert events.get_rows(group_by=["Status"]) == [[None, 1], ["lost", 1], ["own", 1]]
+
+
+@pytest.mark.parametrize(
+    ("unit", "expected_rows"),
+    [
+        ("week", [["2025-12-29", "+01", 2], ["2026-03-23", "+01", 1], ["2026-03-30", "+02", 1]]),
+        ("month", [["2025-12-01", "+01", 1], ["2026-01-01", "+01", 1], ["2026-03-01", "+01", 2]]),
+        ("year", [["2025-01-01", "+01", 1], ["2026-01-01", "+01", 3]]),
+    ],
+)
+def test_calendar_buckets_follow_the_time_zone(events, unit, expected_rows):
+    times = ["2025-12-31T22:59", "2025-12-31T23:00", "2026-03-29T21:59", "2026-03-29T22:00"]
+    events.save_fields(*({"event_time": f"{time}:00Z"} for time in times))
+    assert events.get_rows(group_by=[unit], timezone="Europe/Berlin") == [
+        [f"{date}T00:00:00.000000{offset}:00", count] for date, offset, count in expected_rows
+    ]
+
+
+def test_a_bucket_outside_group_by_is_refused_unless_it_is_an_extra_field(events):
+    events.save_fields({"week": 7})
+    for members in (
+        {"where": {"day": "2026-03-05"}},
+        {"where": {"hour": {"gte": 0}}, "aggregates": ["count"]},
+        {"where": {"year": 2026}, "group_by": ["status"]},
+        {"aggregates": ["max:month"]},
+    ):
+        assert '"from" and "to"' in events.send_query(**members).parse_error(400)["message"]
+    assert [events.count_matches({"week": number}) for number in (7, 8)] == [1, 0]
+    assert events.count_matches({".day": 1}) == 0
+    assert events.get_rows(group_by=["week", ".week"], aggregates=["sum:week"]) == [
+        ["2026-03-02T00:00:00.000000Z", 7, 7]
+    ]
+
+
+def test_query_command_matches_alike(shared_cluster, events):
+    events.save_fields({"status": "lost", "to": {"zip": 'a"b'}, "n": "10"}, {"n": "4"})
+    flags = ["--consistency=strong", f"--where=customer_id={events.customer_id}", "--where=N>=5"]
+    output = shared_cluster.run_command("query", *flags, "--fields=Status,to.zip,x").stdout
+    assert output.split() == ["STATUS", "TO.ZIP", "X", "lost", 'a"b', "-"]
+
+
+def test_version_1_answers_as_release_1_or_refuses(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 2, "--binary", get_release_binary(1))
+    cluster.run_command("local", "stop", "node-0")
+    cluster.run_command("local", "start", "node-0", "--binary", BINARY_PATH)
+    cluster.wait_until_healthy()
+    events = CustomerEvents(cluster.get_api("node-0"))
+    events.save_fields(
+        {"n": "9", "price": 19.99, "to": {"zip": 1}, "a.b": 1, "month": 3, "status": "lost"},
+        {"n": 20, "price": 4.99, "level": 1},
+    )
+    assert events.get_rows(aggregates=["sum:n", "max:n", "sum:price"]) == [
+        [20, "9", decimal.Decimal("24.979999999999997")]
+    ]
+    assert events.get_rows(group_by=["month", "a.b"]) == [[None, None, 1], [3, 1, 1]]
+    assert events.count_matches({"a.b": 2}) == events.count_matches({"Unknown": 1}) == 0
+    for members in (
+        {"where": {"to.zip": 1}},
+        {"where": {"Status": "lost"}, "aggregates": ["count"]},
+        {"aggregates": ["sum:Level"]},
+        {"group_by": ["week"]},
+    ):
+        assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
+
+
+def test_a_scan_keeps_the_matching_of_its_first_page(api, events):
+    api.save_events(
+        [
+            make_event(make_shipment_id(), index, customer_id=events.customer_id, n=value)
+            for index, value in enumerate([1, "1", 1])
+        ]
+    )
+    cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
+    version_1_cursor = cursor.removeprefix("f")
+    for text, expected_values in ((cursor, ["1", 1]), (version_1_cursor, [1])):
+        page = events.send_query({"n": 1}, cursor=text).parse_json()
+        assert [event["n"] for event in page["events"]] == expected_values
