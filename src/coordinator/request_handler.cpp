@@ -219,7 +219,9 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   std::vector<bool> is_included;
   for (const proto::ShardCursor& cursor : request.cursors()) {
     const size_t size = state_.GetUpdateSize(cursor);
-    is_included.push_back(total_size < kMaxSyncUpdateSize || size == 0);
+    is_included.push_back(request.should_omit_large_updates()
+                              ? !UpdatePacer::IsLarge(total_size + size)
+                              : total_size < kMaxSyncUpdateSize || size == 0);
     if (is_included.back()) total_size += size;
   }
   CO_RETURN_IF_ERROR(co_await AdmitUpdate(request.sender(), total_size));

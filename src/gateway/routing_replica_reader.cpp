@@ -20,9 +20,20 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
     std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
     auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
     if (local != replicas.end()) std::swap(*local, replicas.front());
+    MoveSlowReplicasLast(replicas);
   }
   AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_LEAVING, 0, rpc_, replicas);
   return replicas;
+}
+
+void ReplicaReader::MoveSlowReplicasLast(RecipientList& replicas) {
+  const auto get_latency = [this, now = runtime_.clock.GetTime()](const Recipient& replica) {
+    return latencies_[replica.node_id].GetMean(now).value_or(Duration());
+  };
+  const Duration lowest_latency = get_latency(std::ranges::min(replicas, {}, get_latency));
+  std::stable_partition(replicas.begin(), replicas.end(), [&](const Recipient& replica) {
+    return !IsClearlySlower(get_latency(replica), lowest_latency);
+  });
 }
 
 void ReplicaReader::AddHedgeCredit() {

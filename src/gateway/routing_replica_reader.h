@@ -1,25 +1,31 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <map>
 #include <optional>
 
 #include "gateway/routing.h"
+#include "query/read_context.h"
+#include "runtime/latency_estimate.h"
 
 namespace waybill {
 
 struct ReadPolicy {
   Duration call_timeout;
-  bool should_hedge;
+  bool should_hedge;  // Such reads cost about the same, so their latencies compare the replicas.
   // If it is set, this replica is the last active one to be asked, and affinity selects the first.
   NodeId avoided_node_id = 0;
   uint32_t affinity = 0;
 };
-inline constexpr ReadPolicy kPointReadPolicy{2s, true};
-inline constexpr ReadPolicy kScanPolicy{30s, false};
+inline constexpr ReadPolicy kPointReadPolicy{kLookupTimeout, true};
+inline constexpr ReadPolicy kScanPolicy{kExportPageTimeout, false};
 
 // Gets the answer to one read from any replica of a shard, with failover, hedging and retries.
 class ReplicaReader {
  public:
-  // A point read that has no answer after this long also goes to a second replica.
+  // A point read also goes to a second replica once that one would have answered, and at the
+  // earliest after this long.
   static constexpr Duration kHedgeDelay = 15ms;
   // Apart from a burst of kMaxHedgeBurst, one in kReadsPerHedge reads may be hedged, so that
   // hedging does not amplify overload.
@@ -55,10 +61,14 @@ class ReplicaReader {
   Task<> RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
                        Round<Response>& round);
 
-  // The local replica first, then the other active ones from a random one on, then leaving ones,
-  // unless policy says otherwise.
+  template <typename Response>
+  Task<StatusOr<Response>> MeasureCall(Task<StatusOr<Response>> call, LatencyEstimate& latency);
+
+  // The local replica first, then the other active ones from a random one on, then slow ones, then
+  // leaving ones, unless policy says otherwise.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard,
                               const ReadPolicy& policy);
+  void MoveSlowReplicasLast(RecipientList& replicas);
   void AddHedgeCredit();
   bool TakeHedgeCredit();
 
@@ -66,8 +76,23 @@ class ReplicaReader {
   RpcClient& rpc_;
   TopologyWatcher& topology_;
   NodeId local_node_id_ = 0;
+  std::map<NodeId, LatencyEstimate> latencies_;  // Of point reads.
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
 };
+
+template <typename Response>
+Task<StatusOr<Response>> ReplicaReader::MeasureCall(Task<StatusOr<Response>> call,
+                                                    LatencyEstimate& latency) {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  bool is_answered = false;
+  const absl::Cleanup add_sample = [&] {
+    const TimePoint now = runtime_.clock.GetTime();
+    is_answered ? latency.AddSample(start_time, now) : latency.AddLowerBound(start_time, now);
+  };
+  StatusOr<Response> response = co_await call;
+  is_answered = response.ok();
+  co_return response;
+}
 
 template <typename Response>
 Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
@@ -94,7 +119,6 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   const TimePoint start_time = clock.GetTime();
   if (policy.should_hedge) AddHedgeCredit();
   bool can_hedge = policy.should_hedge;
-  bool can_decline = policy.should_hedge;  // Only in the first round, and not by its last replica.
   Status last_error;
 
   for (Backoff backoff = kRoundBackoff;;) {
@@ -107,15 +131,14 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     while (!round.result && (called_count < replicas.size() || round.pending_count > 0)) {
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
-        if constexpr (requires { request.options(); }) {
-          can_decline &= called_count + 1 < replicas.size();
-          request.mutable_options()->set_can_decline(can_decline);
-        }
-        round.calls.Spawn(
-            RecordOutcome(rpc_.Call(method, replicas[called_count++], request, policy.call_timeout),
-                          *topology, round));
+        const Recipient& replica = replicas[called_count++];
+        auto call = rpc_.Call(method, replica, request, policy.call_timeout);
+        if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
+        round.calls.Spawn(RecordOutcome(std::move(call), *topology, round));
       } else if (has_next_replica && can_hedge) {
-        co_await round.call_finished.WaitUntil(clock, clock.GetTime() + kHedgeDelay);
+        const TimePoint now = clock.GetTime();
+        const Duration delay = latencies_[replicas[called_count].node_id].GetUpperBound(now);
+        co_await round.call_finished.WaitUntil(clock, now + std::max(delay, kHedgeDelay));
         if (round.pending_count == 0) continue;
         can_hedge = false;
         if (TakeHedgeCredit()) ++max_pending_count;

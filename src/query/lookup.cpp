@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "part/part_probe.h"
-
 namespace waybill {
 namespace {
 
@@ -118,17 +116,6 @@ class TimelineCollector {
   bool is_truncated_ = false;
 };
 
-size_t CountUnreadParts(const ShipmentLookup& lookup) {
-  std::vector<PartProbe> probes;
-  for (const VisiblePart& visible : lookup.parts) {
-    if (visible.part->GetMemoryBytes().empty()) {
-      probes.push_back({&visible.part->GetPageSource(), lookup.hash});
-    }
-  }
-  RunProbes(probes);
-  return std::ranges::count(probes, false, &PartProbe::is_excluded);
-}
-
 Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
   // In this order the collector fills early, and its time range then excludes the other parts.
   std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
@@ -149,7 +136,6 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
     });
     if (!status.ok()) {
       context.failed_part = part->GetInfo().id;
-      if (IsWouldBlock(status)) context.unread_part_count = CountUnreadParts(lookup);
       return status;
     }
     if (context.IsExhausted()) return MakeWouldBlockError();

@@ -59,6 +59,12 @@ StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestReque
   return lookups;
 }
 
+bool HasPartFiles(const ShipmentLookup& lookup) {
+  return std::ranges::any_of(lookup.parts, [](const VisiblePart& visible) {
+    return visible.part->GetMemoryBytes().empty();
+  });
+}
+
 // Returns the part of the request's hash range that can hold rows after its after_row.
 StatusOr<HashRange> GetRemainingRange(const proto::ExportRequest& request) {
   ASSIGN_OR_RETURN(HashRange range, ParseHashRange(request));
@@ -85,53 +91,32 @@ void QueryService::AddMethods(RpcServer& server) {
 }
 
 template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool can_decline) {
+QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool has_part_files) {
+  // Even a read that may not block makes the kernel load the page.
+  if (has_part_files) CO_RETURN_IF_ERROR(lookup_jobs_.CheckCapacity());
   ReadContext context = ReadContext::ForEventLoop();
   auto result = query(context);
   if (result.ok()) co_return result;
   if (!IsWouldBlock(result.status()))
     co_return HandleReadError(context.failed_part, result.status());
-  if (context.unread_part_count < ColdLookupLimiter::kMinColdPartCount) {
-    co_return co_await RunJob(lookup_jobs_, std::move(query));
-  }
-  if (!can_decline || !cold_lookups_.ShouldDecline()) {
-    co_return co_await RunColdLookup(std::move(query));
-  }
-  if (cold_lookups_.CanStartWarmUp(runtime_.clock.GetTime())) {
-    tasks_.Spawn(WarmUpCaches(std::move(query)));
-  }
-  co_return MakeError(StatusCode::kUnavailable, "the lookup needs {} parts that are not cached",
-                      context.unread_part_count);
+  co_return co_await RunJob(lookup_jobs_, Lane::kRead, kLookupTimeout, std::move(query));
 }
 
 template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunColdLookup(Query query) {
-  cold_lookups_.RecordStart();
-  const absl::Cleanup record_end = [this, start_time = runtime_.clock.GetTime()] {
-    cold_lookups_.RecordEnd(start_time, runtime_.clock.GetTime());
-  };
-  co_return co_await RunJob(lookup_jobs_, std::move(query));
-}
-
-template <typename Query>
-Task<> QueryService::WarmUpCaches(Query query) {
-  (co_await RunColdLookup(std::move(query))).IgnoreError();  // RunJob has reported any damage.
-}
-
-template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Query query) {
-  if (queue.job_count >= queue.max_job_count) {
-    co_return MakeError(StatusCode::kResourceExhausted, "{} reads are already waiting for a worker",
-                        queue.job_count);
-  }
-  ++queue.job_count;
-  const absl::Cleanup release_slot = [&queue] { --queue.job_count; };
+QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Lane lane, Duration timeout,
+                                                    Query query) {
+  ReadContext context = ReadContext::ForWorker();
+  context.SetDeadline(runtime_.clock, runtime_.clock.GetTime() + timeout);
+  CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await queue.AcquireSlot());
   auto [result, failed_part] =
-      co_await RunOnWorker(runtime_.workers, queue.lane, [query = std::move(query)]() mutable {
-        ReadContext context = ReadContext::ForWorker();
+      co_await RunOnWorker(runtime_.workers, lane, [context, query = std::move(query)]() mutable {
         auto query_result = query(context);
         return std::pair(std::move(query_result), context.failed_part);
       });
+  if (IsWouldBlock(result.status())) {
+    co_return MakeError(StatusCode::kResourceExhausted, "the disk needs over {} ms for the read",
+                        timeout / 1ms);
+  }
   if (!result.ok()) co_return HandleReadError(failed_part, result.status());
   co_return std::move(result);
 }
@@ -158,11 +143,12 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
   CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
   const TimePoint start_time = runtime_.clock.GetTime();
+  const bool has_part_files = HasPartFiles(lookup);
   auto response = co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
         return ReadTimeline(lookup, limit, context);
       },
-      request.options().can_decline());
+      has_part_files);
   if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
   co_return response;
 }
@@ -183,11 +169,12 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
     part_count += std::max(lookup.parts.size(), kMinSelectionCost);
   }
   lookups.resize(selected_count);
+  const bool has_part_files = std::ranges::any_of(lookups, HasPartFiles);
   co_return co_await RunLookup(
       [lookups = std::move(lookups)](ReadContext& context) mutable {
         return ReadFirstRows(lookups, context);
       },
-      request.options().can_decline());
+      has_part_files);
 }
 
 Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& input) {
@@ -281,7 +268,8 @@ Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRe
   auto query = [scan = std::move(scan), after_row = request.after_row()](ReadContext& context) {
     return ReadExportPage(scan, after_row, context);
   };
-  CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, std::move(query)));
+  CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, Lane::kScan, kExportPageTimeout,
+                                                       std::move(query)));
   response.set_rows(std::move(page.rows));
   if (page.resume_row.empty() && window_last == remaining_range.last) co_return response;
 

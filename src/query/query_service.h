@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "query/cold_lookup_limiter.h"
+#include "query/job_queue.h"
 #include "query/lookup.h"
 #include "query/match_index.h"
 #include "query/query_scheduler.h"
@@ -18,6 +18,8 @@ class QueryService {
   // Queued and running worker jobs. Further requests that need one get kResourceExhausted.
   static constexpr size_t kMaxLookupJobCount = 256;
   static constexpr size_t kMaxScanJobCount = 16;
+  // Half of the read lane, so that duplicate checks and live transfers always find a thread.
+  static constexpr size_t kLookupSlotCount = 8;
 
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
 
@@ -37,26 +39,15 @@ class QueryService {
   Task<StatusOr<proto::CancelQueryResponse>> HandleCancelQuery(proto::CancelQueryRequest request);
 
  private:
-  struct JobQueue {
-    Lane lane;
-    size_t max_job_count;
-    size_t job_count = 0;
-  };
-
   // A Query is callable with a ReadContext&, returns a StatusOr, and owns what it reads.
   template <typename Query>
   using QueryTask = Task<std::invoke_result_t<Query&, ReadContext&>>;
 
   // Runs query on the event loop, and again on a worker if it would block.
   template <typename Query>
-  QueryTask<Query> RunLookup(Query query, bool can_decline);
+  QueryTask<Query> RunLookup(Query query, bool has_part_files);
   template <typename Query>
-  QueryTask<Query> RunColdLookup(Query query);
-  // Runs a declined lookup only for its effect on the caches.
-  template <typename Query>
-  Task<> WarmUpCaches(Query query);
-  template <typename Query>
-  QueryTask<Query> RunJob(JobQueue& queue, Query query);
+  QueryTask<Query> RunJob(JobQueue& queue, Lane lane, Duration timeout, Query query);
 
   // Runs an Execution that is constructed from the request's QueryInput and arguments.
   template <typename Execution, typename Request, typename... Arguments>
@@ -72,13 +63,11 @@ class QueryService {
 
   Runtime& runtime_;
   SnapshotProvider& snapshots_;
-  JobQueue lookup_jobs_{Lane::kRead, kMaxLookupJobCount};
-  JobQueue scan_jobs_{Lane::kScan, kMaxScanJobCount};
+  JobQueue lookup_jobs_{runtime_.clock, kLookupSlotCount, kMaxLookupJobCount, kLookupTimeout / 10};
+  JobQueue scan_jobs_{runtime_.clock, 4, kMaxScanJobCount, kExportPageTimeout / 10};
   QueryScheduler scheduler_{runtime_};
   std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();
-  ColdLookupLimiter cold_lookups_;
   std::function<void(Duration)> lookup_observer_;
-  TaskScope tasks_;
 };
 
 }  // namespace waybill

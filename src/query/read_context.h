@@ -6,9 +6,14 @@
 
 #include "common/bytes.h"
 #include "common/ids.h"
+#include "runtime/clock.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
+
+// How long a gateway waits for a replica's answer, and so how long the replica works on it.
+inline constexpr Duration kLookupTimeout = 2s;
+inline constexpr Duration kExportPageTimeout = 30s;
 
 // The state of one execution of a query: whether it may block, and which part failed.
 class ReadContext {
@@ -21,16 +26,22 @@ class ReadContext {
   // MakeWouldBlockError().
   static ReadContext ForEventLoop() { return {ReadMode::kCachedOnly, kEventLoopBudgetBytes}; }
 
+  // From deadline on, no further part can be charged.
+  void SetDeadline(const Clock& clock, TimePoint deadline) {
+    clock_ = &clock;
+    deadline_ = deadline;
+  }
   ReadMode GetMode() const { return mode_; }
 
   // Each returns false once the budget is exhausted.
-  bool ChargePart() { return ChargeBytes(kFixedCostBytes); }
+  bool ChargePart() {
+    if (clock_ != nullptr && clock_->GetTime() >= deadline_) budget_bytes_ = 0;
+    return ChargeBytes(kFixedCostBytes);
+  }
   bool ChargeRow(size_t row_size) { return ChargeBytes(kFixedCostBytes + row_size); }
   bool IsExhausted() const { return budget_bytes_ == 0; }
 
   PartId failed_part;
-  // After a read that would block: the part files that the lookup may still have to read.
-  size_t unread_part_count = 0;
 
  private:
   static constexpr size_t kEventLoopBudgetBytes = 256 * kKiB;
@@ -46,6 +57,8 @@ class ReadContext {
 
   ReadMode mode_;
   size_t budget_bytes_;
+  const Clock* clock_ = nullptr;
+  TimePoint deadline_;
 };
 
 }  // namespace waybill

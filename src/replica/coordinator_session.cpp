@@ -45,6 +45,13 @@ std::vector<ShardState*> CoordinatorSession::ListShards() const {
   return shards;
 }
 
+std::vector<ShardState*> CoordinatorSession::ListSyncableShards() const {
+  std::vector<ShardState*> shards = ListShards();
+  std::erase_if(shards,
+                [this](auto* shard) { return lagging_shard_ids_.contains(shard->GetShardId()); });
+  return shards;
+}
+
 Task<> CoordinatorSession::RunPeriodicSyncs() {
   while (true) {
     const TimePoint start_time = context_.GetTime();
@@ -56,7 +63,7 @@ Task<> CoordinatorSession::RunPeriodicSyncs() {
 Task<> CoordinatorSession::RunImmediateSyncs() {
   while (true) {
     const TimePoint time = std::exchange(requested_time_, TimePoint::min());
-    if (std::ranges::any_of(ListShards(),
+    if (std::ranges::any_of(ListSyncableShards(),
                             [&](auto* shard) { return shard->GetCurrentTime() < time; })) {
       co_await SyncShards(proto::SYNC_MODE_IMMEDIATE, 0);
     } else {
@@ -69,7 +76,7 @@ Task<> CoordinatorSession::RunIndexSyncs() {
   while (true) {
     const LogIndex index = std::exchange(requested_index_, 0);
     if (std::exchange(is_topology_requested_, false) ||
-        std::ranges::any_of(ListShards(),
+        std::ranges::any_of(ListSyncableShards(),
                             [&](auto* shard) { return shard->GetKnownIndex() < index; })) {
       co_await SyncShards(proto::SYNC_MODE_REACH_INDEX, index);
     } else {
@@ -78,13 +85,41 @@ Task<> CoordinatorSession::RunIndexSyncs() {
   }
 }
 
-Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) {
+proto::SyncRequest CoordinatorSession::MakeSyncRequest(proto::SyncMode mode) const {
   proto::SyncRequest request;
   FillSender(request.mutable_sender());
   request.set_mode(mode);
-  request.set_min_index(min_index);
   request.set_sent_request_count(client_.GetSentRequestCount());
   request.set_topology_version(context_.topology->GetVersion());
+  return request;
+}
+
+Task<> CoordinatorSession::WaitBeforeRetry(const Status& error) {
+  const Duration jitter(context_.runtime.random() % (2 * kMinRetryDelay.count()));
+  // A node that waits for its turn to get a snapshot asks no more often than it sends heartbeats.
+  co_await SleepFor(context_.runtime.clock,
+                    (absl::IsResourceExhausted(error) ? kSyncInterval : kMinRetryDelay) + jitter);
+}
+
+Task<> CoordinatorSession::CatchUpShard(const ShardState& shard) {
+  const ShardId shard_id = shard.GetShardId();
+  if (!lagging_shard_ids_.insert(shard_id).second) co_return;
+  proto::SyncRequest request = MakeSyncRequest(proto::SYNC_MODE_IMMEDIATE);
+  shard.FillCursor(request.add_cursors());
+  const TimePoint send_time = context_.GetTime();
+  auto response = co_await client_.Call(kSyncMethod, std::move(request));
+  if (response.ok()) {
+    ApplyResponse(*response, send_time);
+  } else {
+    co_await WaitBeforeRetry(response.status());
+  }
+  lagging_shard_ids_.erase(shard_id);
+}
+
+Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) {
+  proto::SyncRequest request = MakeSyncRequest(mode);
+  request.set_min_index(min_index);
+  request.set_should_omit_large_updates(true);
   for (const ShardState* shard : ListShards()) {
     shard->FillCursor(request.add_cursors());
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
@@ -99,16 +134,18 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
   // A coordinator can answer from its state even while its log is frozen or unreachable.
   if (!response.ok() || response->is_current()) RecordResult(response.status());
   if (!response.ok()) {
-    const Duration jitter(context_.runtime.random() % (2 * kMinRetryDelay.count()));
-    // A node that waits for its turn to get a snapshot asks no more often than it sends heartbeats.
-    const bool is_overloaded = absl::IsResourceExhausted(response.status());
-    co_await SleepFor(context_.runtime.clock,
-                      (is_overloaded ? kSyncInterval : kMinRetryDelay) + jitter);
+    co_await WaitBeforeRetry(response.status());
     // Waiters repeat their request when they wake.
     for (ShardState* shard : ListShards()) shard->GetChangeSignal().NotifyAll();
     co_return;
   }
   ApplyResponse(*response, send_time);
+  for (const proto::ManifestUpdate& update : response->updates()) {
+    if (update.version() != 0) continue;
+    for (const ShardState* shard : ListShards()) {
+      if (shard->GetShardId() == update.shard_id()) tasks_.Spawn(CatchUpShard(*shard));
+    }
+  }
 }
 
 // The updates go first, so that a replaced shard has its final edit when its successors are
@@ -182,6 +219,7 @@ void CoordinatorSession::FillSender(proto::Incarnation* sender) const {
 }
 
 void CoordinatorSession::RecordResult(const Status& status) {
+  if (IsRefusal(status)) return;
   if (last_error_.ok() && !status.ok())
     LogWarning("no coordinator is available", {{"error", status}});
   if (!last_error_.ok() && status.ok()) LogInfo("a coordinator is available again");

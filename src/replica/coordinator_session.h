@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "coordinator/coordinator_client.h"
@@ -8,9 +9,15 @@
 
 namespace waybill {
 
+// Whether a coordinator was available, and refused the request because of its size or contents.
+inline bool IsRefusal(const Status& status) {
+  return absl::IsResourceExhausted(status) || absl::IsInvalidArgument(status) ||
+         absl::IsOutOfRange(status) || absl::IsNotFound(status);
+}
+
 // A registered node's exchange with the coordinators: it keeps the topology and the local
 // manifests up to date, reports liveness, and sends commits. One request serves all local shards
-// and all waiting reads.
+// and all waiting reads; a shard that is far behind catches up with requests of its own.
 class CoordinatorSession {
  public:
   struct Callbacks {
@@ -41,7 +48,7 @@ class CoordinatorSession {
   // outcome is unknown.
   Task<StatusOr<proto::CommitOutcome>> SendCommit(ShardState& shard, proto::CommitRequest request);
 
-  // Why the last request failed at every coordinator, or OK if it did not.
+  // Why no coordinator could serve the last request, or OK. A refusal concerns only its request.
   const Status& GetLastError() const { return last_error_; }
   // The topology reflects every record that was appended before this time.
   TimePoint GetCurrentTime() const { return current_time_; }
@@ -53,8 +60,14 @@ class CoordinatorSession {
   Task<> RunIndexSyncs();
   // Sleeps briefly after a failure.
   Task<> SyncShards(proto::SyncMode mode, LogIndex min_index);
+  // Fetches an update that a shared request has omitted.
+  Task<> CatchUpShard(const ShardState& shard);
+  proto::SyncRequest MakeSyncRequest(proto::SyncMode mode) const;
+  Task<> WaitBeforeRetry(const Status& error);
   void ApplyResponse(proto::SyncResponse& response, TimePoint send_time);
   std::vector<ShardState*> ListShards() const;
+  // Those that a shared request can bring up to date.
+  std::vector<ShardState*> ListSyncableShards() const;
   void FillSender(proto::Incarnation* sender) const;
   void RecordResult(const Status& status);
 
@@ -66,6 +79,7 @@ class CoordinatorSession {
   TimePoint current_time_ = TimePoint::min();
   LogIndex requested_index_ = 0;
   bool is_topology_requested_ = false;
+  std::set<ShardId> lagging_shard_ids_;  // Each has a running CatchUpShard.
   Status last_error_;
 
   Signal requested_;

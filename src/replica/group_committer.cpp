@@ -195,6 +195,7 @@ Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId e
     if (state_.GetManifest().GetHead() != expected_head || state_.IsRetired()) break;
     LogDebug("a commit attempt failed",
              {{"shard", state_.GetShardId()}, {"part", part->GetInfo().id}, {"error", status}});
+    if (IsRefusal(status)) peers_.SuspendCommits(status);
     if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
     if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);
     co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());

@@ -21,7 +21,7 @@ struct TimerId {
   auto operator<=>(const TimerId&) const = default;
 };
 
-// Time and timers. Only the event loop thread may call these methods.
+// Time and timers. Only the event loop thread may call these methods, apart from GetTime.
 class Clock {
  public:
   virtual ~Clock() = default;

@@ -23,7 +23,7 @@ struct LaneSettings {
 // In the order of Lane.
 constexpr std::array kLaneSettings = {
     LaneSettings{"wb-sync", 4},         LaneSettings{"wb-compute", 4},
-    LaneSettings{"wb-parse", 2},        LaneSettings{"wb-read", 8},
+    LaneSettings{"wb-parse", 2},        LaneSettings{"wb-read", 16},
     LaneSettings{"wb-backfill", 8},     LaneSettings{"wb-handshake", 2},
     LaneSettings{"wb-metadata", 2},     LaneSettings{"wb-scan", 4, 10},
     LaneSettings{"wb-query", 2, 10},    LaneSettings{"wb-background", 4, 10},

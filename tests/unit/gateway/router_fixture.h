@@ -70,7 +70,6 @@ class FakeReplica {
   NodeId writer_node_id;
   Duration delay{};
   Status error;
-  bool is_cold = false;
   bool has_backlog = true;
   size_t request_count = 0;
   size_t pending_count = 0;
@@ -92,9 +91,6 @@ class FakeReplica {
     co_await SleepFor(process.GetRuntime().clock, delay);
     --pending_count;
     CO_RETURN_IF_ERROR(error);
-    if constexpr (requires { request.options(); }) {
-      if (is_cold && request.options().can_decline()) co_return absl::UnavailableError("cold");
-    }
     if constexpr (requires { request.hash_range(); }) {
       EXPECT_TRUE(range_.Contains(FromProto(request.hash_range())));
     }

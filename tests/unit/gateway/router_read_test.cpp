@@ -40,15 +40,26 @@ TEST_F(RouterTest, ReadTriesTheNextReplicaUnlessTheRequestIsAtFault) {
   }
 }
 
-TEST_F(RouterTest, OnlyAReplicaWithAnAlternativeMayDeclineARead) {
+TEST_F(RouterTest, ReadsAvoidASlowReplicaUntilItIsFastAgain) {
   router_.SetLocalNodeId(replicas_[0].node_id);
-  for (FakeReplica& replica : replicas_) replica.is_cold = true;
-  EXPECT_EQ(ReadTimeline(), OkStatus());
-  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 1));
+  replicas_[0].delay = 5s;
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(ReadTimeline(), OkStatus());
+    ASSERT_LT(elapsed_, ReplicaReader::kHedgeDelay + 5ms);
+  }
+  EXPECT_LT(TakeRequestCounts()[0], 20);
 
-  replicas_[1].error = replicas_[2].error = absl::UnavailableError("catching up");
-  EXPECT_EQ(ReadTimeline(), OkStatus());
-  EXPECT_THAT(TakeRequestCounts(), ElementsAre(2, 1, 1));
+  replicas_[0].delay = {};
+  world_.RunFor(LatencyEstimate::kLifetime);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(ReadTimeline(), OkStatus());
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(20, 0, 0));
+}
+
+TEST_F(RouterTest, EquallySlowReplicasGetAlmostNoHedges) {
+  for (FakeReplica& replica : replicas_) replica.delay = 40ms;
+  for (int count = 0; count < 1000; ++count) ASSERT_EQ(ReadTimeline(), OkStatus());
+  const std::vector<size_t> counts = TakeRequestCounts();
+  EXPECT_LT(std::reduce(counts.begin(), counts.end()), 1010);
 }
 
 TEST_F(RouterTest, ReadGivesUpWithARetryableError) {
@@ -69,7 +80,7 @@ TEST_F(RouterTest, SlowPointReadIsHedgedOnce) {
   replicas_[1].error = absl::UnavailableError("catching up");
   for (int count = 0; count < 5; ++count) {
     EXPECT_EQ(ReadTimeline(), OkStatus());
-    EXPECT_GE(elapsed_, ReplicaReader::kHedgeDelay);
+    EXPECT_EQ(elapsed_ >= ReplicaReader::kHedgeDelay, count == 0);  // Later reads avoid it.
     EXPECT_LT(elapsed_, ReplicaReader::kHedgeDelay + 5ms);
   }
 }
@@ -77,7 +88,10 @@ TEST_F(RouterTest, SlowPointReadIsHedgedOnce) {
 TEST_F(RouterTest, HedgingStaysWithinItsBudget) {
   constexpr size_t kReadCount = 1000;
   for (FakeReplica& replica : replicas_) replica.delay = 40ms;
-  for (size_t count = 0; count < kReadCount; ++count) ASSERT_EQ(ReadTimeline(), OkStatus());
+  for (size_t count = 0; count < kReadCount; ++count) {
+    world_.RunFor(LatencyEstimate::kLifetime);  // So that each delay is unexpected.
+    ASSERT_EQ(ReadTimeline(), OkStatus());
+  }
   const std::vector<size_t> counts = TakeRequestCounts();
   const size_t hedge_count = std::reduce(counts.begin(), counts.end()) - kReadCount;
   EXPECT_GE(hedge_count, kReadCount / ReplicaReader::kReadsPerHedge);

@@ -31,59 +31,62 @@ TEST_F(QueryServiceTest, LookupThatWouldBlockMovesToTheReadLane) {
   EXPECT_THAT(snapshots_.failed_parts, IsEmpty());
 }
 
-// Each shipment is alone in its hash slice, which has kMinColdPartCount unread files.
+// Every lookup needs the disk, for twice disk_delay.
 class ColdLookupTest : public QueryServiceTest {
  protected:
   ColdLookupTest() {
-    for (const std::string_view shipment_id : {"a", "b", "c"}) {
-      const HashRange slice{HashShipmentId(shipment_id), HashShipmentId(shipment_id)};
-      for (int64_t day = 0; day < int64_t{ColdLookupLimiter::kMinColdPartCount}; ++day) {
-        snapshots_.AddPart({MakeRow(shipment_id, day, "x")},
-                           {.hash_range = slice, .is_file = true});
-      }
+    process_.GetDisk().GetOptions().would_block_probability = 1;
+    SetDiskDelay(40ms);
+    for (int64_t day = 0; day < 37; ++day) {
+      snapshots_.AddPart({MakeRow("a", day, "x")}, {.is_file = true});
     }
   }
 
-  StatusOr<proto::TimelineResponse> ReadDeclinably(std::string_view shipment_id) {
-    proto::TimelineRequest request = MakeTimelineRequest(shipment_id);
-    request.mutable_options()->set_can_decline(true);
-    return world_.RunTask(service_.HandleTimeline(request));
+  void SetDiskDelay(Duration delay) { process_.GetWorkerOptions().disk_delay = {delay, delay}; }
+
+  Task<> RunLookup() {
+    const TimePoint start_time = runtime_.clock.GetTime();
+    const auto response = co_await service_.HandleTimeline(MakeTimelineRequest("a"));
+    if (response.ok()) {
+      EXPECT_EQ(CopyRows(response->rows()), snapshots_.GetExpectedTimeline("a"));
+      ++answer_count_;
+    } else {
+      EXPECT_EQ(response.status().code(), StatusCode::kResourceExhausted);
+      refusal_delays_.push_back(runtime_.clock.GetTime() - start_time);
+    }
   }
+
+  void OfferLookups(int rate, int second_count) {
+    TaskScope lookups;
+    for (int count = 0; count < rate * second_count; ++count) {
+      lookups.Spawn(RunLookup());
+      world_.RunFor(Duration(1s) / rate);
+    }
+    EXPECT_TRUE(world_.RunUntil([&] { return lookups.IsEmpty(); }));
+  }
+
+  size_t answer_count_ = 0;
+  std::vector<Duration> refusal_delays_;
 };
 
-TEST_F(ColdLookupTest, IsDeclinedUntilTheWarmUpHasFilledTheCaches) {
-  process_.GetDisk().GetOptions().would_block_probability = 0;
-  EXPECT_EQ(ReadDeclinably("a").status().code(), StatusCode::kUnavailable);
-  EXPECT_EQ(ReadDeclinably("b").status().code(), StatusCode::kUnavailable);
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead));
-
-  world_.RunFor(1s);
-  EXPECT_EQ(CopyRows(ReadDeclinably("a").value().rows()), snapshots_.GetExpectedTimeline("a"));
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead));
+TEST_F(ColdLookupTest, AllAreAnsweredBelowTheCapacity) {
+  OfferLookups(90, 5);
+  EXPECT_THAT(refusal_delays_, IsEmpty());
 }
 
-TEST_F(ColdLookupTest, IsAnsweredIfTheCallerHasNoOtherReplica) {
-  EXPECT_EQ(ReadWholeTimeline(MakeTimelineRequest("c")), snapshots_.GetExpectedTimeline("c"));
+TEST_F(ColdLookupTest, OverloadKeepsTheFullRateAndRefusesTheRestAtOnce) {
+  OfferLookups(300, 10);
+  EXPECT_GT(answer_count_, 980);
+  EXPECT_EQ(job_lanes_.size(), answer_count_);
+  EXPECT_THAT(refusal_delays_, testing::Each(testing::Lt(1ms)));
 }
 
-TEST(ColdLookupLimiterTest, AdmitsLookupsOnlyAfterAFastOne) {
-  ColdLookupLimiter limiter;
-  const TimePoint start_time;
-  EXPECT_TRUE(limiter.ShouldDecline());
-  limiter.RecordStart();
-  EXPECT_FALSE(limiter.CanStartWarmUp(start_time));
-  limiter.RecordEnd(start_time, start_time + 100ms);
-  EXPECT_TRUE(limiter.ShouldDecline());
-  EXPECT_FALSE(limiter.CanStartWarmUp(start_time + 399ms));
-  EXPECT_TRUE(limiter.CanStartWarmUp(start_time + 400ms));
-
-  limiter.RecordStart();
-  limiter.RecordEnd(start_time + 400ms, start_time + 401ms);
-  for (size_t count = 0; count < ColdLookupLimiter::kMaxRunningCount; ++count) {
-    EXPECT_FALSE(limiter.ShouldDecline());
-    limiter.RecordStart();
-  }
-  EXPECT_TRUE(limiter.ShouldDecline());
+TEST_F(ColdLookupTest, StalledDiskOccupiesOnlyTheSlotsAndExpiredJobsReadNothing) {
+  SetDiskDelay(kLookupTimeout);
+  OfferLookups(100, 1);
+  EXPECT_EQ(answer_count_, 0);
+  EXPECT_EQ(job_lanes_.size(), QueryService::kLookupSlotCount);
+  EXPECT_THAT(snapshots_.failed_parts, IsEmpty());
 }
 
 TEST_F(QueryServiceTest, WorkOnALongTimelineDependsOnTheLimit) {
