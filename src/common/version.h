@@ -20,7 +20,7 @@ struct FormatVersions {
 inline constexpr ClusterVersion kMinClusterVersion = 1;
 inline constexpr std::array kVersionTable = {
     FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
-    FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 2, .message = 1},
+    FormatVersions{.part = 2, .segment = 1, .metadata = 1, .log_record = 2, .message = 1},
 };
 inline constexpr ClusterVersion kMaxClusterVersion = kMinClusterVersion + kVersionTable.size() - 1;
 

@@ -9,6 +9,7 @@ namespace {
 // u32 run bytes, u32 payload size, u8 time width, u8 compression and layout.
 constexpr size_t kBlockHeaderSize = 10;
 constexpr int kLayoutShift = 7;
+constexpr uint32_t kHasStampsBit = 1U << 31;  // In the size of the runs.
 // A larger block gets the row layout, which bounds what a decoder allocates.
 constexpr size_t kMaxCompressedPayloadSize = 16 * kMiB;
 
@@ -27,7 +28,7 @@ Status MakeMalformedPayloadError(size_t payload_size) {
 
 }  // namespace
 
-std::string_view BlockEncoder::FinishBlock(Compression compression) {
+std::string_view BlockEncoder::FinishBlock(Compression compression, bool has_stamps) {
   // A row's header is larger than its time, offset or codes, mask and run length.
   const size_t max_size = kBlockHeaderSize + sizeof(uint32_t) + kDictionarySizesSize +
                           kColumnSizesSize + rows_.size() + kShortCellSize;
@@ -38,9 +39,11 @@ std::string_view BlockEncoder::FinishBlock(Compression compression) {
 
   const uint64_t time_span = uint64_t(bounds_.time_range.last) - uint64_t(bounds_.time_range.first);
   const size_t time_width = (std::bit_width(time_span) + 7) / 8;
-  char* const block = block_.Reserve(max_size);
+  char* const block = block_.Reserve(max_size + GetArrayBytes(stamps_).size());
   char* const times = StoreRuns(block + kBlockHeaderSize);
   char* end = StoreTimes(times, time_width);
+  if (has_stamps) end = std::ranges::copy(GetArrayBytes(stamps_), end).out;
+  stamps_.clear();
   size_t payload_size = 0;
   if (layout == PayloadLayout::kRows) {
     payload_size = StoreRowPayload(end) - end;
@@ -59,7 +62,8 @@ std::string_view BlockEncoder::FinishBlock(Compression compression) {
     end += stored_size == 0 ? payload_size : stored_size;
   }
 
-  char* header = StoreValue(block, uint32_t(times - block - kBlockHeaderSize));
+  char* header = StoreValue(
+      block, uint32_t(times - block - kBlockHeaderSize) | (has_stamps ? kHasStampsBit : 0));
   header = StoreValue(header, uint32_t(payload_size));
   header = StoreValue(header, uint8_t(time_width));
   StoreValue(header, uint8_t(uint8_t(compression) | uint8_t(layout) << kLayoutShift));
@@ -180,8 +184,10 @@ Status BlockDecoder::OpenColumns(std::string_view block, const RowBounds& bounds
   const auto encoding = reader.ReadValue<uint8_t>();
   compression_ = Compression(encoding & ~(1 << kLayoutShift));
   layout_ = PayloadLayout(encoding >> kLayoutShift);
-  run_bytes_ = reader.ReadBytes(run_byte_count);
+  run_bytes_ = reader.ReadBytes(run_byte_count & ~kHasStampsBit);
   times_ = reader.ReadBytes(row_count_ * time_width_).data();
+  stamp_bytes_ =
+      reader.ReadBytes(run_byte_count & kHasStampsBit ? row_count_ * sizeof(RowStamp) : 0);
   if (layout_ == PayloadLayout::kColumns)
     dictionary_bytes_ = reader.ReadBytes(reader.ReadValue<uint32_t>());
   stored_payload_ = reader.GetRemaining();
@@ -286,7 +292,10 @@ Status BlockDecoder::DecodePayload(PayloadReader reader, size_t cell_byte_count,
       std::memcpy(row_end, shipment_id.data(), shipment_id.size());
       row_end = reader.CopyCells(index, presence_mask, row_end + shipment_id.size());
       StoreValue(row, uint32_t(row_end - row));
-      output.rows[index - begin] = RowView(row);
+      output.rows[index - begin] = {
+          RowView(row), stamp_bytes_.empty()
+                            ? RowStamp{}
+                            : LoadValue<RowStamp>(&stamp_bytes_[index * sizeof(RowStamp)])};
       row = row_end;
     }
   }

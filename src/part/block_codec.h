@@ -22,7 +22,8 @@ enum class PayloadLayout : uint8_t { kColumns = 0, kRows = 1 };
 class BlockEncoder {
  public:
   // Copies row. Rows must arrive in row order.
-  void AddRow(RowView row) {
+  void AddRow(RowView row, RowStamp stamp = {}) {
+    stamps_.push_back(stamp);
     rows_.append(row.GetBytes());
     bounds_.IncludeRow(row.GetHash(), row.GetTime());
   }
@@ -32,7 +33,7 @@ class BlockEncoder {
   // Encodes and forgets the added rows. The result is valid until the next call. A block that is
   // not to be compressed is short-lived and serves mostly lookups, so it gets the row layout
   // (journal/block-layout.md).
-  std::string_view FinishBlock(Compression compression);
+  std::string_view FinishBlock(Compression compression, bool has_stamps = false);
 
  private:
   struct PendingRow {
@@ -51,6 +52,7 @@ class BlockEncoder {
   char* StoreRowPayload(char* output) const;
 
   std::string rows_;
+  std::vector<RowStamp> stamps_;
   RowBounds bounds_;
   std::vector<PendingRow> pending_rows_;
   ScratchBuffer block_;
@@ -65,7 +67,7 @@ struct ShipmentRun {
 };
 
 struct DecodedRows {
-  std::vector<RowView> rows;
+  std::vector<StampedRow> rows;
   ScratchBuffer bytes;
 };
 
@@ -116,6 +118,7 @@ class BlockDecoder {
   size_t row_count_ = 0;
   const char* block_end_ = nullptr;
   std::string_view run_bytes_;
+  std::string_view stamp_bytes_;
   std::vector<ShipmentRun> runs_;
   size_t max_shipment_id_size_ = 0;
   const char* times_ = nullptr;

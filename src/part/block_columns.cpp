@@ -128,11 +128,13 @@ void BlockColumns::DecodeColumn(size_t column, Value absent_value, Parser parse,
   if (!is_well_formed) ReportMalformedColumn(column);
 }
 
-void BlockColumns::VisitRows(const RowSelection& rows, absl::FunctionRef<void(RowView)> visitor) {
+void BlockColumns::VisitRows(const RowSelection& rows,
+                             absl::FunctionRef<void(const StampedRow&)> visitor) {
   if (!LoadRuns()) return;
   status_.Update(decoder_.DecodeRows(rows.front(), rows.back() + 1, decoded_rows_));
   if (!status_.ok()) return;
-  for (const uint16_t row_index : rows) visitor(decoded_rows_.rows[row_index - rows.front()]);
+  for (const uint16_t row_index : rows)
+    visitor(decoded_rows_.rows[row_index - rows.front()].ResolveStamp(insert_stamp_));
 }
 
 }  // namespace waybill

@@ -11,6 +11,8 @@ namespace waybill {
 // The ColumnBatch of a block in part format 1.
 class BlockColumns final : public ColumnBatch {
  public:
+  explicit BlockColumns(RowStamp insert_stamp = {}) : insert_stamp_(insert_stamp) {}
+
   // As BlockDecoder::OpenBlock.
   Status OpenBlock(std::string_view block, const RowBounds& bounds);
   // Fails with kDataLoss if a column that was read is malformed.
@@ -21,7 +23,8 @@ class BlockColumns final : public ColumnBatch {
   StringColumn ReadStrings(size_t field_index) override { return ReadCells(field_index); }
   std::span<const double> ReadNumbers(size_t field_index) override;
   StringColumn ReadExtraFields() override { return ReadCells(kColumnCount - 1); }
-  void VisitRows(const RowSelection& rows, absl::FunctionRef<void(RowView)> visitor) override;
+  void VisitRows(const RowSelection& rows,
+                 absl::FunctionRef<void(const StampedRow&)> visitor) override;
 
  private:
   static constexpr size_t kTimeColumn = kColumnCount;
@@ -40,6 +43,7 @@ class BlockColumns final : public ColumnBatch {
   template <typename Value, typename Parser>
   void DecodeColumn(size_t column, Value absent_value, Parser parse, std::vector<Value>& output);
 
+  RowStamp insert_stamp_;
   BlockDecoder decoder_;
   size_t row_count_ = 0;
   uint32_t decoded_column_mask_ = 0;

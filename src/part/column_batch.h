@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "event/row.h"
+#include "part/row_stamp.h"
 
 namespace waybill {
 
@@ -50,7 +51,8 @@ class ColumnBatch {
   // Each value is as RowFields::extra_fields.
   virtual StringColumn ReadExtraFields() = 0;
   // Builds whole rows, which are valid only during the call of visitor. rows must not be empty.
-  virtual void VisitRows(const RowSelection& rows, absl::FunctionRef<void(RowView)> visitor) = 0;
+  virtual void VisitRows(const RowSelection& rows,
+                         absl::FunctionRef<void(const StampedRow&)> visitor) = 0;
 };
 
 }  // namespace waybill

@@ -23,7 +23,8 @@ std::span<const uint64_t> SelectHashes(std::span<const uint64_t> hashes, HashRan
 // Scans part format 1, a section at a time.
 class BlockScanner final : public ColumnScanner {
  public:
-  BlockScanner(const Part& part, const ScanRanges& ranges) : part_(part), ranges_(ranges) {
+  BlockScanner(const Part& part, const ScanRanges& ranges, RowStamp insert_stamp)
+      : part_(part), ranges_(ranges), insert_stamp_(insert_stamp) {
     if (ranges.hashes.empty()) return;
     ranges_.hash_range = ranges.hash_range.Intersect({ranges.hashes.front(), ranges.hashes.back()});
   }
@@ -32,7 +33,7 @@ class BlockScanner final : public ColumnScanner {
     if (!reader_) {
       const PartInfo& info = part_.GetInfo();
       if (!ShouldRead({info.hash_range, info.time_range, info.row_count}, visitor)) return false;
-      reader_.emplace(part_, ranges_.hash_range);
+      reader_.emplace(part_, ranges_.hash_range, insert_stamp_);
       if (reader_->uncached_source) cost_ += kOpenFileCost;
     }
     const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
@@ -46,12 +47,13 @@ class BlockScanner final : public ColumnScanner {
 
  private:
   struct Reader {
-    Reader(const Part& part, HashRange hash_range)
+    Reader(const Part& part, HashRange hash_range, RowStamp insert_stamp)
         : uncached_source(part.GetMemoryBytes().empty()
                               ? part.GetPageSource().MakeUncachedCopy(OpenMode::kRead)
                               : nullptr),
           source(uncached_source ? *uncached_source : part.GetPageSource()),
-          sections(source, hash_range) {}
+          sections(source, hash_range),
+          columns(insert_stamp) {}
 
     std::unique_ptr<PageSource> uncached_source;
     const PageSource& source;
@@ -140,14 +142,16 @@ class BlockScanner final : public ColumnScanner {
 
   const Part& part_;
   ScanRanges ranges_;
+  RowStamp insert_stamp_;
   std::optional<Reader> reader_;  // Absent while the part's own bounds suffice.
   uint64_t cost_ = kPartCost;
 };
 
 }  // namespace
 
-std::unique_ptr<ColumnScanner> ColumnScanner::Create(const Part& part, const ScanRanges& ranges) {
-  return std::make_unique<BlockScanner>(part, ranges);
+std::unique_ptr<ColumnScanner> ColumnScanner::Create(const Part& part, const ScanRanges& ranges,
+                                                     RowStamp insert_stamp) {
+  return std::make_unique<BlockScanner>(part, ranges, insert_stamp);
 }
 
 }  // namespace waybill

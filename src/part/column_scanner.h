@@ -31,8 +31,9 @@ class ColumnVisitor {
 
 class ColumnScanner {
  public:
-  // part and ranges.hashes must outlive the scanner.
-  static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges);
+  // part and ranges.hashes must outlive the scanner. insert_stamp is as in VisiblePart.
+  static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges,
+                                               RowStamp insert_stamp = {});
   virtual ~ColumnScanner() = default;
 
   // Visits the next few thousand rows, in row order. Returns false once the scan has ended.

@@ -144,8 +144,9 @@ StatusOr<PartFooter> PageSource::ReadFooter(ReadMode mode) const {
 }
 
 std::shared_ptr<const LoadedFooter> PageSource::StoreFooter(PartFooter footer) const {
-  auto loaded = std::make_shared<const LoadedFooter>(LoadedFooter{
-      MakeNodes<Directory>(footer.directories), std::move(footer.days), footer.offset});
+  auto loaded = std::make_shared<const LoadedFooter>(
+      LoadedFooter{MakeNodes<Directory>(footer.directories), std::move(footer.days), footer.stamps,
+                   footer.provisional_order_version, footer.offset});
   StorePage(footer_slot_, loaded,
             sizeof(LoadedFooter) + std::span(loaded->directories).size_bytes() +
                 loaded->days.capacity() * sizeof(DayCount));
@@ -158,14 +159,15 @@ StatusOr<std::shared_ptr<const LoadedFooter>> PageSource::LoadFooter(ReadMode mo
   return StoreFooter(std::move(footer));
 }
 
-template <typename Entry>
-StatusOr<std::vector<Entry>> PageSource::ReadEntries(const PageReference& page,
-                                                     const RowBounds& bounds,
+template <typename Entry, typename ParentEntry>
+StatusOr<std::vector<Entry>> PageSource::ReadEntries(const ParentEntry& parent,
                                                      size_t max_entry_count, ReadMode mode) const {
+  const PageReference& page = parent.page;
   const ScratchLease<ScratchBuffer> buffer;
   ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(page, mode, *buffer));
-  ASSIGN_OR_RETURN(auto entries, ParseEntries<Entry>(bytes, max_entry_count));
-  if (CombineBounds(entries) != bounds) {
+  ASSIGN_OR_RETURN(auto entries, ParseEntries<Entry>(bytes, GetFormatVersion(), max_entry_count));
+  if (CombineBounds(entries) != parent.bounds ||
+      CombineCommitVersions(entries) != parent.commit_versions) {
     return MakeCorruptionError("index page at offset {} differs from its parent entry",
                                page.offset);
   }
@@ -175,8 +177,8 @@ StatusOr<std::vector<Entry>> PageSource::ReadEntries(const PageReference& page,
 StatusOr<std::shared_ptr<const SectionList>> PageSource::LoadSections(const Directory& directory,
                                                                       ReadMode mode) const {
   if (auto sections = FindValue<SectionList>(directory.sections_slot)) return sections;
-  ASSIGN_OR_RETURN(const auto entries, ReadEntries<SectionEntry>(directory.page, directory.bounds,
-                                                                 kMaxDirectorySections, mode));
+  ASSIGN_OR_RETURN(const auto entries,
+                   ReadEntries<SectionEntry>(directory, kMaxDirectorySections, mode));
   auto sections = std::make_shared<const SectionList>(MakeNodes<Section>(entries));
   StorePage(directory.sections_slot, sections, std::span(*sections).size_bytes());
   return sections;
@@ -185,16 +187,14 @@ StatusOr<std::shared_ptr<const SectionList>> PageSource::LoadSections(const Dire
 StatusOr<std::shared_ptr<const BlockList>> PageSource::LoadBlockList(const Section& section,
                                                                      ReadMode mode) const {
   if (auto blocks = FindValue<BlockList>(section.blocks_slot)) return blocks;
-  ASSIGN_OR_RETURN(BlockList entries,
-                   ReadEntries<IndexEntry>(section.page, section.bounds, kMaxSectionBlocks, mode));
+  ASSIGN_OR_RETURN(BlockList entries, ReadEntries<IndexEntry>(section, kMaxSectionBlocks, mode));
   auto blocks = std::make_shared<const BlockList>(std::move(entries));
   StorePage(section.blocks_slot, blocks, section.page.size);
   return blocks;
 }
 
 StatusOr<BlockList> PageSource::ReadBlockList(const Section& section) const {
-  return ReadEntries<IndexEntry>(section.page, section.bounds, kMaxSectionBlocks,
-                                 ReadMode::kBlocking);
+  return ReadEntries<IndexEntry>(section, kMaxSectionBlocks, ReadMode::kBlocking);
 }
 
 StatusOr<LoadedFilter> PageSource::LoadFilter(const PageReference& page, CacheSlot& slot,

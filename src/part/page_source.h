@@ -29,6 +29,8 @@ struct Section : SectionEntry {
 struct LoadedFooter {
   std::vector<Directory> directories;
   std::vector<DayCount> days;
+  StampSummary stamps;
+  uint64_t provisional_order_version = 0;
   uint64_t offset = 0;
 };
 
@@ -67,6 +69,7 @@ class PageSource {
   // Reads the description from the footer. Call it first if the constructor had none.
   Status LoadDescription();
   const PartDescription& GetDescription() const { return description_; }
+  uint16_t GetFormatVersion() const { return description_.info.format_version; }
 
   // Returns a source that shares no page or descriptor with this one, and caches no file page.
   std::unique_ptr<PageSource> MakeUncachedCopy(OpenMode open_mode) const;
@@ -113,9 +116,9 @@ class PageSource {
                                       ScratchBuffer& buffer) const;
   StatusOr<PartFooter> ReadFooter(ReadMode mode) const;
   std::shared_ptr<const LoadedFooter> StoreFooter(PartFooter footer) const;
-  template <typename Entry>
-  StatusOr<std::vector<Entry>> ReadEntries(const PageReference& page, const RowBounds& bounds,
-                                           size_t max_entry_count, ReadMode mode) const;
+  template <typename Entry, typename ParentEntry>
+  StatusOr<std::vector<Entry>> ReadEntries(const ParentEntry& parent, size_t max_entry_count,
+                                           ReadMode mode) const;
   StatusOr<LoadedFilter> LoadFilter(const PageReference& page, CacheSlot& slot,
                                     ReadMode mode) const;
   Status AddPartName(const Status& status) const;

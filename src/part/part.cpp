@@ -18,6 +18,24 @@ struct RowCounter final : ColumnVisitor {
   uint64_t row_count = 0;
 };
 
+bool SelectsAllRows(const PartInfo& info, HashRange hash_range, int64_t cutoff_us) {
+  return hash_range.Contains(info.hash_range) && info.time_range.first >= cutoff_us;
+}
+
+// Visits the rows within hash_range that are not below cutoff_us, with their stored stamps.
+Status VisitSelectedRows(const PageSource& source, HashRange hash_range, int64_t cutoff_us,
+                         absl::FunctionRef<void(const StampedRow&)> visitor) {
+  if (!hash_range.Overlaps(source.GetDescription().info.hash_range)) return OkStatus();
+  for (RowCursor cursor(source, hash_range, std::nullopt, kMaxReadAheadBytes);;) {
+    const auto rows = cursor.ReadNextRows();
+    if (!rows.ok()) return source.AnnotateError(rows.status());
+    if (rows->empty()) return OkStatus();
+    for (const StampedRow& row : *rows) {
+      if (row.GetTime() >= cutoff_us) visitor(row);
+    }
+  }
+}
+
 }  // namespace
 
 Part::Part(ConstructorKey /*key*/, std::string bytes) : bytes_(std::move(bytes)), source_(bytes_) {}
@@ -68,19 +86,12 @@ StatusOr<uint64_t> Part::CountRows(HashRange hash_range, TimeRange time_range) c
 
 StatusOr<RowSummary> Part::SummarizeRows(HashRange hash_range, int64_t cutoff_us) const {
   const PartInfo& info = GetInfo();
-  if (hash_range.Contains(info.hash_range) && info.time_range.first >= cutoff_us) {
+  if (SelectsAllRows(info, hash_range, cutoff_us))
     return RowSummary{info.row_count, info.row_digest};
-  }
   RowSummary summary;
-  if (!hash_range.Overlaps(info.hash_range)) return summary;
-  for (RowCursor cursor(source_, hash_range, std::nullopt, kMaxReadAheadBytes);;) {
-    const auto rows = cursor.ReadNextRows();
-    if (!rows.ok()) return source_.AnnotateError(rows.status());
-    if (rows->empty()) return summary;
-    for (const RowView row : *rows) {
-      if (row.GetTime() >= cutoff_us) summary += {1, row.ComputeDigest()};
-    }
-  }
+  RETURN_IF_ERROR(VisitSelectedRows(source_, hash_range, cutoff_us,
+                                    [&](RowView row) { summary += {1, row.ComputeDigest()}; }));
+  return summary;
 }
 
 StatusOr<std::string> Part::ReadEncodedBytes(uint64_t offset, size_t size,
@@ -108,6 +119,30 @@ Status Part::VerifyChecksums(OpenMode open_mode) const {
 
 Status Part::VerifyRows() const {
   return VerifyPart(*source_.MakeUncachedCopy(OpenMode::kRead), VerificationLevel::kRows);
+}
+
+StatusOr<VersionRange> VisiblePart::ReadCommitVersions(ReadMode mode) const {
+  const PageSource& source = part->GetPageSource();
+  const auto footer = source.LoadFooter(mode);
+  if (!footer.ok()) return source.AnnotateError(footer.status());
+  const VersionRange versions = CombineCommitVersions((*footer)->directories);
+  if (versions.first != kInheritedVersion) return versions;
+  return VersionRange{insert_stamp.commit_version, insert_stamp.commit_version};
+}
+
+StatusOr<uint64_t> VisiblePart::ComputeStampDigest(int64_t cutoff_us) const {
+  const PageSource& source = part->GetPageSource();
+  if (source.GetFormatVersion() == 1) return 0;
+  if (SelectsAllRows(part->GetInfo(), visible_range, cutoff_us)) {
+    const auto footer = source.LoadFooter(ReadMode::kBlocking);
+    if (!footer.ok()) return source.AnnotateError(footer.status());
+    return (*footer)->stamps.ComputeDigest(insert_stamp);
+  }
+  StampSummary stamps;
+  RETURN_IF_ERROR(VisitSelectedRows(source, visible_range, cutoff_us, [&](const StampedRow& row) {
+    stamps.AddRow(row.ComputeDigest(), row.stamp);
+  }));
+  return stamps.ComputeDigest(insert_stamp);
 }
 
 }  // namespace waybill

@@ -14,6 +14,7 @@
 #include "part/page_source.h"
 #include "part/part_cache.h"
 #include "part/part_info.h"
+#include "part/row_stamp.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -34,10 +35,11 @@ struct ShipmentScan {
   bool is_descending = false;
   // The scan may omit the rows that precede this key in its direction.
   std::optional<TimelineKey> start;
+  RowStamp insert_stamp;  // As VisiblePart::insert_stamp.
 };
 
 // Receives rows that are valid only during the call. Returns false to end the scan.
-using RowVisitor = absl::FunctionRef<bool(RowView)>;
+using RowVisitor = absl::FunctionRef<bool(const StampedRow&)>;
 
 // Thread-safe. A memory-backed part never blocks.
 class Part {
@@ -92,7 +94,7 @@ class Part {
   // Reads every byte from the backing store, ignoring cached copies, and checks every checksum.
   Status VerifyChecksums(OpenMode open_mode = OpenMode::kRead) const;
   // As VerifyChecksums, and decodes every row to check the order, the ranges, the index, the
-  // filters, the row count and the digest.
+  // filters, the row count and the digests.
   Status VerifyRows() const;
   // Drops the cached descriptor, so that the next read opens the path again.
   void CloseFile() const { source_.CloseFile(); }
@@ -108,6 +110,15 @@ class Part {
 struct VisiblePart {
   std::shared_ptr<const Part> part;
   HashRange visible_range;
+  // What the rows of an insert part inherit. It has no effect on a merge output or on format 1.
+  RowStamp insert_stamp;
+
+  // The lowest and the highest commit version of the part's rows, visible or not.
+  StatusOr<VersionRange> ReadCommitVersions(ReadMode mode) const;
+  // The digest of the stamps of the visible rows that are not below cutoff_us. Its sum over the
+  // inputs of a merge equals its sum over the outputs. Blocks, and decodes the rows unless all of
+  // them count.
+  StatusOr<uint64_t> ComputeStampDigest(int64_t cutoff_us = kNoCutoff) const;
 };
 
 }  // namespace waybill

@@ -19,20 +19,24 @@ PartBuilder::PartBuilder(const PartIdentity& identity, const PartEncoding& encod
       footer_{.description = {identity.cluster_id,
                               {.id = identity.id,
                                .hash_range = identity.hash_range,
-                               .format_version = identity.format_version}}} {
+                               .format_version = identity.format_version}},
+              .provisional_order_version = identity.provisional_order_version} {
   WAYBILL_CHECK(CheckPartFormatVersion(identity.format_version).ok());
   WAYBILL_CHECK(encoding.target_block_rows > 0 && 2 * encoding.target_block_rows <= kMaxBlockRows);
 }
 
-void PartBuilder::AddRow(RowView row) {
+void PartBuilder::AddRow(RowView row, RowStamp stamp) {
+  if (GetFormatVersion() == 1) stamp = {};
   if (IsBlockFull(row)) FinishBlock();
-  block_encoder_.AddRow(row);
+  block_encoder_.AddRow(row, stamp);
+  block_commit_versions_.Include(stamp.commit_version);
   day_histogram_.AddRow(row.GetTime());
   if (shipment_hashes_.empty() || shipment_hashes_.back() != row.GetHash()) {
     shipment_hashes_.push_back(row.GetHash());
   }
   const uint64_t digest = row.ComputeDigest();
   footer_.description.info.row_digest += digest;
+  footer_.stamps.AddRow(digest, stamp);
   if (encoding_.has_row_filter) row_digests_.push_back(digest);
 }
 
@@ -65,14 +69,19 @@ bool PartBuilder::IsBlockFull(RowView next_row) const {
 
 void PartBuilder::FinishBlock() {
   const RowBounds bounds = block_encoder_.GetBounds();
-  blocks_.push_back({bounds, AppendPage(block_encoder_.FinishBlock(encoding_.compression))});
+  blocks_.push_back(
+      {bounds,
+       AppendPage(block_encoder_.FinishBlock(encoding_.compression, GetFormatVersion() > 1)),
+       block_commit_versions_});
+  block_commit_versions_ = VersionRange::MakeEmpty();
   if (blocks_.size() == kMaxSectionBlocks) FinishSection();
 }
 
 void PartBuilder::FinishSection() {
   SectionEntry& section = sections_.emplace_back();
   section.bounds = CombineBounds(blocks_);
-  section.page = AppendPage(GetArrayBytes(blocks_));
+  section.page = AppendPage(EncodeEntries(blocks_, GetFormatVersion()));
+  section.commit_versions = CombineCommitVersions(blocks_);
   section.shipment_filter = AppendFilter(shipment_hashes_, kShipmentFilterBitsPerKey);
   if (encoding_.has_row_filter)
     section.row_filter = AppendFilter(row_digests_, kRowFilterBitsPerKey);
@@ -81,7 +90,9 @@ void PartBuilder::FinishSection() {
 }
 
 void PartBuilder::FinishDirectory() {
-  footer_.directories.push_back({CombineBounds(sections_), AppendPage(GetArrayBytes(sections_))});
+  footer_.directories.push_back({CombineBounds(sections_),
+                                 AppendPage(EncodeEntries(sections_, GetFormatVersion())),
+                                 CombineCommitVersions(sections_)});
   sections_.clear();
 }
 

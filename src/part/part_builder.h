@@ -24,8 +24,9 @@ class PartBuilder {
  public:
   PartBuilder(const PartIdentity& identity, const PartEncoding& encoding);
 
-  // Rows must be distinct, in row order and within the identity's hash range.
-  void AddRow(RowView row);
+  // Rows must be distinct, in row order and within the identity's hash range. Format 1 discards
+  // stamp.
+  void AddRow(RowView row, RowStamp stamp = {});
   // Appends the remaining pages to the output. At least one row must have been added.
   PartInfo FinishPart();
 
@@ -33,6 +34,7 @@ class PartBuilder {
   std::string& GetOutput() { return output_; }
 
  private:
+  uint16_t GetFormatVersion() const { return footer_.description.info.format_version; }
   bool IsBlockFull(RowView next_row) const;
   void FinishBlock();
   void FinishSection();
@@ -48,6 +50,7 @@ class PartBuilder {
   std::vector<uint64_t> shipment_hashes_;
   std::vector<uint64_t> row_digests_;
   BlockEncoder block_encoder_;
+  VersionRange block_commit_versions_ = VersionRange::MakeEmpty();
   std::string output_;
 };
 

@@ -47,14 +47,14 @@ StatusOr<const Section*> SectionCursor::ReadNextSection() {
   return &PopFront(remaining_sections_);
 }
 
-StatusOr<std::span<const RowView>> RowCursor::ReadNextRows() {
+StatusOr<std::span<const StampedRow>> RowCursor::ReadNextRows() {
   while (true) {
     while (remaining_blocks_.empty()) {
       RETURN_IF_ERROR(AdvanceSection());
-      if (section_ == nullptr) return std::span<const RowView>();
+      if (section_ == nullptr) return std::span<const StampedRow>();
     }
     RETURN_IF_ERROR(DecodeBlock(PopFront(remaining_blocks_)));
-    const std::vector<RowView>& rows = decoded_.rows;
+    const std::vector<StampedRow>& rows = decoded_.rows;
     const auto begin = std::ranges::partition_point(rows, [this](RowView row) {
       return row.GetHash() < hash_range_.first || (after_ && row <= *after_);
     });

@@ -62,7 +62,8 @@ class RowCursor {
         prefetcher_(source, max_read_size) {}
 
   // Returns the rows of one block, or none at the end. They are valid until the next call.
-  StatusOr<std::span<const RowView>> ReadNextRows();
+  // Their stamps are not resolved.
+  StatusOr<std::span<const StampedRow>> ReadNextRows();
 
  private:
   // Sets section_ to null at the end.

@@ -50,10 +50,16 @@ void AppendLengthPrefixed(std::string& output, std::string_view bytes) {
 }
 
 // Sets everything except the fields that the trailer and the part's size determine.
-Status ParseFooterBody(std::string_view body, PartFooter& footer) {
+Status ParseFooterBody(std::string_view body, uint16_t format_version, PartFooter& footer) {
   ByteReader reader(body);
   const auto header = reader.ReadValue<FooterHeader>();
-  const std::string_view column_list = reader.ReadLengthPrefixed();
+  std::string_view column_list = GetColumnList();
+  if (format_version == 1) {
+    column_list = reader.ReadLengthPrefixed();
+  } else {
+    footer.stamps = reader.ReadValue<StampSummary>();
+    footer.provisional_order_version = reader.ReadValue<uint64_t>();
+  }
   ByteReader day_reader(reader.ReadLengthPrefixed());
   const size_t day_byte_count = day_reader.GetRemaining().size();
   if (reader.HasFailed() || day_byte_count % sizeof(DayCount) != 0) {
@@ -64,7 +70,8 @@ Status ParseFooterBody(std::string_view body, PartFooter& footer) {
                      GetColumnList());
   }
   while (!day_reader.IsAtEnd()) footer.days.push_back(day_reader.ReadValue<DayCount>());
-  ASSIGN_OR_RETURN(footer.directories, ParseEntries<IndexEntry>(reader.GetRemaining(), SIZE_MAX));
+  ASSIGN_OR_RETURN(footer.directories,
+                   ParseEntries<IndexEntry>(reader.GetRemaining(), format_version, SIZE_MAX));
 
   const RowBounds bounds = CombineBounds(footer.directories);
   if (!header.hash_range.Contains(bounds.hash_range)) {
@@ -95,9 +102,14 @@ std::string EncodeFooter(PartFooter& footer) {
   bytes.reserve(512);
   AppendValue(bytes, FooterHeader{footer.description.cluster_id, info.id, info.hash_range,
                                   info.row_digest});
-  AppendLengthPrefixed(bytes, GetColumnList());
+  if (info.format_version == 1) {
+    AppendLengthPrefixed(bytes, GetColumnList());
+  } else {
+    AppendValue(bytes, footer.stamps);
+    AppendValue(bytes, footer.provisional_order_version);
+  }
   AppendLengthPrefixed(bytes, GetArrayBytes(footer.days));
-  bytes.append(GetArrayBytes(footer.directories));
+  bytes.append(EncodeEntries(footer.directories, info.format_version));
 
   const size_t footer_size = bytes.size() + kPartTrailerSize;
   WAYBILL_CHECK(footer_size <= kMaxFooterSize);
@@ -132,7 +144,8 @@ StatusOr<PartFooter> ParseFooter(std::string_view bytes, uint64_t part_size,
                                expected->info.checksum);
   }
   RETURN_IF_ERROR(CheckPartFormatVersion(trailer.format_version));
-  RETURN_IF_ERROR(ParseFooterBody(bytes.substr(0, bytes.size() - kPartTrailerSize), footer));
+  RETURN_IF_ERROR(ParseFooterBody(bytes.substr(0, bytes.size() - kPartTrailerSize),
+                                  trailer.format_version, footer));
 
   PartDescription& description = footer.description;
   description.info.byte_count = part_size;

@@ -1,4 +1,4 @@
-// The records of part format 1. docs/formats/part.md gives the byte layout.
+// The records of the part formats. docs/formats/part.md gives the byte layout.
 //
 // A part is a tree of pages: footer -> directories -> sections -> blocks. Each page's checksum is
 // stored in its parent, and the footer's checksum is PartInfo::checksum.
@@ -15,6 +15,7 @@
 #include "common/status.h"
 #include "part/day_histogram.h"
 #include "part/part_info.h"
+#include "part/row_stamp.h"
 
 namespace waybill {
 
@@ -47,25 +48,39 @@ struct RowBounds {
   bool operator==(const RowBounds&) const = default;
 };
 
-// Describes a block or a directory.
+// Describes a block or a directory. Format 1 stores the first kFormat1Size bytes of an entry, and
+// the other members are zero.
 struct IndexEntry {
+  static constexpr size_t kFormat1Size = 64;
+
   RowBounds bounds;
   PageReference page;
+  VersionRange commit_versions{0, 0};
+  // The prefix of a block that holds the columns that most queries read. Zero for a directory.
+  uint64_t head_size = 0;
+  uint64_t head_checksum = 0;
+
+  PageReference GetHead() const { return {page.offset, head_size, head_checksum}; }
 };
 
 struct SectionEntry {
+  static constexpr size_t kFormat1Size = 112;
+
   RowBounds bounds;
   PageReference page;  // The IndexEntry of each block.
   PageReference shipment_filter;
   PageReference row_filter;  // The size is zero if the part has no row filter.
+  VersionRange commit_versions{0, 0};
 };
 
-static_assert(sizeof(IndexEntry) == 64 && sizeof(SectionEntry) == 112);
+static_assert(sizeof(IndexEntry) == 96 && sizeof(SectionEntry) == 128);
 
 struct PartFooter {
   PartDescription description;
   std::vector<DayCount> days;
   std::vector<IndexEntry> directories;
+  StampSummary stamps;
+  uint64_t provisional_order_version = 0;
   uint64_t offset = 0;  // Not stored: the total size of the pages before the footer.
 };
 
@@ -110,15 +125,50 @@ RowBounds CombineBounds(const std::vector<Entry>& entries) {
   return bounds;
 }
 
+template <typename Entry>
+VersionRange CombineCommitVersions(const std::vector<Entry>& entries) {
+  auto versions = VersionRange::MakeEmpty();
+  for (const Entry& entry : entries) versions.Include(entry.commit_versions);
+  return versions;
+}
+
+template <typename Entry>
+constexpr size_t GetEntrySize(uint16_t format_version) {
+  return format_version == 1 ? Entry::kFormat1Size : sizeof(Entry);
+}
+
+template <typename Entry>
+std::string EncodeEntries(const std::vector<Entry>& entries, uint16_t format_version) {
+  static_assert(std::has_unique_object_representations_v<Entry>);
+  const size_t entry_size = GetEntrySize<Entry>(format_version);
+  std::string bytes;
+  bytes.reserve(entries.size() * entry_size);
+  for (const Entry& entry : entries) bytes.append(GetValueBytes(entry).substr(0, entry_size));
+  return bytes;
+}
+
+template <typename Entry>
+Entry LoadEntry(const char* source, uint16_t format_version) {
+  if (format_version != 1) return LoadValue<Entry>(source);
+  Entry entry;
+  std::memcpy(static_cast<void*>(&entry), source, Entry::kFormat1Size);
+  return entry;
+}
+
 // Parses an array of IndexEntry or SectionEntry, and checks its size and its hash order.
 template <typename Entry>
-StatusOr<std::vector<Entry>> ParseEntries(std::string_view bytes, size_t max_entry_count) {
-  const size_t entry_count = bytes.size() / sizeof(Entry);
-  if (entry_count == 0 || entry_count > max_entry_count || bytes.size() % sizeof(Entry) != 0) {
+StatusOr<std::vector<Entry>> ParseEntries(std::string_view bytes, uint16_t format_version,
+                                          size_t max_entry_count) {
+  const size_t entry_size = GetEntrySize<Entry>(format_version);
+  const size_t entry_count = bytes.size() / entry_size;
+  if (entry_count == 0 || entry_count > max_entry_count || bytes.size() % entry_size != 0) {
     return MakeCorruptionError("index page has the invalid size {}", bytes.size());
   }
-  std::vector<Entry> entries(entry_count);
-  std::memcpy(entries.data(), bytes.data(), bytes.size());
+  std::vector<Entry> entries;
+  entries.reserve(entry_count);
+  for (size_t offset = 0; offset < bytes.size(); offset += entry_size) {
+    entries.push_back(LoadEntry<Entry>(bytes.data() + offset, format_version));
+  }
   uint64_t previous_hash = 0;
   for (const Entry& entry : entries) {
     const RowBounds& bounds = entry.bounds;

@@ -17,8 +17,8 @@ class OutputWriter {
                std::unique_ptr<File> file)
       : builder_(identity, encoding), file_(std::move(file)) {}
 
-  Status AddRow(RowView row) {
-    builder_.AddRow(row);
+  Status AddRow(const StampedRow& row) {
+    builder_.AddRow(row, row.stamp);
     if (builder_.GetOutput().size() < kWriteSize) return OkStatus();
     RETURN_IF_ERROR(WriteOutput());
     if (written_size_ - synced_size_ < kSyncIntervalBytes) return OkStatus();
@@ -54,7 +54,7 @@ class MergeWriter {
   MergeWriter(const MergePlan& plan, const MergeOptions& options)
       : plan_(plan), options_(options), outputs_(plan.GetGroupCount()) {}
 
-  Status AddRow(RowView row) {
+  Status AddRow(const StampedRow& row) {
     RETURN_IF_ERROR(CheckOrder(row));
     const size_t group = plan_.FindGroup(row.GetTime());
     OpenOutput& output = outputs_[group];
@@ -121,10 +121,19 @@ class MergeWriter {
 StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
                                            const MergeOptions& options, PartId& failed_part) {
   RETURN_IF_ERROR(CheckPartFormatVersion(options.format_version));
+  for (const VisiblePart& input : inputs) {
+    // A replica can receive a part before it learns of the finalize. The output would lose stamps.
+    const PartInfo& info = input.part->GetInfo();
+    if (info.format_version > options.format_version) {
+      return MakeError(StatusCode::kUnavailable,
+                       "input {} has format {}, above the output format {}", info.id,
+                       info.format_version, options.format_version);
+    }
+  }
   ASSIGN_OR_RETURN(const MergePlan plan, MergePlan::Create(inputs, options, failed_part));
   MergeWriter writer(plan, options);
   Status write_status;
-  const auto add_row = [&](RowView row) {
+  const auto add_row = [&](const StampedRow& row) {
     if (row.GetTime() < options.cutoff_us) return true;
     Status status = writer.AddRow(row);
     if (status.ok()) return true;

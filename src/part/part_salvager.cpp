@@ -16,7 +16,8 @@ constexpr uint64_t kMaxReadAmplification = 4;
 // A block stores its times relative to the entry's earliest time, which the block's checksum does
 // not cover. The latest time confirms it, unless both were overwritten with zeros or ones.
 bool IsPlausibleBlockEntry(const IndexEntry& entry, uint64_t entry_offset) {
-  const auto& [bounds, page] = entry;
+  const RowBounds& bounds = entry.bounds;
+  const PageReference& page = entry.page;
   return bounds.row_count >= 1 && bounds.row_count <= kMaxBlockRows && page.size > 0 &&
          page.offset < entry_offset && page.size <= entry_offset - page.offset &&
          !bounds.hash_range.IsEmpty() && !bounds.time_range.IsEmpty() &&
@@ -44,6 +45,7 @@ Status PartSalvager::LocateBlocks(FileSystem& file_system, const std::string& pa
   }
   description_ = source.GetDescription();
   ASSIGN_OR_RETURN(const auto footer, source.LoadFooter(ReadMode::kBlocking));
+  insert_stamp_ = {footer->provisional_order_version, footer->provisional_order_version};
   uint64_t directory_end_offset = 0;
   for (const Directory& directory : footer->directories) {
     const uint64_t begin_offset =
@@ -71,20 +73,21 @@ Status PartSalvager::SearchBlockEntries(uint64_t begin_offset, uint64_t end_offs
   end_offset = std::min(end_offset, file_size_);
   std::string window;
   for (uint64_t offset = begin_offset; offset < end_offset; offset += kSearchWindowBytes) {
-    window.resize(std::min(kSearchWindowBytes + sizeof(IndexEntry) - 1, end_offset - offset));
+    window.resize(std::min(kSearchWindowBytes + IndexEntry::kFormat1Size - 1, end_offset - offset));
     if (const Status status = file_->ReadAt(offset, window, ReadMode::kBlocking); !status.ok()) {
       RETURN_IF_ERROR(IgnoreDamage(status));
       continue;
     }
-    for (size_t index = 0; index + sizeof(IndexEntry) <= window.size(); ++index) {
-      const auto entry = LoadValue<IndexEntry>(window.data() + index);
+    for (size_t index = 0; index + IndexEntry::kFormat1Size <= window.size(); ++index) {
+      // An entry of any format begins with one of format 1, which suffices to read the block.
+      const auto entry = LoadEntry<IndexEntry>(window.data() + index, 1);
       if (!IsPlausibleBlockEntry(entry, offset + index) ||
           searched_block_bytes_ + entry.page.size > kMaxReadAmplification * file_size_) {
         continue;
       }
       searched_block_bytes_ += entry.page.size;
       blocks_.push_back(entry);
-      index += sizeof(IndexEntry) - 1;
+      index += IndexEntry::kFormat1Size - 1;
     }
   }
   return OkStatus();
@@ -92,6 +95,7 @@ Status PartSalvager::SearchBlockEntries(uint64_t begin_offset, uint64_t end_offs
 
 StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
   std::string rows;
+  stamps_.clear();
   while (rows.size() < target_bytes && next_block_index_ < blocks_.size()) {
     const IndexEntry& block = blocks_[next_block_index_++];
     // A search also finds the entries of other pages, whose rows have been counted.
@@ -100,7 +104,10 @@ StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
       RETURN_IF_ERROR(IgnoreDamage(status));
       continue;
     }
-    for (const RowView row : scratch_.decoded.rows) rows.append(row.GetBytes());
+    for (const StampedRow& row : scratch_.decoded.rows) {
+      rows.append(row.GetBytes());
+      stamps_.push_back(row.stamp.ResolveVersions(insert_stamp_));
+    }
     read_row_count_ += block.bounds.row_count;
     read_end_offset_ = block.page.GetEndOffset();
   }

@@ -24,6 +24,9 @@ class PartSalvager {
   // Returns the concatenated rows of the next intact blocks, stopping once they reach target_bytes.
   // The result is empty at the end.
   StatusOr<std::string> ReadRows(size_t target_bytes);
+  // The stamp of each row that the last ReadRows returned. The rows of an insert part inherit its
+  // provisional_order_version. If its footer is damaged, they keep kInheritedVersion.
+  const std::vector<RowStamp>& GetStamps() const { return stamps_; }
 
   // The rows that ReadRows has returned.
   uint64_t GetReadRowCount() const { return read_row_count_; }
@@ -48,6 +51,8 @@ class PartSalvager {
   uint64_t read_end_offset_ = 0;  // The end of the last intact block.
   uint64_t read_row_count_ = 0;
   uint64_t damaged_row_count_ = 0;
+  RowStamp insert_stamp_{kInheritedVersion, kInheritedVersion};
+  std::vector<RowStamp> stamps_;
   BlockScratch scratch_;
 };
 

@@ -47,12 +47,14 @@ StatusOr<PartStreamVerifier> PartStreamVerifier::Create(std::string_view index,
   index.remove_suffix(footer_size);
 
   PartStreamVerifier verifier;
+  verifier.format_version_ = expected.info.format_version;
   for (const IndexEntry& directory : footer.directories) {
     const std::string_view section_list = index.substr(0, directory.page.size);
     index.remove_prefix(section_list.size());
     RETURN_IF_ERROR(VerifyPage(directory.page, section_list));
-    ASSIGN_OR_RETURN(const auto sections,
-                     ParseEntries<SectionEntry>(section_list, kMaxDirectorySections));
+    ASSIGN_OR_RETURN(
+        const auto sections,
+        ParseEntries<SectionEntry>(section_list, verifier.format_version_, kMaxDirectorySections));
     for (const SectionEntry& section : sections) verifier.AddSection(section);
     verifier.pages_.push_back({directory.page});
   }
@@ -94,7 +96,8 @@ Status PartStreamVerifier::VerifyExpectedPage(const ExpectedPage& expected,
   if (expected.is_block_list) {
     const std::string_view block_list = bytes.substr(expected.page.offset - offset);
     RETURN_IF_ERROR(VerifyPage(expected.page, block_list));
-    ASSIGN_OR_RETURN(const auto blocks, ParseEntries<IndexEntry>(block_list, kMaxSectionBlocks));
+    ASSIGN_OR_RETURN(const auto blocks,
+                     ParseEntries<IndexEntry>(block_list, format_version_, kMaxSectionBlocks));
     for (const IndexEntry& block : blocks) RETURN_IF_ERROR(ConsumePage(block.page, offset, bytes));
   }
   return ConsumePage(expected.page, offset, bytes);

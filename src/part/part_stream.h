@@ -38,6 +38,7 @@ class PartStreamVerifier {
   // bytes begins at verified_size_ and ends with the page.
   Status VerifyExpectedPage(const ExpectedPage& expected, std::string_view bytes) const;
 
+  uint16_t format_version_ = 0;
   std::vector<ExpectedPage> pages_;
   size_t next_page_index_ = 0;
   uint64_t verified_size_ = 0;

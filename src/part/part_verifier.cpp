@@ -18,12 +18,13 @@ class RowChecker {
     RETURN_IF_ERROR(scratch_->decoder.OpenBlock(bytes, block.bounds));
     RETURN_IF_ERROR(scratch_->decoder.DecodeAllRows(scratch_->decoded));
     RowBounds bounds;
+    auto commit_versions = VersionRange::MakeEmpty();
     bool is_ordered = true;
     bool is_in_filters = true;
-    const std::vector<RowView>& rows = scratch_->decoded.rows;
+    const std::vector<StampedRow>& rows = scratch_->decoded.rows;
     if (!last_row_.empty()) is_ordered = RowView(last_row_.data()) < rows.front();
     for (size_t index = 0; index < rows.size(); ++index) {
-      const RowView row = rows[index];
+      const StampedRow& row = rows[index];
       const uint64_t digest = row.ComputeDigest();
       is_ordered &= index == 0 || rows[index - 1] < row;
       is_in_filters &= filters.shipments.MayContain(row.GetHash());
@@ -31,12 +32,15 @@ class RowChecker {
       bounds.IncludeRow(row.GetHash(), row.GetTime());
       day_histogram_.AddRow(row.GetTime());
       row_digest_ += digest;
+      stamps_.AddRow(digest, row.stamp);
+      commit_versions.Include(row.stamp.commit_version);
     }
     last_row_ = rows.back().GetBytes();
 
     if (!is_ordered) return MakeBlockError(block, "are out of order");
     if (!is_in_filters) return MakeBlockError(block, "are missing from a filter");
-    if (bounds != block.bounds) return MakeBlockError(block, "differ from their index entry");
+    if (bounds != block.bounds || commit_versions != block.commit_versions)
+      return MakeBlockError(block, "differ from their index entry");
     if (HasSplitRun()) return MakeBlockError(block, "have two runs of one shipment");
     return OkStatus();
   }
@@ -46,6 +50,7 @@ class RowChecker {
       return MakeCorruptionError("row digest is {:016x}, expected {:016x}", row_digest_,
                                  info.row_digest);
     }
+    if (stamps_ != footer.stamps) return MakeCorruptionError("stamp digest differs from the rows");
     if (day_histogram_.ListLargestDays() != footer.days) {
       return MakeCorruptionError("day histogram differs from the rows");
     }
@@ -59,7 +64,7 @@ class RowChecker {
 
   // A lookup reads only the first run of its shipment in a block.
   bool HasSplitRun() const {
-    const std::vector<RowView>& rows = scratch_->decoded.rows;
+    const std::vector<StampedRow>& rows = scratch_->decoded.rows;
     const auto runs = scratch_->decoder.GetRuns();
     return std::ranges::adjacent_find(runs, [&](const ShipmentRun& left, const ShipmentRun& right) {
              return rows[left.begin].GetHash() == rows[right.begin].GetHash() &&
@@ -70,6 +75,7 @@ class RowChecker {
   ScratchLease<BlockScratch> scratch_;
   std::string last_row_;
   uint64_t row_digest_ = 0;
+  StampSummary stamps_;
   DayHistogram day_histogram_;
 };
 

@@ -4,12 +4,18 @@
 
 namespace waybill {
 
-std::string EncodePart(const PartIdentity& identity, std::span<const RowView> rows) {
+std::string EncodePart(const PartIdentity& identity, std::span<const RowView> rows,
+                       std::span<const uint64_t> order_versions) {
+  WAYBILL_CHECK(order_versions.empty() || order_versions.size() == rows.size());
   size_t row_byte_count = 0;
   for (const RowView row : rows) row_byte_count += row.GetBytes().size();
   PartBuilder builder(identity, PartEncoding{});
   builder.GetOutput().reserve(row_byte_count + kKiB);
-  for (const RowView row : rows) builder.AddRow(row);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    builder.AddRow(
+        rows[index],
+        {kInheritedVersion, order_versions.empty() ? kInheritedVersion : order_versions[index]});
+  }
   builder.FinishPart();
   return std::move(builder.GetOutput());
 }

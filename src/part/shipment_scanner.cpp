@@ -95,9 +95,9 @@ class ShipmentScanner {
     if (begin == end) return OkStatus();
 
     RETURN_IF_ERROR(decoder.DecodeRows(begin, end, scratch->decoded));
-    const std::span<const RowView> rows = scratch->decoded.rows;
+    const std::span<const StampedRow> rows = scratch->decoded.rows;
     for (size_t index = 0; index < rows.size() && !is_stopped_; ++index) {
-      is_stopped_ = !visitor_(GetInScanOrder(rows, index));
+      is_stopped_ = !visitor_(GetInScanOrder(rows, index).ResolveStamp(scan_.insert_stamp));
     }
     return OkStatus();
   }

@@ -71,7 +71,7 @@ void CheckMerge(const std::shared_ptr<const Part>& part) {
   uint64_t output_count = 0;
   const MergeOptions options{
       .cluster_id = kFuzzClusterId,
-      .format_version = 1,
+      .format_version = part->GetInfo().format_version,
       .target_part_bytes = kKiB,
       .min_day_row_count = 2,
       .create_output = [&]() -> StatusOr<MergeOutputFile> {
@@ -153,7 +153,7 @@ std::vector<std::string> MakePartSeeds() {
   return seeds;
 }
 
-std::string ConcatenateRows(std::span<const RowView> rows) {
+std::string ConcatenateRows(std::span<const StampedRow> rows) {
   std::string bytes;
   for (const RowView row : rows) bytes += row.GetBytes();
   return bytes;

@@ -91,6 +91,7 @@ class PartFiles final : public FileSystem {
     return disk_.ListDirectory(path);
   }
   Status SyncDirectory(const std::string& path) override { return disk_.SyncDirectory(path); }
+  Status RemoveDirectory(const std::string& path) override { return disk_.RemoveDirectory(path); }
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override {
     return disk_.LockDirectory(path);
   }

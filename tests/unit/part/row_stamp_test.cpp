@@ -1,0 +1,146 @@
+#include <map>
+
+#include "part/column_scanner.h"
+#include "part/part_salvager.h"
+#include "unit/part/part_test_support.h"
+
+namespace waybill {
+namespace {
+
+using StampMap = std::map<std::string, RowStamp>;
+
+struct StampCollector final : ColumnVisitor {
+  bool AddRow(const StampedRow& row) { return stamps.emplace(row.GetBytes(), row.stamp).second; }
+  void AddBatch(ColumnBatch& batch, RowSelection& rows) override {
+    batch.VisitRows(rows, [this](const StampedRow& row) { AddRow(row); });
+  }
+
+  StampMap stamps;
+};
+
+void ExpectStamps(const std::vector<VisiblePart>& parts, const StampMap& expected) {
+  StampCollector scanned;
+  PartId failed_part;
+  const auto add_scanned_row = [&](const StampedRow& row) { return scanned.AddRow(row); };
+  ASSERT_TRUE(ScanParts(parts, {}, std::nullopt, add_scanned_row, failed_part).ok());
+  EXPECT_EQ(scanned.stamps, expected);
+
+  StampCollector batches;
+  StampCollector timelines;
+  const auto add_timeline_row = [&](const StampedRow& row) { return timelines.AddRow(row); };
+  for (const auto& [part, visible_range, insert_stamp] : parts) {
+    const auto scanner = ColumnScanner::Create(*part, {visible_range}, insert_stamp);
+    while (scanner->ScanNextRows(batches).value()) {
+    }
+    for (const auto& [row, stamp] : expected) {
+      const ShipmentScan scan{.shipment_id = GetView(row).GetShipmentId(),
+                              .hash = GetView(row).GetHash(),
+                              .insert_stamp = insert_stamp};
+      ASSERT_TRUE(part->ScanShipment(scan, ReadMode::kBlocking, add_timeline_row).ok());
+    }
+  }
+  EXPECT_EQ(batches.stamps, expected);
+  EXPECT_EQ(timelines.stamps, expected);
+}
+
+uint64_t SumStampDigests(const std::vector<VisiblePart>& parts, int64_t cutoff_us = kNoCutoff) {
+  uint64_t sum = 0;
+  for (const VisiblePart& part : parts) sum += part.ComputeStampDigest(cutoff_us).value();
+  return sum;
+}
+
+class RowStampTest : public testing::Test {
+ protected:
+  RowStampTest() {
+    for (const std::string& row : AddInsertPart(1, {5, 105})) expected[row] = {0, 0};
+    for (const std::string& row : AddInsertPart(2, {6, 106})) expected[row] = {6, 106};
+    std::vector<uint64_t> order_versions(kRowCount, kInheritedVersion);
+    order_versions[1] = 0;
+    order_versions[2] = 3;
+    const RowList rows = AddInsertPart(2, {9, 109}, order_versions);
+    for (const std::string& row : rows) expected[row] = {9, 109};
+    expected[rows[1]].order_version = 0;
+    expected[rows[2]].order_version = 3;
+  }
+
+  // The rows' time is the commit version.
+  RowList AddInsertPart(uint16_t format_version, RowStamp stamp,
+                        std::span<const uint64_t> order_versions = {}) {
+    RowList rows = MakeShipmentRows(kRowCount, int64_t(stamp.commit_version));
+    const PartIdentity identity{kTestClusterId, {7, stamp.commit_version}, {}, format_version};
+    const std::string bytes = EncodePart(identity, GetViews(rows), order_versions);
+    inserts.push_back({Part::OpenFromMemory(bytes).value(), {}, stamp});
+    return rows;
+  }
+
+  StatusOr<std::vector<VisiblePart>> MergeInserts(uint16_t format_version,
+                                                  int64_t cutoff_us = kNoCutoff) {
+    MergeOptions options = files.MakeMergeOptions();
+    options.format_version = format_version;
+    options.cutoff_us = cutoff_us;
+    PartId failed_part;
+    ASSIGN_OR_RETURN(const std::vector<PartInfo> outputs,
+                     MergeParts(inserts, options, failed_part));
+    // A merge output must ignore insert_stamp.
+    return std::vector<VisiblePart>{{files.OpenPart(outputs.at(0)), {}, {77, 77}}};
+  }
+
+  static constexpr size_t kRowCount = 300;
+  PartFiles files;
+  std::vector<VisiblePart> inserts;
+  StampMap expected;
+};
+
+TEST_F(RowStampTest, InsertPartsInheritVersionsThatAreNotExplicit) {
+  ExpectStamps(inserts, expected);
+  EXPECT_EQ(inserts[0].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 0}));
+  EXPECT_EQ(inserts[2].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{9, 9}));
+}
+
+TEST_F(RowStampTest, MergeStoresResolvedStamps) {
+  const std::vector<VisiblePart> outputs = MergeInserts(2).value();
+  EXPECT_TRUE(outputs[0].part->VerifyRows().ok());
+  ExpectStamps(outputs, expected);
+  EXPECT_EQ(outputs[0].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 9}));
+
+  const auto salvager =
+      PartSalvager::Open(files, PartFiles::GetPath(outputs[0].part->GetInfo().id)).value();
+  const std::string rows = salvager->ReadRows(kMiB).value();
+  StampCollector salvaged;
+  for (const RowView row : SplitRows(rows)) {
+    salvaged.AddRow({row, salvager->GetStamps().at(salvaged.stamps.size())});
+  }
+  EXPECT_EQ(salvaged.stamps, expected);
+}
+
+TEST_F(RowStampTest, SalvagedInsertPartInheritsItsProvisionalVersion) {
+  const PartIdentity identity{kTestClusterId, {7, 1}, {}, 2, /*provisional_order_version=*/40};
+  const std::vector<uint64_t> order_versions = {kInheritedVersion, 0};
+  files.WriteFile(identity.id, EncodePart(identity, GetViews(MakeShipmentRows(2)), order_versions));
+  const auto salvager = PartSalvager::Open(files, PartFiles::GetPath(identity.id)).value();
+  ASSERT_TRUE(salvager->ReadRows(kMiB).ok());
+  EXPECT_THAT(salvager->GetStamps(), testing::ElementsAre(RowStamp{40, 40}, RowStamp{40, 0}));
+}
+
+TEST_F(RowStampTest, DigestDetectsAMergeWithAnotherStamp) {
+  const uint64_t output_digest = SumStampDigests(MergeInserts(2).value());
+  EXPECT_EQ(SumStampDigests(inserts), output_digest);
+  for (const RowStamp stamp : {RowStamp{10, 109}, RowStamp{9, 110}}) {
+    inserts[2].insert_stamp = stamp;
+    EXPECT_NE(SumStampDigests(inserts), output_digest);
+  }
+}
+
+TEST_F(RowStampTest, DigestOmitsInvisibleAndExpiredRows) {
+  inserts[2].visible_range.last = UINT64_MAX / 2;
+  const uint64_t output_digest = SumStampDigests(MergeInserts(2, /*cutoff_us=*/7).value());
+  EXPECT_EQ(SumStampDigests(inserts, /*cutoff_us=*/7), output_digest);
+  EXPECT_NE(SumStampDigests(inserts), output_digest);
+}
+
+TEST_F(RowStampTest, MergeRefusesAnOutputFormatWithoutStamps) {
+  EXPECT_EQ(MergeInserts(1).status().code(), StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace waybill
