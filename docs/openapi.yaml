@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: Waybill
-  version: 0.1.0
+  version: 2.0.0
   description: |
     A sharded, replicated store for shipment tracking events. Every storage node accepts every
     request. docs/api.md explains the semantics and the limits.
@@ -358,6 +358,43 @@ paths:
         - $ref: "#/components/parameters/operationId"
       responses:
         "200": {$ref: "#/components/responses/Operation"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [cluster]
+      summary: Show the cluster version and the binary of each process
+      x-required-role: read
+      responses:
+        "200":
+          description: The progress of the upgrade, with `processes`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      tags: [operations]
+      summary: Raise the cluster version, which rules out a rollback
+      description: It is idempotent. While a process is outdated, the response is a 409 that names it.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                cluster_version: {type: integer, description: "By default, `target_version`."}
+      responses:
+        "200":
+          description: The result, with `processes` and `unconfirmed_nodes`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/settings:
@@ -948,6 +985,7 @@ components:
       properties:
         cluster_id: {$ref: "#/components/schemas/Hex64"}
         cluster_version: {type: integer}
+        upgrade: {$ref: "#/components/schemas/Upgrade"}
         healthy: {type: boolean, description: "Every replica is ready with no missing part, and the coordinators can commit."}
         freeze_reason: {$ref: "#/components/schemas/OptionalString"}
         coordinator_error: {$ref: "#/components/schemas/OptionalString"}
@@ -1102,6 +1140,27 @@ components:
         inserted: {type: integer, format: int64, description: For a restore.}
         duplicates: {type: integer, format: int64, description: For a restore.}
         expired: {type: integer, format: int64, description: For a restore.}
+    Upgrade:
+      type: object
+      required: [cluster_version, target_version, can_finalize, outdated_processes]
+      properties:
+        cluster_version: {type: integer}
+        target_version: {type: integer, description: The highest cluster version that a process supports.}
+        can_finalize: {type: boolean}
+        outdated_processes: {$ref: "#/components/schemas/Strings"}
+        unconfirmed_nodes: {$ref: "#/components/schemas/Strings"}
+        processes:
+          type: array
+          description: The last registration of each node and coordinator, up or down.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              role: {type: string, enum: [node, coordinator]}
+              rack: {type: string}
+              binary_version: {type: string}
+              max_cluster_version: {type: integer}
+
     Retention:
       type: object
       required: [duration, duration_seconds, cutoff, ingest_cutoff, revision]

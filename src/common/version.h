@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 namespace waybill {
@@ -20,7 +21,7 @@ struct FormatVersions {
 inline constexpr ClusterVersion kMinClusterVersion = 1;
 inline constexpr std::array kVersionTable = {
     FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
-    FormatVersions{.part = 2, .segment = 1, .metadata = 1, .log_record = 2, .message = 1},
+    FormatVersions{.part = 2, .segment = 1, .metadata = 1, .log_record = 2, .message = 2},
 };
 inline constexpr ClusterVersion kMaxClusterVersion = kMinClusterVersion + kVersionTable.size() - 1;
 
@@ -47,5 +48,8 @@ inline constexpr Feature kNarrowRolesFeature{"this key role", 2};
 inline constexpr Feature kRestoreDetailsFeature{"logging the details of a restore", 2};
 
 std::string_view GetBinaryVersion();
+// The highest cluster version of a binary is its major version, except that release 1 is 0.1.0.
+// Returns nullopt if binary_version does not start with a number.
+std::optional<ClusterVersion> ParseMaxClusterVersion(std::string_view binary_version);
 
 }  // namespace waybill

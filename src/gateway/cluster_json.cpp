@@ -9,6 +9,7 @@
 #include "gateway/operation_json.h"
 #include "gateway/retention_json.h"
 #include "gateway/traffic_json.h"
+#include "gateway/upgrade_json.h"
 #include "manifest/operation_table.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/quorum.h"
@@ -227,6 +228,7 @@ Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
   }
   return {{"cluster_id", FormatHex(status.topology().cluster_id())},
           {"cluster_version", status.topology().cluster_version()},
+          {"upgrade", RenderUpgradeSummary(status.topology())},
           {"time", status.time_us() == 0 ? Json() : Json(FormatTimestamp(status.time_us()))},
           {"healthy", is_healthy},
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},

@@ -64,6 +64,8 @@ EndpointResult DescribeOperation(EndpointCall& call);
 EndpointResult CancelOperation(EndpointCall& call);
 EndpointResult DescribeSettings(EndpointCall& call);
 EndpointResult UpdateSettings(EndpointCall& call);
+EndpointResult DescribeUpgrade(EndpointCall& call);
+EndpointResult FinalizeUpgrade(EndpointCall& call);
 EndpointResult DescribeRetention(EndpointCall& call);
 EndpointResult UpdateRetention(EndpointCall& call);
 EndpointResult CheckSafeToStop(EndpointCall& call);

@@ -31,6 +31,7 @@ constexpr std::string_view kPurgeParameters[] = {"node", "id", "all"};
 constexpr std::string_view kOperationParameters[] = {
     "kind", "shards", "node", "target_node", "directory", "backup", "dry_run", "request_id"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
+constexpr std::string_view kFinalizeParameters[] = {"cluster_version"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
 constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};
 
@@ -58,6 +59,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/operations", "", kAdmin, SubmitOperation, kOperationParameters, kJsonMediaTypes},
     {"POST", "/v1/operations/", "/cancel", kAdmin, CancelOperation, {}, {}},
     {"GET", "/v1/operations/", "", kAdmin, DescribeOperation, {}, {}},
+    {"GET", "/v1/upgrade", "", kRead, DescribeUpgrade, {}, {}},
+    {"POST", "/v1/upgrade/finalize", "", kAdmin, FinalizeUpgrade, kFinalizeParameters,
+     kJsonMediaTypes},
     {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},
     {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
     {"GET", "/v1/retention", "", kRead, DescribeRetention, {}, {}},

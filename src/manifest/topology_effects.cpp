@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/log_record.h"
+
 namespace waybill {
 namespace {
 
@@ -75,6 +77,10 @@ void MarkReplicaRestored(ReplicaId replica_id, proto::Topology& topology) {
 
 Status ApplyTopologyEffect(const proto::TopologyEffect& effect, LogIndex record_index,
                            proto::Topology& topology) {
+  if (effect.cluster_version() != 0) {
+    topology.set_cluster_version(effect.cluster_version());
+    RETURN_IF_ERROR(CheckClusterVersion(topology));
+  }
   if (effect.has_settings()) *topology.mutable_settings() = effect.settings();
   if (effect.has_api_keys()) *topology.mutable_api_keys() = effect.api_keys();
   if (effect.has_retention()) *topology.mutable_retention() = effect.retention();

@@ -8,6 +8,7 @@
 #include "manifest/record_builder.h"
 #include "manifest/retention.h"
 #include "manifest/settings.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -387,6 +388,10 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
     RETURN_IF_ERROR(CheckRetentionDuration(command.retention().duration_us()));
     *effect.mutable_retention() = command.retention();
     RaiseCutoff(topology.GetCutoff(), *effect.mutable_retention());
+  }
+  if (command.cluster_version() > topology.GetMessage().cluster_version()) {
+    RETURN_IF_ERROR(CheckFinalize(topology.GetMessage(), command.cluster_version()));
+    effect.set_cluster_version(command.cluster_version());
   }
   RETURN_IF_ERROR(PlanDrains(topology, command, effect));
   if (command.has_shard_change()) {

@@ -40,6 +40,8 @@ inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopRes
     kCheckSafeToStopMethod{9};
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
     kRemoveCoordinatorMethod{400, true};
+inline constexpr Method<proto::FinalizeUpgradeRequest, proto::FinalizeUpgradeResponse>
+    kFinalizeUpgradeMethod{470};
 inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUpdateKeysMethod{410};
 inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
     kUpdateRetentionMethod{450};

@@ -26,7 +26,12 @@ void CompleteCall(PendingCall& call, Status status) {
   call.completion.NotifyAll();
 }
 
-Status DecodeError(const FrameHeader& header, std::string_view payload) {
+Status DecodeError(const FrameHeader& header, std::string_view payload, uint16_t message_version) {
+  // An outdated binary listens until its registration is refused; another process can serve.
+  if (header.message_version < message_version &&
+      header.status_code == uint8_t(StatusCode::kUnimplemented)) {
+    return MakeError(StatusCode::kUnavailable, "{}", payload);
+  }
   const bool is_known_code =
       header.status_code != 0 && header.status_code <= uint8_t(StatusCode::kUnauthenticated);
   return MakeError(is_known_code ? StatusCode(header.status_code) : StatusCode::kUnknown, "{}",
@@ -146,8 +151,9 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
   PendingCall& call = *entry;
   calls_.erase(entry);
-  CompleteCall(call, header.kind == FrameKind::kError ? DecodeError(header, payload)
-                                                      : ParseMessage(payload, *call.response));
+  CompleteCall(call, header.kind == FrameKind::kError
+                         ? DecodeError(header, payload, context_.message_version)
+                         : ParseMessage(payload, *call.response));
   return OkStatus();
 }
 

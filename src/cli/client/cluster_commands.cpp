@@ -7,6 +7,7 @@
 #include "cli/client/json_requests.h"
 #include "cli/client/operation_text.h"
 #include "cli/client/retention_commands.h"
+#include "cli/client/upgrade_commands.h"
 
 namespace waybill {
 namespace {
@@ -123,6 +124,7 @@ std::string FormatClusterStatus(const Json& status) {
   text += FormatTraffic(status.value("traffic", Json()));
   text += FormatDownProcesses(GetArray(status, "coordinators"), "coordinator");
   text += FormatDownProcesses(GetArray(status, "etcd_members"), "etcd member");
+  text += FormatUpgradeProgress(status.value("upgrade", Json::object()));
   if (status.contains("retention")) text += FormatRetention(status.at("retention"));
   text += FormatUnavailableParts(status.at("shards"));
   if (HasString(status, "freeze_reason")) {

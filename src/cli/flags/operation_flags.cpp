@@ -2,6 +2,7 @@
 #include "cli/client/operation_commands.h"
 #include "cli/client/retention_commands.h"
 #include "cli/client/settings_commands.h"
+#include "cli/client/upgrade_commands.h"
 #include "cli/flags/client_command.h"
 
 namespace waybill {
@@ -133,6 +134,15 @@ void AddRetentionCommands(CommandSet& commands) {
   set.add_flag("--dry-run", options.is_dry_run, "Print what would expire, and change nothing");
 }
 
+void AddUpgradeCommands(CommandSet& commands) {
+  CLI::App& group = commands.AddGroup("upgrade", "Show and raise the cluster version");
+  auto& options = commands.CreateOptions<UpgradeOptions>();
+  AddClientCommand(commands, "status", "Show the cluster version and the binary of each process",
+                   options, RunUpgradeStatus, &group);
+  AddClientCommand(commands, "finalize", "Switch on the new formats, which rules out a rollback",
+                   options, RunUpgradeFinalize, &group);
+}
+
 }  // namespace
 
 void AddSubmitFlags(CLI::App& command, SubmitOptions& options) {
@@ -147,6 +157,7 @@ void AddOperationCommands(CommandSet& commands) {
   AddShardCommands(commands);
   AddTrackingCommands(commands);
   AddSettingsCommands(commands);
+  AddUpgradeCommands(commands);
   AddRetentionCommands(commands);
 }
 

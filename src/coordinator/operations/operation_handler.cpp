@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kSubmissionQueueTimeout = 500ms;
-constexpr Duration kKeyConfirmationInterval = 20ms;
+constexpr Duration kPropagationPollInterval = 20ms;
 
 }  // namespace
 
@@ -63,6 +63,7 @@ void OperationHandler::AddMethods(RpcServer& server) {
   };
   add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
+  add_method(kFinalizeUpgradeMethod, &OperationHandler::FinalizeUpgrade);
   add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
   add_method(kUpdateRetentionMethod, &OperationHandler::UpdateRetention);
   add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
@@ -132,15 +133,37 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
   }
   proto::UpdateKeysResponse response;
   *response.mutable_keys() = state_.GetTopology()->GetMessage().api_keys();
-  const TimePoint deadline = clock.GetTime() + kKeyPropagationTimeout;
+  const std::vector<std::string> names = co_await WaitForPropagation(
+      response.keys().version(), request.has_change() ? kKeyPropagationTimeout : 0s);
+  response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
+  co_return response;
+}
+
+Task<StatusOr<proto::FinalizeUpgradeResponse>> OperationHandler::FinalizeUpgrade(
+    const proto::FinalizeUpgradeRequest& request) {
+  if (request.cluster_version() > state_.GetTopology()->GetMessage().cluster_version()) {
+    proto::TopologyCommand command;
+    command.set_cluster_version(request.cluster_version());
+    CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
+    LogInfo("finalized the upgrade", {{"cluster_version", request.cluster_version()}});
+  }
+  proto::FinalizeUpgradeResponse response;
+  *response.mutable_topology() = state_.GetTopology()->GetMessage();
+  const std::vector<std::string> names =
+      co_await WaitForPropagation(response.topology().version(), kKeyPropagationTimeout);
+  response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
+  co_return response;
+}
+
+Task<std::vector<std::string>> OperationHandler::WaitForPropagation(LogIndex topology_version,
+                                                                    Duration timeout) {
+  Clock& clock = runtime_.clock;
+  const TimePoint deadline = clock.GetTime() + timeout;
   while (true) {
-    const std::vector<std::string> names =
-        node_tracker_.ListOutdatedNodes(*state_.GetTopology(), response.keys().version());
-    if (names.empty() || !request.has_change() || clock.GetTime() >= deadline) {
-      response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
-      co_return response;
-    }
-    co_await SleepFor(clock, kKeyConfirmationInterval);
+    std::vector<std::string> names =
+        node_tracker_.ListOutdatedNodes(*state_.GetTopology(), topology_version);
+    if (names.empty() || clock.GetTime() >= deadline) co_return names;
+    co_await SleepFor(clock, kPropagationPollInterval);
   }
 }
 

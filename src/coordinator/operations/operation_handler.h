@@ -36,6 +36,10 @@ class OperationHandler {
   Task<StatusOr<proto::UpdateSettingsResponse>> UpdateSettings(
       const proto::UpdateSettingsRequest& request);
   Task<StatusOr<proto::UpdateKeysResponse>> UpdateKeys(const proto::UpdateKeysRequest& request);
+  Task<StatusOr<proto::FinalizeUpgradeResponse>> FinalizeUpgrade(
+      const proto::FinalizeUpgradeRequest& request);
+  // Returns the names of the nodes that have not reported topology_version within timeout.
+  Task<std::vector<std::string>> WaitForPropagation(LogIndex topology_version, Duration timeout);
   Task<StatusOr<proto::UpdateRetentionResponse>> UpdateRetention(
       const proto::UpdateRetentionRequest& request) {
     return retention_driver_.UpdateRetention(request);

@@ -22,9 +22,12 @@ class TestCluster {
   explicit TestCluster(uint32_t shard_count = 2, NodeId node_count = 6,
                        size_t retained_edit_count = 8)
       : TestCluster(MakeInitRequest(shard_count, node_count), retained_edit_count) {}
-  explicit TestCluster(const proto::InitRequest& init_request, size_t retained_edit_count = 8)
+  explicit TestCluster(const proto::InitRequest& init_request, size_t retained_edit_count = 8,
+                       ClusterVersion cluster_version = kMaxClusterVersion)
       : state_(retained_edit_count), builder_(std::make_unique<RecordBuilder>(state_)) {
-    builder_->AddInitialTopology(*PlanTopology(init_request));
+    proto::Topology topology = *PlanTopology(init_request);
+    topology.set_cluster_version(cluster_version);
+    builder_->AddInitialTopology(topology);
     AppendRecord();
     for (NodeId node_id = 1; node_id <= NodeId(init_request.nodes_size()); ++node_id) {
       const proto::RegisterRequest request = MakeRegistration(MakeNodeName(node_id));

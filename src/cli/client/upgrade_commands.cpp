@@ -1,0 +1,95 @@
+#include "cli/client/upgrade_commands.h"
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
+#include "gateway/upgrade_json.h"
+#include "manifest/upgrade_rules.h"
+
+namespace waybill {
+namespace {
+
+// A node of release 1 has no upgrade routes, but its cluster status has the binary versions.
+StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& connection) {
+  ASSIGN_OR_RETURN(const Json status, FetchJsonObject(connection, {.target = "/v1/cluster"}));
+  proto::Topology topology;
+  topology.set_cluster_version(GetCount(status, "cluster_version"));
+  for (const auto& [key, role] :
+       {std::pair("nodes", proto::ROLE_NODE), {"coordinators", proto::ROLE_COORDINATOR}}) {
+    for (const Json& entry : GetArray(status, key)) {
+      proto::Process& process = *topology.add_processes();
+      process.set_name(FormatCell(entry, "name"));
+      process.set_role(role);
+      process.set_rack(FormatCell(entry, "rack"));
+      process.set_binary_version(FormatCell(entry, "binary_version"));
+      process.set_max_cluster_version(ParseMaxClusterVersion(process.binary_version()).value_or(0));
+    }
+  }
+  return topology;
+}
+
+std::string FormatClusterVersion(const Json& status) {
+  return fmt::format("The cluster version is {}.\n", GetCount(status, "cluster_version"));
+}
+
+std::string FormatUpgradeStatus(const Json& status) {
+  std::vector<TableRow> rows = {{"PROCESS", "ROLE", "RACK", "BINARY", "SUPPORTS UP TO"}};
+  for (const Json& process : GetArray(status, "processes")) {
+    TableRow& row = rows.emplace_back();
+    for (const char* key : {"name", "role", "rack", "binary_version", "max_cluster_version"}) {
+      row.push_back(FormatCell(process, key));
+    }
+  }
+  return FormatTable(rows) + '\n' + FormatClusterVersion(status) + FormatUpgradeProgress(status);
+}
+
+std::string FormatFinalizeResult(const Json& result) {
+  const size_t unconfirmed_count = GetArray(result, "unconfirmed_nodes").size();
+  if (unconfirmed_count == 0) return FormatClusterVersion(result);
+  return fmt::format("{}{} will adopt it on the next contact with a coordinator.\n",
+                     FormatClusterVersion(result), FormatCount(unconfirmed_count, "node"));
+}
+
+}  // namespace
+
+std::string FormatUpgradeProgress(const Json& summary) {
+  const uint64_t target_version = GetCount(summary, "target_version");
+  if (IsTrue(summary, "can_finalize")) {
+    return fmt::format(
+        "Every process supports cluster version {}. A rollback is possible until `waybill upgrade "
+        "finalize`.\n",
+        target_version);
+  }
+  const size_t outdated_count = GetArray(summary, "outdated_processes").size();
+  if (outdated_count == 0) return "";
+  return fmt::format("Cluster version {} needs a newer binary for {} of the processes.\n",
+                     target_version, outdated_count);
+}
+
+Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
+  StatusOr<Json> status = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
+  if (absl::IsNotFound(status.status())) {
+    ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
+    status = RenderUpgradeStatus(topology);
+  }
+  RETURN_IF_ERROR(status.status());
+  format == OutputFormat::kJson ? PrintJson(*status) : PrintText(FormatUpgradeStatus(*status));
+  return OkStatus();
+}
+
+Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {
+  const StatusOr<Json> result =
+      FetchJsonObject(options.connection, MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
+  if (absl::IsNotFound(result.status())) {
+    ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
+    RETURN_IF_ERROR(CheckFinalize(topology, GetTargetVersion(topology)));
+    return AddContext(result.status(), "cannot finalize: the endpoint runs an older binary");
+  }
+  RETURN_IF_ERROR(result.status());
+  format == OutputFormat::kJson ? PrintJson(*result) : PrintText(FormatFinalizeResult(*result));
+  return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,18 @@
+// The conditions under which the cluster version may rise.
+#pragma once
+
+#include "common/status.h"
+#include "common/version.h"
+#include "proto/topology.pb.h"
+
+namespace waybill {
+
+// Whether the last registered run of process, up or down, lacks support for version. A removed
+// process is not outdated, nor is one that has never registered: its registration checks its
+// binary.
+bool IsOutdated(const proto::Process& process, ClusterVersion version);
+
+// Fails with kInvalidArgument, and names the outdated processes, unless topology may have version.
+Status CheckFinalize(const proto::Topology& topology, ClusterVersion version);
+
+}  // namespace waybill
