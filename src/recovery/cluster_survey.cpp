@@ -87,6 +87,8 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   proto::Topology other = topology;
   if (RankTopology(other) > RankTopology(topology_)) topology_.Swap(&other);
   AddUnknownIds(other, topology_);
+  // Any witness of a finalize counts: some node may already hold the new formats.
+  topology_.set_cluster_version(std::max(topology_.cluster_version(), other.cluster_version()));
   if (other.has_api_keys()) MergeKeySets(other.api_keys(), *topology_.mutable_api_keys());
   if (other.has_retention()) MergeRetention(other.retention(), *topology_.mutable_retention());
   return OkStatus();

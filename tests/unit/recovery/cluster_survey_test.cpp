@@ -67,6 +67,14 @@ class ClusterSurveyTest : public testing::Test {
   ClusterSurvey survey_;
 };
 
+TEST_F(ClusterSurveyTest, KeepsAFinalizeThatOnlyAnOlderTopologyWitnesses) {
+  AddNode(1);
+  topology_.set_version(topology_.version() + 10);
+  topology_.set_cluster_version(kMinClusterVersion);
+  AddNode(2);
+  EXPECT_EQ(survey_.MakeRecoveredTopology(2).cluster_version(), kMaxClusterVersion);
+}
+
 TEST_F(ClusterSurveyTest, CountsOnlyIntactReplicasOfTheSameCluster) {
   AddNode(1);
   AddNode(2, {});
