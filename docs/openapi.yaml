@@ -42,8 +42,12 @@ paths:
           schema: {type: string, enum: [fail, report], default: fail}
         - name: decimal_comma
           in: query
-          description: Makes the comma the only decimal separator in CSV.
-          schema: {type: boolean, default: false}
+          description: States the decimal mark of CSV, which is the comma if true and the point if false.
+          schema: {type: boolean}
+        - name: check_ids
+          in: query
+          description: Refuses ids that a spreadsheet has rounded or decorated.
+          schema: {type: boolean, default: true}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
       requestBody:
         required: true

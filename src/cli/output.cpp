@@ -16,7 +16,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
-#include "event/json_number.h"
+#include "event/marked_csv.h"
 
 namespace waybill {
 namespace {
@@ -41,13 +41,6 @@ bool IsControlCharacter(uint32_t code_point) {
 
 size_t CountCodePoints(std::string_view text) {
   return std::ranges::count_if(text, std::not_fn(IsContinuationByte));
-}
-
-bool IsFormula(std::string_view text) {
-  // Some spreadsheets skip leading spaces.
-  const size_t index = text.find_first_not_of(' ');
-  return index != std::string_view::npos && text.find_first_of("=+-@\t\r\n") == index &&
-         !ParseJsonNumber(text);
 }
 
 std::string FormatCsvCell(std::string text) {

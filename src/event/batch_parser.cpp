@@ -47,7 +47,7 @@ BatchParser::BatchParser(std::string_view body, const BatchOptions& options)
       unread_body_(body),
       options_(options),
       reader_(options.format, options.encoding, kMaxZstdWindowSize),
-      event_parser_(options.time_zone, options.cutoff_us) {}
+      event_parser_(options.time_zone, options.cutoff_us, options.should_check_ids) {}
 
 BatchParser::~BatchParser() { FreeBuffer(batch_.rows); }
 
@@ -141,8 +141,15 @@ Status BatchParser::ParseCsvRecord(const Record& record) {
         count > header.columns.size() ? "; a cell that contains the delimiter needs quotes" : "");
     return RejectEvent(record, record.AddLineCount(error));
   }
-  return FinishEvent(record, event_parser_.ParseCells(header.columns, csv_cells_.GetCells(),
-                                                      options_.has_decimal_comma, batch_.rows));
+  if (AssumedPointCheck::IsNeeded(header, options_.decimal_mark)) {
+    // Earlier rows may have been misread, which one rejection would not account for.
+    if (const Status status = point_check_.AddRow(header, csv_cells_.GetCells()); !status.ok()) {
+      return AddContext(status, record.position.FormatText());
+    }
+  }
+  batch_.is_marked_csv = header.marker_index.has_value();
+  return FinishEvent(record, event_parser_.ParseCells(header, csv_cells_.GetCells(),
+                                                      options_.decimal_mark, batch_.rows));
 }
 
 // An export can spell an accepted event in more bytes, and must still be accepted again.

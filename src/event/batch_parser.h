@@ -21,11 +21,12 @@ namespace waybill {
 struct BatchOptions {
   BatchFormat format = BatchFormat::kNdjson;
   ContentEncoding encoding = ContentEncoding::kIdentity;
-  bool has_decimal_comma = false;           // In the numbers of CSV.
-  std::optional<absl::TimeZone> time_zone;  // For times without an offset.
-  int64_t cutoff_us = kNoCutoff;            // An event with an earlier time is invalid.
+  DecimalMark decimal_mark = DecimalMark::kUnstated;  // In the numbers of CSV.
+  std::optional<absl::TimeZone> time_zone;            // For times without an offset.
+  int64_t cutoff_us = kNoCutoff;                      // An event with an earlier time is invalid.
   // Whether an invalid event goes to ParsedBatch::rejected instead of failing the batch.
   bool should_report_invalid = false;
+  bool should_check_ids = true;  // With CheckIdSpelling.
   // Parsing succeeds after this many rows, whatever follows them.
   uint32_t max_row_count = std::numeric_limits<uint32_t>::max();
 };
@@ -41,6 +42,7 @@ struct ParsedBatch {
   std::string rows;  // Concatenated, in the order of the input.
   uint32_t row_count = 0;
   std::vector<RejectedEvent> rejected;
+  bool is_marked_csv = false;
 
   // Returns the index, among the events of the batch, of a row.
   uint32_t GetEventIndex(uint32_t row_index) const;
@@ -82,6 +84,7 @@ class BatchParser {
   BatchOptions options_;
   RecordReader reader_;
   CsvCells csv_cells_;
+  AssumedPointCheck point_check_;
   EventParser event_parser_;
   ParsedBatch batch_;
   uint64_t parsed_size_ = 0;  // Of the records.

@@ -9,6 +9,7 @@
 #include "event/byte_search.h"
 #include "event/csv_cells.h"
 #include "event/event_parser.h"
+#include "event/marked_csv.h"
 #include "event/utf8.h"
 
 namespace waybill {
@@ -104,6 +105,8 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
     if (has_id && has_time) {
       NormalizeExtraNames(row, header.columns);
       RETURN_IF_ERROR(SortColumns(header.columns));
+      const auto marker = std::ranges::find(header.columns, kCsvMarkerName, &CsvColumn::name);
+      if (marker != header.columns.end()) header.marker_index = marker->cell_index;
       return header;
     }
     if (has_id || has_time) {

@@ -21,6 +21,7 @@ struct CsvHeader {
   char delimiter = ',';
   // In the order of their names, which is about how a row stores extra fields.
   std::vector<CsvColumn> columns;
+  std::optional<size_t> marker_index;  // The cell of the column kCsvMarkerName.
   std::string text;
   uint64_t line_count = 1;  // Of text.
 

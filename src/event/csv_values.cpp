@@ -7,21 +7,27 @@
 #include <optional>
 #include <string>
 
+#include "event/event_parser.h"
 #include "event/json_number.h"
 #include "event/json_text.h"
+#include "event/spreadsheet_damage.h"
 
 namespace waybill {
 namespace {
 
-bool HasOnlyDigits(std::string_view text) {
-  return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
+// The only number that can reach 1,000. The others are coordinates.
+constexpr size_t kWeightIndex = GetFieldIndex("weight_kg");
+constexpr std::string_view kDecimalMarkAdvice =
+    "state the decimal mark with decimal_comma=true (--decimal-comma) or decimal_comma=false "
+    "(--decimal-point)";
+
+std::string_view RemoveSign(std::string_view text) {
+  return text.substr(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
 }
 
-// Whether magnitude has the form of 1,234.
-bool CouldGroupThousands(std::string_view magnitude) {
-  const size_t index = magnitude.find(',');
-  return index >= 1 && index <= 3 && magnitude.size() == index + 4 && magnitude[0] != '0' &&
-         HasOnlyDigits(magnitude.substr(index + 1));
+// Whether text has the form of 1,234, with the given mark.
+bool CouldGroupThousands(std::string_view text, size_t field_index, std::string_view mark) {
+  return field_index == kWeightIndex && CountThousandsSeparators(RemoveSign(text), mark) == 1;
 }
 
 std::optional<double> ParseMagnitude(std::string_view text) {
@@ -36,45 +42,86 @@ std::optional<double> ParseMagnitude(std::string_view text) {
   return result.ec == std::errc() && result.ptr == end ? std::optional(number) : std::nullopt;
 }
 
+Status CheckUnambiguous(std::string_view text, size_t field_index, DecimalMark mark) {
+  const bool has_comma = CouldGroupThousands(text, field_index, ",");
+  if (!has_comma &&
+      (mark == DecimalMark::kAssumedPoint || !CouldGroupThousands(text, field_index, "."))) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is ambiguous: the {} may be a decimal or a thousands separator; {}",
+                   QuoteText(text), has_comma ? "comma" : "point", kDecimalMarkAdvice);
+}
+
+// mark is a stated one. Fails if the other mark occurs in any other way.
+Status RemoveThousandsSeparators(std::string& magnitude, size_t field_index, DecimalMark mark) {
+  const bool is_comma = mark == DecimalMark::kComma;
+  const std::string_view separator = is_comma ? "." : ",";
+  const size_t count = std::ranges::count(magnitude, separator[0]);
+  if (count == 0) return OkStatus();
+  const std::string integer = magnitude.substr(0, magnitude.find(is_comma ? ',' : '.'));
+  if (field_index != kWeightIndex || CountThousandsSeparators(integer, separator) != count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has a {}, which is ambiguous with decimal_comma={}", QuoteText(magnitude),
+                     is_comma ? "point" : "comma", is_comma);
+  }
+  std::erase(magnitude, separator[0]);
+  return OkStatus();
+}
+
 }  // namespace
 
-Status ParseCsvNumber(std::string_view text, CommaRule comma_rule, double& number) {
-  if (comma_rule == CommaRule::kDeclaredDecimal) {
-    if (text.find('.') != std::string_view::npos) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{} has a point, which is ambiguous with decimal_comma=true",
-                       QuoteText(text));
-    }
-  } else if (const auto parsed = ParseJsonDouble(text)) {
+DecimalMark SelectDecimalMark(const CsvHeader& header, DecimalMark stated_mark) {
+  // Where the comma is the decimal mark, files mostly have another delimiter.
+  if (header.delimiter != ',') return stated_mark;
+  // A marked file has points, also among files for which a comma is stated.
+  const bool is_stated = header.marker_index ? stated_mark == DecimalMark::kPoint
+                                             : stated_mark != DecimalMark::kUnstated;
+  return is_stated ? stated_mark : DecimalMark::kAssumedPoint;
+}
+
+Status ParseCsvNumber(std::string_view text, size_t field_index, DecimalMark mark, double& number) {
+  const bool is_stated = mark == DecimalMark::kPoint || mark == DecimalMark::kComma;
+  if (!is_stated) RETURN_IF_ERROR(CheckUnambiguous(text, field_index, mark));
+  if (const auto parsed = ParseJsonDouble(text); parsed && mark != DecimalMark::kComma) {
     number = *parsed;
     return OkStatus();
   }
-  const bool is_negative = text.starts_with('-');
-  const std::string_view magnitude = text.substr(is_negative || text.starts_with('+'));
+  std::string magnitude(RemoveSign(text));
+  if (is_stated) RETURN_IF_ERROR(RemoveThousandsSeparators(magnitude, field_index, mark));
   const std::optional<double> parsed = ParseMagnitude(magnitude);
   if (!parsed) {
     return MakeError(StatusCode::kInvalidArgument,
                      "expected a number within the range of a double, such as -1234.5, without "
-                     "thousands separators or units, got {}",
+                     "units, and with thousands separators only if decimal_comma is set, got {}",
                      QuoteText(text));
   }
-  if (comma_rule == CommaRule::kUnlessAmbiguous && CouldGroupThousands(magnitude)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "{} is ambiguous: the comma may be a decimal or a thousands separator; set "
-                     "decimal_comma=true (--decimal-comma), or remove the thousands separators",
-                     QuoteText(text));
-  }
-  number = is_negative ? -*parsed : *parsed;
+  number = text.starts_with('-') ? -*parsed : *parsed;
   return OkStatus();
 }
 
-Status CheckCsvShipmentId(std::string_view text) {
-  if (text.size() < 2 || (text[1] != '.' && text[1] != ',' && text[1] != 'E')) return OkStatus();
-  if (text.find("E+") == std::string_view::npos || !ParseMagnitude(text)) return OkStatus();
+bool AssumedPointCheck::IsNeeded(const CsvHeader& header, DecimalMark stated_mark) {
+  return SelectDecimalMark(header, stated_mark) == DecimalMark::kAssumedPoint;
+}
+
+Status AssumedPointCheck::AddRow(const CsvHeader& header, std::span<const std::string_view> cells) {
+  if (cells.size() != header.columns.size()) return OkStatus();
+  for (const CsvColumn& column : header.columns) {
+    const size_t index = column.field_index;
+    if (index < kFirstNumberIndex || index == kExtraFieldIndex) continue;
+    const std::string_view cell = cells[column.cell_index];
+    if (CouldGroupThousands(cell, index, ".")) ambiguous_cell_ = cell;
+    if (double number = 0; cell.find(',') != std::string_view::npos &&
+                           !CouldGroupThousands(cell, index, ",") &&
+                           ParseCsvNumber(cell, index, DecimalMark::kComma, number).ok()) {
+      decimal_comma_cell_ = cell;
+    }
+  }
+  if (!HasFailed()) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
-                   "{} is in scientific notation, so a spreadsheet has rounded the id; format the "
-                   "column as text and export it again",
-                   QuoteText(text));
+                   "field \"weight_kg\": {} is ambiguous, because the file also has the decimal "
+                   "comma of {}; {}",
+                   QuoteText(ambiguous_cell_), QuoteText(decimal_comma_cell_), kDecimalMarkAdvice);
 }
 
 }  // namespace waybill

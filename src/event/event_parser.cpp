@@ -4,16 +4,14 @@
 
 #include <algorithm>
 
-#include "event/csv_values.h"
 #include "event/event_limits.h"
 #include "event/expiry.h"
 #include "event/json_number.h"
+#include "event/marked_csv.h"
+#include "event/spreadsheet_damage.h"
 
 namespace waybill {
 namespace {
-
-// The only number that is not a coordinate.
-constexpr size_t kWeightIndex = std::ranges::find(kFieldNames, "weight_kg") - kFieldNames.begin();
 
 // Compares two overlapping words, which covers up to 16 bytes without a call to memcmp.
 template <typename Word>
@@ -97,21 +95,22 @@ Status EventParser::ParseEvent(std::string_view text, std::string& rows, size_t 
   return FinishRow(rows);
 }
 
-Status EventParser::ParseCells(std::span<const CsvColumn> columns,
-                               std::span<const std::string_view> cells, bool has_decimal_comma,
-                               std::string& rows) {
+Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::string_view> cells,
+                               DecimalMark stated_mark, std::string& rows) {
   StartEvent();
-  for (const CsvColumn& column : columns) {
+  const DecimalMark mark = SelectDecimalMark(header, stated_mark);
+  for (const CsvColumn& column : header.columns) {
     const std::string_view cell = cells[column.cell_index];
-    if (cell.empty()) continue;
     if (column.name.empty()) {
+      if (cell.empty()) continue;
       return MakeError(StatusCode::kInvalidArgument,
                        "column {} has the value {}, but no name in the CSV header",
                        column.cell_index + 1, QuoteText(cell));
     }
-    if (const Status status = ReadCell(column, cell, has_decimal_comma); !status.ok()) {
-      return AttributeError(column.name, status);
-    }
+    const Status status = header.marker_index
+                              ? ReadMarkedCell(column, cell, cells[*header.marker_index], mark)
+                              : ReadPlainCell(column, cell, mark);
+    if (!status.ok()) return AttributeError(column.name, status);
   }
   return FinishRow(rows);
 }
@@ -136,11 +135,16 @@ Status EventParser::ReadField(std::string_view key, JsonValue& value) {
 }
 
 Status EventParser::ReadKnownField(size_t field_index, JsonValue& value) {
-  if (field_index == kShipmentIdIndex) return ReadShipmentId(reader_, value, fields_.shipment_id);
+  if (field_index == kShipmentIdIndex) {
+    RETURN_IF_ERROR(ReadShipmentId(reader_, value, fields_.shipment_id));
+    return CheckId(field_index, fields_.shipment_id);
+  }
   if (field_index == kEventTimeIndex) return ReadEventTime(value);
   if (field_index < kFirstNumberIndex) {
     fields_.presence_mask |= GetStringFieldBit(field_index - kFirstStringIndex);
-    return reader_.ReadString(value, fields_.strings[field_index - kFirstStringIndex]);
+    std::string_view& text = fields_.strings[field_index - kFirstStringIndex];
+    RETURN_IF_ERROR(reader_.ReadString(value, text));
+    return CheckId(field_index, text);
   }
   fields_.presence_mask |= GetNumberFieldBit(field_index - kFirstNumberIndex);
   return ReadDouble(value, fields_.numbers[field_index - kFirstNumberIndex]);
@@ -150,19 +154,46 @@ Status EventParser::ReadEventTime(JsonValue& value) {
   std::string_view text = value.token;
   if (value.IsString()) {
     RETURN_IF_ERROR(reader_.ReadString(value, text));
+    RETURN_IF_ERROR(CheckTimeSpelling(text));
   } else if (!ParseJsonNumber(text)) {
     return MakeTypeError("an RFC 3339 string or epoch milliseconds", value);
   }
   return SetEventTime(text);
 }
 
-Status EventParser::ReadCell(const CsvColumn& column, std::string_view cell,
-                             bool has_decimal_comma) {
+Status EventParser::CheckId(size_t field_index, std::string_view text) const {
+  return should_check_ids_ && IsIdField(field_index) ? CheckIdSpelling(text) : OkStatus();
+}
+
+Status EventParser::ReadPlainCell(const CsvColumn& column, std::string_view cell,
+                                  DecimalMark mark) {
+  if (cell.empty()) return OkStatus();
+  RETURN_IF_ERROR(CheckId(column.field_index, cell));
+  return ReadLiteralCell(column, cell, mark);
+}
+
+Status EventParser::ReadMarkedCell(const CsvColumn& column, std::string_view cell,
+                                   std::string_view marker_cell, DecimalMark mark) {
+  if (column.name == kCsvMarkerName) return OkStatus();
+  if (IsLiteralCell(marker_cell, column.name)) return ReadLiteralCell(column, cell, mark);
+  if (IsEscapedFormula(cell)) return ReadLiteralCell(column, cell.substr(1), mark);
+  if (column.name != kCsvExtraFieldsName || cell.empty()) return ReadPlainCell(column, cell, mark);
+  return reader_.ReadDocument(cell, 0, [this](std::string_view key, JsonValue& value) {
+    if (FindEventField(key) == kExtraFieldIndex) return extra_fields_.AddField(key, value);
+    return MakeError(StatusCode::kInvalidArgument, "the known field {} needs a column of its own",
+                     QuoteText(key));
+  });
+}
+
+Status EventParser::ReadLiteralCell(const CsvColumn& column, std::string_view cell,
+                                    DecimalMark mark) {
   const size_t index = column.field_index;
-  if (index == kEventTimeIndex) return SetEventTime(cell);
+  if (index == kEventTimeIndex) {
+    RETURN_IF_ERROR(CheckTimeSpelling(cell));
+    return SetEventTime(cell);
+  }
   if (index == kShipmentIdIndex) {
     fields_.shipment_id = cell;
-    RETURN_IF_ERROR(CheckCsvShipmentId(cell));
     return ValidateShipmentId(cell);
   }
   if (index == kExtraFieldIndex) {
@@ -175,10 +206,7 @@ Status EventParser::ReadCell(const CsvColumn& column, std::string_view cell,
     return OkStatus();
   }
   fields_.presence_mask |= GetNumberFieldBit(index - kFirstNumberIndex);
-  const CommaRule comma_rule = has_decimal_comma       ? CommaRule::kDeclaredDecimal
-                               : index == kWeightIndex ? CommaRule::kUnlessAmbiguous
-                                                       : CommaRule::kNeverGroups;
-  return ParseCsvNumber(cell, comma_rule, fields_.numbers[index - kFirstNumberIndex]);
+  return ParseCsvNumber(cell, index, mark, fields_.numbers[index - kFirstNumberIndex]);
 }
 
 Status EventParser::SetEventTime(std::string_view text) {

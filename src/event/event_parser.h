@@ -8,6 +8,7 @@
 
 #include "common/range.h"
 #include "event/csv_header.h"
+#include "event/csv_values.h"
 #include "event/extra_fields.h"
 #include "event/json_reader.h"
 #include "event/row.h"
@@ -30,6 +31,15 @@ inline constexpr auto kFieldNames = [] {
 }();
 inline constexpr size_t kExtraFieldIndex = kFieldNames.size();
 
+consteval size_t GetFieldIndex(std::string_view name) {
+  return std::ranges::find(kFieldNames, name) - kFieldNames.begin();
+}
+
+constexpr bool IsIdField(size_t field_index) {
+  return field_index == kShipmentIdIndex || field_index == GetFieldIndex("event_id") ||
+         field_index == GetFieldIndex("customer_id");
+}
+
 // Returns the index of a name in kFieldNames, or kExtraFieldIndex.
 size_t FindEventField(std::string_view name);
 // The same, but ignores letter case, and reads a space or a hyphen as an underscore.
@@ -43,10 +53,11 @@ Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& sh
 // Converts JSON objects and CSV rows to rows. Reuse one for many events, on one thread at a time.
 class EventParser {
  public:
-  // time_zone applies to times without an offset. An event below cutoff_us is invalid.
+  // time_zone applies to times without an offset. An event below cutoff_us is invalid, and
+  // with should_check_ids so is one that fails CheckIdSpelling.
   explicit EventParser(std::optional<absl::TimeZone> time_zone = std::nullopt,
-                       int64_t cutoff_us = kNoCutoff)
-      : time_zone_(time_zone), cutoff_us_(cutoff_us) {}
+                       int64_t cutoff_us = kNoCutoff, bool should_check_ids = false)
+      : time_zone_(time_zone), cutoff_us_(cutoff_us), should_check_ids_(should_check_ids) {}
   EventParser(const EventParser&) = delete;
   EventParser& operator=(const EventParser&) = delete;
 
@@ -54,8 +65,8 @@ class EventParser {
   // readable_size is as in JsonReader::ReadDocument.
   Status ParseEvent(std::string_view text, std::string& rows, size_t readable_size = 0);
   // The same for a CSV row, which has a cell for each column. An empty cell is absent.
-  Status ParseCells(std::span<const CsvColumn> columns, std::span<const std::string_view> cells,
-                    bool has_decimal_comma, std::string& rows);
+  Status ParseCells(const CsvHeader& header, std::span<const std::string_view> cells,
+                    DecimalMark stated_mark, std::string& rows);
 
   // The truncated name of the field that made the last event fail, if one field did.
   const std::optional<std::string>& GetInvalidField() const { return invalid_field_; }
@@ -65,13 +76,18 @@ class EventParser {
   [[gnu::always_inline]] inline Status ReadField(std::string_view key, JsonValue& value);
   [[gnu::always_inline]] inline Status ReadKnownField(size_t field_index, JsonValue& value);
   Status ReadEventTime(JsonValue& value);
-  Status ReadCell(const CsvColumn& column, std::string_view cell, bool has_decimal_comma);
+  Status ReadPlainCell(const CsvColumn& column, std::string_view cell, DecimalMark mark);
+  Status ReadMarkedCell(const CsvColumn& column, std::string_view cell,
+                        std::string_view marker_cell, DecimalMark mark);
+  Status ReadLiteralCell(const CsvColumn& column, std::string_view cell, DecimalMark mark);
+  Status CheckId(size_t field_index, std::string_view text) const;
   Status SetEventTime(std::string_view text);
   Status FinishRow(std::string& rows);
   Status AttributeError(std::string_view key, const Status& status);
 
   std::optional<absl::TimeZone> time_zone_;
   int64_t cutoff_us_;
+  bool should_check_ids_;
   JsonReader reader_;
   ExtraFieldsBuilder extra_fields_{reader_};
   std::optional<std::string> invalid_field_;

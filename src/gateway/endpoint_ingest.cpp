@@ -21,8 +21,14 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   options.format =
       BatchFormat(std::ranges::find(kBatchMediaTypes, call.media_type) - kBatchMediaTypes);
   options.encoding = call.content_encoding;
-  ASSIGN_OR_RETURN(options.has_decimal_comma,
+  ASSIGN_OR_RETURN(const bool has_decimal_comma,
                    call.parameters.GetChoice("decimal_comma", {"false", "true"}));
+  if (call.parameters.FindValue("decimal_comma") != nullptr) {
+    options.decimal_mark = has_decimal_comma ? DecimalMark::kComma : DecimalMark::kPoint;
+  }
+  ASSIGN_OR_RETURN(const bool accepts_any_id,
+                   call.parameters.GetChoice("check_ids", {"true", "false"}));
+  options.should_check_ids = !accepts_any_id;
   ASSIGN_OR_RETURN(options.time_zone, call.parameters.GetTimeZone());
   ASSIGN_OR_RETURN(options.should_report_invalid,
                    call.parameters.GetChoice("on_invalid", {"fail", "report"}));
@@ -152,6 +158,9 @@ EndpointResult IngestEvents(EndpointCall& call) {
   StatusOr<ParsedBatch> batch =
       co_await ParseBody(call, std::move(call.request.body), options, reservation);
   if (!batch.ok()) co_return batch.status();
+  if (batch->is_marked_csv) {
+    CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kMarkedCsvFeature));
+  }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   WriteResult result;
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));

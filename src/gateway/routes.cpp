@@ -13,7 +13,8 @@ constexpr proto::KeyRole kRead = proto::KEY_ROLE_READ;
 constexpr proto::KeyRole kWrite = proto::KEY_ROLE_WRITE;
 constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
 
-constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "decimal_comma"};
+constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "decimal_comma",
+                                                  "check_ids"};
 constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
                                                     "to",    "order", "cursor",      "timezone"};
 constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};

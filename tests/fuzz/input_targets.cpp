@@ -16,7 +16,9 @@ constexpr std::string_view kSampleCsv =
 // Whatever a CSV row gives, the same event in JSON gives too.
 bool FuzzCsvBatch(std::string_view input) {
   const uint8_t mode = ConsumeModeByte(input);
-  BatchOptions options{.format = BatchFormat::kCsv, .has_decimal_comma = (mode & 1) != 0};
+  BatchOptions options{
+      .format = BatchFormat::kCsv,
+      .decimal_mark = (mode & 1) != 0 ? DecimalMark::kComma : DecimalMark::kUnstated};
   const auto strict_batch = ParseBatch(input, options);
   options.should_report_invalid = true;
   const auto batch = ParseBatch(input, options);
@@ -29,7 +31,7 @@ bool FuzzCsvBatch(std::string_view input) {
     AppendEventJson(row, lines);
     lines += '\n';
   }
-  WAYBILL_CHECK(ParseBatch(lines).value().rows == batch->rows);
+  WAYBILL_CHECK(ParseBatch(lines, {.should_check_ids = false}).value().rows == batch->rows);
   return strict_batch.ok();
 }
 

@@ -28,16 +28,17 @@ const RecordPosition& PositionMap::FindPosition(uint64_t body_line) const {
 }
 
 BatchReader::BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
-                         size_t max_event_count)
+                         size_t max_event_count, DecimalMark decimal_mark)
     : file_(std::move(file)),
       name_(std::move(name)),
       max_event_count_(max_event_count),
+      decimal_mark_(decimal_mark),
       reader_(format, std::nullopt, kMaxFileWindowSize) {}
 
 StatusOr<InputBatch> BatchReader::ReadBatch() {
   InputBatch batch;
   if (error_.ok()) error_ = FillBatch(batch);
-  if (batch.positions.GetRecordCount() == 0) RETURN_IF_ERROR(error_);
+  if (batch.positions.GetRecordCount() == 0 || point_check_.HasFailed()) RETURN_IF_ERROR(error_);
   if (!batch.body.empty()) batch.body += batch.format == BatchFormat::kJson ? ']' : '\n';
   last_body_size_ = batch.body.size();
   return batch;
@@ -58,6 +59,7 @@ Status BatchReader::FillBatch(InputBatch& batch) {
       batch.size_error = std::exchange(record_, std::nullopt)->MakeSizeError();
       break;
     }
+    RETURN_IF_ERROR(CheckDecimalMarks(*record_));
     AppendRecord(*record_, batch);
     record_.reset();
   }
@@ -95,6 +97,18 @@ Status BatchReader::ReadFile(Deadline deadline) {
   return OkStatus();
 }
 
+Status BatchReader::CheckDecimalMarks(const Record& record) {
+  if (reader_.GetFormat() != BatchFormat::kCsv) return OkStatus();
+  const CsvHeader& header = reader_.GetCsvHeader();
+  // The node reports a row that cannot be split.
+  if (!AssumedPointCheck::IsNeeded(header, decimal_mark_) ||
+      !csv_cells_.SplitCells(record.text, header.delimiter).ok()) {
+    return OkStatus();
+  }
+  const Status status = point_check_.AddRow(header, csv_cells_.GetCells());
+  return status.ok() ? status : AddContext(AddContext(status, record.position.FormatText()), name_);
+}
+
 // Each record starts a line of the body.
 void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
   if (batch.body.empty()) {
@@ -103,6 +117,7 @@ void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
     body_line_ = 1;
     if (batch.format == BatchFormat::kJson) batch.body += '[';
     if (batch.format == BatchFormat::kCsv) {
+      batch.is_marked_csv = reader_.GetCsvHeader().marker_index.has_value();
       batch.body += reader_.GetCsvHeader().FormatLines();
       body_line_ += reader_.GetCsvHeader().GetFormattedLineCount();
     }

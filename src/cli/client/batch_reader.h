@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "cli/system.h"
+#include "event/csv_cells.h"
+#include "event/csv_values.h"
 #include "event/record_reader.h"
 
 namespace waybill {
@@ -29,6 +31,7 @@ class PositionMap {
 struct InputBatch {
   BatchFormat format = BatchFormat::kNdjson;
   std::string body;  // Uncompressed, and in UTF-8.
+  bool is_marked_csv = false;
   PositionMap positions;
   Status size_error;
 };
@@ -41,16 +44,18 @@ class BatchReader {
 
   // name appears in errors. format is as in RecordReader.
   BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
-              size_t max_event_count);
+              size_t max_event_count, DecimalMark decimal_mark = DecimalMark::kUnstated);
 
   // Does not wait long for a slow pipe: it returns the events that have arrived, possibly none.
-  // Every event before an error is returned before that error.
+  // Every event before an error is returned before that error, unless it may be misread.
   StatusOr<InputBatch> ReadBatch();
   bool IsAtEnd() const { return is_at_end_; }
   // No event that starts before this line remains to be returned.
   uint64_t GetNextLine() const;
   // Of the file, before decompression.
   uint64_t GetReadByteCount() const { return read_byte_count_; }
+  // It spans the batches, of which a node sees only one.
+  const AssumedPointCheck& GetPointCheck() const { return point_check_; }
 
  private:
   using Deadline = std::chrono::steady_clock::time_point;
@@ -60,13 +65,17 @@ class BatchReader {
   Status ReadRecord(Deadline deadline);
   // Reads once, unless no input arrives before deadline.
   Status ReadFile(Deadline deadline);
+  Status CheckDecimalMarks(const Record& record);
   void AppendRecord(const Record& record, InputBatch& batch);
   bool IsBatchFull(const InputBatch& batch) const;
 
   FileDescriptor file_;
   std::string name_;
   size_t max_event_count_;
+  DecimalMark decimal_mark_;
   RecordReader reader_;
+  CsvCells csv_cells_;
+  AssumedPointCheck point_check_;
   std::string bytes_;
   std::string_view undecoded_bytes_;  // A suffix of bytes_.
   uint64_t read_byte_count_ = 0;

@@ -7,8 +7,10 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "cli/client/batch_reader.h"
+#include "cli/client/decimal_mark_scan.h"
 #include "cli/client/ingest_report.h"
 #include "cli/run_task.h"
 #include "gateway/http_message.h"
@@ -62,6 +64,19 @@ StatusOr<uint64_t> MeasureInputs(const std::vector<std::string>& paths) {
   return has_stream ? 0 : total_size;
 }
 
+// A node that would store altered copies of a marked file refuses the parameter check_ids.
+std::string FormatTarget(const IngestOptions& options, bool has_marked_csv) {
+  const DecimalMark mark = options.decimal_mark;
+  return AddQueryParameters(
+      "/v1/events",
+      {{"timezone", options.timezone},
+       {"on_invalid", options.on_invalid},
+       {"decimal_comma",
+        mark == DecimalMark::kUnstated ? "" : fmt::to_string(mark == DecimalMark::kComma)},
+       {"check_ids",
+        options.accepts_any_id || has_marked_csv ? fmt::to_string(!options.accepts_any_id) : ""}});
+}
+
 class Ingester {
  public:
   Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options, uint64_t total_size,
@@ -71,10 +86,7 @@ class Ingester {
         options_(options),
         report_(report),
         stop_flag_(InstallStopFlag()),
-        target_(AddQueryParameters("/v1/events",
-                                   {{"timezone", options.timezone},
-                                    {"on_invalid", options.on_invalid},
-                                    {"decimal_comma", options.has_decimal_comma ? "true" : ""}})),
+        target_(FormatTarget(options, /*has_marked_csv=*/false)),
         total_size_(total_size) {}
 
   Task<> SendInputs() {
@@ -93,8 +105,10 @@ class Ingester {
   Task<Status> SendInput(InputPosition& position) {
     const std::string& path = options_.paths[position.file_index];
     CO_ASSIGN_OR_RETURN(FileDescriptor file, OpenInput(path));
-    const auto reader = std::make_shared<BatchReader>(
-        std::move(file), GetInputName(path), SelectFormat(options_, path), options_.batch_size);
+    const auto reader = std::make_shared<BatchReader>(std::move(file), GetInputName(path),
+                                                      SelectFormat(options_, path),
+                                                      options_.batch_size, options_.decimal_mark);
+    bool is_scanned = false;
     const uint64_t previous_size = read_size_;
     while (!reader->IsAtEnd()) {
       position.line_number = reader->GetNextLine();
@@ -102,6 +116,12 @@ class Ingester {
                           co_await RunOnWorker(runtime_.workers, Lane::kRead,
                                                [reader] { return reader->ReadBatch(); }));
       read_size_ = previous_size + reader->GetReadByteCount();
+      if (batch.is_marked_csv) target_ = FormatTarget(options_, /*has_marked_csv=*/true);
+      if (reader->GetPointCheck().HasAmbiguousPoint() && !std::exchange(is_scanned, true)) {
+        CO_RETURN_IF_ERROR(
+            co_await ScanDecimalMarks(runtime_, path == kStandardInputPath ? "/dev/stdin" : path,
+                                      GetInputName(path), stop_flag_));
+      }
       while (in_flight_count_ >= options_.concurrency) co_await completion_.Wait();
       if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
       if (report_.HasFailed()) break;

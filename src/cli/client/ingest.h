@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/client/connection.h"
+#include "event/csv_values.h"
 
 namespace waybill {
 
@@ -10,7 +11,8 @@ struct IngestOptions {
   std::string format_name;         // Empty: by the extension, or else by the first character.
   std::string timezone;
   std::string on_invalid = "fail";
-  bool has_decimal_comma = false;
+  DecimalMark decimal_mark = DecimalMark::kUnstated;
+  bool accepts_any_id = false;
   size_t batch_size = 5000;
   size_t concurrency = 8;
 };

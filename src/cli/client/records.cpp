@@ -8,15 +8,25 @@
 
 #include "event/event_parser.h"
 #include "event/json_text.h"
+#include "event/marked_csv.h"
 #include "query/field_path.h"
 #include "query/query_limits.h"
 
 namespace waybill {
 namespace {
 
-constexpr std::string_view kExtraColumnName = "extra_fields";
-
 std::vector<std::string> ListKnownFields() { return {kFieldNames.begin(), kFieldNames.end()}; }
+
+// cells starts with the known fields.
+std::optional<std::string> FormatMarkerCell(const CsvRow& cells) {
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < kFieldNames.size(); ++index) {
+    const std::optional<std::string>& cell = cells[index];
+    if (cell && NeedsLiteralCell(index, *cell)) names.push_back(kFieldNames[index]);
+  }
+  if (names.empty()) return std::nullopt;
+  return fmt::format("{}", fmt::join(names, " "));
+}
 
 }  // namespace
 
@@ -57,7 +67,7 @@ RecordPrinter RecordPrinter::ForEvents(OutputFormat format, const RecordOptions&
                                        std::vector<std::string> table_columns) {
   RecordPrinter printer(format, options, "events",
                         options.is_csv ? ListKnownFields() : std::move(table_columns));
-  printer.has_extra_column_ = options.is_csv && options.fields.empty();
+  printer.is_marked_csv_ = options.is_csv && options.fields.empty();
   return printer;
 }
 
@@ -72,7 +82,10 @@ void RecordPrinter::PrintHeader() {
     PrintText(fmt::format("{{\"{}\": [", array_name_));
   } else if (is_csv_) {
     CsvRow header(columns_.begin(), columns_.end());
-    if (has_extra_column_) header.emplace_back(kExtraColumnName);
+    if (is_marked_csv_) {
+      header.emplace_back(kCsvExtraFieldsName);
+      header.emplace_back(kCsvMarkerName);
+    }
     PrintCsvRow(header);
   } else {
     TableRow& header = table_rows_.emplace_back();
@@ -107,12 +120,13 @@ std::optional<std::string> RecordPrinter::FindText(std::span<const Member> membe
 CsvRow RecordPrinter::SelectCells(std::span<const Member> members) const {
   CsvRow cells;
   for (const std::string& name : columns_) cells.push_back(FindText(members, name));
-  if (!has_extra_column_) return cells;
+  if (!is_marked_csv_) return cells;
   std::string extra_members;
   for (const Member& member : members) {
     if (FindEventField(member.name) == kExtraFieldIndex) member.AppendJson(extra_members);
   }
   cells.push_back(extra_members.empty() ? CsvRow::value_type() : '{' + extra_members + '}');
+  cells.push_back(FormatMarkerCell(cells));
   return cells;
 }
 

@@ -53,7 +53,7 @@ class RecordPrinter {
   bool is_csv_;
   std::string_view array_name_;
   std::vector<std::string> columns_;
-  bool has_extra_column_ = false;  // It follows columns_.
+  bool is_marked_csv_ = false;  // The extra fields and the marker follow columns_.
   bool has_header_ = false;
   size_t record_count_ = 0;
   std::vector<TableRow> table_rows_;

@@ -75,7 +75,16 @@ void AddIngestCommand(CommandSet& commands) {
   command
       .add_option("--format", options.format_name, "By default, from the extension or the contents")
       ->check(CLI::IsMember({"ndjson", "json", "csv"}));
-  command.add_flag("--decimal-comma", options.has_decimal_comma, "Read 1,250 in CSV as 1.25");
+  command.add_flag_callback(
+      "--decimal-comma", [&options] { options.decimal_mark = DecimalMark::kComma; },
+      "In CSV, read 1,250 as 1.25 and 1.250 as 1250");
+  command
+      .add_flag_callback(
+          "--decimal-point", [&options] { options.decimal_mark = DecimalMark::kPoint; },
+          "In CSV, read 1.250 as 1.25 and 1,250 as 1250")
+      ->excludes("--decimal-comma");
+  command.add_flag("--no-check-ids", options.accepts_any_id,
+                   "Accept ids that look rounded or decorated by a spreadsheet");
   command.add_option("--timezone", options.timezone, "IANA zone for times without an offset");
   command
       .add_option("--on-invalid", options.on_invalid,

@@ -31,10 +31,10 @@ std::string RenderBatch(const StatusOr<ParsedBatch>& batch) {
 }
 
 std::string ParseNumberCell(std::string_view field, std::string_view cell,
-                            bool has_decimal_comma = false) {
+                            DecimalMark mark = DecimalMark::kUnstated) {
   std::string text = RenderBatch(
       ParseBatch(fmt::format("shipment_id;event_time;{}\na;1772716680000;{}", field, cell),
-                 {.format = BatchFormat::kCsv, .has_decimal_comma = has_decimal_comma}));
+                 {.format = BatchFormat::kCsv, .decimal_mark = mark}));
   if (!text.starts_with('{')) return text;
   return text.substr(text.rfind(':') + 1, text.rfind('}') - text.rfind(':') - 1);
 }
@@ -173,7 +173,8 @@ TEST(CsvTest, UnnamedColumnMustBeEmpty) {
 
 TEST(CsvTest, ReadsUnambiguousNumbers) {
   for (const auto& [cell, expected] : std::vector<std::pair<std::string, std::string>>{
-           {"1.234", "1.234"},
+           {"0.234", "0.234"},
+           {"1234.567", "1234.567"},
            {"+12,5", "12.5"},
            {"-0,250", "-0.25"},
            {"1234,567", "1234.567"},
@@ -185,14 +186,26 @@ TEST(CsvTest, ReadsUnambiguousNumbers) {
     EXPECT_EQ(ParseNumberCell("weight_kg", cell), expected);
   }
   EXPECT_EQ(ParseNumberCell("latitude", "50,937"), "50.937");
-  EXPECT_EQ(ParseNumberCell("weight_kg", "1,250", true), "1.25");
+  EXPECT_EQ(ParseNumberCell("weight_kg", "1,250", DecimalMark::kComma), "1.25");
+  EXPECT_EQ(ParseNumberCell("latitude", "50.937"), "50.937");
+}
+
+TEST(CsvTest, StatedMarkMakesTheOtherOneGroupThousands) {
+  EXPECT_EQ(ParseNumberCell("weight_kg", "18.000", DecimalMark::kComma), "18000");
+  EXPECT_EQ(ParseNumberCell("weight_kg", "-1.234.567,5", DecimalMark::kComma), "-1234567.5");
+  EXPECT_EQ(ParseNumberCell("weight_kg", "1.234", DecimalMark::kPoint), "1.234");
+  EXPECT_EQ(ParseNumberCell("weight_kg", "1,234.5", DecimalMark::kPoint), "1234.5");
+  for (const char* cell : {"12.5", "0.250", "1234.567", "1,234.567", "1.250,1.250"}) {
+    EXPECT_THAT(ParseNumberCell("weight_kg", cell, DecimalMark::kComma), HasSubstr("ambiguous"));
+  }
+  EXPECT_THAT(ParseNumberCell("latitude", "50.937", DecimalMark::kComma), HasSubstr("ambiguous"));
+  EXPECT_THAT(ParseNumberCell("weight_kg", "12,5", DecimalMark::kPoint), HasSubstr("ambiguous"));
 }
 
 TEST(CsvTest, RefusesOtherNumbers) {
-  for (const char* cell : {"1,250", "-123,456"}) {
+  for (const char* cell : {"1,250", "-123,456", "1.250", "+18.000"}) {
     EXPECT_THAT(ParseNumberCell("weight_kg", cell), HasSubstr("decimal_comma=true"));
   }
-  EXPECT_THAT(ParseNumberCell("weight_kg", "1.250", true), HasSubstr("ambiguous"));
   for (const char* cell : {"1,234.5", "1.234,5", "1,234,567", "1 234", "NaN", "inf", "-", "+-1",
                            "--1", ",", "0x10", "2 kg", "(3)", "3-", "1e999", "1e"}) {
     EXPECT_THAT(ParseNumberCell("weight_kg", cell),

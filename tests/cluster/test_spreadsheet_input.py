@@ -1,0 +1,141 @@
+"""Input from spreadsheets is read correctly or refused, and CSV output is read back exactly."""
+
+import csv
+import io
+import json
+import random
+import subprocess
+
+import pytest
+
+from harness.commands import BINARY_PATH
+from harness.events import make_event, make_shipment_id
+from harness.releases import get_release_binary
+
+ID_FIELDS = ["shipment_id", "event_id", "customer_id"]
+DAMAGED_IDS = ["9.400111899223197e+21", "9.40011E+21", '="007"', "'007", "1,234,567", "12345.0"]
+
+
+def format_csv(events, delimiter=","):
+    output = io.StringIO()
+    writer = csv.DictWriter(output, events[0], delimiter=delimiter)
+    writer.writeheader()
+    writer.writerows(events)
+    return output.getvalue().encode()
+
+
+def format_weights(shipment_id, weights, delimiter):
+    events = [make_event(shipment_id, index, weight_kg=text) for index, text in enumerate(weights)]
+    return format_csv(events, delimiter)
+
+
+def list_weights(api, shipment_id):
+    return [
+        event["weight_kg"]
+        for event in api.get_timeline(shipment_id, consistency="strong")["events"]
+    ]
+
+
+@pytest.mark.parametrize("delimiter", [";", "\t", "|", ","])
+def test_a_point_before_three_digits_needs_a_stated_mark(api, delimiter):
+    shipment_id = make_shipment_id()
+    body = format_weights(shipment_id, ["1.250", "12,5", "18.000"], delimiter)
+    assert '"1.250" is ambiguous' in api.post_body(body, "text/csv").parse_error(400)["message"]
+    api.post_body(body, "text/csv", on_invalid="report")
+    assert list_weights(api, shipment_id) == ([] if delimiter == "," else [12.5])
+    api.post_body(body, "text/csv", decimal_comma="true").parse_json()
+    assert list_weights(api, shipment_id) == [1250, 12.5, 18000]
+
+
+def test_ingest_compares_the_marks_of_all_batches(shared_cluster, api, tmp_path):
+    path = tmp_path / "weights.csv"
+    for weights, expected_weights in (["1.250", "3", "12,5"], []), (["12,5", "1.250"], [12.5]):
+        shipment_id = make_shipment_id()
+        path.write_bytes(format_weights(shipment_id, weights, ","))
+        result = shared_cluster.run_command("ingest", path, "--batch-size=1", expected_exit_code=1)
+        assert "--decimal-comma" in result.stderr
+        assert list_weights(api, shipment_id) == expected_weights
+    for delimiter, flags in (",", []), (";", ["--decimal-point"]):
+        shipment_id = make_shipment_id()
+        path.write_bytes(format_weights(shipment_id, ["1.250", "12.5"], delimiter))
+        shared_cluster.run_command("ingest", path, "--batch-size=1", *flags)
+        assert list_weights(api, shipment_id) == [1.25, 12.5]
+
+
+@pytest.mark.parametrize("field", [*ID_FIELDS, "event_time"])
+def test_damaged_ids_and_times_are_refused_in_every_format(api, field):
+    for text in ["1.77272E+12"] if field == "event_time" else DAMAGED_IDS:
+        event = make_event(make_shipment_id()) | {field: text}
+        for response in (
+            api.post_events([event]),
+            api.post_body(json.dumps([event]), "application/json"),
+            api.post_body(format_csv([event]), "text/csv"),
+        ):
+            assert f'field "{field}"' in response.parse_error(400)["message"]
+
+
+def test_stored_ids_stay_usable(cluster, tmp_path):
+    api = cluster.get_api()
+    events = [make_event(text, event_id=text) for text in DAMAGED_IDS]
+    token = api.save_events(events, check_ids="false")["token"]
+    assert api.get_latest(DAMAGED_IDS, token=token) == dict(zip(DAMAGED_IDS, events, strict=True))
+    assert api.get_timeline(DAMAGED_IDS[0], token=token)["events"] == events[:1]
+    assert api.count_events(where={"shipment_id": DAMAGED_IDS}, token=token) == len(events)
+    path = tmp_path / "export.ndjson"
+    path.write_text(cluster.run_command("export", "--token", token).stdout)
+    assert cluster.run_json_command("ingest", path, "--no-check-ids")["duplicates"] == len(events)
+
+
+def test_csv_output_ingests_as_duplicates(shared_cluster, api, tmp_path):
+    rng = random.Random(1)
+    texts = ["", "-late", "-5", "'", "'-x", "''=x", " =1", "@a", "\tx", "a\r\nb", *DAMAGED_IDS]
+    texts += ["".join(rng.choices("'=-\",; \t\r\n\0\ufeff1é", k=3)) for _ in range(300)]
+    shipment_id = make_shipment_id()
+    extra_fields = {"n": 20, "s": "20", "box": {"a": [None]}, "extra_fields": 10**30 + 1, "": ""}
+    events = [
+        make_event(shipment_id, description=text, event_id=text, weight_kg=1.125, latitude=-0.0)
+        | (extra_fields | {"note": text, "Status": "x"} if index % 2 else {})
+        for index, text in enumerate(sorted(set(texts)))
+    ]
+    events_with_other_ids = [make_event(text) for text in set(texts) - {""}]
+    api.save_events(
+        [event | {"carrier": shipment_id} for event in events + events_with_other_ids],
+        check_ids="false",
+    )
+    path = tmp_path / "output.csv"
+    for command, event_count in (
+        (["get", shipment_id], len(events)),
+        (["query", f"--where=carrier={shipment_id}"], len(events + events_with_other_ids)),
+    ):
+        # Captured text would have its line ends translated.
+        flags = ["--csv", "--consistency=strong", "--dir", shared_cluster.directory]
+        path.write_bytes(subprocess.check_output([BINARY_PATH, *command, *flags]))
+        for result in (
+            api.post_body(path.read_bytes(), "text/csv").parse_json(),
+            shared_cluster.run_json_command("ingest", path, "--batch-size=50", "--decimal-comma"),
+        ):
+            assert (result["inserted"], result["duplicates"]) == (0, event_count)
+        with path.open(newline="") as file:
+            cells = {cell.lstrip(" ") for row in csv.reader(file) for cell in row}
+        formulas = {cell for cell in cells if cell.startswith(tuple("=+-@\t\r\n"))}
+        assert formulas <= {"-5", "-11", "-0.0"}
+
+
+def test_an_unmarked_file_is_not_decoded(api):
+    event = make_event(make_shipment_id(), description="'-late", extra_fields='{"n":1}')
+    api.post_body(format_csv([event | {"city": ""}]), "text/csv").parse_json()
+    assert api.get_timeline(event["shipment_id"], consistency="strong")["events"] == [event]
+
+
+def test_a_marked_file_is_refused_in_cluster_version_1(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1, "--binary", get_release_binary(1))
+    path = tmp_path / "output.csv"
+    path.write_bytes(format_csv([make_event("a", city="'-x", waybill_csv_v1="")]))
+    cluster.run_command("ingest", path, expected_exit_code=1)
+    cluster.run_command("local", "stop", "node-0")
+    cluster.run_command("local", "start", "node-0", "--binary", BINARY_PATH)
+    cluster.wait_until_healthy()
+    api = cluster.get_api("node-0")
+    assert "finalize" in api.post_body(path.read_bytes(), "text/csv").parse_error(400)["message"]
+    assert api.count_events() == 0
