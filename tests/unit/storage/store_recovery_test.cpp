@@ -27,6 +27,9 @@ class NoOpenFileSystem final : public FileSystem {
   Status CreateDirectories(const std::string& path) override {
     return target_.CreateDirectories(path);
   }
+  Status RemoveDirectory(const std::string& path) override {
+    return target_.RemoveDirectory(path);
+  }
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override {
     return target_.ListDirectory(path);
   }
