@@ -31,7 +31,7 @@ void FlushLog() {
 
 void WriteLog(LogLevel level, LogMessage message, LogFields fields) {
   if (level < min_level) return;
-  const LogEvent event{level, message.text, fields};
+  const LogEvent event{level, message.text, fields, message.is_audit};
   if (LogSink* const sink = current_sink) {
     sink->WriteEvent(event);
   } else {

@@ -19,9 +19,11 @@ enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kCritical, kOff
 
 // A string literal, so that it identifies the event, and so that input appears only in fields.
 struct LogMessage {
-  consteval LogMessage(const char* literal) : text(literal) {}
+  consteval LogMessage(const char* literal, bool is_audit = false)
+      : text(literal), is_audit(is_audit) {}
 
   std::string_view text;
+  bool is_audit;  // Its repetitions are never suppressed.
 };
 
 // Refers to its text, so it is valid only within the logging call.
@@ -51,6 +53,7 @@ struct LogEvent {
   LogLevel level = LogLevel::kInfo;
   std::string_view message;
   std::span<const LogField> fields;
+  bool is_audit = false;
 };
 
 // Its methods are called on any thread.

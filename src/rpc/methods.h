@@ -91,6 +91,8 @@ inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecover
     kAppendRecoveryRecordMethod{351, true};
 
 // Served by nodes, also before they have registered.
+inline constexpr Method<proto::RevokedKeysRequest, proto::RevokedKeysResponse> kRevokedKeysMethod{
+    411};
 inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};
 inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
     kSurveyReplicaMethod{361};

@@ -93,6 +93,8 @@ class FileSystem {
   virtual Status CreateDirectories(const std::string& path) = 0;
   // Fails unless the directory is empty.
   virtual Status RemoveDirectory(const std::string& path) = 0;
+  // As RestrictTreeModes in file_modes.h.
+  virtual void RestrictModes(const std::string& /*path*/) {}
   // Sorted by name.
   virtual StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) = 0;
   // Makes the creations, renames and removals in path durable.

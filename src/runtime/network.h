@@ -43,6 +43,11 @@ class Connection {
   virtual void SendBytes(std::string_view bytes) = 0;
   // Callers use it to bound the send queue.
   virtual size_t GetQueuedByteCount() const = 0;
+  // The send queue, and what the kernel has taken from it but the peer has not acknowledged. The
+  // kernel takes megabytes at once, so only this shows the progress over a slow link.
+  virtual size_t GetUndeliveredByteCount() const { return GetQueuedByteCount(); }
+  // While enabled, destruction or the death of the process resets the stream instead of ending it.
+  virtual void SetResetOnClose(bool /*is_enabled*/) {}
   // While disabled, neither HandleData nor an end of stream is delivered.
   virtual void SetReadingEnabled(bool is_enabled) = 0;
   // With TLS, whether the peer's certificate has kAdminRoleName. Valid once data has arrived.

@@ -36,7 +36,7 @@ Status MakeSystemError(std::string_view operation, std::string_view path, int er
 }
 
 StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
-  const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644));
+  const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0640));
   if (number < 0) return MakeSystemError("open", path);
   return FileDescriptor(number);
 }

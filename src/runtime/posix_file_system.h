@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/file_modes.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -15,6 +16,7 @@ class PosixFileSystem final : public FileSystem {
   StatusOr<std::string> ResolvePath(const std::string& path) override;
   Status CreateDirectories(const std::string& path) override;
   Status RemoveDirectory(const std::string& path) override;
+  void RestrictModes(const std::string& path) override { RestrictTreeModes(path); }
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -127,6 +128,17 @@ void TcpStream::SendBytes(std::string_view bytes) {
   }
   send_queue_.append(bytes);
   DeferWork();
+}
+
+size_t TcpStream::GetUndeliveredByteCount() const {
+  int kernel_byte_count = 0;
+  if (state_ == State::kOpen) ioctl(GetDescriptor(), TIOCOUTQ, &kernel_byte_count);
+  return GetQueuedByteCount() + kernel_byte_count;
+}
+
+void TcpStream::SetResetOnClose(bool is_enabled) {
+  const linger option{.l_onoff = int{is_enabled}, .l_linger = 0};
+  setsockopt(GetDescriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
 void TcpStream::SetReadingEnabled(bool is_enabled) {

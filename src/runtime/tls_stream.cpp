@@ -70,6 +70,7 @@ TlsStream::TlsStream(TcpContext& context, TlsContext& tls, const std::string& ad
 TlsStream::~TlsStream() {
   EndHandshake();
   EncryptQueue();
+  if (should_reset_on_close_) return;
   if (state_ == State::kOpen) session_->SendClose([this](auto bytes) { socket_.SendBytes(bytes); });
 }
 

@@ -29,6 +29,13 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   size_t GetQueuedByteCount() const override {
     return plaintext_queue_.size() + socket_.GetQueuedByteCount();
   }
+  size_t GetUndeliveredByteCount() const override {
+    return plaintext_queue_.size() + socket_.GetUndeliveredByteCount();
+  }
+  void SetResetOnClose(bool is_enabled) override {
+    should_reset_on_close_ = is_enabled;
+    socket_.SetResetOnClose(is_enabled);
+  }
   void SetReadingEnabled(bool is_enabled) override;
   bool HasAdminRights() const override { return has_admin_rights_; }
 
@@ -69,6 +76,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   bool is_reading_enabled_ = true;
   bool is_half_closed_ = false;  // The handler has accepted the end of input.
   bool has_admin_rights_ = false;
+  bool should_reset_on_close_ = false;
   bool has_early_input_ = false;  // In early_input_ or in the session.
   Status close_cause_;            // To deliver after the plaintext that precedes it.
   TcpContext& context_;

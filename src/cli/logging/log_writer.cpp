@@ -44,7 +44,7 @@ void LogWriter::WriteEvent(const LogEvent& event) {
   const std::lock_guard lock(mutex_);
   ++counters_.event_counts[size_t(event.level)];
   MessageRate& rate = rates_[event.message];
-  if (event.level != LogLevel::kDebug && !AdmitEvent(rate)) return;
+  if (event.level != LogLevel::kDebug && !event.is_audit && !AdmitEvent(rate)) return;
   if (queue_.size() >= kMaxQueueBytes && event.level != LogLevel::kCritical) {
     ++counters_.dropped_count;
     return;

@@ -1,0 +1,18 @@
+// Keeps other users out of the files and directories that the process creates.
+#pragma once
+
+#include <string>
+
+namespace waybill {
+
+// Adds all rights of other users to the umask. Adds those of the group too, unless the inherited
+// umask sets the group apart from other users, as 007 does for a shared backup directory. Call it
+// before any thread starts.
+void RestrictUmask();
+
+// Removes the rights that RestrictUmask denies to the group and to other users from path and from
+// everything below it, unless path has none. Follows no symbolic link below path. Logs a failure,
+// because only a file's owner can change its mode.
+void RestrictTreeModes(const std::string& path);
+
+}  // namespace waybill
