@@ -1,14 +1,14 @@
 #include "cli/http_client.h"
 
 #include <algorithm>
-#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/status.hpp>
 #include <cctype>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
 
 #include "cli/addresses.h"
-#include "common/bytes.h"
+#include "cli/http_connection.h"
 #include "common/integer_text.h"
 #include "common/url.h"
 #include "runtime/tls_context.h"
@@ -16,161 +16,19 @@
 namespace waybill {
 namespace {
 
-namespace http = boost::beast::http;
-using boost::beast::error_code;
-using boost::beast::string_view;
-
-constexpr size_t kMaxBufferedBodyBytes = 512 * kMiB;
-constexpr size_t kMaxUnparsedBytes = 64 * kKiB;
-constexpr size_t kMaxIdleSessionsPerEndpoint = 4096;
+constexpr size_t kMaxIdleConnectionsPerEndpoint = 4096;
 // How long an endpoint is avoided after it failed to answer.
 constexpr Duration kSkipDuration = 1s;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
 constexpr std::chrono::milliseconds kMaxRetryDelay = 5s;
 
-// Parses one response, and buffers its body or passes it to the request's on_body.
-class ResponseParser : public http::basic_parser<false> {
- public:
-  ResponseParser(const HttpRequest& request, bool& has_streamed)
-      : request_(request), has_streamed_(has_streamed) {
-    eager(true);
-    body_limit(std::numeric_limits<uint64_t>::max());
-  }
-
-  HttpResponse response;
-  Status body_error;  // Why the body was refused.
-
- private:
-  void on_response_impl(int code, string_view, int, error_code&) override {
-    response.status_code = code;
-  }
-  size_t on_body_impl(string_view bytes, error_code& error) override {
-    if (response.status_code == 200 && request_.on_body) {
-      has_streamed_ = true;
-      body_error = request_.on_body({bytes.data(), bytes.size()});
-    } else if (response.body.size() + bytes.size() > kMaxBufferedBodyBytes) {
-      body_error = MakeError(StatusCode::kOutOfRange, "the response body exceeds {} bytes",
-                             kMaxBufferedBodyBytes);
-    } else {
-      response.body.append(bytes.data(), bytes.size());
-    }
-    if (!body_error.ok()) error = http::error::body_limit;
-    return bytes.size();
-  }
-  size_t on_chunk_body_impl(uint64_t, string_view bytes, error_code& error) override {
-    return on_body_impl(bytes, error);
-  }
-  void on_request_impl(http::verb, string_view, string_view, int, error_code&) override {}
-  void on_field_impl(http::field, string_view, string_view, error_code&) override {}
-  void on_header_impl(error_code&) override {}
-  void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
-  void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
-  void on_finish_impl(error_code&) override {}
-
-  const HttpRequest& request_;
-  bool& has_streamed_;
-};
-
-std::string FormatRequestHeader(const HttpRequest& request, std::string_view address,
-                                std::string_view api_key) {
-  std::string header =
-      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, request.target, address);
-  const auto output = std::back_inserter(header);
-  if (!api_key.empty()) fmt::format_to(output, "Authorization: Bearer {}\r\n", api_key);
-  if (!request.content_type.empty()) {
-    fmt::format_to(output, "Content-Type: {}\r\n", request.content_type);
-  }
-  if (!request.content_encoding.empty()) {
-    fmt::format_to(output, "Content-Encoding: {}\r\n", request.content_encoding);
-  }
-  if (request.method != "GET")
-    fmt::format_to(output, "Content-Length: {}\r\n", request.body.size());
-  return header += "\r\n";
-}
-
-// One connection, which carries one exchange at a time. Destroy it if an exchange is cancelled.
-class Session : private ConnectionHandler {
- public:
-  Session(Clock& clock, Network& network, const std::string& address)
-      : clock_(clock), address_(address), connection_(network.Connect(address)) {
-    connection_->SetHandler(this);
-  }
-
-  bool IsReusable() const { return connection_ != nullptr; }
-
-  Task<StatusOr<HttpResponse>> RunExchange(const HttpRequest& request,
-                                           const HttpClientOptions& options, bool& has_streamed) {
-    const Duration timeout = options.attempt_timeout;
-    parser_.emplace(request, has_streamed);
-    connection_->SendBytes(FormatRequestHeader(request, address_, options.api_key));
-    if (!request.body.empty()) connection_->SendBytes(request.body);
-    last_activity_time_ = clock_.GetTime();
-    while (error_.ok() && !parser_->is_done()) {
-      co_await exchange_finished_.WaitUntil(clock_, last_activity_time_ + timeout);
-      if (clock_.GetTime() < last_activity_time_ + timeout) continue;
-      FailExchange(MakeError(StatusCode::kDeadlineExceeded, "{}: no response for {} ms", address_,
-                             timeout / 1ms));
-    }
-    if (!parser_->body_error.ok()) co_return parser_->body_error;
-    if (!parser_->is_done()) co_return error_;
-
-    // A server may answer before it has read the whole request.
-    if (connection_ != nullptr &&
-        (!parser_->keep_alive() || !unparsed_.empty() || connection_->GetQueuedByteCount() > 0)) {
-      connection_.reset();
-    }
-    HttpResponse response = std::move(parser_->response);
-    parser_.reset();
-    co_return response;
-  }
-
- private:
-  void HandleData(std::string_view bytes) override {
-    if (!parser_) return connection_.reset();
-    if (!unparsed_.empty()) bytes = unparsed_.append(bytes);
-    error_code error;
-    while (!bytes.empty() && !error && !parser_->is_done()) {
-      bytes.remove_prefix(parser_->put(boost::asio::buffer(bytes.data(), bytes.size()), error));
-    }
-    unparsed_ = std::string(bytes);
-    last_activity_time_ = clock_.GetTime();
-
-    if ((error && error != http::error::need_more) || unparsed_.size() > kMaxUnparsedBytes) {
-      FailExchange(MakeError(StatusCode::kUnavailable, "{}: invalid HTTP response: {}", address_,
-                             error.message()));
-    } else if (parser_->is_done()) {
-      exchange_finished_.NotifyAll();
-    }
-  }
-
-  // The API always frames its responses, so a body that ends with the stream is incomplete.
-  void HandleClose(const Status& cause) override {
-    const StatusCode code =
-        absl::IsFailedPrecondition(cause) ? cause.code() : StatusCode::kUnavailable;
-    FailExchange(MakeError(code, "{}: {}", address_, cause));
-  }
-
-  void HandleDrain() override { last_activity_time_ = clock_.GetTime(); }
-
-  void FailExchange(const Status& error) {
-    error_.Update(error);
-    connection_.reset();
-    exchange_finished_.NotifyAll();
-  }
-
-  Clock& clock_;
-  std::string address_;
-  std::unique_ptr<Connection> connection_;  // Null once it is unusable.
-  std::optional<ResponseParser> parser_;    // Present during an exchange.
-  std::string unparsed_;
-  TimePoint last_activity_time_;
-  Status error_;
-  Signal exchange_finished_;
-};
-
 StatusOr<std::string> ExtractAddress(std::string_view url) {
-  std::string_view address = SplitUrlScheme(url).address;
-  if (address.ends_with('/')) address.remove_suffix(1);
+  const UrlParts parts = SplitUrlScheme(url);
+  std::string address(parts.address);
+  if (address.ends_with('/')) address.pop_back();
+  if (parts.uses_tls && (address.ends_with(']') || address.find(':') == std::string::npos)) {
+    address += *parts.uses_tls ? ":443" : ":80";
+  }
 
   const size_t colon_index = address.rfind(':');
   const bool is_port_valid =
@@ -182,10 +40,10 @@ StatusOr<std::string> ExtractAddress(std::string_view url) {
   if (colon_index == 0 || colon_index == std::string_view::npos || !is_port_valid ||
       !std::ranges::all_of(address, is_host_character)) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "invalid endpoint \"{}\": expected http://HOST:PORT or https://HOST:PORT",
+                     "invalid endpoint \"{}\": expected http://HOST[:PORT] or https://HOST[:PORT]",
                      url);
   }
-  return std::string(address);
+  return address;
 }
 
 Status CheckPlaintextKeyAddress(std::string_view address) {
@@ -217,7 +75,10 @@ StatusCode GetStatusCode(unsigned http_status_code) {
       return StatusCode::kOutOfRange;
     case 429:
       return StatusCode::kResourceExhausted;
+    case 408:
+    case 502:
     case 503:
+    case 504:
       return StatusCode::kUnavailable;
     default:
       return http_status_code / 100 == 4 ? StatusCode::kInvalidArgument : StatusCode::kInternal;
@@ -230,7 +91,7 @@ struct HttpClient::Endpoint {
   std::string address;
   Network* network = nullptr;
   TimePoint skip_until = TimePoint::min();
-  std::list<std::unique_ptr<Session>> idle_sessions;
+  std::list<std::unique_ptr<HttpConnection>> idle_connections;
 };
 
 StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(Runtime& runtime,
@@ -294,27 +155,33 @@ HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
 }
 
 Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const HttpRequest& request,
-                                                     bool& has_streamed) {
-  std::unique_ptr<Session> session;
-  while (session == nullptr &&
-         endpoint.idle_sessions.size() >= std::max<size_t>(options_.min_connection_count, 1)) {
-    if (endpoint.idle_sessions.back()->IsReusable()) {
-      session = std::move(endpoint.idle_sessions.back());
+                                                     CallProgress& progress) {
+  std::unique_ptr<HttpConnection> connection;
+  while (connection == nullptr &&
+         endpoint.idle_connections.size() >= std::max<size_t>(options_.min_connection_count, 1)) {
+    if (endpoint.idle_connections.back()->IsReusable()) {
+      connection = std::move(endpoint.idle_connections.back());
     }
-    endpoint.idle_sessions.pop_back();
+    endpoint.idle_connections.pop_back();
   }
-  if (session == nullptr) {
-    session = std::make_unique<Session>(runtime_.clock, *endpoint.network, endpoint.address);
+  if (connection == nullptr) {
+    connection =
+        std::make_unique<HttpConnection>(runtime_.clock, *endpoint.network, endpoint.address);
   }
 
   const TimePoint start_time = runtime_.clock.GetTime();
-  auto response = co_await session->RunExchange(request, options_, has_streamed);
+  auto response = co_await connection->RunExchange(request, options_, progress.has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
-  if (session->IsReusable() && endpoint.idle_sessions.size() < kMaxIdleSessionsPerEndpoint) {
-    // Sessions are taken from the back, so by default the unneeded ones expire.
-    endpoint.idle_sessions.insert(options_.min_connection_count > 0 ? endpoint.idle_sessions.begin()
-                                                                    : endpoint.idle_sessions.end(),
-                                  std::move(session));
+  // Otherwise an upload that takes longer than total_timeout could never be retried.
+  if (!progress.deadline)
+    progress.deadline = connection->GetProgressTime() + options_.total_timeout;
+  if (connection->IsReusable() &&
+      endpoint.idle_connections.size() < kMaxIdleConnectionsPerEndpoint) {
+    // Connections are taken from the back, so by default the unneeded ones expire.
+    endpoint.idle_connections.insert(options_.min_connection_count > 0
+                                         ? endpoint.idle_connections.begin()
+                                         : endpoint.idle_connections.end(),
+                                     std::move(connection));
   }
   if (options_.tls == nullptr &&
       GetMessage(response.status()).find("certificate is not trusted") != std::string_view::npos) {
@@ -330,11 +197,10 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
 
 Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
   Clock& clock = runtime_.clock;
-  const TimePoint deadline = clock.GetTime() + options_.total_timeout;
-  bool has_streamed = false;
+  CallProgress progress;
   size_t tls_failure_count = 0;
   for (Endpoint* endpoint = &SelectEndpoint(nullptr);;) {
-    auto response = co_await SendAttempt(*endpoint, request, has_streamed);
+    auto response = co_await SendAttempt(*endpoint, request, progress);
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
     // Another endpoint may have a valid certificate, but waiting does not help.
     const bool should_retry = absl::IsFailedPrecondition(response.status())
@@ -343,7 +209,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
     if (!should_retry && options_.selection == EndpointSelection::kUntilFailure) {
       next_endpoint_index_ = endpoint - endpoints_.data();
     }
-    if (!should_retry || has_streamed) co_return response;
+    if (!should_retry || progress.has_streamed) co_return response;
 
     endpoint = &SelectEndpoint(endpoint);
     Duration delay = 0s;
@@ -352,7 +218,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
     } else if (endpoint->skip_until > clock.GetTime()) {
       delay = kDefaultRetryDelay;
     }
-    if (clock.GetTime() + delay >= deadline) co_return response;
+    if (clock.GetTime() + delay >= progress.deadline) co_return response;
     if (options_.on_retry) options_.on_retry(status);
     if (delay > 0s) co_await SleepFor(clock, delay);
   }
@@ -371,7 +237,14 @@ Status ConvertToStatus(const HttpResponse& response) {
   const char* const advice =
       response.status_code == 401 ? "; set --api-key-file or WAYBILL_API_KEY" : "";
   if (message.is_string()) return {code, message.get<std::string>() + advice};
-  return MakeError(code, "HTTP status {} without an error message", response.status_code);
+  namespace http = boost::beast::http;
+  return MakeError(code, "HTTP status {} ({}) from a proxy, or from a server that is not a node",
+                   response.status_code,
+                   std::string(http::obsolete_reason(http::int_to_status(response.status_code))));
+}
+
+bool IsTooLargeForProxy(const HttpResponse& response) {
+  return response.status_code == 413 && !GetErrorMember(response, "retryable").is_boolean();
 }
 
 std::string EncodeUrlComponent(std::string_view text) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,14 +36,14 @@ enum class EndpointSelection : uint8_t {
 };
 
 struct HttpClientOptions {
-  // Each is "http://HOST:PORT", "https://HOST:PORT", or "HOST:PORT", which uses TLS if tls is set.
+  // Each is "http[s]://HOST[:PORT]", or "HOST:PORT", which uses TLS if tls is set.
   std::vector<std::string> endpoints;
   std::shared_ptr<TlsContext> tls;  // Null: an https endpoint is verified by the system's CAs.
   std::string api_key;              // Sent with each request unless it is empty.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
-  // An attempt fails when its connection has delivered nothing for this long.
+  // An attempt fails when its connection has moved no byte in either direction for this long.
   Duration attempt_timeout = 10s;
-  // No attempt starts later than this after the call began. Zero allows a single attempt.
+  // No attempt starts later than this after the first one's last progress. Zero allows only that.
   Duration total_timeout = 30s;
   // Called with the cause before each retry.
   std::function<void(const Status&)> on_retry;
@@ -66,10 +67,11 @@ class HttpClient {
   // Fails if an endpoint is neither a loopback address nor reached through TLS.
   Status CheckKeyTransport() const;
 
-  // Retries on the next endpoint after a connection error, a timeout, a 503 or a 429, so request
-  // must be idempotent. Returns the response of the last attempt, whatever its status code, or
-  // kUnavailable or kDeadlineExceeded if that attempt got none. Fails with kFailedPrecondition
-  // once TLS has failed as often as there are endpoints. The client must outlive the task.
+  // Retries on the next endpoint after a connection error, a timeout, a 408, 429, 502, 503 or 504,
+  // so request must be idempotent. Returns the response of the last attempt, whatever its status
+  // code, or kUnavailable or kDeadlineExceeded if that attempt got none. Fails with
+  // kFailedPrecondition once TLS has failed as often as there are endpoints. The client must
+  // outlive the task.
   Task<StatusOr<HttpResponse>> SendRequest(HttpRequest request);
 
   // As SendRequest, but returns the body of a 200 response and ConvertToStatus of any other.
@@ -77,6 +79,10 @@ class HttpClient {
 
  private:
   struct Endpoint;
+  struct CallProgress {
+    bool has_streamed = false;
+    std::optional<TimePoint> deadline;  // For retries. The first attempt sets it.
+  };
 
   HttpClient(Runtime& runtime, HttpClientOptions options);
 
@@ -86,7 +92,7 @@ class HttpClient {
   // none, returns the one that failed least recently.
   Endpoint& SelectEndpoint(const Endpoint* previous);
   Task<StatusOr<HttpResponse>> SendAttempt(Endpoint& endpoint, const HttpRequest& request,
-                                           bool& has_streamed);
+                                           CallProgress& progress);
 
   Runtime& runtime_;
   HttpClientOptions options_;
@@ -98,6 +104,9 @@ class HttpClient {
 // OK for a 200 response. Otherwise the message of the API error in its body, with the code that
 // common/status.h gives for its status code.
 Status ConvertToStatus(const HttpResponse& response);
+
+// Whether a proxy has refused the request for its size. A node's 413 can have other causes.
+bool IsTooLargeForProxy(const HttpResponse& response);
 
 // Percent-encodes text for use as one path segment or query value.
 std::string EncodeUrlComponent(std::string_view text);

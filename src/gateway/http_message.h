@@ -21,6 +21,9 @@ inline constexpr std::string_view kNdjsonMediaType = "application/x-ndjson";
 inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonMediaType,
                                                         "text/csv"};
 
+// The User-Agent of the waybill commands.
+inline constexpr std::string_view kCommandUserAgent = "waybill";
+
 // A connection reuses one, so that its strings are allocated once. A missing header is empty, and
 // the values of a repeated header are joined by commas.
 struct ServerRequest {
@@ -35,6 +38,7 @@ struct ServerRequest {
   std::string fetch_site;         // The Sec-Fetch-Site header.
   std::string fetch_destination;  // The Sec-Fetch-Dest header.
   bool expects_continue = false;  // The client waits for "100 Continue" to send the body.
+  bool is_from_command = false;   // Its User-Agent is kCommandUserAgent.
   std::string body;
   Reservation body_reservation;
 };

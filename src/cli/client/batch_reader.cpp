@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 
 #include "event/event_limits.h"
 
@@ -25,6 +26,32 @@ const RecordPosition& PositionMap::FindPosition(uint64_t body_line) const {
   const auto next = std::ranges::upper_bound(entries_.begin() + 1, entries_.end(), body_line, {},
                                              [](const auto& entry) { return entry.first; });
   return std::prev(next)->second;
+}
+
+PositionMap PositionMap::SplitOff(size_t index) {
+  PositionMap tail;
+  const uint64_t skipped_line_count = entries_[index].first - entries_.front().first;
+  for (const auto& [body_line, position] : std::span(entries_).subspan(index)) {
+    tail.AddRecord(body_line - skipped_line_count, position);
+  }
+  entries_.resize(index);
+  return tail;
+}
+
+InputBatch InputBatch::SplitOffHalf() {
+  const size_t index = record_offsets.size() / 2;
+  const size_t prefix_size = record_offsets.front();
+  const size_t split_offset = record_offsets[index];
+  InputBatch tail{.format = format,
+                  .body = body.substr(0, prefix_size) + body.substr(split_offset),
+                  .positions = positions.SplitOff(index)};
+  for (const size_t offset : std::span(record_offsets).subspan(index)) {
+    tail.record_offsets.push_back(offset - split_offset + prefix_size);
+  }
+  record_offsets.resize(index);
+  body.resize(split_offset);
+  if (format == BatchFormat::kJson) body.replace(body.rfind(','), std::string::npos, "]");
+  return tail;
 }
 
 BatchReader::BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
@@ -124,6 +151,7 @@ void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
   } else {
     batch.body += batch.format == BatchFormat::kJson ? ",\n" : "\n";
   }
+  batch.record_offsets.push_back(batch.body.size());
   batch.body += record.text;
   batch.positions.AddRecord(body_line_, record.position);
   body_line_ += record.line_count;

@@ -19,6 +19,8 @@ class PositionMap {
   void AddRecord(uint64_t body_line, const RecordPosition& position) {
     entries_.emplace_back(body_line, position);
   }
+  // Removes the records from index on, and returns them as the first ones of another body.
+  PositionMap SplitOff(size_t index);
   size_t GetRecordCount() const { return entries_.size(); }
   // Returns the position of the record that contains body_line. There is at least one record.
   const RecordPosition& FindPosition(uint64_t body_line) const;
@@ -29,10 +31,14 @@ class PositionMap {
 
 // Either a request body, or one event that is too large to send, or nothing.
 struct InputBatch {
+  // Removes the second half of the events, and returns it. There are at least two events.
+  InputBatch SplitOffHalf();
+
   BatchFormat format = BatchFormat::kNdjson;
   std::string body;  // Uncompressed, and in UTF-8.
   bool is_marked_csv = false;
   PositionMap positions;
+  std::vector<size_t> record_offsets;  // In body.
   Status size_error;
 };
 

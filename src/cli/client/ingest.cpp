@@ -122,33 +122,53 @@ class Ingester {
             co_await ScanDecimalMarks(runtime_, path == kStandardInputPath ? "/dev/stdin" : path,
                                       GetInputName(path), stop_flag_));
       }
-      while (in_flight_count_ >= options_.concurrency) co_await completion_.Wait();
+      while (in_flight_count_ >= in_flight_limit_) co_await completion_.Wait();
       if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
       if (report_.HasFailed()) break;
-      BatchSource source{position.file_index, std::move(batch.positions)};
       if (!batch.size_error.ok()) {
-        report_.AddInvalidEvent(source, batch.size_error, options_.on_invalid == "report");
+        report_.AddInvalidEvent({position.file_index, std::move(batch.positions)}, batch.size_error,
+                                options_.on_invalid == "report");
       } else if (!batch.body.empty()) {
-        scope_.Spawn(SendBatch(std::move(source), batch.format, std::move(batch.body)));
+        scope_.Spawn(SendBatch(position.file_index, std::move(batch)));
       }
     }
     co_return OkStatus();
   }
 
-  Task<> SendBatch(BatchSource source, BatchFormat format, std::string body) {
+  // Concurrent requests only divide a slow link, until each waits in some buffer for longer than
+  // its own or a proxy's timeout. So their number grows only while they finish quickly.
+  Task<> SendBatch(size_t file_index, InputBatch batch) {
     ++in_flight_count_;
-    const StatusOr<std::string> response =
-        co_await client_.FetchBody({.method = "POST",
-                                    .target = target_,
-                                    .content_type = std::string(kBatchMediaTypes[size_t(format)]),
-                                    .body = std::move(body)});
-    if (response.ok()) {
-      report_.AddResponse(source, *response);
-    } else {
-      report_.AddRequestFailure(source, response.status());
-    }
+    const TimePoint slow_time = runtime_.clock.GetTime() + options_.connection.attempt_timeout / 4;
+    co_await SaveBatch(file_index, std::move(batch));
+    in_flight_limit_ = std::clamp<size_t>(
+        runtime_.clock.GetTime() < slow_time ? in_flight_limit_ + 1 : in_flight_limit_ / 2, 1,
+        options_.concurrency);
     --in_flight_count_;
     completion_.NotifyAll();
+  }
+
+  Task<> SaveBatch(size_t file_index, InputBatch batch) {
+    const StatusOr<HttpResponse> response = co_await client_.SendRequest(
+        {.method = "POST",
+         .target = target_,
+         .content_type = std::string(kBatchMediaTypes[size_t(batch.format)]),
+         .body = batch.body});
+    if (response.ok() && IsTooLargeForProxy(*response) && batch.positions.GetRecordCount() > 1) {
+      InputBatch second_half = batch.SplitOffHalf();
+      co_await SaveBatch(file_index, std::move(batch));
+      if (!report_.HasFailedBefore({file_index, second_half.positions.FindPosition(1).line})) {
+        co_await SaveBatch(file_index, std::move(second_half));
+      }
+      co_return;
+    }
+    const BatchSource source{file_index, std::move(batch.positions)};
+    if (const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
+        status.ok()) {
+      report_.AddResponse(source, response->body);
+    } else {
+      report_.AddRequestFailure(source, status);
+    }
   }
 
   Task<> ReportProgress() {
@@ -176,6 +196,7 @@ class Ingester {
   uint64_t total_size_;  // 0 if it is unknown.
   uint64_t read_size_ = 0;
   size_t in_flight_count_ = 0;
+  size_t in_flight_limit_ = 1;
   Signal completion_;
   TaskScope scope_;
 };
@@ -197,6 +218,7 @@ Status RunIngest(const IngestOptions& options, OutputFormat format) {
   std::ranges::transform(options.paths, file_names.begin(), GetInputName);
   IngestReport report(std::move(file_names));
   RETURN_IF_ERROR(RunTask(IngestInputs, options, total_size, report));
+  report.CheckAnyEventIsValid();
   return report.PrintSummary(format);
 }
 

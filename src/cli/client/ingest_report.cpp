@@ -56,6 +56,11 @@ void IngestReport::AddFailure(InputPosition position, Status error) {
   if (!failure_ || position < failure_->position) failure_ = Failure{position, std::move(error)};
 }
 
+void IngestReport::CheckAnyEventIsValid() {
+  if (HasFailed() || rejected_count_ == 0 || GetSavedCount() > 0) return;
+  AddFailure({}, absl::InvalidArgumentError("every event of the input was rejected"));
+}
+
 std::string IngestReport::FormatMessage(size_t file_index, const RecordPosition& position,
                                         std::string_view cause) const {
   return fmt::format("{}: {}: {}", file_names_.at(file_index), position.FormatText(), cause);

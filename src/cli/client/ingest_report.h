@@ -42,8 +42,14 @@ class IngestReport {
   void AddInvalidEvent(const BatchSource& source, const Status& cause, bool should_continue);
 
   bool HasFailed() const { return failure_.has_value(); }
+  // A failure within the line of position counts.
+  bool HasFailedBefore(InputPosition position) const {
+    return failure_ && failure_->position <= position;
+  }
   uint64_t GetSavedCount() const { return inserted_count_ + duplicate_count_; }
 
+  // Records a failure if there were events, and all were rejected.
+  void CheckAnyEventIsValid();
   // Returns the failure, if there is one.
   Status PrintSummary(OutputFormat format) const;
 

@@ -105,7 +105,8 @@ TEST_F(HttpClientTest, SendsTheHeadersAndTheBody) {
   CreateClient({"http://first:80/"});
   EXPECT_EQ(FetchBody({"POST", "/v1/events", "text/csv", "gzip", "rowsEND"}).value(), "ok");
   EXPECT_EQ(first_.requests.at(0),
-            "POST /v1/events HTTP/1.1\r\nHost: first:80\r\nContent-Type: text/csv\r\n"
+            "POST /v1/events HTTP/1.1\r\nHost: first:80\r\nUser-Agent: waybill\r\n"
+            "Content-Type: text/csv\r\n"
             "Content-Encoding: gzip\r\nContent-Length: 7\r\n\r\nrowsEND");
 }
 
@@ -152,6 +153,14 @@ TEST_F(HttpClientTest, WaitsForTheDelayThatTheServerNames) {
     EXPECT_EQ(status.message(), "busy");
     EXPECT_EQ(first_.requests.size(), 4);  // At 0, 0.6, 1.2 and 1.8 of the 2 seconds.
   }
+}
+
+TEST_F(HttpClientTest, UsesTheDefaultPortOfTheScheme) {
+  for (const char* url : {"http://first", "http://first/"}) {
+    CreateClient({url});
+    EXPECT_EQ(FetchBody().value(), "ok");
+  }
+  EXPECT_EQ(HttpClient::Create(runtime_, {{"http://[::1]"}}).status(), OkStatus());
 }
 
 TEST_F(HttpClientTest, DoesNotRetryOtherErrors) {
@@ -216,8 +225,8 @@ TEST_F(HttpClientTest, SendsAKeyInPlaintextOnlyToLoopback) {
 TEST_F(HttpClientTest, RejectsMalformedEndpoints) {
   EXPECT_FALSE(HttpClient::Create(runtime_, {}).ok());
   for (const char* url :
-       {"", "80", "first", ":80", "first:", "first:0", "first:65536", "ftp://first:80",
-        "https://first", "https://http://first:80", "first:80/path", "a b:80"}) {
+       {"", "80", "first", ":80", "first:", "first:0", "first:65536", "ftp://first:80", "https://",
+        "https://http://first:80", "first:80/path", "a b:80"}) {
     EXPECT_EQ(HttpClient::Create(runtime_, {{url}}).status().code(), StatusCode::kInvalidArgument)
         << url;
   }

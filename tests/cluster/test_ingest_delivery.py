@@ -1,0 +1,128 @@
+"""`waybill ingest` over slow links, through proxies that refuse requests, and in pipelines."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
+from harness.events import assert_stored_once, encode_ndjson, make_batch
+from harness.manual import read_code_blocks
+from harness.mock_server import format_response, serve_responses
+from harness.waiting import wait_until
+
+SUCCESS_RESPONSE = format_response('{"inserted": 1, "duplicates": 0, "token": "t", "events": []}')
+
+
+def format_error_page(status_code):
+    """Return a proxy's response, which ends with its connection."""
+    return f"HTTP/1.0 {status_code} -\r\nContent-Type: text/html\r\n\r\n<html>-</html>".encode()
+
+
+@pytest.mark.parametrize("arguments", [["ingest", "-"], ["get", "s"], ["query"], ["export"]])
+def test_commands_retry_the_errors_of_a_proxy(arguments):
+    responses = [*map(format_error_page, (408, 502, 503)), format_response("<html>", 504)]
+    responses.append(format_response("") if arguments == ["export"] else SUCCESS_RESPONSE)
+    with serve_responses(lambda _target, _body: responses.pop(0)) as url:
+        run_waybill(*arguments, "--endpoint", url, input_text=encode_ndjson(make_batch(1)))
+    assert responses == []
+
+
+@pytest.mark.parametrize("status_code", [301, 413, 502])
+def test_persistent_error_of_a_proxy_is_named(status_code):
+    with serve_responses(lambda _target, _body: format_error_page(status_code)) as url:
+        result = run_waybill(
+            *("ingest", "-", "--endpoint", url, "--timeout=0.2"),
+            input_text=encode_ndjson(make_batch(4)),
+            expected_exit_code=1,
+        )
+    assert f"HTTP status {status_code}" in result.stderr and "proxy" in result.stderr
+
+
+def encode_csv(events):
+    return "".join(",".join(row) + "\n" for row in [events[0], *map(dict.values, events)])
+
+
+@pytest.mark.parametrize(
+    ("content_type", "encode_events", "expected_line"),
+    [
+        ("application/x-ndjson", encode_ndjson, 78),
+        ("text/csv", encode_csv, 79),
+        ("application/json", lambda events: json.dumps(events).replace("},", "},\n"), 78),
+    ],
+)
+def test_batch_is_split_for_a_proxy(api, content_type, encode_events, expected_line):
+    def forward_small_request(_target, body):
+        if len(body) > 1500:
+            return format_error_page(413)
+        response = api.post_body(body, content_type, on_invalid="report")
+        return format_response(response.body.decode(), response.status_code)
+
+    events = make_batch(100)
+    events[77]["event_time"] = "yesterday"
+    with serve_responses(forward_small_request) as url:
+        summary = run_waybill_json(
+            "ingest",
+            "-",
+            "--on-invalid=report",
+            "--endpoint",
+            url,
+            input_text=encode_events(events),
+        )
+    assert (summary["inserted"], summary["duplicates"]) == (99, 0)
+    assert [entry["line"] for entry in summary["rejected"]] == [expected_line]
+
+
+def test_upload_that_outlasts_both_timeouts_succeeds(isolated_cluster):
+    cluster = isolated_cluster
+    api = cluster.get_api()
+    port = api.url.rpartition(":")[2]
+    for arguments in (
+        "qdisc add dev lo root handle 1: htb",
+        "class add dev lo parent 1: classid 1:1 htb rate 2mbit",
+        f"filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
+    ):
+        cluster.network.run_tool("tc", *arguments.split())
+    events = make_batch(2000, description="x" * 1000)
+    run_waybill(
+        *("ingest", "-", "--endpoint", api.url, "--attempt-timeout-ms=3000", "--timeout=3"),
+        input_text=encode_ndjson(events),
+    )
+    assert_stored_once(api.export_events(), events)
+
+
+def test_rejecting_every_event_is_a_failure(shared_cluster):
+    command = ("ingest", "-", "--on-invalid=report")
+    text = encode_ndjson(make_batch(3, event_time="yesterday"))
+    summary = shared_cluster.run_json_command(*command, input_text=text, expected_exit_code=1)
+    assert summary["rejected_count"] == 3 and "every event" in summary["error"]["message"]
+    shared_cluster.run_command(*command, input_text="")
+
+
+def test_pipeline_of_the_manual_survives_invalid_lines_and_restarts(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    lines = read_code_blocks("cli.md", "sh").replace("\\\n", "").splitlines()
+    [pipeline] = [line for line in lines if line.startswith("tail ")]
+    pipeline = pipeline.replace("./waybill", str(BINARY_PATH))
+    pipeline = pipeline.replace("~/waybill-data", str(new_cluster.directory))
+    events = []
+
+    def append_events(invalid_line):
+        batch = make_batch(50)
+        events.extend(batch)
+        with (tmp_path / "scans.jsonl").open("ab") as file:
+            file.write(invalid_line + b"\n" + encode_ndjson(batch).encode())
+
+    for invalid_line in (b"no JSON", b'{"shipment_id": "cut off', b'{"city": "\xff"}', b"{"):
+        append_events(invalid_line)
+        with subprocess.Popen(pipeline, shell=True, cwd=tmp_path, start_new_session=True) as shell:
+            try:
+                wait_until(lambda: api.count_events() == len(events), "the earlier events")
+                append_events(invalid_line)
+                wait_until(lambda: api.count_events() == len(events), "the appended events")
+            finally:
+                os.killpg(shell.pid, signal.SIGKILL)
+    assert_stored_once(api.export_events(), events)
