@@ -124,6 +124,7 @@ StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
   }
   ASSIGN_OR_RETURN(BackupDirectory directory, Open(file_system, path));
   RETURN_IF_ERROR(directory.CheckOwner(cluster_id));
+  file_system.RestrictModes(path);
   // Its writer may have crashed, and subdirectories without an identity would look foreign.
   RETURN_IF_ERROR(file_system.SyncDirectory(path));
   for (const std::string_view name :

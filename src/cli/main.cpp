@@ -1,5 +1,6 @@
 #include "cli/flags/command_line.h"
 #include "cli/system.h"
+#include "runtime/file_modes.h"
 
 #ifdef WAYBILL_USE_TCMALLOC
 #include <gperftools/malloc_extension.h>
@@ -46,5 +47,6 @@ int main(int argc, char** argv) {
 #ifdef WAYBILL_USE_TCMALLOC
   MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator);
 #endif
+  waybill::RestrictUmask();
   return waybill::RunCommandLine(argc, argv);
 }

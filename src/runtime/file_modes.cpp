@@ -40,14 +40,18 @@ void RestrictUmask() {
 
 void RestrictTreeModes(const std::string& path) {
   std::error_code error;
-  if (!HasDeniedRights(fs::status(path, error))) return;
   fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied,
                                          error);
   for (; entry != fs::end(entry); entry.increment(error)) {
     if (HasDeniedRights(entry->symlink_status(error))) RemoveDeniedRights(entry->path());
   }
   // Last, so that an interrupted pass is repeated. It also covers what the pass could not list.
-  RemoveDeniedRights(path);
+  if (!IsModeRestricted(path)) RemoveDeniedRights(path);
+}
+
+bool IsModeRestricted(const std::string& path) {
+  std::error_code error;
+  return !HasDeniedRights(fs::status(path, error));
 }
 
 }  // namespace waybill

@@ -11,8 +11,10 @@ namespace waybill {
 void RestrictUmask();
 
 // Removes the rights that RestrictUmask denies to the group and to other users from path and from
-// everything below it, unless path has none. Follows no symbolic link below path. Logs a failure,
-// because only a file's owner can change its mode.
+// everything below it. Follows no symbolic link below path. Only logs a failure, because nobody but
+// a file's owner can change its mode.
 void RestrictTreeModes(const std::string& path);
+// Whether path itself has none of those rights, which protects everything below it too.
+bool IsModeRestricted(const std::string& path);
 
 }  // namespace waybill

@@ -16,7 +16,9 @@ class PosixFileSystem final : public FileSystem {
   StatusOr<std::string> ResolvePath(const std::string& path) override;
   Status CreateDirectories(const std::string& path) override;
   Status RemoveDirectory(const std::string& path) override;
-  void RestrictModes(const std::string& path) override { RestrictTreeModes(path); }
+  void RestrictModes(const std::string& path) override {
+    if (!IsModeRestricted(path)) RestrictTreeModes(path);
+  }
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;

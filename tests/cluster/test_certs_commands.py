@@ -69,7 +69,7 @@ def format_flags(flags):
 
 def test_create_add_and_renew(ca_directory):
     for path in [ca_directory, *ca_directory.rglob("*")]:
-        expected_mode = 0o700 if path.is_dir() else 0o644 if path.name == "ca.pem" else 0o600
+        expected_mode = 0o700 if path.is_dir() else 0o600
         assert stat.S_IMODE(path.stat().st_mode) == expected_mode, path
         assert path.name != "ca.pem" or "KEY" not in path.read_text()
     subjects = [

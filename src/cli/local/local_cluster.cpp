@@ -11,6 +11,7 @@
 #include "cli/flags/config_file.h"
 #include "cli/init.h"
 #include "cli/key_file.h"
+#include "cli/local/local_modes.h"
 #include "cli/local/local_tls.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
@@ -223,6 +224,7 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOpt
     RETURN_IF_ERROR(CreateDirectories(GetDataDirectory(process)));
   }
   if (!binary_path.empty()) RETURN_IF_ERROR(SaveLayout());
+  RestrictClusterModes(directory_, layout_);
   for (const SpawnOptions& spawn : spawns) RETURN_IF_ERROR(SpawnProcess(spawn).status());
   return OkStatus();
 }

@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr mode_t kPublicFileMode = 0644;
 constexpr mode_t kSecretFileMode = 0600;
 constexpr mode_t kSecretDirectoryMode = 0700;
 
@@ -43,7 +42,7 @@ Status WriteIdentity(const std::string& path, const Identity& identity) {
 }
 
 Status WriteCaFile(const std::string& directory, const std::string& pem) {
-  return ReplaceFile(GetCaPath(directory), pem, Durability::kSynced, kPublicFileMode);
+  return ReplaceFile(GetCaPath(directory), pem, Durability::kSynced);
 }
 
 const std::string& GetEntryName(const AuthorityDirectory::Entry& entry) {
