@@ -6,10 +6,12 @@ info:
     A sharded, replicated store for shipment tracking events. Every storage node accepts every
     request. docs/api.md explains the semantics and the limits.
 
-    `x-required-role` is the least role of an operation's API key: `read`, `write` or `admin`, each
-    of which includes the earlier ones. A cluster without TLS needs no key until it has one.
+    `x-required-role` is the least role of an operation's API key. `read` includes `metrics`,
+    `write` includes `read` and `ingest`, and `admin` includes all.
+    A cluster without TLS needs no key until it has one.
 
-    `HEAD` works wherever `GET` does. A scalar member of a JSON request body may be sent as a query
+    `HEAD` works wherever `GET` does, and `OPTIONS` on `/healthz` and `/readyz`.
+    A scalar member of a JSON request body may be sent as a query
     parameter instead. An unknown parameter or member is a 400.
 servers:
   - url: "{scheme}://{address}"
@@ -33,7 +35,7 @@ paths:
       tags: [events]
       summary: Save a batch of events
       description: Equal events are one event, so any part of a batch may be sent again.
-      x-required-role: write
+      x-required-role: ingest
       parameters:
         - $ref: "#/components/parameters/timezone"
         - name: on_invalid
@@ -239,7 +241,7 @@ paths:
       operationId: getClusterStatus
       tags: [cluster]
       summary: Describe the nodes, shards and unfinished operations
-      x-required-role: read
+      x-required-role: metrics
       parameters:
         - name: history
           in: query
@@ -429,7 +431,7 @@ paths:
       operationId: getRetention
       tags: [operations]
       summary: Read how long events are kept
-      x-required-role: read
+      x-required-role: metrics
       responses:
         "200":
           description: The retention.
@@ -691,7 +693,7 @@ paths:
       operationId: getNodeMetrics
       tags: [monitoring]
       summary: Read this node's metrics
-      x-required-role: read
+      x-required-role: metrics
       responses:
         "200": {$ref: "#/components/responses/Metrics"}
         default: {$ref: "#/components/responses/Error"}
@@ -701,7 +703,7 @@ paths:
       operationId: getClusterMetrics
       tags: [monitoring]
       summary: Read the metrics of the coordinators and of the whole cluster
-      x-required-role: read
+      x-required-role: metrics
       responses:
         "200": {$ref: "#/components/responses/Metrics"}
         default: {$ref: "#/components/responses/Error"}
@@ -711,7 +713,7 @@ paths:
       operationId: listScrapeTargets
       tags: [monitoring]
       summary: List what Prometheus should scrape
-      x-required-role: read
+      x-required-role: metrics
       responses:
         "200":
           description: The format of Prometheus's HTTP service discovery.
@@ -800,7 +802,7 @@ components:
     Error:
       description: |
         400 for invalid input or a refused change; 401 for a missing, unknown or revoked key; 403
-        for too low a role or a foreign web origin; 404, 405, 408, 413, 415, 431, 500, 501 and 505 as
+        for too low a role or a foreign web origin; 404, 405, 408, 413, 415, 431, 500 and 501 as
         in HTTP. 429 and 503 are retryable.
       headers:
         Retry-After: {$ref: "#/components/headers/Retry-After"}
@@ -875,7 +877,7 @@ components:
     Time: {type: string, format: date-time, description: UTC with six fractional digits.}
     OptionalTime: {type: string, format: date-time, nullable: true}
     TimeZone: {type: string, description: The IANA zone of times without an offset., example: Europe/Berlin}
-    Role: {type: string, enum: [read, write, admin]}
+    Role: {type: string, enum: [metrics, ingest, read, write, admin]}
     InputTime:
       description: RFC 3339, or epoch milliseconds within the years 2000 to 2200.
       oneOf: [{type: string}, {type: integer, format: int64}]

@@ -9,7 +9,7 @@ rule_files:
 scrape_configs:
   # The alert rules expect this job name.
   - job_name: waybill
-    # A key with the role read, and the certificate of the cluster's authority.
+    # A key with the role metrics, and the certificate of the cluster's authority.
     authorization: &authorization
       type: Bearer # Prometheus 2.42 has no default for it in http_sd_configs.
       credentials_file: waybill-key

@@ -52,6 +52,12 @@ ServerResponse MakeChallenge(std::string_view message) {
 
 }  // namespace
 
+const proto::ApiKey* FindRequestKey(const ServerRequest& request, const Topology* topology) {
+  const std::string_view key_text = GetBearerToken(request.authorization);
+  if (topology == nullptr || !IsKeyText(key_text)) return nullptr;
+  return FindKey(topology->GetMessage().api_keys(), ComputeKeyDigest(key_text).GetBytes());
+}
+
 // DNS rebinding needs a name that the page's author controls.
 bool AccessPolicy::IsAllowedHost(std::string_view host) const {
   const std::string_view name = RemovePort(host);
@@ -100,10 +106,11 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
   }
   if (!options_.has_tls && keys.version() == 0) return std::nullopt;
 
-  const std::string_view key_text = GetBearerToken(request.authorization);
-  const proto::ApiKey* const key = FindKey(keys, ComputeKeyDigest(key_text).GetBytes());
-  if (key == nullptr || !IsKeyText(key_text)) return RefuseUnknownKey(key_text, keys);
-  if (key->role() >= required_role) return std::nullopt;
+  const proto::ApiKey* const key = FindRequestKey(request, topology);
+  if (key == nullptr || is_revoked_(GetKeyId(key->digest()))) {
+    return RefuseUnknownKey(GetBearerToken(request.authorization), keys);
+  }
+  if (IncludesRole(key->role(), required_role)) return std::nullopt;
   return MakeErrorResponse(
       403, fmt::format("this request needs the role {}, but API key {} has the role {}",
                        GetKeyRoleName(required_role), FormatKeyId(GetKeyId(key->digest())),
@@ -120,7 +127,7 @@ ServerResponse AccessPolicy::RefuseUnknownKey(std::string_view key_text,
     return MakeChallenge(fmt::format("the API key is malformed; expected {}", kKeyTextDescription));
   }
   const uint64_t id = GetKeyId(ComputeKeyDigest(key_text).GetBytes());
-  if (IsRevoked(keys, id))
+  if (IsRevoked(keys, id) || is_revoked_(id))
     return MakeChallenge(fmt::format("API key {} has been revoked", FormatKeyId(id)));
   if (const Status status = check_keys_are_current_(); !status.ok()) {
     return MakeErrorResponse(

@@ -14,9 +14,13 @@ namespace waybill {
 class AccessPolicy {
  public:
   // check_keys_are_current fails, with the reason, while the node may lack a recent key.
-  AccessPolicy(AccessOptions options = {},
-               std::function<Status()> check_keys_are_current = OkStatus)
-      : options_(std::move(options)), check_keys_are_current_(std::move(check_keys_are_current)) {}
+  // is_revoked knows the revocations, by key id, that the topology may lack meanwhile.
+  AccessPolicy(
+      AccessOptions options = {}, std::function<Status()> check_keys_are_current = OkStatus,
+      std::function<bool(uint64_t)> is_revoked = [](uint64_t) { return false; })
+      : options_(std::move(options)),
+        check_keys_are_current_(std::move(check_keys_are_current)),
+        is_revoked_(std::move(is_revoked)) {}
 
   // Refuses a request that a web page of another origin has caused, except for a link to a route
   // that needs no key.
@@ -33,6 +37,10 @@ class AccessPolicy {
 
   AccessOptions options_;
   std::function<Status()> check_keys_are_current_;
+  std::function<bool(uint64_t)> is_revoked_;
 };
+
+// Null unless topology has the key that request presents.
+const proto::ApiKey* FindRequestKey(const ServerRequest& request, const Topology* topology);
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 #include <boost/beast/core/string.hpp>
 
 #include "event/json_text.h"
+#include "gateway/audit_log.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/routes.h"
 
@@ -28,6 +29,7 @@ ServerResponse MakeMethodRefusal(std::span<const Route> routes, std::string_view
       MakeErrorResponse(405, fmt::format("method {} is not allowed here; use {}", QuoteText(method),
                                          fmt::join(methods, " or ")));
   if (std::ranges::count(methods, "GET") > 0) methods.emplace_back("HEAD");
+  if (routes.front().AcceptsMethod("OPTIONS")) methods.emplace_back("OPTIONS");
   response.extra_headers = fmt::format("Allow: {}\r\n", fmt::join(methods, ", "));
   return response;
 }
@@ -106,17 +108,30 @@ Status Gateway::Listen(const std::string& address) { return server_.Listen(addre
 std::optional<ServerResponse> Gateway::CheckHeader(ServerRequest& request, bool has_body) {
   const RouteMatch match = MatchRoute(request);
   const Route* const route = match.route;
-  proto::KeyRole role = route != nullptr ? route->required_role : proto::KEY_ROLE_NONE;
-  if (auto refusal = access_.CheckOrigin(request, role)) return refusal;
-  // A client without a key must not occupy the budget for request bodies.
-  if (has_body) role = std::max(role, proto::KEY_ROLE_READ);
-  if (auto refusal = CheckKey(request, role)) return refusal;
+  if (auto refusal = CheckAccess(request, route, has_body)) return refusal;
   // Another client is already sending its body, and keeps its connection if the refusal waits.
   if (!has_body || !request.expects_continue) return std::nullopt;
   std::optional<EndpointCall> call;
   if (auto refusal = PrepareCall(match, request, call)) return refusal;
   const Status status = route->handler == IngestEvents ? CheckIngestParameters(*call) : OkStatus();
   return status.ok() ? std::nullopt : std::optional(MakeErrorResponse(status));
+}
+
+std::optional<ServerResponse> Gateway::CheckAccess(const ServerRequest& request, const Route* route,
+                                                   bool has_body) const {
+  proto::KeyRole role = route != nullptr ? route->required_role : proto::KEY_ROLE_NONE;
+  if (auto refusal = access_.CheckOrigin(request, role)) return refusal;
+  const auto find_key = [&] { return FindRequestKey(request, router_.GetLastKnownTopology()); };
+  // A client without a key must not occupy the budget for request bodies.
+  if (has_body && role == proto::KEY_ROLE_NONE) {
+    const proto::ApiKey* const key = find_key();
+    role = key != nullptr ? key->role() : proto::KEY_ROLE_READ;
+  }
+  std::optional<ServerResponse> refusal = CheckKey(request, role);
+  if (route != nullptr && IsAudited(*route) && (!refusal || refusal->status_code == 403)) {
+    LogAuditedRequest(request, *route, find_key(), /*is_allowed=*/!refusal);
+  }
+  return refusal;
 }
 
 std::optional<ServerResponse> Gateway::CheckKey(const ServerRequest& request,
@@ -148,6 +163,8 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
   if (const Status status = call->parameters.AddQueryString(query); !status.ok()) {
     return MakeErrorResponse(status);
   }
+  // A command only waits for the node to start, and so must not delay its stop.
+  if (path == "/readyz" && !request.is_from_command) load_balancer_drain_.RecordCheck();
   if (route->handler == nullptr) return AnswerProbe(path);
   // The status, metrics and page explain why a node cannot register, so they need no registration.
   if (route->handler != DescribeCluster && route->handler != ReadNodeMetrics &&
@@ -176,7 +193,7 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
 }
 
 ServerResponse Gateway::AnswerProbe(std::string_view path) const {
-  if (path == "/readyz" && server_.IsDraining()) {
+  if (path == "/readyz" && (load_balancer_drain_.HasStarted() || server_.IsDraining())) {
     return MakeErrorResponse(503, "this node is stopping");
   }
   if (path == "/readyz" && !(topology_ && is_ready_())) {

@@ -5,6 +5,7 @@
 
 #include "gateway/access_policy.h"
 #include "gateway/http_server.h"
+#include "gateway/load_balancer_drain.h"
 #include "gateway/router.h"
 #include "metrics/metric_set.h"
 #include "metrics/scrape_jobs.h"
@@ -12,6 +13,7 @@
 namespace waybill {
 
 struct EndpointCall;
+struct Route;
 struct RouteMatch;
 
 // The public HTTP API of one node.
@@ -24,6 +26,10 @@ class Gateway {
   ~Gateway();
 
   Status Listen(const std::string& address);
+  // Makes /readyz fail, and keeps serving. See LoadBalancerDrain.
+  Task<> LeaveLoadBalancers(Duration max_delay) {
+    return load_balancer_drain_.WaitForRemoval(max_delay);
+  }
   // Makes /readyz fail, and returns once every request has been answered. See HttpServer::Drain.
   Task<> Drain() { return server_.Drain(); }
 
@@ -35,6 +41,9 @@ class Gateway {
   std::optional<ServerResponse> CheckHeader(ServerRequest& request, bool has_body);
   std::optional<ServerResponse> CheckKey(const ServerRequest& request,
                                          proto::KeyRole required_role) const;
+  // Checks the origin and the key, and logs an audited request. route may be null.
+  std::optional<ServerResponse> CheckAccess(const ServerRequest& request, const Route* route,
+                                            bool has_body) const;
   // Makes the checks that need no body. Returns a response, or sets call for the route's handler.
   std::optional<ServerResponse> PrepareCall(const RouteMatch& match, ServerRequest& request,
                                             std::optional<EndpointCall>& call);
@@ -51,6 +60,7 @@ class Gateway {
   Budget parse_budget_;
   std::vector<MetricSource> metric_sources_ = {std::bind_front(&Gateway::AddMetrics, this)};
   ScrapeJobs scrape_jobs_{runtime_.workers};
+  LoadBalancerDrain load_balancer_drain_{runtime_.clock};
   HttpServer server_;
 };
 

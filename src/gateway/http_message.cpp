@@ -32,7 +32,6 @@ constexpr auto kStatusDescriptions = std::to_array<StatusDescription>({
     {500, "Internal Server Error", "internal"},
     {501, "Not Implemented", "not_implemented"},
     {503, "Service Unavailable", "unavailable"},
-    {505, "HTTP Version Not Supported", "http_version_not_supported"},
 });
 
 const StatusDescription& DescribeStatus(int status_code) {

@@ -33,7 +33,10 @@ struct HttpServerOptions {
   // Replaces stall_timeout for the uploads that hold memory when another request gets a 429.
   Duration overload_stall_timeout = 2s;
   // Slower input counts as a stall, in proportion. Faster input earns no credit for later.
-  size_t min_upload_bytes_per_second = 16 * kKiB;
+  size_t min_upload_bytes_per_second = 256;
+  // The same, for overload_stall_timeout.
+  size_t overload_min_upload_bytes_per_second = 16 * kKiB;
+  bool has_tls = false;
   Network* network = nullptr;  // Null: that of the runtime.
 };
 

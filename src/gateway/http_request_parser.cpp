@@ -32,6 +32,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.expects_continue = false;
+  request.is_from_command = false;
   header_limit(uint32_t(options.max_header_size));
   body_limit(boost::none);
 }
@@ -87,6 +88,10 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     AppendHeaderValue(value, request_.host);
   } else if (field == http::field::origin) {
     AppendHeaderValue(value, request_.origin);
+  } else if (field == http::field::connection) {
+    has_close_option_ = iequals(value, "close");
+  } else if (field == http::field::user_agent) {
+    request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
   } else if (iequals(name, "Sec-Fetch-Site")) {

@@ -28,7 +28,9 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   bool TakeContinueExpectation();
   // As far as the headers have announced it, and at most the limit.
   size_t GetBodySize() const { return body_size_; }
-  bool IsHttp11() const { return is_http_11_; }
+  // nginx sends HTTP/1.0 with "Connection: close", an option of HTTP/1.1, and decodes chunks. It
+  // needs them with TLS, where it takes a reset for the end of the body.
+  bool AcceptsChunks() const { return is_http_11_ || (options_.has_tls && has_close_option_); }
   bool ShouldKeepAlive() const { return !refusal_ && is_http_11_ && keep_alive(); }
 
  private:
@@ -60,6 +62,7 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   size_t header_size_ = 0;
   size_t body_size_ = 0;
   bool is_http_11_ = true;
+  bool has_close_option_ = false;
 };
 
 }  // namespace waybill

@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMaxBufferedInputSize = 64 * kKiB;
 // The next chunk of a stream waits while the send queue is larger than this.
 constexpr size_t kMaxStreamQueueSize = 64 * kKiB;
+// Without chunks, the "}\n" that ends the lines so far waits for the next bytes. So a stream that
+// breaks off ends with invalid JSON, even behind a relay that hides the reset.
+constexpr size_t kWithheldStreamSize = 2;
 // Every connection may hold these amounts of input and of unread responses without a budget.
 constexpr size_t kMaxUnreservedInputSize = 2 * kKiB;
 constexpr size_t kMaxUnreservedOutputSize = 8 * kKiB;
@@ -154,10 +157,12 @@ void HttpSession::StartRequest() {
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
   const size_t size = parser_->ParseBytes(bytes);
-  const Duration credit =
-      Duration(1s) * int64_t(size) / int64_t(context_.options.min_upload_bytes_per_second);
-  progress_time_ = received_size_ == 0 ? last_activity_time_
-                                       : std::min(last_activity_time_, progress_time_ + credit);
+  const auto add_credit = [&](TimePoint& time, size_t bytes_per_second) {
+    const Duration credit = Duration(1s) * int64_t(size) / int64_t(bytes_per_second);
+    time = received_size_ == 0 ? last_activity_time_ : std::min(last_activity_time_, time + credit);
+  };
+  add_credit(progress_time_, context_.options.min_upload_bytes_per_second);
+  add_credit(overload_progress_time_, context_.options.overload_min_upload_bytes_per_second);
   received_size_ = std::max<size_t>(received_size_ + size, 1);
   if (parser_->TakeContinueExpectation()) connection_->SendBytes("HTTP/1.1 100 Continue\r\n\r\n");
   if (parser_->IsFinished()) {
@@ -205,7 +210,7 @@ TimePoint HttpSession::GetReadDeadline() const {
     return std::max(last_activity_time_, *context_.drain_start_time) + options.drain_grace_period;
   }
   if (received_size_ == 0) return last_activity_time_ + options.idle_timeout;
-  const TimePoint overload_deadline = progress_time_ + options.overload_stall_timeout;
+  const TimePoint overload_deadline = overload_progress_time_ + options.overload_stall_timeout;
   if (parser_->GetBodySize() > 0 && context_.overload_time >= overload_deadline) {
     return overload_deadline;
   }
@@ -245,10 +250,8 @@ Task<> HttpSession::WatchDeadlines() {
 
 Task<bool> HttpSession::SendResponse(ServerResponse response) {
   Reservation reservation;
-  if (response.stream && !parser_->IsHttp11()) {
-    response = MakeErrorResponse(505, "a streamed response needs the chunked coding of HTTP/1.1");
-  } else if (response.body.size() > kMaxUnreservedOutputSize &&
-             !reservation.TryGrow(context_.response_budget, response.body.size())) {
+  if (response.body.size() > kMaxUnreservedOutputSize &&
+      !reservation.TryGrow(context_.response_budget, response.body.size())) {
     response = MakeErrorResponse(
         429, fmt::format("the unread responses of this node would exceed {} bytes",
                          context_.options.response_budget_bytes));
@@ -263,39 +266,56 @@ Task<bool> HttpSession::SendResponse(ServerResponse response) {
   co_return co_await WaitForSendQueue(0);  // A queue keeps its capacity until it is empty.
 }
 
+// The missing last chunk tells a client that the body is incomplete. An HTTP/1.0 body ends with its
+// connection, so there a reset tells it, which the kernel also sends if the process dies.
 Task<bool> HttpSession::SendStream(BodyStream& stream) {
+  const bool is_chunked = parser_->AcceptsChunks();
+  connection_->SetResetOnClose(!is_chunked);
+  std::string withheld_bytes;
   while (co_await WaitForSendQueue(kMaxStreamQueueSize)) {
     const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
     if (!chunk.ok()) {
-      // The missing last chunk tells the client that the body is incomplete.
       LogWarning("aborting a streamed HTTP response", {{"error", chunk.status()}});
       co_await WaitForSendQueue(0);
       co_return false;
     }
     if (!chunk->has_value()) {
-      connection_->SendBytes("0\r\n\r\n");
+      connection_->SendBytes(is_chunked ? "0\r\n\r\n" : withheld_bytes);
+      if (!co_await WaitForSendQueue(0)) co_return false;
+      connection_->SetResetOnClose(false);
       co_return true;
     }
-    if (const std::string& bytes = **chunk; !bytes.empty()) {
-      connection_->SendBytes(fmt::format("{:x}\r\n", bytes.size()));
-      connection_->SendBytes(bytes);
-      connection_->SendBytes("\r\n");
-    }
+    if (const std::string& bytes = **chunk; !bytes.empty()) QueueStreamBytes(bytes, withheld_bytes);
   }
   co_return false;
 }
 
+void HttpSession::QueueStreamBytes(std::string_view bytes, std::string& withheld_bytes) {
+  if (parser_->AcceptsChunks()) {
+    connection_->SendBytes(fmt::format("{:x}\r\n", bytes.size()));
+    connection_->SendBytes(bytes);
+    connection_->SendBytes("\r\n");
+    return;
+  }
+  const size_t sent_size = bytes.size() - std::min(bytes.size(), kWithheldStreamSize);
+  connection_->SendBytes(withheld_bytes);
+  connection_->SendBytes(bytes.substr(0, sent_size));
+  withheld_bytes = bytes.substr(sent_size);
+}
+
 Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
-  size_t queued_size = connection_->GetQueuedByteCount();
+  size_t undelivered_size = 0;
   TimePoint progress_time = clock_.GetTime();
   // HandleDrain reports only a write that blocked, so the first wait just yields to the write.
-  for (Duration interval{}; queued_size > max_size;
+  for (Duration interval{}; connection_->GetQueuedByteCount() > max_size;
        interval = std::min(2 * interval + 1ms, kSendProgressInterval)) {
     const TimePoint now = clock_.GetTime();
+    if (interval > 0s) {
+      const size_t size = connection_->GetUndeliveredByteCount();
+      if (size < std::exchange(undelivered_size, size)) progress_time = now;
+    }
     if (now - progress_time >= context_.options.stall_timeout) co_return false;
     co_await progress_.WaitUntil(clock_, now + interval);
-    if (connection_->GetQueuedByteCount() < queued_size) progress_time = clock_.GetTime();
-    queued_size = connection_->GetQueuedByteCount();
   }
   co_return true;
 }
@@ -309,7 +329,8 @@ void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep
                  response.status_code, GetReasonPhrase(response.status_code), response.content_type,
                  response.extra_headers, should_keep_alive ? "" : "Connection: close\r\n");
   if (response.stream) {
-    header.append(std::string_view("Transfer-Encoding: chunked\r\n\r\n"));
+    header.append(
+        std::string_view(parser_->AcceptsChunks() ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n"));
   } else {
     fmt::format_to(fmt::appender(header), FMT_COMPILE("Content-Length: {}\r\n\r\n"),
                    response.body.size());

@@ -45,6 +45,8 @@ class HttpSession final : private ConnectionHandler {
   Task<bool> SendResponse(ServerResponse response);
   Task<bool> SendStream(BodyStream& stream);
   Task<bool> WaitForSendQueue(size_t max_size);
+  // withheld_bytes is what earlier calls for this stream have left unsent.
+  void QueueStreamBytes(std::string_view bytes, std::string& withheld_bytes);
   // Queues the header, and the body unless it is a stream.
   void QueueResponse(const ServerResponse& response, bool should_keep_alive);
 
@@ -62,7 +64,9 @@ class HttpSession final : private ConnectionHandler {
   size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.
   TimePoint last_activity_time_;
-  TimePoint progress_time_;  // Until when the request's input has kept up the minimum rate.
+  // Until when the request's input has kept up each of the two minimum rates.
+  TimePoint progress_time_;
+  TimePoint overload_progress_time_;
   TimePoint request_end_time_;
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.

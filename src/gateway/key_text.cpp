@@ -10,7 +10,6 @@ namespace waybill {
 namespace {
 
 // Lets a secret scanner recognize a key.
-constexpr std::string_view kKeyPrefix = "wbk_";
 constexpr size_t kEntropyByteCount = 32;
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 namespace waybill {
 
+inline constexpr std::string_view kKeyPrefix = "wbk_";
 inline constexpr std::string_view kKeyTextDescription = "wbk_ and 64 hexadecimal digits";
 
 struct KeyDigest {

@@ -10,7 +10,8 @@ namespace {
 
 constexpr proto::KeyRole kNoKey = proto::KEY_ROLE_NONE;
 constexpr proto::KeyRole kRead = proto::KEY_ROLE_READ;
-constexpr proto::KeyRole kWrite = proto::KEY_ROLE_WRITE;
+constexpr proto::KeyRole kMetrics = proto::KEY_ROLE_METRICS;
+constexpr proto::KeyRole kIngest = proto::KEY_ROLE_INGEST;
 constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
 
 constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "decimal_comma",
@@ -41,12 +42,12 @@ constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
 // The routes of one path are adjacent. The first path that matches is used.
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/shipments/", "/events", kRead, ReadShipmentEvents, kTimelineParameters, {}},
-    {"POST", "/v1/events", "", kWrite, IngestEvents, kIngestParameters, kBatchMediaTypes},
+    {"POST", "/v1/events", "", kIngest, IngestEvents, kIngestParameters, kBatchMediaTypes},
     {"POST", "/v1/shipments/latest", "", kRead, ReadLatestEvents, kLatestParameters,
      kJsonMediaTypes},
     {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
-    {"GET", "/v1/cluster", "", kRead, DescribeCluster, kClusterParameters, {}},
+    {"GET", "/v1/cluster", "", kMetrics, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
     {"POST", "/v1/verify", "", kAdmin, VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
     {"GET", "/v1/quarantine", "", kAdmin, ListQuarantine, kQuarantineParameters, {}},
@@ -65,15 +66,15 @@ constexpr auto kRoutes = std::to_array<Route>({
      kJsonMediaTypes},
     {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},
     {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
-    {"GET", "/v1/retention", "", kRead, DescribeRetention, {}, {}},
+    {"GET", "/v1/retention", "", kMetrics, DescribeRetention, {}, {}},
     {"POST", "/v1/retention", "", kAdmin, UpdateRetention, kRetentionParameters, kJsonMediaTypes},
     {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckSafeToStop, {}, {}},
     {"GET", "/v1/keys", "", kAdmin, ListKeys, {}, {}},
     {"POST", "/v1/keys", "", kAdmin, CreateKey, kCreateKeyParameters, kJsonMediaTypes},
     {"POST", "/v1/keys/", "/revoke", kAdmin, RevokeKey, kRevokeKeyParameters, {}},
-    {"GET", "/metrics", "", kRead, ReadNodeMetrics, {}, {}},
-    {"GET", "/metrics/cluster", "", kRead, ReadClusterMetrics, {}, {}},
-    {"GET", "/metrics/targets", "", kRead, ListScrapeTargets, {}, {}},
+    {"GET", "/metrics", "", kMetrics, ReadNodeMetrics, {}, {}},
+    {"GET", "/metrics/cluster", "", kMetrics, ReadClusterMetrics, {}, {}},
+    {"GET", "/metrics/targets", "", kMetrics, ListScrapeTargets, {}, {}},
     {"GET", "/ui", "", kNoKey, ServeOperatorPage, {}, {}},
     {"GET", "/ui/", "", kNoKey, ServeOperatorPage, {}, {}},
     {"GET", "/healthz", "", kNoKey, nullptr, {}, {}},
@@ -103,6 +104,8 @@ RouteMatch MatchRoute(const ServerRequest& request) {
   const std::string_view target = request.target;
   RouteMatch match{.path = target.substr(0, target.find('?'))};
   match.query = target.substr(std::min(match.path.size() + 1, target.size()));
+  // The health check that HAProxy sends unless it is given a path.
+  if (match.path == "/" && request.method == "OPTIONS") match.path = "/readyz";
   match.path_routes = FindRoutes(match.path, match.path_argument);
   for (const Route& route : match.path_routes) {
     if (route.AcceptsMethod(request.method)) match.route = &route;

@@ -22,7 +22,8 @@ struct Route {
 
   bool HasArgument() const { return path.ends_with('/'); }
   bool AcceptsMethod(std::string_view name) const {
-    return name == method || (method == "GET" && name == "HEAD");
+    return name == method || (method == "GET" && name == "HEAD") ||
+           (handler == nullptr && name == "OPTIONS");
   }
 };
 

@@ -11,7 +11,9 @@ namespace waybill {
 namespace {
 
 // Indexed by proto::KeyRole.
-constexpr std::array<std::string_view, 4> kRoleNames = {"none", "read", "write", "admin"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"none",  "read",    "write",
+                                                        "admin", "metrics", "ingest"};
+static_assert(kRoleNames.size() == proto::KeyRole_ARRAYSIZE);
 
 auto FindKeyById(const proto::KeySet& keys, uint64_t id) {
   return std::ranges::find(keys.keys(), id,
@@ -78,12 +80,33 @@ StatusOr<bool> RevokeKey(uint64_t id, bool should_force, proto::KeySet& keys) {
 
 }  // namespace
 
-std::string_view GetKeyRoleName(proto::KeyRole role) { return kRoleNames.at(role); }
+bool IncludesRole(proto::KeyRole role, proto::KeyRole required_role) {
+  switch (required_role) {
+    case proto::KEY_ROLE_METRICS:
+      return role == required_role || IncludesRole(role, proto::KEY_ROLE_READ);
+    case proto::KEY_ROLE_INGEST:
+    case proto::KEY_ROLE_READ:
+      return role == required_role || IncludesRole(role, proto::KEY_ROLE_WRITE);
+    case proto::KEY_ROLE_WRITE:
+    case proto::KEY_ROLE_ADMIN:
+      return role == required_role || role == proto::KEY_ROLE_ADMIN;
+    default:
+      return false;
+  }
+}
+
+bool IsNarrowRole(proto::KeyRole role) {
+  return role == proto::KEY_ROLE_METRICS || role == proto::KEY_ROLE_INGEST;
+}
+
+std::string_view GetKeyRoleName(proto::KeyRole role) {
+  return proto::KeyRole_IsValid(role) ? kRoleNames.at(role) : "unknown";
+}
 
 StatusOr<proto::KeyRole> ParseKeyRole(std::string_view name) {
   const auto* const found = std::find(kRoleNames.begin() + 1, kRoleNames.end(), name);
   if (found != kRoleNames.end()) return proto::KeyRole(found - kRoleNames.begin());
-  return absl::InvalidArgumentError(R"("role" must be read, write or admin)");
+  return absl::InvalidArgumentError(R"("role" must be metrics, ingest, read, write or admin)");
 }
 
 uint64_t GetKeyId(std::string_view digest) {
@@ -99,7 +122,7 @@ Status CheckApiKey(const proto::ApiKey& key) {
     return MakeError(StatusCode::kInvalidArgument, "the key's digest has {} bytes instead of {}",
                      key.digest().size(), kKeyDigestSize);
   }
-  if (key.role() < proto::KEY_ROLE_READ || key.role() > proto::KEY_ROLE_ADMIN) {
+  if (key.role() == proto::KEY_ROLE_NONE || !proto::KeyRole_IsValid(key.role())) {
     return MakeError(StatusCode::kInvalidArgument, "the key has the unknown role {}",
                      int{key.role()});
   }

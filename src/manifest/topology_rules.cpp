@@ -331,6 +331,10 @@ Status PlanSettings(const Topology& topology, const proto::Settings& changes,
 
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
                 proto::TopologyEffect& effect) {
+  // A binary of cluster version 1 would give such a key every right.
+  if (IsNarrowRole(change.added().role())) {
+    RETURN_IF_ERROR(state.GetTopology()->CheckFeature(kNarrowRolesFeature));
+  }
   const proto::KeySet& logged = state.GetTopology()->GetMessage().api_keys();
   ASSIGN_OR_RETURN(proto::KeySet keys, ApplyKeyChange(logged, change, state.GetNextIndex()));
   if (keys.version() != logged.version()) *effect.mutable_api_keys() = std::move(keys);

@@ -3,6 +3,7 @@
 #include "backup/backup_service.h"
 #include "common/log.h"
 #include "gateway/gateway.h"
+#include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
 #include "node/node_metrics.h"
@@ -23,7 +24,7 @@ namespace {
 
 constexpr Backoff kRegistrationBackoff(30ms, 600ms);
 constexpr double kRegistrationJitter = 2.0 / 3;
-// With the two seconds of ReplicaSet::StopReplicas, these add up to Node::kMaxStopDuration.
+// With the drain delay and 2 s for ReplicaSet::StopReplicas, these are Node::kMaxStopDuration.
 constexpr Duration kHttpDrainTimeout = 5s;
 constexpr Duration kRpcDrainTimeout = 2s;
 
@@ -36,6 +37,7 @@ struct RecoveredDirectory {
 StatusOr<RecoveredDirectory> ReadDirectory(FileSystem& file_system, const std::string& path) {
   RecoveredDirectory recovered;
   ASSIGN_OR_RETURN(recovered.directory, DataDirectory::Open(file_system, path));
+  file_system.RestrictModes(path);
   ASSIGN_OR_RETURN(recovered.journals, ReadManifestJournals(file_system, path));
   ASSIGN_OR_RETURN(recovered.topology, ReadStoredTopology(file_system, path));
   return recovered;
@@ -104,13 +106,16 @@ class Node::Implementation {
     repair_.AddMethods(server_);
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
+    revocations_.Start(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
       gateway_.emplace(
           runtime_, router_, topology_, [this] { return IsReady(); },
-          AccessPolicy(options_.access, [this] { return CheckKeysAreCurrent(); }),
-          HttpServerOptions{.network = options_.http_network});
+          AccessPolicy(
+              options_.access, [this] { return CheckKeysAreCurrent(); },
+              std::bind_front(&RevocationRelay::IsRevoked, &revocations_)),
+          HttpServerOptions{.has_tls = options_.access.has_tls, .network = options_.http_network});
       gateway_->AddMetricSource(std::bind_front(&Implementation::AddMetrics, this));
       traffic_reporter_.emplace(gateway_->GetRequestMetrics(), runtime_.clock.GetTime());
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
@@ -122,6 +127,7 @@ class Node::Implementation {
   // The gateway calls the local replicas by RPC too, so the RPC server drains after it.
   Task<> Stop() {
     Clock& clock = runtime_.clock;
+    if (gateway_) co_await gateway_->LeaveLoadBalancers(options_.drain_delay);
     TaskGroup http_drain_and_handover;
     if (gateway_) http_drain_and_handover.Spawn(gateway_->Drain());
     http_drain_and_handover.Spawn(replicas_.HandOverRoles());
@@ -320,6 +326,7 @@ class Node::Implementation {
   BackupService backups_;
   TopologyKeeper keeper_;
   SurveyService survey_;
+  RevocationRelay revocations_{runtime_, router_, [this] { return CheckKeysAreCurrent(); }};
   RpcServer server_;
   std::optional<Gateway> gateway_;
   std::optional<TrafficReporter> traffic_reporter_;

@@ -15,6 +15,9 @@
 namespace waybill {
 
 struct NodeOptions {
+  // By default, HAProxy removes a server after three failed checks that are 2 s apart.
+  static constexpr Duration kDefaultDrainDelay = 7s;
+
   std::string name;
   std::string rack;
   std::string data_directory;
@@ -22,7 +25,8 @@ struct NodeOptions {
   std::string rpc_advertised_address;
   std::string http_listen_address;  // Empty: no HTTP server.
   std::string http_url;
-  Network* http_network = nullptr;  // Null: that of the runtime.
+  Network* http_network = nullptr;            // Null: that of the runtime.
+  Duration drain_delay = kDefaultDrainDelay;  // See LoadBalancerDrain.
   AccessOptions access;
   std::vector<std::string> coordinator_addresses;
   bool should_preconnect = false;  // See PreconnectPeers. Without TLS, connecting is cheap.
@@ -38,7 +42,8 @@ struct NodeOptions {
 // it at any moment is equivalent to a crash.
 class Node {
  public:
-  static constexpr Duration kMaxStopDuration = 9s;
+  // With the default drain_delay.
+  static constexpr Duration kMaxStopDuration = NodeOptions::kDefaultDrainDelay + 9s;
 
   // on_fatal_error is called at most once, if the process must exit, or with kAborted if it must
   // start again. It must not destroy this.

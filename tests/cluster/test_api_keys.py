@@ -3,6 +3,7 @@
 import concurrent.futures
 import hashlib
 import http.client
+import json
 import re
 import stat
 import threading
@@ -11,10 +12,11 @@ from pathlib import Path
 import pytest
 
 from harness import disk_faults
-from harness.api import retry_request
+from harness.api import build_timeline_path, retry_request
 from harness.cluster import reserve_cluster
-from harness.commands import run_waybill, run_waybill_json
-from harness.events import assert_stored_once, make_batch
+from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
+from harness.events import assert_stored_once, encode_ndjson, make_batch
+from harness.releases import get_release_binary
 from harness.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -132,6 +134,81 @@ def test_paused_node_is_reported_and_never_calls_a_new_key_unknown(secured_clust
         lambda: api.copy_with_key(key["key"]).send_request("GET", "/v1/cluster")
     ).parse_json()
     wait_until(lambda: get_status_code(api, UNKNOWN_KEY) == 401, "the refusal of an unknown key")
+
+
+def test_narrow_roles_do_their_job_and_read_no_event(secured_cluster):
+    api = secured_cluster.get_api()
+    ingest_api, metrics_api = (
+        api.copy_with_key(secured_cluster.create_key(role)["key"]) for role in ("ingest", "metrics")
+    )
+    [event] = make_batch(1)
+    shipment_id = event["shipment_id"]
+    flags = ("--endpoint", api.url, "--ca-file", secured_cluster.ca_path)
+    environment = {"WAYBILL_API_KEY": ingest_api.api_key}
+    run_waybill("ingest", "-", *flags, input_text=encode_ndjson([event]), environment=environment)
+    assert api.get_timeline(shipment_id)["events"] == [event]
+    run_waybill("status", *flags, environment={"WAYBILL_API_KEY": metrics_api.api_key})
+    for path in (
+        "/metrics",
+        "/metrics/cluster",
+        "/metrics/targets",
+        "/v1/cluster",
+        "/v1/retention",
+    ):
+        response = metrics_api.get_response(path)
+        assert response.status_code == 200 and shipment_id.encode() not in response.body
+    metrics_api.post_events([event]).parse_error(403)
+    for narrow_api in (ingest_api, metrics_api):
+        narrow_api.get_response("/v1/export").parse_error(403)
+        narrow_api.get_response(build_timeline_path(shipment_id)).parse_error(403)
+        narrow_api.run_query("/v1/query", {}).parse_error(403)
+        narrow_api.run_query("/v1/shipments/latest", {"shipment_ids": [shipment_id]}).parse_error(
+            403
+        )
+
+
+def test_narrow_roles_need_cluster_version_2(new_cluster):
+    new_cluster.bring_up("--shards", 1, "--secure", "--binary", get_release_binary(1))
+    new_cluster.run_command("local", "down")
+    new_cluster.bring_up("--binary", BINARY_PATH)
+    for role in ("metrics", "ingest"):
+        refusal = new_cluster.run_command("keys", "create", "--role", role, expected_exit_code=1)
+        assert "finalize" in refusal.stderr
+
+
+def test_every_export_and_admin_call_is_logged_with_its_key(secured_cluster):
+    key_name = 'audit "}, {} %s \\n'
+    key = secured_cluster.run_json_command("keys", "create", "--role=admin", "--name", key_name)
+    api = secured_cluster.get_api().copy_with_key(key["key"])
+    # More than the log's limit for repetitions of other messages.
+    targets = ["/v1/export"] + ["/v1/settings"] * 200
+    for target in targets:
+        api.send_request("GET", target)
+
+    def list_logged_targets():
+        lines = secured_cluster.read_log("node-0").split("\n")[:-1]
+        entries = [json.loads(line) for line in lines if key["id"] in line]
+        return [entry["target"] for entry in entries if entry["key_name"] == key_name]
+
+    wait_until(lambda: list_logged_targets() == targets, "a log line for each request")
+
+
+def test_revocation_fails_until_a_node_that_is_cut_off_confirms(isolated_cluster):
+    cluster = isolated_cluster
+    cluster.create_key("admin")
+    key = cluster.create_key("read")
+    api = cluster.get_api("node-2").copy_with_key(key["key"])
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 200, "the new key")
+    command = ("keys", "revoke", key["id"], "--endpoint", cluster.get_api("node-0").url)
+    command += ("--api-key-file", cluster.admin_key_path)
+    with cluster.network.partition_two_way(["node-2"], cluster.list_processes("coordinator")):
+        assert "node-2" in run_waybill(*command, expected_exit_code=1).stderr
+        wait_until(
+            lambda: api.send_request("GET", "/metrics").status_code == 401,
+            "the revocation to reach node-2 through its peers",
+        )
+    cluster.wait_until_healthy()
+    assert run_waybill_json(*command)["unconfirmed_nodes"] == []
 
 
 def test_revocation_ends_an_export(secured_cluster):

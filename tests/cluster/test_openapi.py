@@ -16,7 +16,13 @@ from harness.waiting import wait_until
 
 META_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 DOCUMENT = yaml.safe_load((REPOSITORY_ROOT / "docs/openapi.yaml").read_text())
-ROLES = ["read", "write", "admin"]
+INCLUDED_ROLES = {
+    "metrics": {"metrics"},
+    "ingest": {"ingest"},
+    "read": {"metrics", "read"},
+    "write": {"metrics", "read", "ingest"},
+    "admin": {"metrics", "read", "ingest", "admin"},
+}
 ARGUMENT_PATTERN = re.compile(r"{\w+}")
 
 
@@ -155,16 +161,19 @@ def test_document_matches_the_route_table(cluster):
 
 def test_each_operation_needs_its_documented_role(cluster):
     anonymous_api = cluster.get_api().copy_with_key(None)
-    apis = [anonymous_api.copy_with_key(cluster.create_key(role)["key"]) for role in ROLES]
+    apis = {
+        role: anonymous_api.copy_with_key(cluster.create_key(role)["key"])
+        for role in INCLUDED_ROLES
+    }
     for route, operation in OPERATIONS.items():
         role = operation.get("x-required-role")
         assert (role is None) is (operation.get("security") == []), route
         # An admitted request ends with a 400 or a 415, and changes nothing.
         status_code = send_empty_request(anonymous_api, route, unknown=1).status_code
         assert (status_code == 401) is (role is not None), route
-        for index, api in enumerate(apis):
+        for key_role, api in apis.items():
             status_code = send_empty_request(api, route, unknown=1).status_code
-            is_too_weak = role is not None and index < ROLES.index(role)
+            is_too_weak = role is not None and role not in INCLUDED_ROLES[key_role]
             assert status_code in ((403,) if is_too_weak else (400, 415)), route
 
 

@@ -182,7 +182,7 @@ def test_commands_name_a_node_that_did_not_answer(cluster):
     cluster.kill_processes("node-2")
     replicas = run_verify(cluster, expected_exit_code=1)
     assert [replicas[name]["state"] for name in NODE_NAMES] == ["ok", "ok", "unreachable"]
-    report = cluster.run_json_command("quarantine", "list")
+    report = cluster.run_json_command("quarantine", "list", expected_exit_code=1)
     assert [node["node"] for node in report["unreachable_nodes"]] == ["node-2"]
     result = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1)
     assert "node node-2 did not answer" in result.stderr

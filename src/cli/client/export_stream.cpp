@@ -59,8 +59,7 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
       .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); }};
   const Status status = (co_await client.FetchBody(std::move(request))).status();
   if (splitter.DiscardIncompleteLine() && status.ok()) {
-    // A proxy may present a broken stream as a complete one.
-    co_return absl::UnavailableError("the last line of the response is incomplete");
+    co_return MakeMalformedResponseError(kExportPath, "its last line is incomplete");
   }
   co_return status;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/client/json_members.h"
@@ -14,6 +15,9 @@
 
 namespace waybill {
 namespace {
+
+// How long a revocation waits for a node that is merely slow.
+constexpr Duration kRevocationTimeout = 5s;
 
 HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
   if (change.has_added()) {
@@ -129,9 +133,27 @@ Status RunKeysRevoke(const KeysOptions& options, OutputFormat format) {
   request.mutable_change()->set_revoked_id(id);
   request.mutable_change()->set_should_force(options.should_force);
   ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
-  ASSIGN_OR_RETURN(const Json reply, client.SendRequest(request));
-  PrintReply(reply, format, fmt::format("Revoked key {}.\n", FormatKeyId(id)));
-  return OkStatus();
+  // Each request waits for the nodes for kKeyPropagationTimeout.
+  Duration timeout = std::min(kRevocationTimeout, options.connection.total_timeout);
+  Json reply;
+  do {
+    StatusOr<Json> next_reply = client.SendRequest(request);
+    // A client that has revoked its own key cannot repeat the request.
+    if (!next_reply.ok() && !reply.is_null()) break;
+    ASSIGN_OR_RETURN(reply, std::move(next_reply));
+    if (GetArray(reply, "unconfirmed_nodes").empty()) {
+      PrintReply(reply, format, fmt::format("Revoked key {}.\n", FormatKeyId(id)));
+      return OkStatus();
+    }
+    timeout -= kKeyPropagationTimeout;
+  } while (timeout > 0s);
+  if (format == OutputFormat::kJson) PrintJson(reply);
+  return AttachDetail(
+      MakeError(StatusCode::kUnavailable,
+                "these nodes have not confirmed the revocation of key {}: {}", FormatKeyId(id),
+                GetArray(reply, "unconfirmed_nodes").dump()),
+      "It is recorded, but they may still accept the key. Stop or reconnect those that are "
+      "running, and repeat the command to check.");
 }
 
 }  // namespace waybill

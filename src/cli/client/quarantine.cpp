@@ -184,7 +184,7 @@ Status CheckCompleted(const StatusOr<Json>& report, const QuarantineOptions& opt
 }  // namespace
 
 Status RunQuarantineList(const QuarantineOptions& options, OutputFormat format) {
-  return RunAndPrint(ListEntries, options, format, FormatList).status();
+  return CheckCompleted(RunAndPrint(ListEntries, options, format, FormatList), options);
 }
 
 Status RunQuarantineInspect(const QuarantineOptions& options, OutputFormat format) {

@@ -30,8 +30,10 @@ void AddKeyCommands(CommandSet& commands) {
     return &command;
   };
   CLI::App* const create = add_command("create", "Create a key, and show it once", RunKeysCreate);
-  create->add_option("--role", options.role_name, "Each role includes the earlier ones")
-      ->check(CLI::IsMember({"read", "write", "admin"}))
+  create
+      ->add_option("--role", options.role_name,
+                   "metrics and ingest read no events; write includes read")
+      ->check(CLI::IsMember({"metrics", "ingest", "read", "write", "admin"}))
       ->required();
   create->add_option("--name", options.name, "Label that `keys list` shows");
   create->add_option("--output", options.output_path, "Write the key to this file instead");

@@ -86,6 +86,8 @@ void AddNodeCommand(CommandSet& commands) {
                      "PEM private key of --http-cert, if it is in another file");
   AddListFlag(command, "--http-allowed-hosts", options.access.allowed_hosts,
               "Further DNS names by which clients reach --http-listen without TLS");
+  AddDurationFlag(command, "--drain-delay-ms", options.drain_delay, 1ms, 0,
+                  "How long a stopping node still serves while a load balancer checks /readyz");
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
   AddDurationFlag(command, "--commit-tick-ms", options.replica.write.commit_tick, 1ms, 0,

@@ -13,6 +13,8 @@ from harness.events import decode_ndjson, encode_ndjson
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 NDJSON_CONTENT_TYPE = "application/x-ndjson"
+# Any other client of /readyz counts as a load balancer, for which a node delays its stop.
+PROBE_HEADERS = {"User-Agent": "waybill"}
 RETRYABLE_STATUS_CODES = (429, 503)
 
 
@@ -107,7 +109,7 @@ class Api:
 
     def check_probe(self, path: str) -> bool:
         try:
-            return self.send_request("GET", path).status_code == 200
+            return self.send_request("GET", path, headers=PROBE_HEADERS).status_code == 200
         except (ConnectionError, ssl.SSLEOFError):
             return False
 

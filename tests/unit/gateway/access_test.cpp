@@ -19,7 +19,8 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::UnorderedElementsAre;
 
-constexpr std::array kRoles = {proto::KEY_ROLE_ADMIN, proto::KEY_ROLE_WRITE, proto::KEY_ROLE_READ};
+constexpr std::array kRoles = {proto::KEY_ROLE_ADMIN, proto::KEY_ROLE_WRITE, proto::KEY_ROLE_READ,
+                               proto::KEY_ROLE_METRICS, proto::KEY_ROLE_INGEST};
 
 std::string FormatAuthorization(std::string_view key_text) {
   return fmt::format("Authorization: Bearer {}\r\n", key_text);
@@ -123,12 +124,14 @@ TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
   }
   EXPECT_THAT(routes[proto::KEY_ROLE_NONE],
               UnorderedElementsAre("GET /healthz", "GET /readyz", "GET /ui", "GET /ui/"));
-  EXPECT_THAT(routes[proto::KEY_ROLE_READ],
+  EXPECT_THAT(routes[proto::KEY_ROLE_METRICS],
               UnorderedElementsAre("GET /metrics", "GET /metrics/cluster", "GET /metrics/targets",
-                                   "GET /v1/cluster", "GET /v1/export", "POST /v1/query",
-                                   "GET /v1/retention", "GET /v1/shipments//events",
+                                   "GET /v1/cluster", "GET /v1/retention"));
+  EXPECT_THAT(routes[proto::KEY_ROLE_READ],
+              UnorderedElementsAre("GET /v1/export", "POST /v1/query", "GET /v1/shipments//events",
                                    "POST /v1/shipments/latest"));
-  EXPECT_THAT(routes[proto::KEY_ROLE_WRITE], UnorderedElementsAre("POST /v1/events"));
+  EXPECT_THAT(routes[proto::KEY_ROLE_INGEST], UnorderedElementsAre("POST /v1/events"));
+  EXPECT_THAT(routes[proto::KEY_ROLE_WRITE], testing::IsEmpty());
 }
 
 TEST_F(AccessTest, EveryRouteNeedsItsRole) {
@@ -147,7 +150,7 @@ TEST_F(AccessTest, EveryRouteNeedsItsRole) {
     for (const proto::KeyRole role : kRoles) {
       const ParsedResponse response =
           SendRequest(FormatRouteRequest(route, GetAuthorization(role)));
-      if (role >= route.required_role) {
+      if (IncludesRole(role, route.required_role)) {
         ExpectAdmitted(response);
       } else {
         EXPECT_THAT(CheckRefusal(response, 403), HasSubstr(GetKeyRoleName(route.required_role)));

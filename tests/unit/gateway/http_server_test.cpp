@@ -201,8 +201,7 @@ TEST_F(HttpServerTest, RefusesMalformedAndOversizedRequests) {
            {chunked + "1;" + std::string(17 * kKiB, 'e'), 431},
            {FormatGetRequest("/" + std::string(17 * kKiB, 'a')), 431},
            {FormatGetRequest("/", many_headers), 431},
-           {FormatGetRequest("/", "Transfer-Encoding: gzip\r\n"), 501},
-           {"GET /stream HTTP/1.0\r\n\r\n", 505}}) {
+           {FormatGetRequest("/", "Transfer-Encoding: gzip\r\n"), 501}}) {
     RawHttpClient& client = Connect();
     const ParsedResponse response = client.SendRequest(request);
     EXPECT_EQ(response.result_int(), expected_code) << request.substr(0, 80);
@@ -235,6 +234,16 @@ TEST_F(HttpServerTest, TimesOutAStalledOrTricklingUpload) {
     EXPECT_EQ(trickling.ReadResponse().value().result_int(), 408);
   }
   EXPECT_EQ(steady.ReadResponse().value().result_int(), 200);
+}
+
+TEST_F(HttpServerTest, AcceptsAnUploadOverASlowLink) {
+  RawHttpClient& client = Connect();
+  client.SendBytes(FormatPostHeader("/", 200 * kKiB));
+  for (int count = 0; count < 200; ++count) {
+    world_.RunFor(1s);
+    client.SendBytes(std::string(kKiB, 'x'));
+  }
+  EXPECT_EQ(client.ReadResponse().value().result_int(), 200);
 }
 
 TEST_F(HttpServerTest, FastStartDoesNotExcuseALaterTrickle) {

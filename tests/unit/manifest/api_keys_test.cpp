@@ -59,6 +59,14 @@ TEST_F(ApiKeysTest, KeepsAnAdminKeyUnlessForced) {
   EXPECT_NE(GetKeys().version(), 0) << "the cluster must still require keys";
 }
 
+TEST(KeyRoleTest, UnknownRoleHasNoRight) {
+  const auto unknown_role = proto::KeyRole(proto::KeyRole_ARRAYSIZE);
+  for (int required_role = 0; required_role <= unknown_role; ++required_role) {
+    EXPECT_FALSE(IncludesRole(unknown_role, proto::KeyRole(required_role))) << required_role;
+  }
+  EXPECT_EQ(GetKeyRoleName(unknown_role), "unknown");
+}
+
 TEST_F(ApiKeysTest, RefusesMalformedKeys) {
   proto::KeyChange change = MakeKeyAddition('a');
   for (const std::string& name : {std::string(kMaxKeyNameSize + 1, 'n'), std::string("a\nb")}) {
@@ -68,7 +76,7 @@ TEST_F(ApiKeysTest, RefusesMalformedKeys) {
   change.mutable_added()->set_digest("short");
   ExpectInvalid(change, "5 bytes");
   ExpectInvalid(MakeKeyAddition('a', proto::KEY_ROLE_NONE), "unknown role");
-  ExpectInvalid(MakeKeyAddition('a', proto::KeyRole(4)), "unknown role");
+  ExpectInvalid(MakeKeyAddition('a', proto::KeyRole(99)), "unknown role");
 }
 
 TEST_F(ApiKeysTest, BoundsTheKeysAndTheRevokedIds) {

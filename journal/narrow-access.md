@@ -1,0 +1,23 @@
+# Narrow roles, revocations and file modes
+
+In release 1 the keys of Prometheus and of producers could export every event without a log line (K31).
+Parts and backups had mode 0644, and `keys revoke` exited with 0 while a node still took the key (K32).
+
+**Roles** were compared as numbers, so a new one would outrank `admin` on a release 1 node. The
+coordinator therefore refuses them before cluster version 2, and rights are now an explicit relation.
+
+**The audit line** is written when the header is accepted. A line at the end could have the status, but
+a crash would lose it. The log suppresses a message after 200 repetitions, which would have let cheap
+calls hide an export, so audit lines are exempt. Refusals are not.
+
+**A node without a coordinator** kept revoked keys. Letting keys expire without a coordinator would
+close that fully, but would turn an outage of the coordinators into one of all reads. Refusing keys on
+the minority side would do the same when two racks are down. Neither was built. Nodes instead fetch
+revocations from each other, which costs no availability. Nodes that are cut off from all the rest
+still keep their keys.
+
+**Modes** come from one umask at the start of `main`, which also covers etcd and future files. A
+fixed 077 would break a backup directory that nodes share through a group, and a fixed 007 would leave
+files open to a group such as `users`. So the group keeps its rights only if the inherited umask
+distinguishes it from other users. Existing data and backup trees are walked only while their root is
+open, because a backup directory can have millions of files.

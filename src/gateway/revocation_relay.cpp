@@ -1,0 +1,74 @@
+#include "gateway/revocation_relay.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kCallTimeout = 1s;
+// Bounds the load while the coordinators are down, when every node polls.
+constexpr int kMaxProcessesPerPoll = 16;
+
+}  // namespace
+
+RevocationRelay::RevocationRelay(Runtime& runtime, Router& router,
+                                 std::function<Status()> check_keys_are_current)
+    : runtime_(runtime),
+      router_(router),
+      check_keys_are_current_(std::move(check_keys_are_current)) {}
+
+void RevocationRelay::Start(RpcServer& server) {
+  server.AddMethod(kRevokedKeysMethod, std::bind_front(&RevocationRelay::HandleRequest, this));
+  tasks_.Spawn(RunPolls());
+}
+
+bool RevocationRelay::IsRevoked(uint64_t key_id) const {
+  return std::binary_search(relayed_.revoked_ids().begin(), relayed_.revoked_ids().end(), key_id);
+}
+
+Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(
+    proto::RevokedKeysRequest request) const {
+  proto::RevokedKeysResponse response;
+  const Topology* const topology = router_.GetLastKnownTopology();
+  if (topology == nullptr) co_return response;
+  const proto::KeySet& keys = topology->GetMessage().api_keys();
+  if (std::max(keys.version(), relayed_.version()) <= request.known_version()) co_return response;
+  if (relayed_.version() > keys.version()) co_return relayed_;
+  response.set_cluster_id(topology->GetClusterId());
+  response.set_version(keys.version());
+  *response.mutable_revoked_ids() = keys.revoked_ids();
+  co_return response;
+}
+
+Task<> RevocationRelay::RunPolls() {
+  for (uint32_t next_index = 0;;) {
+    co_await SleepFor(runtime_.clock, kPollInterval);
+    const Topology* const topology = router_.GetLastKnownTopology();
+    if (topology == nullptr) continue;
+    const LogIndex version = topology->GetMessage().api_keys().version();
+    if (version == 0 || check_keys_are_current_().ok()) continue;
+    proto::RevokedKeysRequest request;
+    request.set_known_version(std::max(version, relayed_.version()));
+    const auto& processes = topology->GetMessage().processes();
+    for (int count = 0; count < std::min(processes.size(), kMaxProcessesPerPoll); ++count) {
+      const proto::Process& process = processes[int(next_index++ % processes.size())];
+      if (process.role() != proto::ROLE_NODE) continue;
+      tasks_.Spawn(PollNode(topology->GetClusterId(), process, request));
+    }
+  }
+}
+
+Task<> RevocationRelay::PollNode(ClusterId cluster_id, proto::Process node,
+                                 proto::RevokedKeysRequest request) {
+  auto response = co_await router_.CallNode(kRevokedKeysMethod, node, request, kCallTimeout);
+  // Before the registration, the RPC layer does not check the cluster.
+  if (response.ok() && response->cluster_id() == cluster_id &&
+      response->version() > relayed_.version()) {
+    relayed_ = *std::move(response);
+    std::sort(relayed_.mutable_revoked_ids()->begin(), relayed_.mutable_revoked_ids()->end());
+  }
+}
+
+}  // namespace waybill

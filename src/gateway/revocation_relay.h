@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "gateway/router.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+
+// Carries the revocations of API keys from node to node, so that they reach a node that is cut off
+// from the coordinators. A revocation is permanent, so adopting one is safe whatever its source.
+class RevocationRelay {
+ public:
+  // check_keys_are_current fails while no coordinator keeps this node's keys current.
+  RevocationRelay(Runtime& runtime, Router& router, std::function<Status()> check_keys_are_current);
+
+  // Starts to answer other nodes, and to ask them whenever it is necessary.
+  void Start(RpcServer& server);
+
+  // Whether another node has reported the revocation.
+  bool IsRevoked(uint64_t key_id) const;
+
+ private:
+  Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;
+  Task<> RunPolls();
+  Task<> PollNode(ClusterId cluster_id, proto::Process node, proto::RevokedKeysRequest request);
+
+  Runtime& runtime_;
+  Router& router_;
+  std::function<Status()> check_keys_are_current_;
+  proto::RevokedKeysResponse relayed_;  // The newest answer.
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,79 @@
+"""Other users have no access to what the product creates."""
+
+import contextlib
+import os
+import stat
+
+import pytest
+
+from harness.commands import BINARY_PATH, run_tool, run_waybill
+from harness.events import make_batch
+from harness.releases import get_release_binary
+
+
+@contextlib.contextmanager
+def set_umask(mask):
+    previous_mask = os.umask(mask)
+    try:
+        yield
+    finally:
+        os.umask(previous_mask)
+
+
+def list_paths_with_rights(rights, *roots):
+    paths = [path for root in roots for path in (root, *root.rglob("*"))]
+    return [path for path in paths if path.stat().st_mode & rights]
+
+
+def back_up_and_stop(cluster, backup_directory):
+    cluster.get_api().save_events(make_batch(100))
+    cluster.run_command("backup", backup_directory, "--wait")
+    cluster.run_command("local", "down")
+
+
+@pytest.mark.parametrize("mask", [0o000, 0o022])
+def test_only_the_owner_has_access(new_cluster, tmp_path, mask):
+    backup_directory = tmp_path / "backup"
+    with set_umask(mask):
+        new_cluster.bring_up("--shards", 1, "--secure")
+    back_up_and_stop(new_cluster, backup_directory)
+    assert list_paths_with_rights(0o077, new_cluster.directory, backup_directory) == []
+
+
+def test_group_keeps_a_backup_directory_that_the_umask_shares(new_cluster, tmp_path):
+    backup_directory = tmp_path / "backup"
+    backup_directory.mkdir()
+    backup_directory.chmod(0o2775)
+    with set_umask(0o002):
+        new_cluster.bring_up("--shards", 1)
+    back_up_and_stop(new_cluster, backup_directory)
+    for path in (backup_directory, *backup_directory.rglob("*")):
+        assert stat.S_IMODE(path.stat().st_mode) == (0o2770 if path.is_dir() else 0o640), path
+    assert list_paths_with_rights(0o007, new_cluster.directory) == []
+
+
+def test_files_of_release_1_are_restricted(new_cluster, tmp_path):
+    backup_directory = tmp_path / "backup"
+    roots = (new_cluster.directory, backup_directory)
+    with set_umask(0o022):
+        run_tool(
+            *(get_release_binary(1), "local", "up", "--shards=1", "--secure"),
+            *("--dir", new_cluster.directory, "--base-port", new_cluster.base_port),
+        )
+        back_up_and_stop(new_cluster, backup_directory)
+        assert all(list_paths_with_rights(0o007, root) for root in roots)
+        new_cluster.bring_up("--binary", BINARY_PATH)
+    back_up_and_stop(new_cluster, backup_directory)
+    assert list_paths_with_rights(0o077, *roots) == []
+    run_waybill("backup", "verify", backup_directory)
+
+
+def test_other_files_in_a_cluster_directory_keep_their_modes(new_cluster):
+    with set_umask(0o022):
+        new_cluster.directory.mkdir()
+        other_path = new_cluster.directory / "notes.txt"
+        other_path.touch()
+        new_cluster.bring_up("--shards", 1)
+    new_cluster.run_command("local", "down")
+    expected_paths = [new_cluster.directory, other_path]
+    assert list_paths_with_rights(0o077, new_cluster.directory) == expected_paths
