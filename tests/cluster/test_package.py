@@ -67,6 +67,31 @@ def check_units(root, working_directory):
     )
 
 
+def check_scope(root):
+    """The package's settings apply to its own units, and to no other, such as waybill-backup."""
+    unit_names = [f"waybill-{name}.service" for name in SERVER_NAMES]
+    entry_names = {path.name for path in (root / "lib/systemd/system").iterdir()}
+    assert entry_names == {name + suffix for name in unit_names for suffix in ("", ".d")}
+    script = (
+        "do shift; for my $name (@ARGV) "
+        "{ say $name if grep { $name =~ $_ } keys %{$nrconf{override_rc}} }"
+    )
+    path = root / "etc/needrestart/conf.d/waybill.conf"
+    other_names = ["waybill-backup.service", "waybill-node-exporter.service"]
+    assert run_program("perl", "-E", script, path, *unit_names, *other_names).split() == unit_names
+
+
+def check_restart_policy(root):
+    """Status 2 is an error in the configuration, but also a panic of etcd."""
+    for name in SERVER_NAMES:
+        unit_path = root / f"lib/systemd/system/waybill-{name}.service"
+        paths = [unit_path, *unit_path.with_suffix(".service.d").iterdir()]
+        text = "".join(path.read_text() for path in paths)
+        assert re.findall(r"^Restart=(.*)", text, re.M) == ["always"]
+        final_statuses = re.findall(r"^RestartPreventExitStatus=(.*)", text, re.M)
+        assert final_statuses == ([] if name == "etcd" else ["2"])
+
+
 def check_examples(root, working_directory):
     """A missing TLS directory ends each server after it has validated its keys, and no earlier."""
     tls_directory = working_directory / "missing"
@@ -86,5 +111,7 @@ def test_package(tmp_path):
     check_dependencies(root)
     check_maintainer_scripts(root)
     check_units(root, tmp_path)
+    check_scope(root)
+    check_restart_policy(root)
     check_examples(root, tmp_path)
     run_program("lintian", "--fail-on=error,warning", package_path)
