@@ -1,5 +1,6 @@
 #include "cli/system.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/resource.h>
@@ -10,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <random>
 #include <vector>
 
 #include "common/bytes.h"
@@ -59,10 +61,11 @@ StatusOr<std::string> ReadFileTail(const std::string& path, size_t max_size) {
 
 Status ReplaceFile(const std::string& path, std::string_view contents, Durability durability,
                    mode_t mode) {
-  const std::string temporary_path = path + ".tmp";
-  unlink(temporary_path.c_str());  // One that a crash has left may have another mode.
+  // With a shared name, one of two concurrent writers could publish the other's unfinished file.
+  const std::string temporary_path = fmt::format("{}.{:08x}.tmp", path, std::random_device()());
   ASSIGN_OR_RETURN(const FileDescriptor file,
                    OpenFileDescriptor(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
   while (!contents.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(file.Get(), contents.data(), contents.size()));
     if (size < 0) return MakeSystemError("write", temporary_path);
