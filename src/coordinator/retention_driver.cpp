@@ -10,9 +10,7 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 // A count of expired rows lets commits run after each this many entries.
 constexpr size_t kEntriesPerStep = 65'536;
-// A change needs confirmation if it may delete more than this share of the events at once, or if
-// its duration is shorter than this.
-constexpr uint64_t kMaxUnconfirmedPercent = 1;
+// A shorter duration needs confirmation even if it deletes nothing at once.
 constexpr int64_t kMinUnconfirmedDurationUs = 1h / 1us;
 
 std::string DescribeRowCount(uint64_t min_count, uint64_t max_count) {
@@ -21,24 +19,23 @@ std::string DescribeRowCount(uint64_t min_count, uint64_t max_count) {
                         : fmt::format("{} to {}", min_count, max_count);
 }
 
+bool IsShortened(const proto::Retention& current, const proto::Retention& planned) {
+  return current.duration_us() == 0 || planned.duration_us() < current.duration_us();
+}
+
 // Empty if plan needs no confirmation.
 std::string MakeWarning(const proto::Retention& current, const proto::RetentionPlan& plan) {
   const proto::Retention& planned = plan.retention();
   if (planned.duration_us() == 0) return "";
-  const bool is_shortened =
-      current.duration_us() == 0 || planned.duration_us() < current.duration_us();
-  // The cutoff could take this step by itself, so repeating a command needs no confirmation.
-  const bool is_regular_step =
-      planned.cutoff_us() <= ComputeNextCutoff(current, TimeRange().last, Duration::max());
   const std::string cutoff = FormatTimestamp(planned.cutoff_us());
-  if (!is_regular_step &&
-      plan.max_expired_row_count() * 100 > plan.total_row_count() * kMaxUnconfirmedPercent) {
+  if (plan.max_expired_row_count() > 0) {
     return fmt::format("this permanently deletes the events before {}: {} of {} stored events",
                        cutoff,
                        DescribeRowCount(plan.min_expired_row_count(), plan.max_expired_row_count()),
                        plan.total_row_count());
   }
-  if (!is_shortened || planned.duration_us() >= kMinUnconfirmedDurationUs) return "";
+  if (!IsShortened(current, planned) || planned.duration_us() >= kMinUnconfirmedDurationUs)
+    return "";
   return fmt::format(
       "this permanently deletes each event {} s after its event_time, and refuses the events "
       "before {} even if retention is turned off later",
@@ -140,7 +137,8 @@ Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest
                         "another request has changed the retention: its revision is {}, not {}",
                         revision, request.expected_revision());
   }
-  CO_ASSIGN_OR_RETURN(*response.mutable_plan(), co_await PlanChange(request.duration_us()));
+  CO_ASSIGN_OR_RETURN(*response.mutable_plan(),
+                      co_await PlanChange(request.duration_us(), request.is_confirmed()));
   const proto::RetentionPlan& plan = response.plan();
   const bool is_allowed = request.is_confirmed() || plan.warning().empty();
   if (request.is_dry_run() || !is_allowed) co_return OkStatus();
@@ -150,7 +148,8 @@ Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest
   co_return OkStatus();
 }
 
-Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duration_us) {
+Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duration_us,
+                                                                 bool is_confirmed) {
   CO_RETURN_IF_ERROR(CheckRetentionDuration(duration_us));
   const proto::Retention current = GetRetention();
   proto::RetentionPlan plan;
@@ -160,7 +159,12 @@ Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duratio
   if (duration_us != 0) {
     CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
                         node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
-    RaiseCutoff(wall_time_us - duration_us, planned);
+    const int64_t cutoff_us = wall_time_us - duration_us;
+    // Such a step is left to AdvanceCutoff, so a repeated command deletes nothing and succeeds.
+    const bool is_regular_step =
+        !IsShortened(current, planned) &&
+        cutoff_us <= ComputeNextCutoff(current, TimeRange().last, Duration::max());
+    if (is_confirmed || !is_regular_step) RaiseCutoff(cutoff_us, planned);
   }
   CO_RETURN_IF_ERROR(co_await CountExpiredRows(plan));
   if (GetRetention().revision() != current.revision()) {
@@ -183,7 +187,9 @@ Task<Status> RetentionDriver::CountExpiredRows(proto::RetentionPlan& plan) {
     if (cutoff_us == topology->GetCutoff()) continue;
     for (const auto& [id, entry] : metadata->GetManifest().GetEntries()) {
       if (entry.part.time_range.first >= cutoff_us) continue;
-      const uint64_t row_count = GetVisibleShare(entry, entry.part.row_count);
+      // The share is an estimate, which may be 0 for an entry that has a visible row.
+      const uint64_t row_count =
+          std::max<uint64_t>(GetVisibleShare(entry, entry.part.row_count), 1);
       plan.set_max_expired_row_count(plan.max_expired_row_count() + row_count);
       if (!entry.part.IsExpired(cutoff_us)) continue;
       plan.set_min_expired_row_count(plan.min_expired_row_count() + row_count);

@@ -27,7 +27,7 @@ class RetentionDriver {
   Task<Status> ExpireShards();
   Task<Status> ChangeDuration(const proto::UpdateRetentionRequest& request,
                               proto::UpdateRetentionResponse& response);
-  Task<StatusOr<proto::RetentionPlan>> PlanChange(int64_t duration_us);
+  Task<StatusOr<proto::RetentionPlan>> PlanChange(int64_t duration_us, bool is_confirmed);
   Task<Status> CountExpiredRows(proto::RetentionPlan& plan);
   Task<Status> SubmitRetention(const proto::Retention& retention);
 

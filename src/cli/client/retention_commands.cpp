@@ -1,10 +1,8 @@
 #include "cli/client/retention_commands.h"
 
-#include <unistd.h>
-
-#include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "cli/client/confirmation.h"
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
 #include "gateway/retention_json.h"
@@ -21,20 +19,6 @@ std::string FormatPlan(const Json& plan) {
                FormatCell(plan, "min_expired_events"), FormatCell(plan, "max_expired_events"),
                FormatCell(plan, "stored_events"), HasString(plan, "warning") ? "yes" : "no"}}) +
          "This was a dry run; nothing was changed.\n";
-}
-
-// Fails unless the operator confirms the warning of plan.
-Status AskForConfirmation(const Json& plan) {
-  const std::string warning =
-      fmt::format("retention {}: {}", FormatCell(plan, "duration"), FormatCell(plan, "warning"));
-  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) {
-    return MakeError(StatusCode::kFailedPrecondition,
-                     "{}; nothing was changed; to proceed, add --yes", warning);
-  }
-  PrintDiagnostic(EscapeText(warning) + "\nType yes to proceed:");
-  std::string answer;
-  if (std::getline(std::cin, answer) && answer == "yes") return OkStatus();
-  return absl::FailedPreconditionError("the change was not confirmed; nothing was changed");
 }
 
 }  // namespace
@@ -60,13 +44,18 @@ Status RunShowRetention(const RetentionOptions& options, OutputFormat format) {
 
 Status RunSetRetention(const RetentionOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(ParseRetentionDuration(options.duration).status());
-  Json body = {{"duration", options.duration}, {"dry_run", true}};
+  Json body = {
+      {"duration", options.duration}, {"dry_run", true}, {"confirm", options.is_confirmed}};
   ASSIGN_OR_RETURN(Json response,
                    FetchJsonObject(options.connection, MakeJsonRequest(kRetentionTarget, body)));
   if (!options.is_dry_run) {
     const Json plan = response.value("plan", Json());
     const bool has_warning = HasString(plan, "warning");
-    if (has_warning && !options.is_confirmed) RETURN_IF_ERROR(AskForConfirmation(plan));
+    if (has_warning) {
+      RETURN_IF_ERROR(ConfirmChange(fmt::format("retention {}: {}", FormatCell(plan, "duration"),
+                                                FormatCell(plan, "warning")),
+                                    options.is_confirmed));
+    }
     // With the revision, an attempt that has timed out cannot undo a later command.
     body.update({{"dry_run", false},
                  {"confirm", has_warning || options.is_confirmed},

@@ -130,7 +130,7 @@ void AddRetentionCommands(CommandSet& commands) {
   CLI::App& set = AddClientCommand(commands, "set", "Delete each event this long after its time",
                                    options, RunSetRetention, &group);
   set.add_option("duration", options.duration, "For example 30d, 12h or 7y; or off")->required();
-  set.add_flag("-y,--yes", options.is_confirmed, "Proceed even if many events expire at once");
+  set.add_flag("-y,--yes", options.is_confirmed, "Proceed even if events expire at once");
   set.add_flag("--dry-run", options.is_dry_run, "Print what would expire, and change nothing");
 }
 

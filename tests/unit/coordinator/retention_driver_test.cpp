@@ -115,6 +115,21 @@ TEST_F(RetentionDriverTest, ChangeThatDeletesEventsNeedsConfirmation) {
   EXPECT_TRUE(SetDuration(0s, /*is_confirmed=*/false).is_applied());
 }
 
+TEST_F(RetentionDriverTest, AnyImmediateDeletionNeedsConfirmation) {
+  InsertPart(100h, 99h);
+  for (int count = 0; count < 200; ++count) InsertPart(2h, 1h);
+  EXPECT_THAT(SetDuration(72h, /*is_confirmed=*/false).plan().warning(),
+              HasSubstr("10 of 2010 stored events"));
+  EXPECT_EQ(GetCutoff(), kNoCutoff);
+
+  ASSERT_TRUE(SetDuration(100h).is_applied());
+  const int64_t cutoff_us = GetCutoff();
+  world_.RunFor(5s);
+  EXPECT_FALSE(SetDuration(100h - 1min, /*is_confirmed=*/false).is_applied());
+  EXPECT_TRUE(SetDuration(100h, /*is_confirmed=*/false).is_applied());
+  EXPECT_EQ(GetCutoff(), cutoff_us);
+}
+
 TEST_F(RetentionDriverTest, RepeatedRequestSucceedsAndDelayedOneUndoesNoLaterChange) {
   proto::UpdateRetentionRequest request;
   request.set_duration_us(kMicrosecondsPerDay);
