@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <set>
 
+#include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "common/hash.h"
 #include "storage/file_operations.h"
@@ -24,14 +26,14 @@ class Deletion {
   StatusOr<DeletionResult> Run() && {
     RETURN_IF_ERROR(SelectBackups());
     for (const std::string& name : result_.deleted_names) {
-      RETURN_IF_ERROR(file_system_.RemoveFile(directory_.GetDescriptorPath(name)));
+      RETURN_IF_ERROR(
+          RemoveFileUnderLock(directory_, options_.nonce, directory_.GetDescriptorPath(name)));
     }
-    // Also after an earlier deletion that crashed: a descriptor must not return without its parts.
-    const Status status =
-        file_system_.SyncDirectory(directory_.GetPath(BackupDirectory::kDescriptorsName));
-    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-
+    // Also after an earlier deletion that crashed: a backup must not return without its parts.
+    RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kDescriptorsName));
     RETURN_IF_ERROR(RemoveUnreferencedFiles(BackupDirectory::kManifestsName, IsManifestFileName));
+    RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kManifestsName));
+
     ASSIGN_OR_RETURN(const auto entries, directory_.ListFiles(BackupDirectory::kPartsName));
     for (const DirectoryEntry& entry : entries) {
       if (!entry.is_directory) continue;
@@ -42,18 +44,22 @@ class Deletion {
   }
 
  private:
+  Status SyncSubdirectory(std::string_view subdirectory) {
+    const Status status = file_system_.SyncDirectory(directory_.GetPath(subdirectory));
+    return absl::IsNotFound(status) ? OkStatus() : status;
+  }
+
   Status SelectBackups() {
     for (const std::string& name : options_.names) {
       RETURN_IF_ERROR(CheckBackupName(name));
-      RETURN_IF_ERROR(directory_.FindBackup(name).status());
+      RETURN_IF_ERROR(FindBackup(directory_, name).status());
     }
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListBackups());
-    for (size_t index = 0; index < names.size(); ++index) {
-      const std::string& name = names[index];
-      if (std::ranges::count(options_.names, name) > 0 ||
-          names.size() - index > options_.kept_count.value_or(names.size())) {
-        result_.deleted_names.push_back(name);
-      } else if (const Status status = AddReferences(name); !status.ok()) {
+    const std::set<std::string> deleted_names(options_.names.begin(), options_.names.end());
+    result_.deleted_names.assign(deleted_names.begin(), deleted_names.end());
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, ListRestorableBackups(directory_));
+    for (const std::string& name : names) {
+      if (deleted_names.contains(name)) continue;
+      if (const Status status = AddReferences(name); !status.ok()) {
         return AddContext(status, fmt::format("nothing was deleted, because the parts that backup "
                                               "{} needs are unknown",
                                               name));
@@ -63,8 +69,9 @@ class Deletion {
   }
 
   Status AddReferences(const std::string& name) {
-    ASSIGN_OR_RETURN(const proto::BackupDescriptor descriptor, directory_.ReadDescriptor(name));
-    for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    ASSIGN_OR_RETURN(const LoadedBackup backup, LoadBackup(directory_, name));
+    RETURN_IF_ERROR(CheckCoverage(backup.descriptor));
+    for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
       path_hashes_.insert(ComputeChecksum(directory_.GetManifestPath(name, reference)));
       ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name, reference));
       for (const proto::ManifestEntry& entry : manifest.entries()) {
@@ -81,8 +88,7 @@ class Deletion {
       const std::string path = directory_.GetPath(subdirectory, file.name);
       if (!is_candidate(file.name) || path_hashes_.contains(ComputeChecksum(path))) continue;
       // An operator may have broken the lock, and started a backup that reuses the file.
-      RETURN_IF_ERROR(CheckDeletionLock(directory_, options_.nonce));
-      RETURN_IF_ERROR(RemoveFileIfPresent(file_system_, path));
+      RETURN_IF_ERROR(RemoveFileUnderLock(directory_, options_.nonce, path));
       ++result_.removed_file_count;
       result_.removed_byte_count += file.size;
     }
@@ -98,6 +104,17 @@ class Deletion {
 };
 
 }  // namespace
+
+StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& directory,
+                                                      size_t kept_count) {
+  WAYBILL_CHECK(kept_count > 0);
+  ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
+  if (published_names.size() < kept_count) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(std::vector<std::string> names, ListRestorableBackups(directory));
+  const std::string& first_kept_name = published_names[published_names.size() - kept_count];
+  names.erase(std::ranges::lower_bound(names, first_kept_name), names.end());
+  return names;
+}
 
 StatusOr<DeletionResult> DeleteBackups(const BackupDirectory& directory,
                                        const DeletionOptions& options) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <string>
+#include <vector>
 
 #include "backup/backup_directory.h"
 
@@ -8,8 +9,6 @@ namespace waybill {
 
 struct DeletionOptions {
   std::vector<std::string> names;
-  // If set, every backup but this many of the latest is deleted too.
-  std::optional<size_t> kept_count;
   bool should_break_locks = false;
   uint64_t nonce = 0;  // Random.
 };
@@ -20,7 +19,11 @@ struct DeletionResult {
   uint64_t removed_byte_count = 0;
 };
 
-// Deletes backups, and then every part and manifest that no remaining backup refers to. Deletes
+// The restorable backups that precede the kept_count latest ones with a descriptor. Blocks.
+StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& directory,
+                                                      size_t kept_count);
+
+// Deletes backups, and then every part and manifest that no restorable backup refers to. Deletes
 // nothing if a backup is running, or if one that would remain is unreadable. After a crash every
 // listed backup is intact. Blocks.
 StatusOr<DeletionResult> DeleteBackups(const BackupDirectory& directory,

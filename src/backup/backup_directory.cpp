@@ -97,6 +97,14 @@ Status CheckCoverage(const proto::BackupDescriptor& descriptor) {
   return MakeError(StatusCode::kDataLoss, "the hash ranges end before {:016x}", *next_hash);
 }
 
+void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& totals) {
+  totals.set_part_count(totals.part_count() + manifest.entries_size());
+  totals.set_row_count(totals.row_count() + manifest.row_count());
+  for (const proto::ManifestEntry& entry : manifest.entries()) {
+    totals.set_byte_count(totals.byte_count() + entry.byte_count());
+  }
+}
+
 StatusOr<BackupDirectory> BackupDirectory::Open(FileSystem& file_system, std::string path) {
   proto::BackupDirectoryIdentity identity;
   const Status status =
@@ -107,6 +115,20 @@ StatusOr<BackupDirectory> BackupDirectory::Open(FileSystem& file_system, std::st
   }
   RETURN_IF_ERROR(status);
   return BackupDirectory(file_system, std::move(path), identity.cluster_id());
+}
+
+StatusOr<BackupDirectory> BackupDirectory::OpenForReading(FileSystem& file_system,
+                                                          const std::string& path) {
+  StatusOr<BackupDirectory> opened = Open(file_system, path);
+  if (opened.ok()) return opened;
+  const BackupDirectory directory(file_system, path, 0);
+  for (const std::string& name : directory.ListBackups().value_or(std::vector<std::string>())) {
+    proto::BackupDescriptor descriptor;
+    if (ReadRecordFile(file_system, directory.GetDescriptorPath(name), descriptor).ok()) {
+      return BackupDirectory(file_system, path, descriptor.cluster_id());
+    }
+  }
+  return opened;
 }
 
 StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
@@ -163,15 +185,6 @@ StatusOr<std::vector<std::string>> BackupDirectory::ListBackups() const {
   return names;
 }
 
-StatusOr<std::string> BackupDirectory::FindBackup(const std::string& name) const {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListBackups());
-  if (names.empty()) return MakeError(StatusCode::kNotFound, "{} has no complete backup", path_);
-  if (name.empty()) return names.back();
-  if (std::ranges::binary_search(names, name)) return name;
-  return MakeError(StatusCode::kNotFound, "{} has no backup named {:?}; the latest is {}", path_,
-                   name, names.back());
-}
-
 std::string BackupDirectory::GetDescriptorPath(std::string_view name) const {
   return GetPath(kDescriptorsName, fmt::format("{}{}", name, kDescriptorSuffix));
 }
@@ -211,25 +224,15 @@ StatusOr<proto::BackupManifest> BackupDirectory::ReadManifest(
   return manifest;
 }
 
-StatusOr<uint64_t> BackupDirectory::WriteManifest(std::string_view name,
-                                                  const proto::BackupManifest& manifest,
-                                                  uint16_t format_version, uint64_t nonce) const {
-  // Also for the reused parts: their writer may have crashed before this step.
-  std::set<std::string> subdirectories = {std::string(kPartsName)};
-  for (const proto::ManifestEntry& entry : manifest.entries()) {
-    subdirectories.insert(GetPartSubdirectory(FromProto(entry).part));
-  }
-  for (const std::string& subdirectory : subdirectories) {
-    RETURN_IF_ERROR(file_system_->SyncDirectory(GetPath(subdirectory)));
-  }
-  const std::string bytes = EncodeBackupRecord(manifest, format_version);
+StatusOr<proto::BackupManifestReference> BackupDirectory::ReadManifestReference(
+    std::string_view file_name) const {
+  proto::BackupManifest manifest;
+  ASSIGN_OR_RETURN(const uint64_t checksum,
+                   ReadRecordFile(*file_system_, GetPath(kManifestsName, file_name), manifest));
   proto::BackupManifestReference reference;
   *reference.mutable_hash_range() = manifest.hash_range();
-  reference.set_checksum(ComputeChecksum(bytes));
-  RETURN_IF_ERROR(ReplaceFileDurably(
-      *file_system_, GetPath(kManifestsName), FormatManifestFileName(name, reference), bytes,
-      GetPath(kStagingName, MakeStagingPrefix(name, nonce) + "manifest")));
-  return reference.checksum();
+  reference.set_checksum(checksum);
+  return reference;
 }
 
 // By hash, so that the parts of one shard are in few subdirectories.
@@ -249,14 +252,6 @@ bool BackupDirectory::IsPartFileName(std::string_view name) {
 
 std::string BackupDirectory::GetPartPath(const PartInfo& info) const {
   return GetPath(GetPartSubdirectory(info), GetPartFileName(info));
-}
-
-StatusOr<bool> BackupDirectory::HasPart(const PartInfo& info) const {
-  const auto file = file_system_->OpenFile(GetPartPath(info), OpenMode::kRead);
-  if (absl::IsNotFound(file.status())) return false;
-  RETURN_IF_ERROR(file.status());
-  ASSIGN_OR_RETURN(const uint64_t size, (*file)->GetSize());
-  return size == info.byte_count;
 }
 
 Status BackupDirectory::CheckPartsPresent(const proto::BackupManifest& manifest) const {

@@ -27,6 +27,8 @@ class BackupDirectory {
 
   // Changes nothing. Fails with kNotFound unless path is a backup directory.
   static StatusOr<BackupDirectory> Open(FileSystem& file_system, std::string path);
+  // As Open, but a descriptor can stand in for a damaged or missing identity file.
+  static StatusOr<BackupDirectory> OpenForReading(FileSystem& file_system, const std::string& path);
   // Initializes path if it is absent or empty. Fails unless it then belongs to cluster_id.
   static StatusOr<BackupDirectory> OpenOrCreate(FileSystem& file_system, const std::string& path,
                                                 ClusterId cluster_id, uint16_t format_version,
@@ -42,8 +44,6 @@ class BackupDirectory {
 
   // The complete backups, oldest first.
   StatusOr<std::vector<std::string>> ListBackups() const;
-  // Returns name, or the latest backup if name is empty. Fails with kNotFound if there is none.
-  StatusOr<std::string> FindBackup(const std::string& name) const;
   std::string GetDescriptorPath(std::string_view name) const;
   StatusOr<proto::BackupDescriptor> ReadDescriptor(const std::string& name) const;
 
@@ -51,18 +51,15 @@ class BackupDirectory {
                               const proto::BackupManifestReference& reference) const;
   StatusOr<proto::BackupManifest> ReadManifest(
       std::string_view name, const proto::BackupManifestReference& reference) const;
-  // First makes the names of the manifest's parts durable. Returns the checksum of the file.
-  StatusOr<uint64_t> WriteManifest(std::string_view name, const proto::BackupManifest& manifest,
-                                   uint16_t format_version, uint64_t nonce) const;
+  // Describes a file in manifests/ for which no descriptor vouches.
+  StatusOr<proto::BackupManifestReference> ReadManifestReference(std::string_view file_name) const;
 
   // Relative to the directory.
   static std::string GetPartSubdirectory(const PartInfo& info);
   static std::string GetPartFileName(const PartInfo& info);
   static bool IsPartFileName(std::string_view name);
   std::string GetPartPath(const PartInfo& info) const;
-  // Whether the part's file is present, with the right size.
-  StatusOr<bool> HasPart(const PartInfo& info) const;
-  // Fails unless that holds for every part of manifest.
+  // Fails unless every part of manifest has a file of the right size.
   Status CheckPartsPresent(const proto::BackupManifest& manifest) const;
   // Performs no I/O. A read of the result keeps its file open.
   std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
@@ -85,5 +82,7 @@ std::string EncodeBackupRecord(const google::protobuf::MessageLite& message,
 
 // Fails with kDataLoss unless the ranges ascend and cover every hash once.
 Status CheckCoverage(const proto::BackupDescriptor& descriptor);
+
+void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& totals);
 
 }  // namespace waybill

@@ -3,7 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
+#include "common/hash.h"
 #include "storage/file_operations.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -12,6 +16,7 @@ constexpr std::string_view kLocksName = BackupDirectory::kLocksName;
 constexpr std::string_view kStagingName = BackupDirectory::kStagingName;
 constexpr std::string_view kBackupLockSuffix = "-backup";
 constexpr std::string_view kDeletionLockSuffix = "-deletion";
+constexpr std::string_view kRemovedFileName = "removed";
 
 std::string GetBackupLockName(std::string_view name) {
   return fmt::format("{}{}", name, kBackupLockSuffix);
@@ -31,19 +36,15 @@ std::string_view GetOwnerName(std::string_view file_name) {
   return CheckBackupName(name).ok() ? name : "";
 }
 
-Status CreateLock(const BackupDirectory& directory, std::string_view lock_name) {
+// entry is a file or a deletion's lock.
+Status RemoveEntry(const BackupDirectory& directory, std::string_view subdirectory,
+                   const DirectoryEntry& entry) {
   FileSystem& file_system = directory.GetFileSystem();
-  const std::string locks_path = directory.GetPath(kLocksName);
-  RETURN_IF_ERROR(file_system.CreateDirectories(locks_path));
-  RETURN_IF_ERROR(WriteAndSyncFile(file_system, directory.GetPath(kLocksName, lock_name), ""));
-  return file_system.SyncDirectory(locks_path);
-}
-
-Status CheckLock(const BackupDirectory& directory, std::string_view lock_name) {
-  const std::string path = directory.GetPath(kLocksName, lock_name);
-  Status status = directory.GetFileSystem().OpenFile(path, OpenMode::kRead).status();
-  if (!absl::IsNotFound(status)) return status;
-  return MakeError(StatusCode::kNotFound, "the lock file {} is missing", path);
+  const std::string path = directory.GetPath(subdirectory, entry.name);
+  if (!entry.is_directory) return RemoveFileIfPresent(file_system, path);
+  RETURN_IF_ERROR(RemoveFileIfPresent(file_system, JoinPath(path, kRemovedFileName)));
+  const Status status = file_system.RemoveDirectory(path);
+  return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
 Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirectory,
@@ -51,13 +52,12 @@ Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirecto
   FileSystem& file_system = directory.GetFileSystem();
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(subdirectory));
   for (const DirectoryEntry& file : files) {
-    if (!is_selected(file.name)) continue;
-    RETURN_IF_ERROR(RemoveFileIfPresent(file_system, directory.GetPath(subdirectory, file.name)));
+    if (is_selected(file.name)) RETURN_IF_ERROR(RemoveEntry(directory, subdirectory, file));
   }
   return files.empty() ? OkStatus() : file_system.SyncDirectory(directory.GetPath(subdirectory));
 }
 
-// In this order: PublishDescriptor stages its file before it checks its lock.
+// PublishStagedFile depends on this order.
 Status RemoveLocksAndStagedFiles(const BackupDirectory& directory,
                                  absl::FunctionRef<bool(std::string_view)> is_selected) {
   RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, is_selected));
@@ -77,6 +77,27 @@ Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view ow
   return OkStatus();
 }
 
+Status PublishRecord(const BackupDirectory& directory, std::string_view name,
+                     const std::string& path, std::string_view bytes, uint64_t nonce) {
+  FileSystem& file_system = directory.GetFileSystem();
+  const std::string staged_path =
+      directory.GetPath(kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce) + "record");
+  RETURN_IF_ERROR(CheckBackupLock(directory, name));
+  Status status = WriteAndSyncFile(file_system, staged_path, bytes);
+  if (status.ok()) status = PublishStagedFile(directory, name, staged_path, path);
+  if (!status.ok()) file_system.RemoveFile(staged_path).IgnoreError();
+  return status;
+}
+
+Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  if (names.empty() || names.back() < name) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} has the backup {}, which is not older than the new one, {}; check the "
+                   "clocks of the coordinators",
+                   directory.GetPath(), names.back(), name);
+}
+
 }  // namespace
 
 StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
@@ -89,36 +110,64 @@ StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
 }
 
 Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
-  if (!names.empty() && names.back() >= name) {
-    return MakeError(StatusCode::kFailedPrecondition,
-                     "{} has the backup {}, which is not older than the new one, {}; check the "
-                     "clocks of the coordinators",
-                     directory.GetPath(), names.back(), name);
-  }
+  RETURN_IF_ERROR(CheckIsLatest(directory, name));
   RETURN_IF_ERROR(RemoveLocksAndStagedFiles(directory, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) < name;
   }));
-  RETURN_IF_ERROR(CreateLock(directory, GetBackupLockName(name)));
-  return CheckHasNoOtherLock(directory, GetBackupLockName(name));
+  FileSystem& file_system = directory.GetFileSystem();
+  const std::string lock_name = GetBackupLockName(name);
+  RETURN_IF_ERROR(WriteAndSyncFile(file_system, directory.GetPath(kLocksName, lock_name), ""));
+  RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kLocksName)));
+  // Other nodes may have finished the backup while this one was paused.
+  if (Status status = CheckIsLatest(directory, name); !status.ok()) {
+    if (absl::IsFailedPrecondition(status)) RETURN_IF_ERROR(EndBackup(directory, name));
+    return status;
+  }
+  return CheckHasNoOtherLock(directory, lock_name);
 }
 
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name) {
-  return CheckLock(directory, GetBackupLockName(name));
+  const std::string path = directory.GetPath(kLocksName, GetBackupLockName(name));
+  Status status = directory.GetFileSystem().OpenFile(path, OpenMode::kRead).status();
+  if (!absl::IsNotFound(status)) return status;
+  return MakeError(StatusCode::kNotFound, "the lock file {} is missing", path);
 }
 
-// A deletion that begins after the check removes the staged file, or else sees the descriptor.
+Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
+                         const std::string& staged_path, const std::string& path) {
+  RETURN_IF_ERROR(CheckBackupLock(directory, name));
+  return directory.GetFileSystem().RenameFile(staged_path, path);
+}
+
+StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string_view name,
+                                   const proto::BackupManifest& manifest, uint16_t format_version,
+                                   uint64_t nonce) {
+  FileSystem& file_system = directory.GetFileSystem();
+  // Also for the reused parts: their writer may have crashed before this step.
+  std::set<std::string> subdirectories = {std::string(BackupDirectory::kPartsName)};
+  for (const proto::ManifestEntry& entry : manifest.entries()) {
+    subdirectories.insert(BackupDirectory::GetPartSubdirectory(FromProto(entry).part));
+  }
+  for (const std::string& subdirectory : subdirectories) {
+    RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(subdirectory)));
+  }
+  const std::string bytes = EncodeBackupRecord(manifest, format_version);
+  proto::BackupManifestReference reference;
+  *reference.mutable_hash_range() = manifest.hash_range();
+  reference.set_checksum(ComputeChecksum(bytes));
+  RETURN_IF_ERROR(
+      PublishRecord(directory, name, directory.GetManifestPath(name, reference), bytes, nonce));
+  RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(BackupDirectory::kManifestsName)));
+  return reference.checksum();
+}
+
 Status PublishDescriptor(const BackupDirectory& directory, const std::string& name,
                          std::string_view bytes, uint64_t nonce) {
-  FileSystem& file_system = directory.GetFileSystem();
-  const std::string staged_path = directory.GetPath(
-      kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce) + "descriptor");
-  Status status = WriteAndSyncFile(file_system, staged_path, bytes);
-  if (status.ok()) status = CheckBackupLock(directory, name);
-  if (status.ok()) status = file_system.RenameFile(staged_path, directory.GetDescriptorPath(name));
+  Status status = PublishRecord(directory, name, directory.GetDescriptorPath(name), bytes, nonce);
   // An earlier or concurrent attempt may have published the backup, and removed the lock.
   if (!status.ok() && !directory.ReadDescriptor(name).ok()) return status;
-  return file_system.SyncDirectory(directory.GetPath(BackupDirectory::kDescriptorsName));
+  return directory.GetFileSystem().SyncDirectory(
+      directory.GetPath(BackupDirectory::kDescriptorsName));
 }
 
 Status EndBackup(const BackupDirectory& directory, std::string_view name) {
@@ -130,7 +179,8 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name) {
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {
   const std::string lock_name = GetDeletionLockName(nonce);
   absl::Cleanup release_lock = [&] { EndDeletion(directory, nonce).IgnoreError(); };
-  RETURN_IF_ERROR(CreateLock(directory, lock_name));
+  RETURN_IF_ERROR(
+      directory.GetFileSystem().CreateDirectories(directory.GetPath(kLocksName, lock_name)));
   if (should_break_locks) {
     RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, [&](std::string_view file_name) {
       return file_name != lock_name && IsLockName(file_name);
@@ -144,8 +194,18 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   return OkStatus();
 }
 
-Status CheckDeletionLock(const BackupDirectory& directory, uint64_t nonce) {
-  return CheckLock(directory, GetDeletionLockName(nonce));
+Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
+                           const std::string& path) {
+  FileSystem& file_system = directory.GetFileSystem();
+  const std::string lock_path = directory.GetPath(kLocksName, GetDeletionLockName(nonce));
+  const std::string removed_path = JoinPath(lock_path, kRemovedFileName);
+  const Status status = file_system.RenameFile(path, removed_path);
+  if (absl::IsNotFound(status)) {
+    return AddContext(file_system.ListDirectory(lock_path).status(),
+                      "the deletion has lost its lock");
+  }
+  RETURN_IF_ERROR(status);
+  return RemoveFileIfPresent(file_system, removed_path);
 }
 
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce) {

@@ -11,6 +11,14 @@ namespace waybill {
 // with kUnavailable while a deletion holds its lock.
 Status BeginBackup(const BackupDirectory& directory, const std::string& name);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
+// Renames a file from staging/, unless the backup has lost its lock. Whoever removes the lock then
+// removes the staged files, so a caller that is paused at any point publishes nothing afterwards.
+Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
+                         const std::string& staged_path, const std::string& path);
+// First makes the names of the manifest's parts durable. Returns the checksum of the file.
+StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string_view name,
+                                   const proto::BackupManifest& manifest, uint16_t format_version,
+                                   uint64_t nonce);
 // Makes the backup visible, atomically and durably, unless it has lost its lock.
 Status PublishDescriptor(const BackupDirectory& directory, const std::string& name,
                          std::string_view bytes, uint64_t nonce);
@@ -20,7 +28,10 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name);
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks);
-Status CheckDeletionLock(const BackupDirectory& directory, uint64_t nonce);
+// Removes path if it exists, unless the deletion has lost its lock. That lock is a directory, into
+// which the file is renamed first, so no pause can separate the check from the removal.
+Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
+                           const std::string& path);
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce);
 
 // The names of the lock files.

@@ -21,20 +21,20 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
   RestoreBatch batch;
   batch.rows.reserve(limits.byte_count + limits.byte_count / 8);
   for (size_t read_byte_count = 0, part_count = 0; read_byte_count < limits.byte_count;) {
-    if (!cursor_) RETURN_IF_ERROR(OpenNextPart());
-    if (!cursor_) {
+    if (!part_) RETURN_IF_ERROR(OpenNextPart(batch.file_errors));
+    if (!part_) {
       batch.position = position_;
       batch.is_last = true;
       break;
     }
-    const auto rows = cursor_->ReadNextRows();
-    if (!rows.ok()) return source_->AnnotateError(rows.status());
-    for (const RowView row : *rows) {
+    ASSIGN_OR_RETURN(const auto rows, part_->ReadNextRows());
+    for (const RowView row : rows) {
       read_byte_count += row.GetBytes().size();
       if (row.GetTime() >= manifest_->cutoff_us()) batch.rows += row.GetBytes();
     }
-    if (!rows->empty()) continue;
-    cursor_.reset();
+    if (!rows.empty()) continue;
+    if (!part_->GetFileError().ok()) batch.file_errors.push_back(part_->GetFileError());
+    part_.reset();
     if (limits.should_end_with_part || ++part_count == kMaxPartsPerBatch) {
       batch.position = position_;
       break;
@@ -43,20 +43,24 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
   return batch;
 }
 
-Status BackupReader::OpenNextPart() {
+Status BackupReader::OpenNextPart(std::vector<Status>& file_errors) {
   while (position_.manifest_index() < uint32_t(descriptor_.manifests_size())) {
     const auto& reference = descriptor_.manifests(int(position_.manifest_index()));
     if (!manifest_ && hash_range_.Overlaps(FromProto(reference.hash_range()))) {
-      ASSIGN_OR_RETURN(manifest_, directory_.ReadManifest(name_, reference));
+      auto manifest = directory_.ReadManifest(name_, reference);
+      if (IsRetryable(manifest.status())) return manifest.status();
+      if (manifest.ok()) {
+        manifest_ = *std::move(manifest);
+      } else {
+        file_errors.push_back(manifest.status());
+      }
     }
     while (manifest_ && position_.entry_index() < uint32_t(manifest_->entries_size())) {
-      const ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
+      ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
       position_.set_entry_index(position_.entry_index() + 1);
-      const HashRange visible_range = entry.visible_range.Intersect(hash_range_);
-      if (visible_range.IsEmpty()) continue;
-      source_ =
-          directory_.OpenPart(entry.part)->GetPageSource().MakeUncachedCopy(OpenMode::kReadDirect);
-      cursor_.emplace(*source_, visible_range, std::nullopt, kMaxReadAheadBytes);
+      entry.visible_range = entry.visible_range.Intersect(hash_range_);
+      if (entry.visible_range.IsEmpty()) continue;
+      part_.emplace(directory_, entry);
       return OkStatus();
     }
     manifest_.reset();

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "backup/backup_directory.h"
-#include "part/part_cursor.h"
+#include "backup/backup_part_reader.h"
 
 namespace waybill {
 
@@ -12,6 +12,8 @@ struct RestoreBatch {
   // Set if the batch ends with a part: a reader that starts here continues after it.
   std::optional<proto::RestorePosition> position;
   bool is_last = false;
+  // One for each damaged or missing file, some or all of whose rows were skipped.
+  std::vector<Status> file_errors;
 };
 
 struct RestoreBatchLimits {
@@ -30,8 +32,8 @@ class BackupReader {
   StatusOr<RestoreBatch> ReadBatch(const RestoreBatchLimits& limits);
 
  private:
-  // Leaves cursor_ empty at the end of the backup.
-  Status OpenNextPart();
+  // Leaves part_ empty at the end of the backup.
+  Status OpenNextPart(std::vector<Status>& file_errors);
 
   const BackupDirectory directory_;
   const std::string name_;
@@ -39,8 +41,7 @@ class BackupReader {
   const HashRange hash_range_;
   proto::RestorePosition position_;  // Of the next part to open.
   std::optional<proto::BackupManifest> manifest_;
-  std::unique_ptr<PageSource> source_;
-  std::optional<RowCursor> cursor_;
+  std::optional<BackupPartReader> part_;
 };
 
 }  // namespace waybill

@@ -1,5 +1,6 @@
 #include "backup/backup_tasks.h"
 
+#include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
 #include "backup/range_backup.h"
@@ -27,10 +28,6 @@ Task<Status> CheckLock(const BackupTaskContext& context) {
   co_return AddMountHint(co_await RunOnDirectory(context, &CheckBackupLock));
 }
 
-Task<StatusOr<proto::BackupDescriptor>> ReadDescriptor(const BackupTaskContext& context) {
-  return RunOnDirectory(context, std::mem_fn(&BackupDirectory::ReadDescriptor));
-}
-
 // Checks that this node sees every manifest and part of descriptor.
 Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
                                                const proto::BackupDescriptor& descriptor) {
@@ -42,11 +39,7 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
       ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
       RETURN_IF_ERROR(directory.CheckPartsPresent(manifest));
       proto::BackupTotals sum = totals;
-      sum.set_part_count(sum.part_count() + manifest.entries_size());
-      sum.set_row_count(sum.row_count() + manifest.row_count());
-      for (const proto::ManifestEntry& entry : manifest.entries()) {
-        sum.set_byte_count(sum.byte_count() + entry.byte_count());
-      }
+      AddToTotals(manifest, sum);
       return sum;
     };
     CO_ASSIGN_OR_RETURN(totals, co_await RunOnDirectory(context, add_manifest));
@@ -87,19 +80,20 @@ Task<Status> CommitBackup(const BackupTaskContext& context,
 }
 
 Task<Status> BeginRestore(BackupTaskContext& context) {
-  CO_ASSIGN_OR_RETURN(context.name,
-                      co_await RunOnDirectory(context, std::mem_fn(&BackupDirectory::FindBackup)));
-  CO_ASSIGN_OR_RETURN(const auto descriptor, co_await ReadDescriptor(context));
-  CO_RETURN_IF_ERROR((co_await CheckFiles(context, descriptor)).status());
+  CO_ASSIGN_OR_RETURN(context.name, co_await RunOnDirectory(context, &FindBackup));
+  CO_ASSIGN_OR_RETURN(const LoadedBackup backup, co_await RunOnDirectory(context, &LoadBackup));
   context.response.set_name(context.name);
-  *context.response.mutable_totals() = descriptor.totals();
+  *context.response.mutable_totals() = backup.descriptor.totals();
   co_return OkStatus();
 }
 
-Task<Status> RunRestoreTask(const BackupTaskContext& context, bool should_insert) {
-  StatusOr<proto::BackupDescriptor> descriptor = co_await ReadDescriptor(context);
-  if (!descriptor.ok() || !should_insert) co_return AddMountHint(descriptor.status());
-  co_return co_await RestoreRange(context, *std::move(descriptor));
+Task<Status> RunRestoreTask(const BackupTaskContext& context,
+                            const proto::BackupTaskRequest& request) {
+  StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
+  if (!backup.ok() || request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
+    co_return AddMountHint(backup.status());
+  }
+  co_return co_await RestoreRange(context, *std::move(backup), request.start_version());
 }
 
 }  // namespace
@@ -117,11 +111,13 @@ Task<StatusOr<BackupDirectory>> BackupTaskRunner::OpenDirectory(
       return BackupDirectory::OpenOrCreate(file_system, path, topology->GetClusterId(),
                                            topology->GetFormats().metadata, nonce);
     }
-    StatusOr<BackupDirectory> directory = BackupDirectory::Open(file_system, path);
-    if (!directory.ok()) return AddMountHint(directory.status());
     const bool is_restore = kind == proto::BACKUP_TASK_KIND_BEGIN_RESTORE ||
                             kind == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR ||
                             kind == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
+    StatusOr<BackupDirectory> directory = is_restore
+                                              ? BackupDirectory::OpenForReading(file_system, path)
+                                              : BackupDirectory::Open(file_system, path);
+    if (!directory.ok()) return AddMountHint(directory.status());
     if (!is_restore) RETURN_IF_ERROR(directory->CheckOwner(topology->GetClusterId()));
     return directory;
   });
@@ -151,9 +147,8 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
     case proto::BACKUP_TASK_KIND_BEGIN_RESTORE:
       co_return co_await BeginRestore(context);
     case proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR:
-      co_return co_await RunRestoreTask(context, /*should_insert=*/false);
     case proto::BACKUP_TASK_KIND_RESTORE_RANGE:
-      co_return co_await RunRestoreTask(context, /*should_insert=*/true);
+      co_return co_await RunRestoreTask(context, request);
     default:
       co_return MakeError(StatusCode::kUnimplemented, "backup task kind {} is unknown",
                           int(request.kind()));

@@ -1,5 +1,6 @@
 #include "backup/backup_verification.h"
 
+#include "backup/backup_catalog.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -38,11 +39,13 @@ struct Verifier {
 Task<StatusOr<BackupVerification>> VerifyBackup(
     WorkerPool& workers, BackupDirectory directory, std::string name,
     std::function<void(const BackupVerification&)> on_progress) {
-  CO_ASSIGN_OR_RETURN(const proto::BackupDescriptor descriptor,
+  CO_ASSIGN_OR_RETURN(const LoadedBackup backup,
                       co_await RunOnWorker(workers, Lane::kBackup, [directory, name] {
-                        return directory.ReadDescriptor(name);
+                        return LoadBackup(directory, name);
                       }));
+  const proto::BackupDescriptor& descriptor = backup.descriptor;
   Verifier verifier{workers, directory, std::move(on_progress), {.totals = descriptor.totals()}};
+  for (const Status& error : backup.file_errors) verifier.AddResult(error);
   for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
     const StatusOr<proto::BackupManifest> manifest = co_await RunOnWorker(
         workers, Lane::kBackup,

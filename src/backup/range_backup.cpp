@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "backup/backup_locks.h"
 #include "backup/part_upload.h"
 #include "replica/merge_planner.h"
 
@@ -10,7 +11,6 @@ namespace waybill {
 namespace {
 
 constexpr int kConcurrentPartCount = 4;
-constexpr size_t kPresenceBatchSize = 256;
 // After this many rounds that did not halve the missing bytes, merges are outrunning the copy.
 constexpr int kMaxSlowRoundCount = 2;
 // With more insert parts than this, waiting for their merge is cheaper than a file for each.
@@ -38,7 +38,7 @@ class RangeBackup {
     CO_RETURN_IF_ERROR(co_await FollowManifest());
     CO_RETURN_IF_ERROR(co_await WaitForInsertMerge());
     CO_RETURN_IF_ERROR(co_await PinSnapshot());
-    CO_RETURN_IF_ERROR(co_await SkipPresentParts());
+    CO_RETURN_IF_ERROR(co_await SkipIntactParts());
     CO_RETURN_IF_ERROR(co_await CopyQueuedParts());
     co_return co_await WriteManifest();
   }
@@ -50,16 +50,10 @@ class RangeBackup {
     PartInfo info;
     std::shared_ptr<const Part> pinned_part;  // If null, the part is skipped once it is retired.
   };
+  using PartAction = Task<Status> (RangeBackup::*)(QueuedPart);
 
-  // The result may be destroyed at the next suspension.
   StatusOr<const ShardState*> FindState() const {
-    for (const ShardState* state : context_.replicas.ListStates()) {
-      if (state->GetHashRange().Contains(hash_range_) && state->CheckServing().ok() &&
-          state->GetVersion() >= start_version_) {
-        return state;
-      }
-    }
-    return absl::UnavailableError("the shard has been split or moved");
+    return context_.FindState(hash_range_, start_version_);
   }
 
   // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
@@ -67,7 +61,7 @@ class RangeBackup {
     uint64_t previous_byte_count = std::numeric_limits<uint64_t>::max();
     for (int slow_round_count = 0;;) {
       CO_RETURN_IF_ERROR(QueueMergedParts());
-      CO_RETURN_IF_ERROR(co_await SkipPresentParts());
+      CO_RETURN_IF_ERROR(co_await SkipIntactParts());
       const uint64_t byte_count = response_.remaining_byte_count();
       if (byte_count > std::exchange(previous_byte_count, byte_count) / 2) ++slow_round_count;
       if (byte_count <= context_.options.max_pinned_bytes ||
@@ -140,51 +134,49 @@ class RangeBackup {
     return OkStatus();
   }
 
-  // Removes from the queue the parts that the directory has.
-  Task<Status> SkipPresentParts() {
-    for (size_t offset = 0; offset < queue_.size(); offset += kPresenceBatchSize) {
-      std::vector<PartInfo> parts;
-      for (size_t index = offset; index < std::min(offset + kPresenceBatchSize, queue_.size());) {
-        parts.push_back(queue_[index++].info);
-      }
-      auto find_parts = [directory = context_.directory,
-                         parts = std::move(parts)]() -> StatusOr<std::vector<PartId>> {
-        std::vector<PartId> ids;
-        for (const PartInfo& part : parts) {
-          ASSIGN_OR_RETURN(const bool is_present, directory.HasPart(part));
-          if (is_present) ids.push_back(part.id);
-        }
-        return ids;
-      };
-      CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.worker.RunJob(std::move(find_parts)));
-      for (const PartId id : ids) origins_.emplace(id, Origin::kReused);
-    }
-    std::erase_if(queue_, [this](const auto& part) { return origins_.contains(part.info.id); });
+  // Removes from the queue the parts that are intact in the directory.
+  Task<Status> SkipIntactParts() {
     uint64_t byte_count = 0;
     for (const QueuedPart& part : queue_) byte_count += part.info.byte_count;
     response_.set_remaining_byte_count(byte_count);
+    CO_RETURN_IF_ERROR(co_await ProcessParts(queue_, &RangeBackup::ReusePartIfIntact));
+    std::erase_if(queue_, [this](const auto& part) { return origins_.contains(part.info.id); });
     co_return OkStatus();
   }
 
   Task<Status> CopyQueuedParts() {
+    return ProcessParts(std::exchange(queue_, {}), &RangeBackup::CopyPart);
+  }
+
+  Task<Status> ProcessParts(std::deque<QueuedPart> parts, PartAction action) {
     const Future<Status> result;
     int running_count = kConcurrentPartCount;
-    TaskScope copiers;
+    TaskScope workers;
     for (int count = 0; count < kConcurrentPartCount; ++count) {
-      copiers.Spawn(RunCopier(result, running_count));
+      workers.Spawn(RunWorker(parts, action, result, running_count));
     }
     co_return co_await result.TakeValue();
   }
 
-  // The first error, or the end of the last copier, sets result.
-  Task<> RunCopier(Future<Status> result, int& running_count) {
+  // The first error, or the end of the last worker, sets result.
+  Task<> RunWorker(std::deque<QueuedPart>& parts, PartAction action, Future<Status> result,
+                   int& running_count) {
     Status status;
-    while (status.ok() && !queue_.empty()) {
-      QueuedPart part = std::move(queue_.front());
-      queue_.pop_front();
-      status = co_await CopyPart(std::move(part));
+    while (status.ok() && !parts.empty()) {
+      QueuedPart part = std::move(parts.front());
+      parts.pop_front();
+      status = co_await (this->*action)(std::move(part));
     }
     if (--running_count == 0 || !status.ok()) result.SetValue(status);
+  }
+
+  Task<Status> ReusePartIfIntact(QueuedPart part) {
+    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context_, part.info));
+    if (is_intact) {
+      origins_.emplace(part.info.id, Origin::kReused);
+      ReduceRemainingBytes(part.info.byte_count);
+    }
+    co_return OkStatus();
   }
 
   Task<Status> CopyPart(QueuedPart part) {
@@ -250,7 +242,7 @@ class RangeBackup {
       std::ranges::stable_sort(entries, {},
                                [](const auto& entry) { return entry.part.time_range; });
       for (const ManifestEntry& entry : entries) ToProto(entry, manifest.add_entries());
-      return directory.WriteManifest(name, manifest, format_version, nonce);
+      return PublishManifest(directory, name, manifest, format_version, nonce);
     };
     CO_ASSIGN_OR_RETURN(const uint64_t checksum, co_await context_.worker.RunJob(std::move(write)));
     response_.mutable_range()->set_manifest_checksum(checksum);

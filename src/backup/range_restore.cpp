@@ -1,6 +1,10 @@
 #include "backup/range_restore.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "backup/backup_reader.h"
+#include "common/log.h"
 #include "repair/quarantine_restore.h"
 
 namespace waybill {
@@ -21,11 +25,13 @@ constexpr uint64_t kMaxUnmergedBytes = 32 * kMiB;
 constexpr Duration kMaxWriteLatency = 300ms;
 constexpr Duration kMergePollInterval = 10ms;
 constexpr Duration kCheckpointInterval = 1s;
+constexpr int kMaxFileErrorCount = 16;
 
 class RangeRestore {
  public:
-  explicit RangeRestore(const BackupTaskContext& context)
+  RangeRestore(const BackupTaskContext& context, LogIndex start_version)
       : context_(context),
+        start_version_(start_version),
         clock_(context.node.runtime.clock),
         hash_range_(FromProto(context.response.range().hash_range())),
         counts_(*context.response.mutable_counts()),
@@ -34,17 +40,20 @@ class RangeRestore {
     router_.MarkAsBackground();
   }
 
-  Task<Status> Run(proto::BackupDescriptor descriptor) {
+  Task<Status> Run(LoadedBackup backup) {
+    ReportFileErrors(backup.file_errors);
+    CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
-    const auto reader = context_.worker.MakeShared<BackupReader>(context_.directory, context_.name,
-                                                                 std::move(descriptor), hash_range_,
-                                                                 checkpoint.position());
+    const auto reader = context_.worker.MakeShared<BackupReader>(
+        context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
+        checkpoint.position());
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time};
       CO_ASSIGN_OR_RETURN(RestoreBatch batch, co_await context_.worker.RunJob([reader, limits] {
         return reader->ReadBatch(limits);
       }));
+      ReportFileErrors(batch.file_errors);
       if (!batch.rows.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
@@ -57,6 +66,42 @@ class RangeRestore {
 
  private:
   WriteLimits GetLimits() const { return should_yield_ ? kSharedShardLimits : kIdleShardLimits; }
+
+  void ReportFileErrors(const std::vector<Status>& errors) {
+    for (const Status& error : errors) {
+      LogWarning("a restore cannot read a file", {{"backup", context_.name}, {"error", error}});
+      if (context_.response.file_errors_size() == kMaxFileErrorCount) continue;
+      context_.response.add_file_errors(std::string(GetMessage(error)));
+    }
+  }
+
+  Task<Status> ListEarlierEntries() {
+    if (start_version_ == 0) co_return OkStatus();
+    proto::ReadOptions options;
+    options.set_consistency(proto::CONSISTENCY_STRONG);
+    CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
+    CO_ASSIGN_OR_RETURN(const ShardState* const state, context_.FindState(hash_range_, 0));
+    for (const auto& [id, entry] : state->GetManifest().GetEntries()) {
+      if (entry.insert_versions.first <= start_version_) earlier_entries_.push_back(entry);
+    }
+    co_return OkStatus();
+  }
+
+  // An upper bound of the rows that the shard had before the restore.
+  uint64_t CountEarlierRows(std::string_view bytes) const {
+    const std::vector<RowView> rows = SplitRows(bytes);
+    RowBounds bounds;
+    for (const RowView row : rows) bounds.IncludeRow(row.GetHash(), row.GetTime());
+    TimeRange earlier_times = TimeRange::MakeEmpty();
+    for (const ManifestEntry& entry : earlier_entries_) {
+      if (entry.visible_range.Overlaps(bounds.hash_range) &&
+          entry.part.time_range.Overlaps(bounds.time_range)) {
+        earlier_times.Include(entry.part.time_range);
+      }
+    }
+    return std::ranges::count_if(
+        rows, [&](RowView row) { return earlier_times.Contains(row.GetTime()); });
+  }
 
   Task<Status> StartWrite(std::string rows) {
     if (!should_yield_) context_.node.transfers->GetPacer().IgnoreSyncs();
@@ -94,8 +139,14 @@ class RangeRestore {
     const RowWriter write_rows = std::bind_front(&RangeRestore::WriteRows, this);
     const RestoreOptions options{
         .get_cutoff = [this] { return context_.node.topology->GetCutoff(); }};
-    error_.Update(
-        co_await WriteRowsWithRetries(clock_, std::move(rows), options, write_rows, counts));
+    error_.Update(co_await WriteRowsWithRetries(clock_, rows, options, write_rows, counts));
+    if (start_version_ != 0 && counts.duplicate_count > 0) {
+      // These were inserted by an attempt whose result was lost, on this node or on another.
+      const uint64_t repeated_count =
+          counts.duplicate_count - std::min(counts.duplicate_count, CountEarlierRows(rows));
+      counts.inserted_count += repeated_count;
+      counts.duplicate_count -= repeated_count;
+    }
     counts_.set_inserted_count(counts_.inserted_count() + counts.inserted_count);
     counts_.set_duplicate_count(counts_.duplicate_count() + counts.duplicate_count);
     counts_.set_expired_count(counts_.expired_count() + counts.expired_count);
@@ -104,6 +155,9 @@ class RangeRestore {
   }
 
   const BackupTaskContext& context_;
+  const LogIndex start_version_;
+  // Those that may have rows from before the restore.
+  std::vector<ManifestEntry> earlier_entries_;
   Clock& clock_;
   const HashRange hash_range_;
   proto::BackupCounts& counts_;
@@ -117,8 +171,9 @@ class RangeRestore {
 
 }  // namespace
 
-Task<Status> RestoreRange(const BackupTaskContext& context, proto::BackupDescriptor descriptor) {
-  co_return co_await RangeRestore(context).Run(std::move(descriptor));
+Task<Status> RestoreRange(const BackupTaskContext& context, LoadedBackup backup,
+                          LogIndex start_version) {
+  co_return co_await RangeRestore(context, start_version).Run(std::move(backup));
 }
 
 }  // namespace waybill

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "backup/backup_catalog.h"
 #include "backup/task_context.h"
 
 namespace waybill {
 
-// Inserts the backup's rows within the task's hash range, from the task's position on. See
-// journal/backup.md.
-Task<Status> RestoreRange(const BackupTaskContext& context, proto::BackupDescriptor descriptor);
+// Inserts the backup's readable rows within the task's hash range, from the task's position on, and
+// reports the files of the others. start_version is that of the request. See journal/backup.md.
+Task<Status> RestoreRange(const BackupTaskContext& context, LoadedBackup backup,
+                          LogIndex start_version);
 
 }  // namespace waybill

@@ -18,6 +18,17 @@ struct BackupTaskContext {
     }
   }
 
+  // The result may be destroyed at the next suspension.
+  StatusOr<const ShardState*> FindState(HashRange hash_range, LogIndex min_version) const {
+    for (const ShardState* state : replicas.ListStates()) {
+      if (state->GetHashRange().Contains(hash_range) && state->CheckServing().ok() &&
+          state->GetVersion() >= min_version) {
+        return state;
+      }
+    }
+    return absl::UnavailableError("the shard has been split or moved");
+  }
+
   NodeContext& node;
   ReplicaSet& replicas;
   TopologyWatcher& topology;

@@ -1,5 +1,6 @@
 """Backups and restores on real processes."""
 
+import contextlib
 import json
 import os
 import shlex
@@ -7,6 +8,14 @@ import shutil
 
 import pytest
 
+from harness.backups import (
+    export_lines,
+    find_copier,
+    get_failure,
+    list_backup_names,
+    list_stored_parts,
+    wait_for_progress,
+)
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_tool, run_waybill, run_waybill_json
 from harness.disk_faults import describe_directory, flip_bit
@@ -55,37 +64,6 @@ def directory(tmp_path):
     shutil.rmtree(tmp_path / "backups", ignore_errors=True)
 
 
-def export_lines(cluster):
-    lines = cluster.run_command("export", "--consistency=strong").stdout.splitlines()
-    assert len(set(lines)) == len(lines)
-    return set(lines)
-
-
-def list_backup_names(directory):
-    return [backup["name"] for backup in run_waybill_json("backup", "list", directory)["backups"]]
-
-
-def list_stored_parts(directory):
-    """Return the path of each part file by part id."""
-    return {path.stem.split("-", 1)[1]: path for path in directory.glob("parts/*/*.part")}
-
-
-def get_failure(cluster, *arguments):
-    """Return the error of an operation that must start and then fail."""
-    return wait_for_operation(cluster, submit_operation(cluster, *arguments), "failed")["error"]
-
-
-def wait_for_progress(cluster, operation_id):
-    initial_bytes = get_operation(cluster, operation_id)["copied_bytes"]
-
-    def has_progressed():
-        operation = get_operation(cluster, operation_id)
-        assert operation["state"] == "running", operation
-        return operation["copied_bytes"] > initial_bytes
-
-    wait_until(has_progressed, "copied bytes")
-
-
 def kill_worker_and_coordinator(cluster):
     """Restart the node that has the first shard's task, and the appending coordinator."""
     [coordinator] = [row["name"] for row in cluster.get_status()["coordinators"] if row["active"]]
@@ -127,7 +105,8 @@ def test_backup_under_load_and_faults_restores_every_earlier_event(
     restore = wait_for_operation(target, operation_id)["restore"]
     restored_lines = export_lines(target)
     assert earlier_lines <= restored_lines <= export_lines(cluster)
-    assert restore["inserted"] + restore["duplicates"] == backup["events"] == len(restored_lines)
+    assert restore["inserted"] == backup["events"] == len(restored_lines)
+    assert restore["duplicates"] == 0
 
     repeated_restore = run_operation(target, "restore", directory)["restore"]
     assert (repeated_restore["inserted"], repeated_restore["duplicates"]) == (0, backup["events"])
@@ -156,7 +135,11 @@ def test_incremental_backups_share_parts_and_are_deleted_safely(source, target, 
 
     run_operation(target, "restore", directory, first["name"])
     assert export_lines(target) == first_lines
-    result = run_waybill_json("backup", "prune", directory, "--keep=1")
+    for arguments in (("prune", directory, "--keep=1"), ("delete", directory, first["name"])):
+        refusal = run_waybill("backup", *arguments, expected_exit_code=1).stderr
+        assert first["name"] in refusal and "--yes" in refusal
+    assert list_backup_names(directory) == [first["name"], second["name"]]
+    result = run_waybill_json("backup", "prune", directory, "--keep=1", "--yes")
     assert result["deleted"] == [first["name"]]
     assert len(list_stored_parts(directory)) == second["parts"]
     restore = run_operation(target, "restore", directory)["restore"]
@@ -164,7 +147,7 @@ def test_incremental_backups_share_parts_and_are_deleted_safely(source, target, 
     assert_stored_once(target.get_api().export_events(), new_events)
 
     assert "holds the backups of cluster" in get_failure(target, "backup", directory)
-    run_waybill("backup", "delete", directory, second["name"])
+    run_waybill("backup", "delete", directory, second["name"], "--yes")
     assert list_stored_parts(directory) == {}
     assert "no complete backup" in get_failure(target, "restore", directory)
 
@@ -181,6 +164,62 @@ def test_damaged_or_missing_file_fails_verification_and_restore(source, director
     # The next backup copies the part again, which also repairs the earlier one.
     run_operation(source, "backup", directory)
     run_waybill("backup", "verify", directory, name)
+
+
+def test_superseded_copier_changes_nothing(cluster, directory):
+    save_bulk_events(cluster)
+    with contextlib.ExitStack() as pause:
+        with limit_transfers(cluster):
+            operation_id = submit_operation(cluster, "backup", directory)
+            name = wait_until(lambda: find_copier(cluster, directory), "a staged part")
+            pause.enter_context(cluster.pause_processes(name))
+        wait_for_operation(cluster, operation_id)
+        state = describe_directory(directory)
+    wait_until(lambda: cluster.get_api(name).is_ready(), f"the return of {name}")
+    wait_until(lambda: not find_copier(cluster, directory), "the end of the superseded task")
+    run_waybill("backup", "verify", directory)
+    assert describe_directory(directory) == state
+
+
+def test_backup_copies_a_damaged_part_again(source, target, directory):
+    first = run_operation(source, "backup", directory)["backup"]
+    path = max(list_stored_parts(directory).values(), key=lambda path: path.stat().st_size)
+    intact_bytes = path.read_bytes()
+    for offset in (0, len(intact_bytes) // 2, len(intact_bytes) - 1):
+        flip_bit(path, offset)
+        assert run_operation(source, "backup", directory)["backup"]["reused_parts"] > 0
+        assert path.read_bytes() == intact_bytes
+    run_waybill("backup", "verify", directory, first["name"])
+    run_operation(target, "restore", directory)
+    assert export_lines(target) == export_lines(source)
+
+
+def test_restore_saves_the_readable_events_of_a_damaged_part(source, target, directory):
+    event_count = run_operation(source, "backup", directory)["backup"]["events"]
+    path = max(list_stored_parts(directory).values(), key=lambda path: path.stat().st_size)
+    flip_bit(path, path.stat().st_size // 4)
+    operation = target.run_json_command("restore", directory, "--wait", expected_exit_code=1)
+    lines = export_lines(target)
+    assert lines < export_lines(source) and len(lines) > 0.9 * event_count
+    assert (operation["restore"]["inserted"], operation["restore"]["duplicates"]) == (len(lines), 0)
+    assert f"{len(lines)} of its {event_count} events" in operation["error"]
+    assert str(path) in operation["error"]
+
+
+@pytest.mark.parametrize("pattern", ["backups/*", "WAYBILL_BACKUP"])
+def test_restore_needs_neither_descriptor_nor_identity(source, target, directory, pattern):
+    run_operation(source, "backup", directory)
+    source.get_api().save_events(make_batch(10))
+    backup = run_operation(source, "backup", directory)["backup"]
+    path = max(directory.glob(pattern))
+    for damage in (lambda: flip_bit(path, path.stat().st_size - 1), path.unlink):
+        damage()
+        assert path.name in run_waybill("backup", "verify", directory, expected_exit_code=1).stdout
+        operation = target.run_json_command("restore", directory, "--wait", expected_exit_code=1)
+        restore = operation["restore"]
+        assert path.name in operation["error"] and restore["name"] == backup["name"]
+        assert restore["inserted"] + restore["duplicates"] == backup["events"]
+        assert export_lines(target) == export_lines(source)
 
 
 def test_expired_events_are_neither_backed_up_nor_restored(source, target, directory):

@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "backup/backup_catalog.h"
 #include "backup/backup_deletion.h"
 #include "backup/backup_locks.h"
 #include "backup/backup_verification.h"
+#include "cli/client/confirmation.h"
 #include "cli/client/json_members.h"
 #include "cli/run_task.h"
 #include "event/timestamp.h"
@@ -84,6 +86,25 @@ std::string FormatVerification(const std::string& name, const BackupVerification
                             FormatByteCount(verification.totals.byte_count()));
 }
 
+// Runs before the deletion takes its lock, which an interrupted prompt would leave behind.
+StatusOr<std::vector<std::string>> ConfirmDeletedNames(const BackupDirectory& directory,
+                                                       const BackupDirectoryOptions& options) {
+  std::vector<std::string> names = options.names;
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(CheckBackupName(name));
+    RETURN_IF_ERROR(FindBackup(directory, name).status());
+  }
+  if (options.kept_count) {
+    ASSIGN_OR_RETURN(names, ListSurplusBackups(directory, *options.kept_count));
+  }
+  if (names.empty()) return names;
+  RETURN_IF_ERROR(
+      ConfirmChange(fmt::format("this permanently deletes {}: {}",
+                                FormatCount(names.size(), "backup"), fmt::join(names, ", ")),
+                    options.is_confirmed));
+  return names;
+}
+
 }  // namespace
 
 // The nodes resolve symbolic links, because this machine need not see the directory.
@@ -101,8 +122,9 @@ Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format) {
 
 Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format) {
   PosixFileSystem file_system;
-  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  ASSIGN_OR_RETURN(const auto directory,
+                   BackupDirectory::OpenForReading(file_system, options.directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListRestorableBackups(directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
   Json list = {{"cluster_id", fmt::format("{:016x}", directory.GetClusterId())},
                {"backups", Json::array()},
@@ -114,11 +136,12 @@ Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format
 
 Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format) {
   PosixFileSystem file_system;
-  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  ASSIGN_OR_RETURN(const auto directory,
+                   BackupDirectory::OpenForReading(file_system, options.directory));
   std::vector<std::string> names = options.names;
   if (names.empty()) names.emplace_back();
   for (std::string& name : names) {
-    ASSIGN_OR_RETURN(name, directory.FindBackup(name));
+    ASSIGN_OR_RETURN(name, FindBackup(directory, name));
   }
   Json reports = Json::array();
   uint64_t error_count = 0;
@@ -137,10 +160,10 @@ Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat form
 Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat format) {
   PosixFileSystem file_system;
   ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  ASSIGN_OR_RETURN(const auto names, ConfirmDeletedNames(directory, options));
   std::random_device device;
   ASSIGN_OR_RETURN(const DeletionResult result,
-                   DeleteBackups(directory, {.names = options.names,
-                                             .kept_count = options.kept_count,
+                   DeleteBackups(directory, {.names = names,
                                              .should_break_locks = options.should_force,
                                              .nonce = uint64_t{device()} << 32 | device()}));
   if (format == OutputFormat::kJson) {

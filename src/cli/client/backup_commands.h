@@ -13,6 +13,7 @@ struct BackupDirectoryOptions {
   std::vector<std::string> names;
   std::optional<size_t> kept_count;
   bool should_force = false;
+  bool is_confirmed = false;
 };
 
 // As RunSubmitOperation, after it has made options.directory absolute.
@@ -21,6 +22,7 @@ Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format);
 Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format);
 // Verifies the named backups, or else the latest. Fails unless every file is intact.
 Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format);
+// Deleting a backup needs a confirmation; removing only the files that none needs does not.
 Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat format);
 
 }  // namespace waybill

@@ -40,6 +40,7 @@ void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
           "First delete all backups but this many of the latest")
       ->check(MakeRangeValidator(1, kMaxKeptCount));
   for (CLI::App* const command : {remove, prune}) {
+    command->add_flag("-y,--yes", options.is_confirmed, "Delete backups without asking");
     command->add_flag("--force", options.should_force,
                       "Remove the locks of other backups and deletions, which then fail");
   }

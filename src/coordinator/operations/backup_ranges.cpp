@@ -10,11 +10,24 @@ namespace {
 
 constexpr int kMaxTasksPerNode = 2;
 constexpr Duration kSchedulingInterval = 200ms;
+constexpr int kMaxFileErrorCount = 12;
+constexpr size_t kMaxFileErrorSize = 2 * kKiB;
+
+void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileErrors& errors) {
+  for (const std::string& error : report.file_errors()) {
+    std::string text = error.substr(0, kMaxFileErrorSize);
+    if (errors.size() < kMaxFileErrorCount && std::count(errors.begin(), errors.end(), text) == 0) {
+      errors.Add(std::move(text));
+    }
+  }
+}
 
 }  // namespace
 
-BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client, const Messages& ranges)
-    : clock_(clock), client_(client) {
+BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
+                           const proto::BackupProgress& progress)
+    : clock_(clock), client_(client), file_errors_(progress.file_errors()) {
+  const auto& ranges = progress.ranges();
   if (ranges.empty()) ToProto(HashRange(), ranges_[0].report.mutable_range()->mutable_hash_range());
   for (const proto::RangeProgress& range : ranges) {
     proto::BackupTaskResponse& report = ranges_[range.hash_range().first()].report;
@@ -26,6 +39,7 @@ BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client, const Message
 Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& last_error) {
   TaskScope tasks;
   while (error_.ok() && CountDoneRanges() < ranges_.size()) {
+    file_errors_ = ListFileErrors();  // The next attempt at a range replaces its report.
     StartTasks(request, last_error, tasks);
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
@@ -102,8 +116,7 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
   if (report.counts().copied_byte_count() > 0) {
     *report.mutable_range()->mutable_counts() = report.counts();
   }
-  *report.mutable_counts() = report.range().counts();
-  if (CountRestoredEvents(report.counts()) > initial_event_count) {
+  if (CountRestoredEvents(report.range().counts()) > initial_event_count) {
     range.failure_count = 0;
     range.backoff.Reset();
   }
@@ -120,7 +133,14 @@ size_t BackupRanges::CountDoneRanges() const {
       ranges_, [](const auto& element) { return element.second.report.range().is_done(); });
 }
 
+BackupRanges::FileErrors BackupRanges::ListFileErrors() const {
+  FileErrors errors = file_errors_;
+  for (const auto& [first_hash, range] : ranges_) AddFileErrors(range.report, errors);
+  return errors;
+}
+
 void BackupRanges::FillCheckpoint(proto::BackupProgress& progress) const {
+  *progress.mutable_file_errors() = ListFileErrors();
   for (const auto& [first_hash, range] : ranges_) {
     *progress.add_ranges() = range.report.range();
     AddCounts(range.report.range().counts(), *progress.mutable_counts());

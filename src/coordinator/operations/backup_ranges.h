@@ -11,14 +11,16 @@ namespace waybill {
 // once.
 class BackupRanges {
  public:
-  using Messages = google::protobuf::RepeatedPtrField<proto::RangeProgress>;
+  using FileErrors = google::protobuf::RepeatedPtrField<std::string>;
 
-  // Without ranges it starts from the beginning.
-  BackupRanges(Clock& clock, BackupTaskClient& client, const Messages& ranges);
+  // If progress has no ranges, it starts from the beginning.
+  BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
 
   // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
 
+  // A bounded sample of the files that the tasks of a restore could not read.
+  FileErrors ListFileErrors() const;
   // Adds the ranges and their counts, as far as a successor could resume from them.
   void FillCheckpoint(proto::BackupProgress& progress) const;
   // Adds the current counts, the remaining bytes and the activity.
@@ -43,6 +45,7 @@ class BackupRanges {
 
   Clock& clock_;
   BackupTaskClient& client_;
+  FileErrors file_errors_;
   std::map<uint64_t, RangeState> ranges_;  // By first hash.
   std::map<NodeId, int> task_counts_;
   ShardId unavailable_shard_id_ = 0;

@@ -32,10 +32,14 @@ BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> 
       start_time_us_(operation.start_time_us()),
       progress_(operation.backup()),
       client_(clock, rpc, std::move(make_view)),
-      ranges_(clock, client_, operation.backup().ranges()),
+      ranges_(clock, client_, operation.backup()),
       logged_phase_(progress_.phase()) {
   progress_.clear_ranges();
   progress_.clear_counts();
+  progress_.clear_file_errors();
+  if (!IsBackup() && logged_phase_ == proto::BACKUP_PHASE_CHECKING) {
+    progress_.set_start_version(operation.version());
+  }
 }
 
 std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& operation) {
@@ -64,6 +68,10 @@ std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& opera
   next_checkpoint_time_ = clock_.GetTime() + kCheckpointInterval;
   proto::Operation updated = operation;
   *updated.mutable_backup() = MakeCheckpoint();
+  if (!client_.MakeView().GetTopology().HasFeature(kRestoreDetailsFeature)) {
+    updated.mutable_backup()->clear_start_version();
+    updated.mutable_backup()->clear_file_errors();
+  }
   if (result_) FailOperation(updated, FormatError(*result_));
   if (updated.SerializeAsString() == operation.SerializeAsString()) return std::nullopt;
   return updated;
@@ -92,6 +100,7 @@ proto::Operation BackupRun::MakeFinishedOperation(proto::Operation operation,
                                                   proto::OperationState state) const {
   proto::BackupProgress& progress = *operation.mutable_backup() = MakeSummary();
   progress.clear_activity();
+  progress.clear_start_version();
   progress.clear_remaining_byte_count();
   operation.set_state(state);
   operation.set_finish_time_us(clock_.GetWallTimeUs());
@@ -104,6 +113,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_kind(kind);
   request.set_directory(spec_.directory());
   request.set_name(progress_.name());
+  request.set_start_version(progress_.start_version());
   return request;
 }
 
@@ -154,10 +164,21 @@ Task<Status> BackupRun::RunRestore() {
   while (logged_phase_ != proto::BACKUP_PHASE_COPYING) co_await phase_logged_.Wait();
   CO_RETURN_IF_ERROR(
       co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE), last_error_));
-  const uint64_t event_count = CountRestoredEvents(MakeCheckpoint().counts());
-  if (event_count == progress_.totals().row_count()) co_return OkStatus();
-  co_return MakeError(StatusCode::kDataLoss, "{} events were read, but backup {} should have {}",
-                      event_count, progress_.name(), progress_.totals().row_count());
+  co_return CheckRestoreIsComplete();
+}
+
+Status BackupRun::CheckRestoreIsComplete() const {
+  const proto::BackupProgress progress = MakeCheckpoint();
+  const uint64_t read_count = CountRestoredEvents(progress.counts());
+  const uint64_t expected_count = progress.totals().row_count();
+  if (read_count == expected_count && progress.file_errors().empty()) return OkStatus();
+  std::string message = fmt::format(
+      "backup {} is damaged or unreadable: {} of its {} events were restored, and `waybill backup "
+      "verify` lists "
+      "every such file",
+      progress.name(), read_count, expected_count);
+  for (const std::string& error : progress.file_errors()) message.append("; ").append(error);
+  return absl::DataLossError(message);
 }
 
 Task<Status> BackupRun::AbortTasks() {

@@ -28,6 +28,7 @@ class BackupRun {
   Task<Status> RunBackup();
   Task<Status> CommitBackup();
   Task<Status> RunRestore();
+  Status CheckRestoreIsComplete() const;
   Task<Status> AbortTasks();
 
   Clock& clock_;

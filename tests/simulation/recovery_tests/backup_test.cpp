@@ -67,7 +67,7 @@ class BackupTest : public OperationFixture {
   // Of the latest backup.
   RowSet ReadBackupRows() {
     const BackupDirectory directory = BackupDirectory::Open(shared_disk_, kPath).value();
-    const std::string name = directory.FindBackup("").value();
+    const std::string name = directory.ListBackups().value().back();
     const proto::BackupDescriptor descriptor = directory.ReadDescriptor(name).value();
     BackupReader reader(directory, name, descriptor, {}, {});
     RowSet rows;

@@ -18,7 +18,10 @@ class BackupDeletionTest : public BackupFixture {
     WriteBackup(kSecondName, {shared_entry_, new_entry_});
   }
 
-  bool HasPart(const ManifestEntry& entry) { return directory_.HasPart(entry.part).value(); }
+  bool HasPart(const ManifestEntry& entry) {
+    return !disk_.GetCachedContents(directory_.GetPartPath(entry.part)).empty();
+  }
+  std::vector<std::string> ListAllButLatest() { return ListSurplusBackups(directory_, 1).value(); }
 
   const ManifestEntry old_entry_ = StorePart(MakeRows("a", 10));
   const ManifestEntry shared_entry_ = StorePart(MakeRows("b", 10));
@@ -29,7 +32,7 @@ TEST_F(BackupDeletionTest, RemovesOnlyUnreferencedFilesOfItsOwn) {
   const ManifestEntry orphan = StorePart(MakeRows("d", 10));
   const std::string foreign_path = directory_.GetPath("parts/00", "README");
   disk_.OverwriteFile(foreign_path, "text");
-  const DeletionResult result = DeleteBackups(directory_, {.kept_count = 1}).value();
+  const DeletionResult result = DeleteBackups(directory_, {.names = ListAllButLatest()}).value();
   EXPECT_THAT(result.deleted_names, ElementsAre(kFirstName));
   EXPECT_EQ(result.removed_file_count, 4) << "two parts and two manifests";
   EXPECT_FALSE(HasPart(old_entry_) || HasPart(orphan));
@@ -39,7 +42,8 @@ TEST_F(BackupDeletionTest, RemovesOnlyUnreferencedFilesOfItsOwn) {
 }
 
 TEST_F(BackupDeletionTest, DeletesNothingIfANameIsUnknownOrARemainingBackupIsUnreadable) {
-  disk_.CorruptByte(directory_.GetDescriptorPath(kSecondName), 30);
+  const auto descriptor = directory_.ReadDescriptor(kSecondName).value();
+  disk_.CorruptByte(directory_.GetManifestPath(kSecondName, descriptor.manifests(0)), 30);
   const DiskSnapshot snapshot = disk_.TakeSnapshot();
   EXPECT_THAT(DeleteBackups(directory_, {.names = {kSecondName, kThirdName}}).status(),
               IsError(kNotFound, kThirdName));
@@ -62,7 +66,8 @@ TEST_F(BackupDeletionTest, ListedBackupsAreIntactAfterAPowerLossAtEachStep) {
     for (const auto names = directory_.ListBackups(); const std::string& name : *names) {
       EXPECT_THAT(ListErrors(name), IsEmpty()) << "step " << step;
     }
-    ASSERT_EQ(DeleteBackups(directory_, {.kept_count = 1, .should_break_locks = true}).status(),
+    ASSERT_EQ(DeleteBackups(directory_, {.names = ListAllButLatest(), .should_break_locks = true})
+                  .status(),
               OkStatus());
     EXPECT_FALSE(HasPart(old_entry_));
   }
@@ -73,7 +78,7 @@ TEST_F(BackupDeletionTest, BackupAndDeletionExcludeEachOther) {
   EXPECT_THAT(BeginBackup(directory_, kThirdName), IsError(kUnavailable, "running deletion"));
   ASSERT_EQ(EndDeletion(directory_, 7), OkStatus());
   ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
-  EXPECT_THAT(DeleteBackups(directory_, {.kept_count = 1}).status(),
+  EXPECT_THAT(DeleteBackups(directory_, {.names = ListAllButLatest()}).status(),
               IsError(kUnavailable, "running backup"));
   EXPECT_TRUE(HasPart(old_entry_));
   EXPECT_THAT(ListLocks(directory_).value(), ElementsAre(testing::StartsWith(kThirdName)));
@@ -91,10 +96,49 @@ TEST_F(BackupDeletionTest, ForcedDeletionAtEachStepOfACommitLeavesNoDamagedBacku
     });
     const bool is_published = PublishBackup(kThirdName, descriptor).ok();
     outcomes.insert(is_published);
-    EXPECT_EQ(directory_.FindBackup(kThirdName).ok(), is_published);
+    EXPECT_EQ(directory_.ReadDescriptor(kThirdName).ok(), is_published);
     if (is_published) EXPECT_THAT(ListErrors(kThirdName), IsEmpty()) << "step " << step;
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(BackupDeletionTest, KeepsTheFilesOfABackupWithADamagedOrMissingDescriptor) {
+  disk_.CorruptByte(directory_.GetDescriptorPath(kFirstName), 30);
+  disk_.EraseFile(directory_.GetDescriptorPath(kSecondName));
+  EXPECT_THAT(ListAllButLatest(), IsEmpty());
+  EXPECT_EQ(DeleteBackups(directory_, {}).value().removed_file_count, 0);
+  EXPECT_EQ(DeleteBackups(directory_, {.names = {kSecondName}}).value().removed_file_count, 3);
+}
+
+TEST_F(BackupDeletionTest, DeletionThatLosesItsLockAtEachStepDamagesNoLaterBackup) {
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  const std::string path = directory_.GetPartPath(old_entry_.part);
+  bool is_superseded = true;
+  for (uint64_t step = 0; std::exchange(is_superseded, false); ++step) {
+    disk_.RestoreSnapshot(snapshot);
+    disk_.SetMutationHook(step, [&] {
+      is_superseded = true;
+      EXPECT_EQ(DeleteBackups(directory_, {.should_break_locks = true, .nonce = 1}).status(),
+                OkStatus());
+      disk_.OverwriteFile(path, snapshot.files.at(path));
+      WriteBackup(kThirdName, {old_entry_});
+    });
+    DeleteBackups(directory_, {.names = {kFirstName}}).IgnoreError();
+    if (is_superseded) EXPECT_THAT(ListErrors(kThirdName), IsEmpty()) << "step " << step;
+  }
+}
+
+TEST_F(BackupDeletionTest, SupersededStepsOfABackupChangeNothing) {
+  DiskSnapshot snapshot;
+  disk_.SetMutationHook(0, [&] {
+    WriteBackup(kThirdName, {new_entry_});
+    snapshot = disk_.TakeSnapshot();
+  });
+  EXPECT_THAT(BeginBackup(directory_, kThirdName), IsError(kFailedPrecondition, kThirdName));
+  EXPECT_THAT(PublishManifest(directory_, kThirdName, {}, 1, 9).status(),
+              IsError(kNotFound, "lock file"));
+  EXPECT_EQ(PublishBackup(kThirdName, {}), OkStatus());
+  EXPECT_EQ(disk_.TakeSnapshot(), snapshot);
 }
 
 TEST_F(BackupDeletionTest, BackupTakesOverFromAnInterruptedOne) {

@@ -35,14 +35,14 @@ TEST_F(BackupDirectoryTest, InitializationSurvivesAPowerLossAtEachStep) {
 }
 
 TEST_F(BackupDirectoryTest, FindsTheLatestOrTheNamedBackup) {
-  EXPECT_THAT(directory_.FindBackup("").status(), IsError(kNotFound, "no complete backup"));
+  EXPECT_THAT(FindBackup(directory_, "").status(), IsError(kNotFound, "no complete backup"));
   WriteBackup(kFirstName, {});
   WriteBackup(kSecondName, {});
   ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
   WriteManifests(kThirdName, {});
-  EXPECT_EQ(directory_.FindBackup("").value(), kSecondName);
-  EXPECT_EQ(directory_.FindBackup(kFirstName).value(), kFirstName);
-  EXPECT_THAT(directory_.FindBackup(kThirdName).status(), IsError(kNotFound, kSecondName));
+  EXPECT_EQ(FindBackup(directory_, "").value(), kSecondName);
+  EXPECT_EQ(FindBackup(directory_, kFirstName).value(), kFirstName);
+  EXPECT_THAT(FindBackup(directory_, kThirdName).status(), IsError(kNotFound, kSecondName));
   EXPECT_THAT(directory_.ReadDescriptor("../../etc/passwd").status(),
               IsError(kInvalidArgument, "not a backup name"));
   EXPECT_THAT(BeginBackup(directory_, kFirstName), IsError(kFailedPrecondition, "clocks"));
@@ -92,13 +92,12 @@ TEST_F(BackupDirectoryTest, VerificationFindsEachDamagedByteAndMissingFile) {
 }
 
 TEST_F(BackupDirectoryTest, TruncatedPartIsNotPresent) {
+  ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
   const ManifestEntry entry = StorePart(MakeRows("a", 10));
   const auto descriptor = WriteManifests(kFirstName, {entry});
   const auto manifest = directory_.ReadManifest(kFirstName, descriptor.manifests(0)).value();
-  EXPECT_TRUE(directory_.HasPart(entry.part).value());
   EXPECT_EQ(directory_.CheckPartsPresent(manifest), OkStatus());
   disk_.OverwriteFile(directory_.GetPartPath(entry.part), "12345");
-  EXPECT_FALSE(directory_.HasPart(entry.part).value());
   EXPECT_THAT(directory_.CheckPartsPresent(manifest), IsError(kDataLoss, "has 5 bytes"));
 }
 

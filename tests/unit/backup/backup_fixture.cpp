@@ -42,7 +42,7 @@ proto::BackupDescriptor BackupFixture::WriteManifests(const std::string& name,
     }
     proto::BackupManifestReference& reference = *descriptor.add_manifests();
     *reference.mutable_hash_range() = manifest.hash_range();
-    reference.set_checksum(directory_.WriteManifest(name, manifest, 1, 2).value());
+    reference.set_checksum(PublishManifest(directory_, name, manifest, 1, 2).value());
   }
   return descriptor;
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/backup_catalog.h"
 #include "backup/backup_directory.h"
 #include "simulation/world/world.h"
 

@@ -1,5 +1,6 @@
 #include "backup/backup_reader.h"
 
+#include "backup/backup_locks.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace waybill {
@@ -7,8 +8,11 @@ namespace {
 
 class BackupReaderTest : public BackupFixture {
  protected:
+  BackupReaderTest() { EXPECT_EQ(BeginBackup(directory_, kFirstName), OkStatus()); }
+
   struct Result {
     RowList rows;
+    std::vector<Status> file_errors;
     // Each with the number of rows before it.
     std::vector<std::pair<proto::RestorePosition, size_t>> positions;
   };
@@ -19,6 +23,7 @@ class BackupReaderTest : public BackupFixture {
     for (Result result;;) {
       ASSIGN_OR_RETURN(const RestoreBatch batch, reader.ReadBatch(limits));
       for (const RowView row : SplitRows(batch.rows)) result.rows.emplace_back(row.GetBytes());
+      for (const Status& error : batch.file_errors) result.file_errors.push_back(error);
       if (batch.position) result.positions.emplace_back(*batch.position, result.rows.size());
       if (batch.is_last) return result;
     }
@@ -67,13 +72,47 @@ TEST_F(BackupReaderTest, OmitsTheRowsThatHadExpired) {
   EXPECT_EQ(ReadRows({}, {.byte_count = kMiB}).value().rows, SelectRows(rows_, {}, 100));
 }
 
-TEST_F(BackupReaderTest, NamesADamagedOrMissingPart) {
-  descriptor_ = WriteManifests(kFirstName, {entry_});
-  const std::string path = directory_.GetPartPath(entry_.part);
-  disk_.CorruptByte(path, entry_.part.byte_count / 3);
-  EXPECT_THAT(ReadRows({}, {.byte_count = kMiB}).status(), IsError(StatusCode::kDataLoss, path));
+TEST_F(BackupReaderTest, SalvagesADamagedPartAndNamesIt) {
+  const RowList rows = MakeRows("b", 20'000);
+  const ManifestEntry entry = StorePart(rows);
+  descriptor_ = WriteManifests(kFirstName, {entry});
+  const std::string path = directory_.GetPartPath(entry.part);
+  disk_.CorruptByte(path, entry.part.byte_count / 20);
+  const Result result = ReadRows({}, {.byte_count = kMiB}).value();
+  EXPECT_THAT(result.file_errors, testing::ElementsAre(IsError(StatusCode::kDataLoss, path)));
+  // Exactly one block is absent.
+  const int64_t lost_count = std::ssize(rows) - std::ssize(result.rows);
+  ASSERT_GT(lost_count, 0);
+  ASSERT_LE(lost_count, kMaxBlockRows);
+  RowList expected_rows = rows;
+  const auto first_lost = std::ranges::mismatch(expected_rows, result.rows).in1;
+  expected_rows.erase(first_lost, first_lost + lost_count);
+  EXPECT_EQ(result.rows, expected_rows);
+}
+
+TEST_F(BackupReaderTest, SkipsAndNamesAMissingOrReplacedPart) {
+  const ManifestEntry lost_entry = StorePart(MakeRows("b", 50));
+  descriptor_ = WriteManifests(kFirstName, {lost_entry, entry_});
+  const std::string path = directory_.GetPartPath(lost_entry.part);
+  const auto expect_other_rows = [&] {
+    const Result result = ReadRows({}, {.byte_count = kMiB}).value();
+    EXPECT_EQ(result.rows, rows_);
+    EXPECT_THAT(result.file_errors, testing::Contains(IsError(StatusCode::kDataLoss, path)));
+  };
+  const std::string other_path = directory_.GetPartPath(StorePart(MakeRows("c", 50)).part);
+  disk_.OverwriteFile(path, std::string(disk_.GetCachedContents(other_path)));
+  expect_other_rows();
   disk_.EraseFile(path);
-  EXPECT_THAT(ReadRows({}, {.byte_count = kMiB}).status(), IsError(StatusCode::kDataLoss, path));
+  expect_other_rows();
+}
+
+TEST_F(BackupReaderTest, SkipsAndNamesADamagedManifest) {
+  descriptor_ = WriteManifests(kFirstName, {entry_});
+  const std::string path = directory_.GetManifestPath(kFirstName, descriptor_.manifests(0));
+  disk_.CorruptByte(path, 30);
+  const Result result = ReadRows({}, {.byte_count = kMiB}).value();
+  EXPECT_EQ(result.rows, SelectRows(rows_, kUpperHalf));
+  EXPECT_THAT(result.file_errors, testing::ElementsAre(IsError(StatusCode::kDataLoss, path)));
 }
 
 }  // namespace
