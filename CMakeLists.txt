@@ -34,7 +34,7 @@ include(cmake/targets.cmake)
 
 add_subdirectory(proto)
 # Each layer depends only on the layers before it.
-foreach(layer common runtime metrics event part manifest storage rpc coordinator replica query gateway repair backup recovery node cli)
+foreach(layer common runtime metrics event part manifest health storage rpc coordinator replica query gateway repair backup recovery node cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -280,21 +280,25 @@ paths:
     get:
       operationId: checkSafeToStop
       tags: [cluster]
-      summary: Check that every shard can do without a node
+      summary: Check that writes continue without one process
       x-required-role: admin
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
-        "200":
-          description: It is safe if there are no reasons.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [safe, reasons]
-                properties:
-                  safe: {type: boolean}
-                  reasons: {$ref: "#/components/schemas/Strings"}
+        "200": {$ref: "#/components/responses/StopCheck"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/safe-to-stop:
+    get:
+      operationId: checkSafeToStopTogether
+      tags: [cluster]
+      summary: Check that writes continue without several processes or racks
+      x-required-role: admin
+      parameters:
+        - {name: names, in: query, schema: {type: string}, description: "Nodes, coordinators and etcd members, separated by commas."}
+        - {name: racks, in: query, schema: {type: string}, description: "Racks, separated by commas."}
+      responses:
+        "200": {$ref: "#/components/responses/StopCheck"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operations:
@@ -799,6 +803,16 @@ components:
     operationId: {name: id, in: path, required: true, schema: {type: integer, format: int64}}
 
   responses:
+    StopCheck:
+      description: It is safe if there are no reasons.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [safe, reasons]
+            properties:
+              safe: {type: boolean}
+              reasons: {$ref: "#/components/schemas/Strings"}
     Error:
       description: |
         400 for invalid input or a refused change; 401 for a missing, unknown or revoked key; 403
@@ -992,7 +1006,9 @@ components:
         cluster_id: {$ref: "#/components/schemas/Hex64"}
         cluster_version: {type: integer}
         upgrade: {$ref: "#/components/schemas/Upgrade"}
-        healthy: {type: boolean, description: "Every replica is ready with no missing part, and the coordinators can commit."}
+        healthy: {type: boolean, description: Every problem is a notice.}
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+        served_by: {$ref: "#/components/schemas/OptionalString"}
         freeze_reason: {$ref: "#/components/schemas/OptionalString"}
         coordinator_error: {$ref: "#/components/schemas/OptionalString"}
         maintenance_mode: {type: boolean}
@@ -1008,12 +1024,22 @@ components:
             required: [name, state]
             properties:
               name: {type: string}
-              state: {type: string, enum: [up, down]}
+              member_name: {$ref: "#/components/schemas/OptionalString"}
+              state: {type: string, enum: [up, down, unknown]}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         finished_operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+    Problem:
+      type: object
+      required: [kind, severity, summary, detail, remedy]
+      properties:
+        kind: {type: string}
+        severity: {type: string, enum: [outage, degraded, unknown, changing, notice]}
+        summary: {type: string}
+        detail: {$ref: "#/components/schemas/OptionalString"}
+        remedy: {type: string}
     TrafficSample:
       type: object
       nullable: true
@@ -1037,7 +1063,7 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
-        state: {type: string, enum: [up, down, halted]}
+        state: {type: string, enum: [up, down, halted, unreachable]}
         binary_version: {type: string}
         rpc_address: {$ref: "#/components/schemas/OptionalString"}
         http_url: {$ref: "#/components/schemas/OptionalString"}
@@ -1045,6 +1071,7 @@ components:
         load: {type: number, nullable: true, description: "Its share of the data, where 1 is the mean."}
         drained: {type: boolean}
         disk_full: {type: boolean}
+        disk_error: {$ref: "#/components/schemas/OptionalString"}
         quarantined_parts: {$ref: "#/components/schemas/Count"}
         disk_available_bytes: {$ref: "#/components/schemas/OptionalCount"}
         disk_capacity_bytes: {$ref: "#/components/schemas/OptionalCount"}
@@ -1058,7 +1085,7 @@ components:
         rack: {type: string}
         binary_version: {type: string}
         rpc_address: {$ref: "#/components/schemas/OptionalString"}
-        state: {type: string, enum: [up, down, unknown]}
+        state: {type: string, enum: [up, down, unreachable, unknown]}
         active: {type: boolean, description: It answered this request.}
     Shard:
       type: object
@@ -1083,7 +1110,7 @@ components:
       required: [node, state, missing_parts, quarantined_parts]
       properties:
         node: {type: string}
-        state: {type: string, enum: [ready, catching_up, seeding, leaving, down, halted]}
+        state: {type: string, enum: [ready, catching_up, seeding, leaving, down, halted, unreachable, disk_failed]}
         membership: {type: string, enum: [active, seeding, leaving]}
         missing_parts: {$ref: "#/components/schemas/Count"}
         quarantined_parts: {$ref: "#/components/schemas/Count"}

@@ -37,7 +37,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Shard {{ $labels.shard }} has fewer than two replicas that accept writes.
-          runbook: Find its nodes in `waybill status`. Start those that are down, and free the disks that are full.
+          runbook: "`waybill status` names the nodes to start or repair."
 
       - alert: WaybillPartUnavailable
         expr: waybill_replica_has_unavailable_parts == 1
@@ -73,6 +73,16 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} has a data directory of another node or cluster.
           runbook: "`waybill status` names both identities. Mount the right directory, or an empty one, and start the node."
+
+      - alert: WaybillCommitPathBroken
+        expr: >
+          max without (instance, rack, impact)
+          (waybill_cluster_problem{kind=~"node_unreachable|coordinator_unreachable|link_down|disk_failed"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A process sends heartbeats, but cannot take part in commits ({{ $labels.kind }}).
+          runbook: "`waybill status` names the process and the remedy. Stop nothing that `waybill node safe-to-stop` refuses."
 
       - alert: WaybillNodeNotScraped
         expr: >

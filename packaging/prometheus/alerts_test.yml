@@ -35,6 +35,19 @@ tests:
         eval_time: 22m
         exp_samples: [{labels: '{alertname="WaybillLogFrozen"}', value: 1}]
 
+  - name: a broken commit path alerts once, and a move does not
+    interval: 1m
+    input_series:
+      - *cluster_view
+      - {series: 'waybill_cluster_problem{job="waybill", instance="a", kind="replica_seeding", impact="changing"}', values: 1x20}
+      - {series: 'waybill_cluster_problem{job="waybill", instance="a", kind="link_down", impact="degraded"}', values: _x9 1x10}
+      - {series: 'waybill_cluster_problem{job="waybill", instance="b", kind="link_down", impact="degraded"}', values: _x9 1x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="WaybillCommitPathBroken"}', value: 1}]
+
   - name: a fault of a shard needs the agreement of all views
     interval: 1m
     input_series:

@@ -2,9 +2,11 @@
 
 #include "common/log.h"
 #include "coordinator/operations/operation_handler.h"
+#include "coordinator/process_probe.h"
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
 #include "coordinator/standby_monitor.h"
+#include "coordinator/stop_survey.h"
 #include "coordinator/topology_changer.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
@@ -33,7 +35,7 @@ class Coordinator::Implementation {
         node_tracker_(runtime.clock),
         traffic_tracker_(runtime.clock),
         standby_monitor_(runtime.clock, follower_, rpc_, traffic_tracker_,
-                         options_.advertised_address),
+                         options_.advertised_address, options_.add_log_status),
         operation_driver_(runtime, follower_, appender_, node_tracker_, topology_changer_, rpc_),
         retention_driver_(runtime, follower_.GetState(), appender_, node_tracker_,
                           topology_changer_),
@@ -62,6 +64,9 @@ class Coordinator::Implementation {
     AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
     server_.AddMethod(kMetricsMethod,
                       [this](const proto::MetricsRequest&) { return CollectMetrics(); });
+    server_.AddMethod(kCheckSafeToStopMethod,
+                      std::bind_front(&Implementation::CheckSafeToStop, this));
+    AddIdentifyMethod(server_, process.registration_nonce());
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     standby_monitor_.AddMethods(server_);
@@ -103,6 +108,18 @@ class Coordinator::Implementation {
                        appender_.GetTakeoverCount());
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
     co_return metrics.GetMessage();
+  }
+
+  Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
+      proto::CheckSafeToStopRequest request) {
+    CO_ASSIGN_OR_RETURN(auto status, co_await handler_.HandleClusterStatus({}));
+    const StopRequest stop{.names = {request.node_name()}};
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
+                        co_await CheckStop(runtime_.clock, rpc_, std::move(status), stop));
+    proto::CheckSafeToStopResponse response;
+    handler_.FillHeader(response.mutable_header());
+    response.mutable_reasons()->Add(reasons.begin(), reasons.end());
+    co_return response;
   }
 
   void AddHostStatus(proto::ClusterStatusResponse& status) const {

@@ -317,6 +317,11 @@ std::vector<std::string> EtcdLog::ListEndpoints() const {
   return implementation_->GetClient().ListEndpoints();
 }
 
+Task<StatusOr<etcd::MemberListResponse>> EtcdLog::ListMembersAfterCommit(std::string endpoint) {
+  EtcdAdmin admin(implementation_->GetClient());
+  co_return co_await admin.ListMembersAfterCommit(std::move(endpoint));
+}
+
 Task<StatusOr<etcd::StatusResponse>> EtcdLog::GetMemberStatus(std::string endpoint,
                                                               Duration timeout) {
   EtcdAdmin admin(implementation_->GetClient());

@@ -29,6 +29,7 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.time = clock_.GetTime();
   heartbeat.reports = request.reports();
   heartbeat.disk = request.disk();
+  heartbeat.health = request.has_health() ? std::optional(request.health()) : std::nullopt;
   heartbeat.sent_request_count = request.sent_request_count();
   heartbeat.topology_version = request.topology_version();
   heartbeat.wall_time_us =
@@ -61,16 +62,6 @@ bool NodeTracker::AreAllNodesUp(const Topology& topology) const {
 Task<> NodeTracker::WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const {
   while (clock_.GetTime() < run_start_time + kHeartbeatGracePeriod &&
          !AreAllNodesUp(*state.GetTopology())) {
-    co_await SleepFor(clock_, kHeartbeatCheckInterval);
-  }
-}
-
-Task<> NodeTracker::WaitForNewHeartbeats(TimePoint start_time) const {
-  const auto is_awaited = [start_time](const auto& entry) {
-    return entry.second.time < start_time && entry.second.time + kHeartbeatTimeout >= start_time;
-  };
-  while (clock_.GetTime() < start_time + kHeartbeatGracePeriod &&
-         std::ranges::any_of(heartbeats_, is_awaited)) {
     co_await SleepFor(clock_, kHeartbeatCheckInterval);
   }
 }
@@ -118,6 +109,7 @@ proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state,
       node.set_topology_version(heartbeat->topology_version);
       *node.mutable_reports() = heartbeat->reports;
       *node.mutable_disk() = heartbeat->disk;
+      if (heartbeat->health) *node.mutable_health() = *heartbeat->health;
     } else {
       const auto last = heartbeats_.find(process.id());
       const TimePoint time = last == heartbeats_.end() ? run_start_time : last->second.time;

@@ -19,6 +19,7 @@ class NodeTracker {
     TimePoint time;
     google::protobuf::RepeatedPtrField<proto::ReplicaReport> reports;
     proto::DiskReport disk;
+    std::optional<proto::HealthReport> health;
     uint64_t sent_request_count = 0;
     LogIndex topology_version = 0;
     std::optional<int64_t> wall_time_us;  // Of the node, at about time.
@@ -34,8 +35,6 @@ class NodeTracker {
   const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
   // Returns once every running node has reported to the appender that began at run_start_time.
   Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
-  // Returns once every running node has sent a heartbeat since start_time.
-  Task<> WaitForNewHeartbeats(TimePoint start_time) const;
   // The names of the registered nodes that have not recently reported version or a later one.
   std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -11,12 +12,15 @@
 namespace waybill {
 
 // The heartbeats from the other coordinators to the appending one. They tell it which coordinators
-// run, and its replies copy the traffic history, which therefore survives a takeover. Only the
-// cluster status depends on them.
+// run and reach etcd, and its replies copy the traffic history, which therefore survives a
+// takeover. Only the cluster status depends on them.
 class StandbyMonitor {
  public:
+  using LogStatusSource = std::function<void(proto::ClusterStatusResponse&)>;
+
   StandbyMonitor(Clock& clock, const LogFollower& follower, RpcClient& rpc,
-                 TrafficTracker& traffic_tracker, std::string address);
+                 TrafficTracker& traffic_tracker, std::string address,
+                 LogStatusSource add_log_status);
 
   void AddMethods(RpcServer& server);
   void Start() { tasks_.Spawn(SendHeartbeats()); }
@@ -25,6 +29,14 @@ class StandbyMonitor {
   void FillClusterStatus(proto::ClusterStatusResponse& response) const;
 
  private:
+  using EndpointList = google::protobuf::RepeatedPtrField<std::string>;
+
+  struct Heartbeat {
+    TimePoint time;
+    EndpointList down_etcd_endpoints;
+  };
+
+  EndpointList ListDownEtcdEndpoints() const;
   Task<> SendHeartbeats();
   Task<StatusOr<proto::StandbyHeartbeatResponse>> HandleHeartbeat(
       proto::StandbyHeartbeatRequest request);
@@ -35,7 +47,8 @@ class StandbyMonitor {
   RpcClient& rpc_;
   TrafficTracker& traffic_tracker_;
   const std::string address_;
-  std::map<NodeId, TimePoint> heartbeat_times_;
+  const LogStatusSource add_log_status_;
+  std::map<NodeId, Heartbeat> heartbeats_;
   TaskScope tasks_;
 };
 

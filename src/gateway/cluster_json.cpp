@@ -10,9 +10,9 @@
 #include "gateway/retention_json.h"
 #include "gateway/traffic_json.h"
 #include "gateway/upgrade_json.h"
+#include "health/problems.h"
 #include "manifest/operation_table.h"
 #include "manifest/proto_conversion.h"
-#include "manifest/quorum.h"
 #include "manifest/settings.h"
 #include "manifest/topology.h"
 
@@ -23,42 +23,20 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kRecentOperationCount = 5;
 
-bool CanCommit(const proto::ClusterStatusResponse& status) {
-  return status.freeze_reason().empty() && status.coordinator_error().empty();
-}
-
-const char* GetDownState(const proto::NodeStatus& node) {
-  return node.halt_reason().empty() ? "down" : "halted";
-}
-
 const char* GetMembershipName(const proto::ReplicaAssignment& replica) {
   if (IsActive(replica)) return "active";
   return replica.state() == proto::REPLICA_STATE_SEEDING ? "seeding" : "leaving";
 }
 
-// A replica's first report follows a split or merge by one heartbeat. Until then, the report of its
-// predecessor on the same node describes it.
-const proto::ReplicaReport& FindReport(const proto::NodeStatus& node, const proto::Shard& shard) {
-  auto report = std::ranges::find(node.reports(), shard.id(), &proto::ReplicaReport::shard_id);
-  if (report == node.reports().end()) {
-    report = std::ranges::find_first_of(node.reports(), shard.predecessor_ids(), {},
-                                        &proto::ReplicaReport::shard_id);
-  }
-  return report == node.reports().end() ? proto::ReplicaReport::default_instance() : *report;
-}
-
 // Null for 0.
 Json MakeOptionalCount(uint64_t count) { return count == 0 ? Json() : Json(count); }
-
-const char* GetCoordinatorState(const proto::ClusterStatusResponse& status, NodeId id) {
-  if (!CanCommit(status)) return "unknown";
-  return std::ranges::count(status.down_coordinator_ids(), id) > 0 ? "down" : "up";
-}
 
 Json RenderEtcdMembers(const proto::ClusterStatusResponse& status) {
   Json members = Json::array();
   for (const proto::EtcdMemberStatus& member : status.etcd_members()) {
-    members.push_back({{"name", member.endpoint()}, {"state", member.is_up() ? "up" : "down"}});
+    members.push_back({{"name", member.endpoint()},
+                       {"member_name", MakeOptionalText(member.name())},
+                       {"state", GetStateName(GetMemberState(member))}});
   }
   return members;
 }
@@ -89,125 +67,111 @@ Json RenderFinishedOperations(const proto::ClusterStatusResponse& status) {
   return operations;
 }
 
-// Finds messages by id. An unknown id gives the default message.
-template <typename Message>
-class MessageIndex {
- public:
-  template <typename Messages, typename GetId>
-  MessageIndex(const Messages& messages, GetId get_id) {
-    for (const Message& message : messages) messages_[std::invoke(get_id, message)] = &message;
+Json RenderProcess(const proto::Process& process, HealthState state) {
+  return {{"name", process.name()},
+          {"rack", process.rack()},
+          {"binary_version", process.binary_version()},
+          {"rpc_address", MakeOptionalText(process.rpc_address())},
+          {"state", GetStateName(state)}};
+}
+
+Json RenderNodes(const ClusterHealth& health) {
+  const proto::ClusterStatusResponse& status = health.GetStatus();
+  Json nodes = Json::array();
+  for (const auto& [id, node_health] : health.GetNodes()) {
+    const proto::NodeStatus& node = *node_health.status;
+    Json& entry = nodes.emplace_back(RenderProcess(*node_health.process, node_health.state));
+    entry["down_seconds"] = MakeOptionalCount(node.down_duration_ms() / 1000);
+    entry["http_url"] = MakeOptionalText(node_health.process->http_url());
+    entry["halt_reason"] = MakeOptionalText(node.halt_reason());
+    entry["load"] = status.coordinator_error().empty() ? Json(node.load()) : Json();
+    entry["drained"] = std::ranges::count(status.topology().drained_node_ids(), id) > 0;
+    entry["disk_full"] = node.disk().is_full();
+    entry["disk_error"] = MakeOptionalText(node.health().disk_error());
+    const uint64_t capacity = node.disk().capacity_byte_count();
+    entry["disk_capacity_bytes"] = MakeOptionalCount(capacity);
+    entry["disk_available_bytes"] =
+        capacity == 0 ? Json() : Json(node.disk().available_byte_count());
+    uint64_t entry_count = node.disk().unowned_entry_count();
+    for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
+    entry["quarantined_parts"] = entry_count;
+    entry["coordinator_requests"] = MakeOptionalCount(node.sent_request_count());
   }
+  return nodes;
+}
 
-  const Message& FindMessage(uint32_t id) const {
-    const auto entry = messages_.find(id);
-    return entry == messages_.end() ? Message::default_instance() : *entry->second;
+Json RenderCoordinators(const ClusterHealth& health) {
+  Json coordinators = Json::array();
+  for (const CoordinatorHealth& coordinator : health.GetCoordinators()) {
+    const proto::Process& process = *coordinator.process;
+    Json& entry = coordinators.emplace_back(RenderProcess(process, coordinator.state));
+    entry["active"] = process.rpc_address() == health.GetStatus().header().rpc_address();
   }
+  return coordinators;
+}
 
- private:
-  std::map<uint32_t, const Message*> messages_;
-};
+Json RenderReplica(const ReplicaHealth& replica) {
+  const proto::NodeStatus& node = *replica.node->status;
+  const proto::ReplicaReport& report = *replica.report;
+  // The entries that belong to no shard count toward the node's first replica.
+  const bool is_first = !node.reports().empty() && &node.reports(0) == &report;
+  const uint64_t unowned_count = is_first ? node.disk().unowned_entry_count() : 0;
+  Json unavailable_parts = Json::array();
+  for (const proto::PartId& id : report.unavailable_parts()) {
+    unavailable_parts.push_back(FormatPartId(FromProto(id)));
+  }
+  return {{"node", replica.GetNodeName()},
+          {"state", GetStateName(replica.state)},
+          {"membership", GetMembershipName(*replica.assignment)},
+          {"missing_parts", report.missing_part_count()},
+          {"quarantined_parts", report.quarantined_part_count() + unowned_count},
+          {"unavailable_parts", std::move(unavailable_parts)}};
+}
 
-class StatusRenderer {
- public:
-  explicit StatusRenderer(const proto::ClusterStatusResponse& status)
-      : status_(status),
-        processes_(status.topology().processes(), &proto::Process::id),
-        nodes_(status.nodes(), &proto::NodeStatus::node_id),
-        shards_(status.shards(), &proto::ShardStatus::shard_id) {}
-
-  Json RenderProcesses(proto::Role role) const {
-    Json list = Json::array();
-    for (const proto::Process& process : status_.topology().processes()) {
-      if (process.role() != role) continue;
-      Json entry = {{"name", process.name()},
-                    {"rack", process.rack()},
-                    {"binary_version", process.binary_version()},
-                    {"rpc_address", MakeOptionalText(process.rpc_address())}};
-      if (role == proto::ROLE_NODE) {
-        const proto::NodeStatus& node = nodes_.FindMessage(process.id());
-        entry["state"] = node.is_up() ? "up" : GetDownState(node);
-        entry["down_seconds"] = MakeOptionalCount(node.down_duration_ms() / 1000);
-        entry["http_url"] = MakeOptionalText(process.http_url());
-        entry["halt_reason"] = MakeOptionalText(node.halt_reason());
-        entry["load"] = status_.coordinator_error().empty() ? Json(node.load()) : Json();
-        entry["drained"] =
-            std::ranges::count(status_.topology().drained_node_ids(), process.id()) > 0;
-        entry["disk_full"] = node.disk().is_full();
-        const uint64_t capacity = node.disk().capacity_byte_count();
-        entry["disk_capacity_bytes"] = MakeOptionalCount(capacity);
-        entry["disk_available_bytes"] =
-            capacity == 0 ? Json() : Json(node.disk().available_byte_count());
-        uint64_t entry_count = node.disk().unowned_entry_count();
-        for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
-        entry["quarantined_parts"] = entry_count;
-        entry["coordinator_requests"] = MakeOptionalCount(node.sent_request_count());
-      } else {
-        entry["state"] = GetCoordinatorState(status_, process.id());
-        entry["active"] = process.rpc_address() == status_.header().rpc_address();
-      }
-      list.push_back(std::move(entry));
+Json RenderShard(const ClusterHealth& health, const ShardHealth& shard,
+                 const proto::ShardStatus& totals) {
+  Json replicas = Json::array();
+  Json restoring_nodes = Json::array();
+  for (const ReplicaHealth& replica : shard.replicas) {
+    replicas.push_back(RenderReplica(replica));
+    if (IsRestoringReplica(*shard.message, replica.assignment->replica_id())) {
+      restoring_nodes.push_back(replica.GetNodeName());
     }
-    return list;
   }
+  return {{"id", shard.message->id()},
+          {"hash_range",
+           {{"first", FormatHex(shard.message->hash_range().first())},
+            {"last", FormatHex(shard.message->hash_range().last())}}},
+          {"part_count", totals.part_count()},
+          {"row_count", totals.row_count()},
+          {"bytes", totals.byte_count()},
+          {"writable", shard.is_writable},
+          {"restoring", std::move(restoring_nodes)},
+          {"writer", RenderProcessName(health.GetStatus().topology(), totals.writer_node_id())},
+          {"replicas", std::move(replicas)}};
+}
 
-  Json RenderShard(const proto::Shard& shard) const {
-    Json replicas = Json::array();
-    Json restoring_nodes = Json::array();
-    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-      replicas.push_back(RenderReplica(shard, replica));
-      if (IsRestoringReplica(shard, replica.replica_id())) {
-        restoring_nodes.push_back(replicas.back().at("node"));
-      }
-    }
-    size_t ready_count = 0;
-    for (int index = 0; index < shard.replicas_size(); ++index) {
-      const bool is_full = nodes_.FindMessage(shard.replicas(index).node_id()).disk().is_full();
-      if (IsReady(replicas[index]) && !is_full) ++ready_count;
-    }
-    const proto::ShardStatus& totals = shards_.FindMessage(shard.id());
-    return {
-        {"id", shard.id()},
-        {"hash_range",
-         {{"first", FormatHex(shard.hash_range().first())},
-          {"last", FormatHex(shard.hash_range().last())}}},
-        {"part_count", totals.part_count()},
-        {"row_count", totals.row_count()},
-        {"bytes", totals.byte_count()},
-        {"writable", HasWriteQuorum(ready_count) && CanCommit(status_) && restoring_nodes.empty()},
-        {"restoring", std::move(restoring_nodes)},
-        {"writer", MakeOptionalText(processes_.FindMessage(totals.writer_node_id()).name())},
-        {"replicas", std::move(replicas)}};
+Json RenderShards(const ClusterHealth& health) {
+  std::map<ShardId, proto::ShardStatus> totals;
+  for (const auto& shard : health.GetStatus().shards()) totals[shard.shard_id()] = shard;
+  Json shards = Json::array();
+  for (const ShardHealth& shard : health.GetShards()) {
+    shards.push_back(RenderShard(health, shard, totals[shard.message->id()]));
   }
+  return shards;
+}
 
-  static bool IsReady(const Json& replica) { return replica.at("state") == "ready"; }
-
- private:
-  Json RenderReplica(const proto::Shard& shard, const proto::ReplicaAssignment& replica) const {
-    const NodeId node_id = replica.node_id();
-    const proto::NodeStatus& node = nodes_.FindMessage(node_id);
-    const proto::ReplicaReport& report = FindReport(node, shard);
-    const char* const active_state = report.is_caught_up() ? "ready" : "catching_up";
-    const char* const up_state = IsActive(replica) ? active_state : GetMembershipName(replica);
-    // The entries that belong to no shard count toward the node's first replica.
-    const bool is_first = !node.reports().empty() && &node.reports(0) == &report;
-    const uint64_t unowned_count = is_first ? node.disk().unowned_entry_count() : 0;
-    Json unavailable_parts = Json::array();
-    for (const proto::PartId& id : report.unavailable_parts()) {
-      unavailable_parts.push_back(FormatPartId(FromProto(id)));
-    }
-    return {{"node", processes_.FindMessage(node_id).name()},
-            {"state", node.is_up() ? up_state : GetDownState(node)},
-            {"membership", GetMembershipName(replica)},
-            {"missing_parts", report.missing_part_count()},
-            {"quarantined_parts", report.quarantined_part_count() + unowned_count},
-            {"unavailable_parts", std::move(unavailable_parts)}};
+Json RenderProblems(const std::vector<Problem>& problems) {
+  Json list = Json::array();
+  for (const Problem& problem : problems) {
+    list.push_back({{"kind", problem.kind},
+                    {"severity", GetSeverityName(problem.severity)},
+                    {"summary", problem.summary},
+                    {"detail", MakeOptionalText(problem.detail)},
+                    {"remedy", problem.remedy}});
   }
-
-  const proto::ClusterStatusResponse& status_;
-  MessageIndex<proto::Process> processes_;
-  MessageIndex<proto::NodeStatus> nodes_;
-  MessageIndex<proto::ShardStatus> shards_;
-};
+  return list;
+}
 
 }  // namespace
 
@@ -215,32 +179,30 @@ std::string FormatHex(uint64_t value) { return fmt::format("{:016x}", value); }
 
 Json MakeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+Json RenderProcessName(const proto::Topology& topology, uint32_t id) {
+  const auto process = std::ranges::find(topology.processes(), id, &proto::Process::id);
+  return process == topology.processes().end() ? Json() : Json(process->name());
+}
+
 Json RenderClusterStatus(const proto::ClusterStatusResponse& status) {
-  const StatusRenderer renderer(status);
-  Json shards = Json::array();
-  bool is_healthy = CanCommit(status) && !status.topology().shards().empty() &&
-                    !HasRestoringReplicas(status.topology());
-  for (const proto::Shard& shard : status.topology().shards()) {
-    shards.push_back(renderer.RenderShard(shard));
-    for (const Json& replica : shards.back().at("replicas")) {
-      is_healthy &= StatusRenderer::IsReady(replica) && replica.at("missing_parts") == 0;
-    }
-  }
+  const ClusterHealth health(status);
+  const std::vector<Problem> problems = ListProblems(health);
   return {{"cluster_id", FormatHex(status.topology().cluster_id())},
           {"cluster_version", status.topology().cluster_version()},
           {"upgrade", RenderUpgradeSummary(status.topology())},
           {"time", status.time_us() == 0 ? Json() : Json(FormatTimestamp(status.time_us()))},
-          {"healthy", is_healthy},
+          {"healthy", IsHealthy(problems)},
+          {"problems", RenderProblems(problems)},
           {"freeze_reason", MakeOptionalText(status.freeze_reason())},
           {"coordinator_error", MakeOptionalText(status.coordinator_error())},
           {"maintenance_mode", FromProto(status.topology().settings()).is_maintenance_mode},
           {"retention", RenderRetention(status.topology().retention(), ReadCutoff(status))},
           {"rebuild_suspension_reason", MakeOptionalText(status.rebuild_suspension_reason())},
           {"traffic", status.has_traffic() ? RenderTrafficSample(status.traffic()) : Json()},
-          {"nodes", renderer.RenderProcesses(proto::ROLE_NODE)},
-          {"coordinators", renderer.RenderProcesses(proto::ROLE_COORDINATOR)},
+          {"nodes", RenderNodes(health)},
+          {"coordinators", RenderCoordinators(health)},
           {"etcd_members", RenderEtcdMembers(status)},
-          {"shards", std::move(shards)},
+          {"shards", RenderShards(health)},
           {"operations", RenderUnfinishedOperations(status)}};
 }
 

@@ -12,6 +12,8 @@ namespace waybill {
 std::string FormatHex(uint64_t value);
 // Null for an empty text.
 nlohmann::ordered_json MakeOptionalText(const std::string& text);
+// Null for an unknown id.
+nlohmann::ordered_json RenderProcessName(const proto::Topology& topology, uint32_t id);
 
 nlohmann::ordered_json RenderClusterStatus(const proto::ClusterStatusResponse& status);
 // Adds the traffic samples and the last finished operations.

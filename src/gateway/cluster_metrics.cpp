@@ -37,8 +37,9 @@ void AddShardMetrics(const Json& shard, MetricSet& metrics) {
 }
 
 void AddNodeMetrics(const Json& document, MetricSet& metrics) {
-  std::map<std::string, size_t> state_counts = {{"ready", 0},   {"seeding", 0}, {"catching_up", 0},
-                                                {"leaving", 0}, {"down", 0},    {"halted", 0}};
+  std::map<std::string, size_t> state_counts = {
+      {"ready", 0}, {"seeding", 0}, {"catching_up", 0}, {"leaving", 0},
+      {"down", 0},  {"halted", 0},  {"unreachable", 0}, {"disk_failed", 0}};
   for (const Json& shard : document.at("shards")) {
     for (const Json& replica : shard.at("replicas")) {
       ++state_counts[GetText(replica, "state")];
@@ -51,10 +52,21 @@ void AddNodeMetrics(const Json& document, MetricSet& metrics) {
     const std::string& name = GetText(node, "name");
     const MetricLabels labels = {{"node", name}};
     metrics.AddGauge("waybill_cluster_node_up", "1 if the node sends heartbeats.",
-                     node.at("state") == "up", labels);
+                     node.at("state") == "up" || node.at("state") == "unreachable", labels);
     if (node.at("state") != "halted") continue;
     metrics.AddGauge("waybill_cluster_node_halted",
                      "1 for a node that was refused for an identity mismatch.", 1, labels);
+  }
+}
+
+void AddProblemMetrics(const Json& problems, MetricSet& metrics) {
+  std::set<std::pair<std::string, std::string>> types;
+  for (const Json& problem : problems) {
+    types.emplace(GetText(problem, "kind"), GetText(problem, "severity"));
+  }
+  for (const auto& [kind, severity] : types) {
+    metrics.AddGauge("waybill_cluster_problem", "1 for each kind of problem in `waybill status`.",
+                     1, {{"kind", kind}, {"impact", severity}});
   }
 }
 
@@ -129,6 +141,7 @@ void AddClusterMetrics(const proto::ClusterStatusResponse& status, MetricSet& me
                    "1 if the replicas of a down node will not be rebuilt.",
                    !status.rebuild_suspension_reason().empty());
   for (const Json& shard : document.at("shards")) AddShardMetrics(shard, metrics);
+  AddProblemMetrics(document.at("problems"), metrics);
   AddNodeMetrics(document, metrics);
   AddRetentionMetrics(status, metrics);
   if (status.coordinator_error().empty()) AddOperationMetrics(status, metrics);

@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <nlohmann/json.hpp>
 
 #include "coordinator/traffic_tracker.h"
@@ -6,6 +8,32 @@
 #include "gateway/shard_lookup.h"
 
 namespace waybill {
+namespace {
+
+std::vector<std::string> GetList(const Parameters& parameters, std::string_view name) {
+  const std::string* const text = parameters.FindValue(name);
+  if (text == nullptr) return {};
+  return absl::StrSplit(*text, ',');
+}
+
+EndpointResult AnswerStopRequest(Router& router, StopRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto reasons, co_await router.ListStopObstacles(std::move(request)));
+  co_return MakeJsonResponse({{"safe", reasons.empty()}, {"reasons", reasons}});
+}
+
+}  // namespace
+
+EndpointResult CheckSafeToStop(EndpointCall& call) {
+  return AnswerStopRequest(call.router, {.names = GetList(call.parameters, "names"),
+                                         .racks = GetList(call.parameters, "racks")});
+}
+
+EndpointResult CheckNodeSafeToStop(EndpointCall& call) {
+  StopRequest request;
+  CO_ASSIGN_OR_RETURN(request.names.emplace_back(),
+                      DecodePercentEscapes(call.path_argument, PlusSign::kLiteral));
+  co_return co_await AnswerStopRequest(call.router, std::move(request));
+}
 
 EndpointResult DescribeCluster(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(
@@ -14,9 +42,13 @@ EndpointResult DescribeCluster(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(auto status,
                       co_await call.router.GetClusterStatus(history_seconds.value_or(0)));
   // At 144 nodes this would delay the event loop's lookups by over a millisecond.
-  auto render = [status = std::move(status), has_history = history_seconds.has_value()] {
+  auto render = [status = std::move(status), has_history = history_seconds.has_value(),
+                 node_id = call.router.GetLocalNodeId()] {
     nlohmann::ordered_json document = RenderClusterStatus(status);
-    if (has_history) AddClusterHistory(status, document);
+    if (has_history) {
+      AddClusterHistory(status, document);
+      document["served_by"] = RenderProcessName(status.topology(), node_id);
+    }
     return MakeJsonResponse(document);
   };
   co_return co_await RunOnWorker(call.runtime.workers, Lane::kCompute, std::move(render));

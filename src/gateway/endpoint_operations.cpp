@@ -139,14 +139,4 @@ EndpointResult UpdateSettings(EndpointCall& call) {
   co_return co_await SendSettings(call, std::move(changes));
 }
 
-EndpointResult CheckSafeToStop(EndpointCall& call) {
-  proto::CheckSafeToStopRequest request;
-  CO_ASSIGN_OR_RETURN(*request.mutable_node_name(),
-                      DecodePercentEscapes(call.path_argument, PlusSign::kLiteral));
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call.router.CallCoordinator(kCheckSafeToStopMethod, request));
-  co_return MakeJsonResponse(
-      {{"safe", response.reasons().empty()}, {"reasons", response.reasons()}});
-}
-
 }  // namespace waybill

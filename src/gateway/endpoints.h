@@ -69,6 +69,7 @@ EndpointResult FinalizeUpgrade(EndpointCall& call);
 EndpointResult DescribeRetention(EndpointCall& call);
 EndpointResult UpdateRetention(EndpointCall& call);
 EndpointResult CheckSafeToStop(EndpointCall& call);
+EndpointResult CheckNodeSafeToStop(EndpointCall& call);
 EndpointResult ListKeys(EndpointCall& call);
 EndpointResult CreateKey(EndpointCall& call);
 EndpointResult RevokeKey(EndpointCall& call);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "coordinator/stop_survey.h"
 #include "gateway/direct_status.h"
 
 namespace waybill {
@@ -45,7 +46,8 @@ Status MakeUnknownShardError(ShardId shard_id) {
 
 Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
                TopologyWatcher& topology)
-    : rpc_(rpc),
+    : clock_(runtime.clock),
+      rpc_(rpc),
       coordinators_(coordinators),
       topology_(topology.GetTopology()),
       writer_(runtime, rpc, topology),
@@ -140,6 +142,11 @@ Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t h
   const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
   if (response.ok() || !CheckTopology(topology).ok()) co_return response;
   co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());
+}
+
+Task<StatusOr<std::vector<std::string>>> Router::ListStopObstacles(StopRequest request) {
+  CO_ASSIGN_OR_RETURN(auto status, co_await coordinators_.Call(kClusterStatusMethod, {}));
+  co_return co_await CheckStop(clock_, rpc_, std::move(status), std::move(request));
 }
 
 Task<StatusOr<proto::ListPartsResponse>> Router::ListParts(ShardId shard_id,

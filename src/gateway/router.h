@@ -7,6 +7,7 @@
 #include "gateway/query_router.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
+#include "health/stop_check.h"
 #include "manifest/topology.h"
 #include "rpc/rpc_client.h"
 
@@ -22,6 +23,8 @@ class Router {
 
   // Makes reads prefer the replicas of this node.
   void SetLocalNodeId(NodeId node_id);
+  // 0 until the node has registered.
+  NodeId GetLocalNodeId() const { return reader_.GetLocalNodeId(); }
   // Lets GetClusterStatus find the nodes before this one has registered.
   void SetStoredTopology(const proto::Topology& topology);
 
@@ -39,6 +42,8 @@ class Router {
 
   // Asks the nodes if no coordinator answers.
   Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus(uint32_t history_seconds = 0);
+  // Why stopping the processes would end writes. Empty if it would not.
+  Task<StatusOr<std::vector<std::string>>> ListStopObstacles(StopRequest request);
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
@@ -78,6 +83,7 @@ class Router {
   Task<Status> AppendLatestRows(proto::LatestRequest request, std::string& rows);
   Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows);
 
+  Clock& clock_;
   RpcClient& rpc_;
   CoordinatorClient& coordinators_;
   const SharedTopology& topology_;

@@ -24,6 +24,7 @@ constexpr std::string_view kQueryParameters[] = {
 constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
                                                   "to",    "cursor",      "timezone"};
 constexpr std::string_view kClusterParameters[] = {"history"};
+constexpr std::string_view kStopParameters[] = {"names", "racks"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
 constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
 constexpr std::string_view kQuarantineParameters[] = {"node"};
@@ -68,7 +69,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
     {"GET", "/v1/retention", "", kMetrics, DescribeRetention, {}, {}},
     {"POST", "/v1/retention", "", kAdmin, UpdateRetention, kRetentionParameters, kJsonMediaTypes},
-    {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckSafeToStop, {}, {}},
+    {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckNodeSafeToStop, {}, {}},
+    {"GET", "/v1/safe-to-stop", "", kAdmin, CheckSafeToStop, kStopParameters, {}},
     {"GET", "/v1/keys", "", kAdmin, ListKeys, {}, {}},
     {"POST", "/v1/keys", "", kAdmin, CreateKey, kCreateKeyParameters, kJsonMediaTypes},
     {"POST", "/v1/keys/", "/revoke", kAdmin, RevokeKey, kRevokeKeyParameters, {}},

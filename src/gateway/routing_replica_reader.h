@@ -38,6 +38,7 @@ class ReplicaReader {
       : runtime_(runtime), rpc_(rpc), topology_(topology) {}
 
   void SetLocalNodeId(NodeId node_id) { local_node_id_ = node_id; }
+  NodeId GetLocalNodeId() const { return local_node_id_; }
 
   // Asks the shard that holds hash_range. An error is retryable unless the request is at fault. It
   // is a misrouted error only if hash_range spans shards of the current topology.

@@ -2,10 +2,13 @@
 
 #include "backup/backup_service.h"
 #include "common/log.h"
+#include "coordinator/process_probe.h"
 #include "gateway/gateway.h"
 #include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
+#include "node/disk_probe.h"
+#include "node/link_monitor.h"
 #include "node/node_metrics.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
@@ -101,6 +104,7 @@ class Node::Implementation {
         server_(runtime) {}
 
   Status Start() {
+    AddIdentifyMethod(server_, registration_nonce_);
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -175,7 +179,7 @@ class Node::Implementation {
     }
     survey_.SetDirectory(*directory_, recovered.journals);
     StatusOr<proto::Topology> registered = co_await RegisterProcess(MakeRegisterRequest(
-        options_, recovered, keeper_.GetStored().topology(), runtime_.random() | 1));
+        options_, recovered, keeper_.GetStored().topology(), registration_nonce_));
     survey_.MarkRegistered();
     CO_ASSIGN_OR_RETURN(proto::Topology message, std::move(registered));
     const Topology topology(message);
@@ -205,11 +209,13 @@ class Node::Implementation {
                                  options_.data_directory, node_id_, incarnation_});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
+    link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_);
+    disk_probe_.emplace(runtime_, options_.data_directory);
     repair_.Start(*context_);
     backups_.Start(*context_);
     replicas_.Start(*context_, coordinators_,
                     {[this](proto::Topology update) { SetTopology(std::move(update)); },
-                     report_fatal_error, std::bind_front(&Implementation::AddTrafficReport, this)},
+                     report_fatal_error, std::bind_front(&Implementation::AddReports, this)},
                     {[this](ShardState& shard) { StartShardTasks(shard); },
                      [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
                     std::move(recovered.journals));
@@ -219,7 +225,12 @@ class Node::Implementation {
     co_return OkStatus();
   }
 
-  void AddTrafficReport(proto::SyncRequest& heartbeat) {
+  void AddReports(proto::SyncRequest& heartbeat) {
+    proto::HealthReport& health = *heartbeat.mutable_health();
+    link_monitor_->FillReport(health);
+    if (!heartbeat.disk().is_full()) {
+      health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
+    }
     if (!traffic_reporter_) return;
     if (auto report = traffic_reporter_->TakeReport(runtime_.clock.GetTime())) {
       *heartbeat.mutable_traffic() = *std::move(report);
@@ -305,6 +316,7 @@ class Node::Implementation {
   Runtime& runtime_;
   const NodeOptions options_;
   std::function<void(Status)> on_fatal_error_;
+  const uint64_t registration_nonce_ = runtime_.random() | 1;
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
   Status registration_error_ = absl::UnavailableError("it is starting");
@@ -317,6 +329,8 @@ class Node::Implementation {
   std::shared_ptr<DataDirectory> directory_;
   std::unique_ptr<PartStore> store_;
   std::optional<NodeContext> context_;
+  std::optional<LinkMonitor> link_monitor_;
+  std::optional<DiskProbe> disk_probe_;
   ReplicaSet replicas_;
   TopologyWatcher topology_watcher_;
   Router router_;

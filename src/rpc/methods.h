@@ -50,6 +50,10 @@ inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{42
 inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
     kStandbyHeartbeatMethod{430};
 
+// Served by nodes and coordinators, also before they have registered.
+inline constexpr Method<proto::IdentifyProcessRequest, proto::IdentifyProcessResponse>
+    kIdentifyProcessMethod{485};
+
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};
 inline constexpr Method<proto::TimelineRequest, proto::TimelineResponse> kTimelineMethod{101};

@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import reserve_cluster
 from harness.commands import run_tool
 from harness.events import assert_stored_once, make_batch, sort_events
+from harness.health import wait_for_problems
 from harness.operations import (
     add_node_beside,
     assert_settled,
@@ -169,7 +170,8 @@ def test_nodes_restart_on_full_disks_and_serve_reads(cluster):
     for name in NODE_NAMES:
         fill_disk(cluster, name)
     cluster.start_processes(*NODE_NAMES)
-    cluster.wait_until_healthy()
+    wait_for_full_nodes(cluster, NODE_NAMES)
+    wait_for_problems(cluster, "shard_unwritable", "disk_full")
     pids = cluster.get_pids()
     assert_stored_once(cluster.get_api().export_events(), events)
 

@@ -232,6 +232,7 @@ def call_operation_routes(client):
     client.call("POST /v1/settings", client.call("GET /v1/settings"))
     client.call("GET /v1/upgrade")
     client.call("POST /v1/upgrade/finalize", {"cluster_version": 2})
+    client.call("GET /v1/safe-to-stop", names="node-0,etcd-0", racks="rack-1")
     client.call("GET /v1/nodes/{name}/safe-to-stop", None, "node-0")
     split = {"kind": "split_shard", "shards": [1]}
     client.call("POST /v1/operations", split | {"dry_run": True})

@@ -3,7 +3,7 @@
 set(coordinator_shard_count 16)
 set(storage_shard_count 4)
 set(part_shard_count 2)
-foreach(layer common runtime metrics event part manifest storage rpc coordinator replica query gateway repair backup recovery node cli)
+foreach(layer common runtime metrics event part manifest health storage rpc coordinator replica query gateway repair backup recovery node cli)
   file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   if(sources)
     add_executable(${layer}_test ${sources})

@@ -107,11 +107,14 @@ std::string FormatTraffic(const Json& traffic) {
                      FormatRequestFigures(traffic.at("lookups")));
 }
 
-std::string FormatDownProcesses(const Json& processes, std::string_view role) {
+std::string FormatProblems(const Json& problems) {
   std::string text;
-  for (const Json& process : processes) {
-    if (FormatCell(process, "state") != "down") continue;
-    text += fmt::format("The {} {} is down.\n", role, EscapeText(FormatCell(process, "name")));
+  for (const Json& problem : problems) {
+    text += EscapeText(FormatCell(problem, "severity") + ": " + FormatCell(problem, "summary"));
+    for (const char* key : {"detail", "remedy"}) {
+      if (HasString(problem, key)) text += "\n  " + EscapeText(FormatCell(problem, key));
+    }
+    text += '\n';
   }
   return text;
 }
@@ -121,19 +124,11 @@ std::string FormatClusterStatus(const Json& status) {
                                  FormatNodes(status.at("nodes")), FormatShards(status.at("shards")),
                                  status.at("healthy").get<bool>() ? "healthy" : "NOT healthy",
                                  status.at("cluster_version").get<uint64_t>());
+  text += FormatProblems(GetArray(status, "problems"));
   text += FormatTraffic(status.value("traffic", Json()));
-  text += FormatDownProcesses(GetArray(status, "coordinators"), "coordinator");
-  text += FormatDownProcesses(GetArray(status, "etcd_members"), "etcd member");
   text += FormatUpgradeProgress(status.value("upgrade", Json::object()));
   if (status.contains("retention")) text += FormatRetention(status.at("retention"));
   text += FormatUnavailableParts(status.at("shards"));
-  if (HasString(status, "freeze_reason")) {
-    text += "Freeze: " + EscapeText(FormatCell(status, "freeze_reason")) + '\n';
-  }
-  if (HasString(status, "coordinator_error")) {
-    text += "No coordinator is available, so writes and strong reads fail: " +
-            EscapeText(FormatCell(status, "coordinator_error")) + '\n';
-  }
   for (const Json& shard : status.at("shards")) {
     const auto names = shard.value("restoring", std::vector<std::string>());
     if (names.empty()) continue;

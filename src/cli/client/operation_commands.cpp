@@ -181,13 +181,21 @@ Status RunListOperations(const OperationOptions& options, OutputFormat format) {
 }
 
 Status RunSafeToStop(const SafeToStopOptions& options, OutputFormat format) {
+  std::vector<std::string> subjects = options.names;
+  for (const std::string& rack : options.racks) subjects.push_back(fmt::format("rack {:?}", rack));
+  if (subjects.empty()) return absl::InvalidArgumentError("expected a name or --rack");
+  const std::string subject = fmt::to_string(fmt::join(subjects, ", "));
   const std::string target =
-      fmt::format("/v1/nodes/{}/safe-to-stop", EncodeUrlComponent(options.node_name));
+      options.names.size() == 1 && options.racks.empty()
+          ? fmt::format("/v1/nodes/{}/safe-to-stop", EncodeUrlComponent(subject))
+          : AddQueryParameters("/v1/safe-to-stop",
+                               {{"names", fmt::to_string(fmt::join(options.names, ","))},
+                                {"racks", fmt::to_string(fmt::join(options.racks, ","))}});
   ASSIGN_OR_RETURN(const Json answer, FetchJsonObject(options.connection, {.target = target}));
   if (format == OutputFormat::kJson) PrintJson(answer);
   if (IsTrue(answer, "safe")) {
     if (format == OutputFormat::kText) {
-      PrintText(fmt::format("It is safe to stop {}.\n", EscapeText(options.node_name)));
+      PrintText(fmt::format("It is safe to stop {}.\n", EscapeText(subject)));
     }
     return OkStatus();
   }
@@ -195,9 +203,8 @@ Status RunSafeToStop(const SafeToStopOptions& options, OutputFormat format) {
   for (const Json& reason : GetArray(answer, "reasons")) {
     if (reason.is_string()) reasons += EscapeText(reason.get<std::string>()) + '\n';
   }
-  return AttachDetail(
-      MakeError(StatusCode::kUnavailable, "it is not safe to stop {}:", options.node_name),
-      reasons);
+  return AttachDetail(MakeError(StatusCode::kUnavailable, "it is not safe to stop {}:", subject),
+                      reasons);
 }
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 // The commands that start, follow and cancel operations.
 #pragma once
 
+#include <vector>
 #include "cli/client/connection.h"
 #include "common/ids.h"
 
@@ -27,7 +28,8 @@ struct OperationOptions {
 
 struct SafeToStopOptions {
   ConnectionOptions connection;
-  std::string node_name;
+  std::vector<std::string> names;
+  std::vector<std::string> racks;
 };
 
 // These two print the operation, and then fail if it has failed or was cancelled.

@@ -1,8 +1,11 @@
 #include "cli/etcd/etcd_monitor.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "cli/http_client.h"
+#include "coordinator/etcd_admin.h"
+#include "coordinator/stop_survey.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -10,8 +13,9 @@ namespace {
 
 constexpr Duration kCallTimeout = 750ms;
 constexpr Duration kPollInterval = 1s;
-// A single failure can be a leader election.
-constexpr int kMinDownFailureCount = 2;
+constexpr Duration kRetryDelay = 100ms;
+// A shorter series of failures can be a leader election.
+constexpr Duration kMinDownDuration = 1s;
 // etcd states its quota only in its own metrics, which are large. It changes only at a restart.
 constexpr Duration kQuotaLifetime = 60s;
 
@@ -31,31 +35,52 @@ Task<StatusOr<double>> FetchQuota(Runtime& runtime, std::string endpoint,
 
 }  // namespace
 
-Task<> EtcdMonitor::PollMembers() {
+Task<> EtcdMonitor::FollowEndpoints() {
   while (true) {
     const std::vector<std::string> endpoints = log_.ListEndpoints();
-    std::erase_if(consecutive_failure_counts_, [&](const auto& entry) {
+    std::erase_if(members_, [&](const auto& entry) {
       return std::ranges::count(endpoints, entry.first) == 0;
     });
-    TaskGroup members;
     for (const std::string& endpoint : endpoints) {
-      members.Spawn(PollMember(endpoint, consecutive_failure_counts_[endpoint]));
+      Member& member = members_[endpoint];
+      if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
     }
-    co_await members.WaitForAll();
-    co_await SleepFor(runtime_.clock, kPollInterval);
+    co_await SleepFor(runtime_.clock, kRetryDelay);
   }
 }
 
-Task<> EtcdMonitor::PollMember(std::string endpoint, int& failure_count) {
-  const bool is_up = (co_await log_.GetMemberStatus(std::move(endpoint), kCallTimeout)).ok();
-  failure_count = is_up ? 0 : failure_count + 1;
+// A member whose disk hangs still answers and knows a leader, so only a commit proves its health.
+Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
+  Clock& clock = runtime_.clock;
+  for (TimePoint down_time = TimePoint::max();;) {
+    const auto list = co_await log_.ListMembersAfterCommit(endpoint);
+    if (list.ok()) {
+      down_time = TimePoint::max();
+      member.is_up = true;
+      RecordNames(*list);
+    } else {
+      down_time = std::min(down_time, clock.GetTime() + kMinDownDuration);
+      if (clock.GetTime() >= down_time) member.is_up = false;
+    }
+    co_await SleepFor(clock, list.ok() ? kPollInterval : kRetryDelay);
+  }
+}
+
+void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {
+  for (auto& [endpoint, member] : members_) {
+    for (const etcd::Member& listed : list.members()) {
+      if (GetClientUrl(listed).ends_with("//" + endpoint)) member.name = listed.name();
+    }
+  }
 }
 
 void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
-  for (const auto& [endpoint, failure_count] : consecutive_failure_counts_) {
-    proto::EtcdMemberStatus& member = *status.add_etcd_members();
-    member.set_endpoint(endpoint);
-    member.set_is_up(failure_count < kMinDownFailureCount);
+  for (const auto& [endpoint, member] : members_) {
+    proto::EtcdMemberStatus& entry = *status.add_etcd_members();
+    entry.set_endpoint(endpoint);
+    entry.set_name(member.name);
+    entry.set_is_up(member.is_up.value_or(false));
+    entry.set_is_unknown(!member.is_up.has_value());
   }
 }
 
@@ -72,8 +97,10 @@ Task<> EtcdMonitor::AddMemberMetrics(std::string endpoint, MetricSet& metrics) {
   const StatusOr<etcd::StatusResponse> status =
       co_await log_.GetMemberStatus(endpoint, kCallTimeout);
   const MetricLabels labels = {{"member", endpoint}};
-  metrics.AddGauge("waybill_etcd_member_up", "1 if the etcd voter answers and knows a leader.",
-                   status.ok(), labels);
+  const auto member = members_.find(endpoint);
+  const bool fails_commits = member != members_.end() && member->second.is_up == false;
+  metrics.AddGauge(kEtcdMemberUpMetricName, "1 if the etcd voter answers and can commit.",
+                   status.ok() && !fails_commits, labels);
   if (!status.ok()) {
     quotas_.erase(endpoint);
     co_return;

@@ -14,7 +14,7 @@ class EtcdMonitor {
  public:
   EtcdMonitor(Runtime& runtime, EtcdLog& log, std::shared_ptr<TlsContext> tls)
       : runtime_(runtime), log_(log), tls_(std::move(tls)) {
-    tasks_.Spawn(PollMembers());
+    tasks_.Spawn(FollowEndpoints());
   }
 
   // Calls each member.
@@ -28,16 +28,23 @@ class EtcdMonitor {
     TimePoint expiry_time = TimePoint::min();
   };
 
-  Task<> PollMembers();
-  Task<> PollMember(std::string endpoint, int& failure_count);
+  struct Member {
+    std::string name;
+    std::optional<bool> is_up;
+    TaskScope poll;
+  };
+
+  Task<> FollowEndpoints();
+  Task<> PollMember(std::string endpoint, Member& member);
+  void RecordNames(const etcd::MemberListResponse& list);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
   Task<std::optional<double>> GetQuota(std::string endpoint);
 
   Runtime& runtime_;
   EtcdLog& log_;
-  const std::shared_ptr<TlsContext> tls_;                  // Null without TLS.
-  std::map<std::string, Quota> quotas_;                    // By endpoint.
-  std::map<std::string, int> consecutive_failure_counts_;  // By endpoint.
+  const std::shared_ptr<TlsContext> tls_;  // Null without TLS.
+  std::map<std::string, Quota> quotas_;    // By endpoint.
+  std::map<std::string, Member> members_;  // By endpoint.
   TaskScope tasks_;
 };
 

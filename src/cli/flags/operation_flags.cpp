@@ -71,11 +71,12 @@ void AddNodeCommands(CommandSet& commands) {
       .AddNodeArgument("name", "Node name");
 
   auto& options = commands.CreateOptions<SafeToStopOptions>();
-  AddClientCommand(commands, "safe-to-stop",
-                   "Exit with 0 only if every shard can do without a node", options, RunSafeToStop,
-                   &group)
-      .add_option("name", options.node_name, "Node name")
-      ->required();
+  CLI::App& command = AddClientCommand(
+      commands, "safe-to-stop", "Exit with 0 only if writes continue without these processes",
+      options, RunSafeToStop, &group);
+  command.add_option("name", options.names, "Names of nodes, coordinators or etcd members");
+  command.add_option("--rack", options.racks, "All processes of this rack; may be repeated")
+      ->allow_extra_args(false);
 }
 
 void AddShardCommands(CommandSet& commands) {

@@ -37,24 +37,20 @@ Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const Json& status) 
   return OkStatus();
 }
 
-// An operation may take hours, and the shard does not depend on the replicas that it moves.
-bool IsReadyDuringOperation(const Json& shard) {
-  const Json& replicas = GetArray(shard, "replicas");
-  return IsTrue(shard, "writable") &&
-         std::all_of(replicas.begin(), replicas.end(), [](const Json& replica) {
-           const std::string state = FormatCell(replica, "state");
-           return state == "seeding" || state == "leaving" ||
-                  (state == "ready" && GetCount(replica, "missing_parts") == 0);
-         });
-}
-
-Status CheckShardsAreReady(const Json& status) {
-  const Json& shards = GetArray(status, "shards");
-  if (IsTrue(status, "healthy") ||
-      (!shards.empty() && std::all_of(shards.begin(), shards.end(), IsReadyDuringOperation))) {
+// An operation may take hours, and a full disk needs an operator, so neither is awaited.
+Status CheckShardsAreReady(const ClusterLayout& layout, const Json& status) {
+  for (const Json& problem : GetArray(status, "problems")) {
+    const std::string severity = FormatCell(problem, "severity");
+    if (severity == "changing" || severity == "notice" || problem.at("kind") == "disk_full")
+      continue;
+    return MakeError(StatusCode::kUnavailable,
+                     "the cluster is not healthy: {}; see `waybill status`",
+                     FormatCell(problem, "summary"));
+  }
+  if (GetArray(status, "coordinators").size() >= layout.ListCoordinatorAddresses().size()) {
     return OkStatus();
   }
-  return MakeError(StatusCode::kUnavailable, "the cluster is not healthy; see `waybill status`");
+  return absl::UnavailableError("a coordinator has not registered");
 }
 
 // The cluster was initialized, so an empty log means that every etcd member has lost its data.
@@ -153,7 +149,8 @@ Task<Status> PollNodes(Runtime& runtime, const ClusterLayout& layout,
 Task<Status> PollShards(Runtime& runtime, const ClusterLayout& layout,
                         const ReadinessOptions& options) {
   Poller poller(runtime, options);
-  CO_RETURN_IF_ERROR((co_await poller.PollStatus(layout, CheckShardsAreReady)).status());
+  CO_RETURN_IF_ERROR(
+      (co_await poller.PollStatus(layout, std::bind_front(CheckShardsAreReady, layout))).status());
   co_return options.check_progress();
 }
 

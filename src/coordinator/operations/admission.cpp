@@ -224,38 +224,4 @@ void AddPlan(const StepList& steps, bool has_replicas_to_evacuate, proto::Operat
   if (steps.empty() && !has_replicas_to_evacuate) MarkDone(operation);
 }
 
-StatusOr<std::vector<std::string>> ListStopObstacles(const ClusterView& view,
-                                                     const std::string& node_name) {
-  ASSIGN_OR_RETURN(const NodeId node_id, ResolveNode(view, node_name));
-  std::vector<std::string> reasons;
-  for (const ShardView* shard : view.ListShardsOfNode(node_id)) {
-    if (shard->FindReplica(node_id)->IsSeeding()) continue;
-    size_t holder_count = 0;
-    std::string details;
-    for (const ReplicaView& replica : shard->replicas) {
-      if (replica.GetNodeId() == node_id) continue;
-      const NodeView& node = view.nodes[replica.GetNodeId()];
-      const std::pair<bool, const char*> defects[] = {{!node.is_up, "is down"},
-                                                      {replica.IsSeeding(), "is seeding"},
-                                                      {replica.IsLeaving(), "is leaving"},
-                                                      {!replica.IsReady(), "is catching up"},
-                                                      {!replica.IsComplete(), "lacks parts"},
-                                                      {node.is_disk_full, "has a full disk"}};
-      const auto* defect = std::ranges::find(defects, true, &std::pair<bool, const char*>::first);
-      if (defect == std::end(defects)) {
-        ++holder_count;
-      } else {
-        details += fmt::format("; {} {}", node.process->name(), defect->second);
-      }
-    }
-    if (!HasWriteQuorum(holder_count)) {
-      reasons.push_back(fmt::format("shard {} would keep {} of the two replicas that it needs{}",
-                                    shard->GetId(), holder_count, details));
-    } else if (!shard->message->restoring_replica_ids().empty()) {
-      reasons.push_back(fmt::format("shard {} is being recovered", shard->GetId()));
-    }
-  }
-  return reasons;
-}
-
 }  // namespace waybill

@@ -1,9 +1,6 @@
 // The checks on what an operator asks for. A refusal is kInvalidArgument or kNotFound.
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "coordinator/operations/layout.h"
 
 namespace waybill {
@@ -23,9 +20,5 @@ StatusOr<proto::TopologyCommand> AdmitOperation(const ClusterView& view,
                                                 int64_t wall_time_us);
 // Completes the running operation of AdmitOperation. Without steps, it may be done at once.
 void AddPlan(const StepList& steps, bool has_replicas_to_evacuate, proto::Operation& operation);
-
-// Why stopping the node would leave a shard without a write quorum. Empty if it would not.
-StatusOr<std::vector<std::string>> ListStopObstacles(const ClusterView& view,
-                                                     const std::string& node_name);
 
 }  // namespace waybill

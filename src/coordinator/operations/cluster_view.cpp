@@ -97,6 +97,11 @@ void ClusterView::SetNodeUp(
   }
 }
 
+void ClusterView::SetNodeHealth(NodeId id, const proto::HealthReport& report) {
+  nodes[id].is_disk_failed = !report.disk_error().empty();
+  links.AddReport(id, report);
+}
+
 const ShardView* ClusterView::FindShard(ShardId id) const {
   const proto::Shard* shard = GetTopology().FindShard(id);
   return shard == nullptr ? nullptr : &GetShardOfHash(shard->hash_range().first());

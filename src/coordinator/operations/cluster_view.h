@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "health/links.h"
 #include "manifest/settings.h"
 #include "manifest/shard_metadata.h"
 #include "manifest/topology.h"
@@ -35,6 +36,7 @@ struct NodeView {
   bool is_lost = false;
   bool is_drained = false;
   bool is_disk_full = false;
+  bool is_disk_failed = false;
   uint64_t available_byte_count = std::numeric_limits<uint64_t>::max();
   uint64_t stored_byte_count = 0;
 };
@@ -110,6 +112,7 @@ struct ClusterView {
   void SetShardTotals(size_t shard_index, const ShardTotals& totals);
   void SetNodeUp(NodeId id, const proto::DiskReport& disk,
                  const google::protobuf::RepeatedPtrField<proto::ReplicaReport>& reports);
+  void SetNodeHealth(NodeId id, const proto::HealthReport& report);
 
   const Topology& GetTopology() const { return nodes.GetTopology(); }
   const ShardView& GetShardOfHash(uint64_t hash) const {
@@ -120,6 +123,7 @@ struct ClusterView {
   std::vector<const ShardView*> ListShardsOfNode(NodeId node_id) const;
 
   NodeTable nodes;
+  LinkTable links;
   std::vector<ShardView> shards;  // In the order of the topology.
   const OperationMap& operations;
   Settings settings;

@@ -30,6 +30,36 @@ StepDecision MakeWaitForReplica(const ClusterView& view, const ShardView& shard,
                                   view.nodes[node_id].is_up ? "catching up" : "down")};
 }
 
+// Why the node could not commit together with any of peer_ids, although it is up. Empty if it
+// could.
+std::string FindCommitDefect(const ClusterView& view, NodeId node_id, const NodeSet& peer_ids) {
+  const proto::Process& process = *view.nodes[node_id].process;
+  if (view.nodes[node_id].is_disk_failed) return process.name() + " has a failed disk";
+  if (!view.links.FindUnreachableError(process).empty()) return process.name() + " is unreachable";
+  const auto is_linked = [&](NodeId id) {
+    return view.links.GetMutualState(process, *view.nodes[id].process) == LinkState::kUp;
+  };
+  if (peer_ids.empty() || std::ranges::any_of(peer_ids, is_linked)) return "";
+  return fmt::format("{} and {} have not reached each other", process.name(),
+                     view.nodes.GetName(peer_ids.front()));
+}
+
+// Empty if every two of the nodes could commit without the others.
+std::string FindRedundancyDefect(const ClusterView& view, const NodeSet& node_ids) {
+  for (const NodeId id : node_ids) {
+    for (const NodeId peer_id : ReplaceNode(node_ids, id, 0)) {
+      if (std::string defect = FindCommitDefect(view, id, {peer_id}); !defect.empty())
+        return defect;
+    }
+  }
+  return "";
+}
+
+StepDecision MakeWaitForRepair(const ShardView& shard, std::string_view defect) {
+  return {.activity =
+              fmt::format("waiting for the replicas of shard {}: {}", shard.GetId(), defect)};
+}
+
 StepDecision MakeUnmarking(const ClusterView& view, const ShardView& shard,
                            const ReplicaView& replica) {
   return {.change =
@@ -48,6 +78,9 @@ StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
            replica.report->membership_version() >= seed.assignment->state_version();
   });
   if (has_witness && seed.report != nullptr && seed.report->is_seeded()) {
+    const std::string defect =
+        FindCommitDefect(view, seed.GetNodeId(), shard.ListNodes(&ReplicaView::IsReady));
+    if (!defect.empty()) return MakeWaitForRepair(shard, defect);
     decision.change = MakeChangeWithEvidence(view, proto::SHARD_CHANGE_KIND_PROMOTE, shard, seed);
     decision.outcome = outcome;
   }
@@ -59,7 +92,8 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
                               const ReplicaView& subject, StepOutcome outcome) {
   const NodeId node_id = subject.GetNodeId();
   const NodeSet ready_nodes = ReplaceNode(shard.ListNodes(&ReplicaView::IsReady), node_id, 0);
-  const bool has_full_redundancy = ready_nodes.size() >= kReplicasPerShard;
+  const std::string defect = FindRedundancyDefect(view, ready_nodes);
+  const bool has_full_redundancy = ready_nodes.size() >= kReplicasPerShard && defect.empty();
   // At the first failure, because detecting the one that costs the quorum would stall the writes.
   if (subject.IsLeaving() && !has_full_redundancy && view.nodes[node_id].is_up) {
     return MakeUnmarking(view, shard, subject);
@@ -72,6 +106,7 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
                             : !has_full_redundancy && !replica.IsReady();
     if (is_behind) return MakeWaitForReplica(view, shard, replica.GetNodeId());
   }
+  if (!defect.empty()) return MakeWaitForRepair(shard, defect);
   const NodeSet active_nodes = shard.ListNodes(&ReplicaView::IsActive);
   if (!has_full_redundancy || !view.nodes.KeepsRackSpread(active_nodes, node_id, 0)) {
     return {.activity = fmt::format("waiting for another replica of shard {}", shard.GetId())};

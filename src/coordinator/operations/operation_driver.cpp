@@ -62,7 +62,7 @@ Task<> OperationDriver::WaitForHeartbeats() const {
   return node_tracker_.WaitForHeartbeats(state_, follower_.GetRunStartTime());
 }
 
-ClusterView OperationDriver::MakeView(TimePoint min_heartbeat_time) const {
+ClusterView OperationDriver::MakeView() const {
   ClusterView view(state_.GetTopology(), state_.GetOperations());
   for (size_t index = 0; index < view.shards.size(); ++index) {
     view.SetShardTotals(index, state_.FindShard(view.shards[index].GetId())->GetTotals());
@@ -74,9 +74,9 @@ ClusterView OperationDriver::MakeView(TimePoint min_heartbeat_time) const {
   }
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
-    if (heartbeat != nullptr && heartbeat->time >= min_heartbeat_time) {
-      view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
-    }
+    if (heartbeat == nullptr) continue;
+    view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
+    if (heartbeat->health) view.SetNodeHealth(id, *heartbeat->health);
   }
   return view;
 }

@@ -28,12 +28,7 @@ class OperationDriver {
 
   // Returns once a new appender has had the time to hear from every running node.
   Task<> WaitForHeartbeats() const;
-  ClusterView MakeView(TimePoint min_heartbeat_time = TimePoint::min()) const;
-  // For a view with start_time as its min_heartbeat_time, in which a node that has just stopped is
-  // down.
-  Task<> WaitForNewHeartbeats(TimePoint start_time) const {
-    return node_tracker_.WaitForNewHeartbeats(start_time);
-  }
+  ClusterView MakeView() const;
 
   // The command that would start a new operation for spec, or the reason for its refusal.
   Task<StatusOr<proto::TopologyCommand>> PlanOperation(proto::OperationSpec spec);

@@ -66,7 +66,6 @@ void OperationHandler::AddMethods(RpcServer& server) {
   add_method(kFinalizeUpgradeMethod, &OperationHandler::FinalizeUpgrade);
   add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
   add_method(kUpdateRetentionMethod, &OperationHandler::UpdateRetention);
-  add_method(kCheckSafeToStopMethod, &OperationHandler::CheckSafeToStop);
   add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
 }
 
@@ -165,18 +164,6 @@ Task<std::vector<std::string>> OperationHandler::WaitForPropagation(LogIndex top
     if (names.empty() || clock.GetTime() >= deadline) co_return names;
     co_await SleepFor(clock, kPropagationPollInterval);
   }
-}
-
-Task<StatusOr<proto::CheckSafeToStopResponse>> OperationHandler::CheckSafeToStop(
-    const proto::CheckSafeToStopRequest& request) {
-  // The caller may have stopped another node less than a heartbeat timeout ago.
-  const TimePoint start_time = runtime_.clock.GetTime();
-  co_await driver_.WaitForNewHeartbeats(start_time);
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
-                      ListStopObstacles(driver_.MakeView(start_time), request.node_name()));
-  proto::CheckSafeToStopResponse response;
-  response.mutable_reasons()->Add(reasons.begin(), reasons.end());
-  co_return response;
 }
 
 StatusOr<const proto::Operation*> OperationHandler::FindOperation(uint64_t id) const {

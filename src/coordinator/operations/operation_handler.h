@@ -44,8 +44,6 @@ class OperationHandler {
       const proto::UpdateRetentionRequest& request) {
     return retention_driver_.UpdateRetention(request);
   }
-  Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
-      const proto::CheckSafeToStopRequest& request);
 
   StatusOr<const proto::Operation*> FindOperation(uint64_t id) const;
   proto::OperationResponse MakeResponse(const proto::Operation& operation) const;

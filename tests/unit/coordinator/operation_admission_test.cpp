@@ -129,20 +129,5 @@ TEST_F(OperationAdmissionTest, RefusesOperationsThatContradictAnUnfinishedOne) {
   }
 }
 
-TEST_F(OperationAdmissionTest, StopsANodeOnlyBesideTwoCompleteReplicas) {
-  const auto list_obstacles = [&](NodeId id) {
-    return ListStopObstacles(model_.MakeView(), MakeNodeName(id));
-  };
-  EXPECT_THAT(*list_obstacles(1), IsEmpty());
-  EXPECT_EQ(list_obstacles(9).status().code(), StatusCode::kNotFound);
-  model_.are_seeds_finished = false;
-  ASSERT_TRUE(model_.SubmitOperation(MakeSpec(OPERATION_KIND_ADD_REPLICA, {1}, 4)).ok());
-  model_.RunUntilIdle();
-  model_.down_ids = {2};
-  EXPECT_THAT(*list_obstacles(1), ElementsAre(HasSubstr("node-2 is down; node-4 is seeding")));
-  EXPECT_THAT(*list_obstacles(2), IsEmpty());
-  EXPECT_THAT(*list_obstacles(4), IsEmpty());
-}
-
 }  // namespace
 }  // namespace waybill

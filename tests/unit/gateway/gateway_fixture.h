@@ -28,6 +28,7 @@ class GatewayTest : public testing::Test {
     message.set_cluster_version(kMinClusterVersion);
     proto::Process& process = *message.add_processes();
     process.set_id(1);
+    process.set_role(proto::ROLE_NODE);
     process.set_rpc_address("store:1");
     for (const HashRange range : kShardRanges) {
       proto::Shard& shard = *message.add_shards();

@@ -1,0 +1,107 @@
+#include "coordinator/stop_survey.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/task_group.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kCallTimeout = 2s;
+// A process that has just restarted, or has missed one probe, counts as unreachable for a moment.
+constexpr Duration kRetryWindow = 750ms;
+constexpr Duration kRetryDelay = 50ms;
+
+// Replaces the entries of a status with the present answers of the processes.
+class StatusUpdater {
+ public:
+  StatusUpdater(Clock& clock, RpcClient& rpc, proto::ClusterStatusResponse& status)
+      : clock_(clock), rpc_(rpc), status_(status) {}
+
+  Task<> UpdateProcesses(std::vector<const proto::Process*> processes) {
+    TaskGroup calls;
+    for (const proto::Process* process : processes) {
+      calls.Spawn(process->role() == proto::ROLE_NODE ? UpdateNode(*process)
+                                                      : UpdateCoordinator(*process));
+    }
+    co_await calls.WaitForAll();
+    // etcd has just confirmed the status, so a coordinator that reaches no member is at fault.
+    if (up_etcd_endpoints_.empty()) co_return;
+    for (proto::EtcdMemberStatus& member : *status_.mutable_etcd_members()) {
+      if (!up_etcd_endpoints_.contains(member.endpoint())) member.set_is_up(false);
+    }
+  }
+
+ private:
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallProcess(Method<Request, Response> method,
+                                       const proto::Process& process) {
+    for (const TimePoint deadline = clock_.GetTime() + kRetryWindow;;) {
+      StatusOr<Response> response = co_await rpc_.Call(
+          method, {process.rpc_address(), process.id()}, Request(), kCallTimeout);
+      if (response.ok() || clock_.GetTime() >= deadline) co_return response;
+      co_await SleepFor(clock_, kRetryDelay);
+    }
+  }
+
+  Task<> UpdateNode(const proto::Process& process) {
+    proto::NodeStatus& node =
+        *std::ranges::find(*status_.mutable_nodes(), process.id(), &proto::NodeStatus::node_id);
+    if (!node.is_up()) co_return;
+    const auto response = co_await CallProcess(kNodeStatusMethod, process);
+    if (response.ok()) {
+      *node.mutable_reports() = response->reports();
+      *node.mutable_disk() = response->disk();
+    } else {
+      node.set_is_up(false);
+    }
+  }
+
+  Task<> UpdateCoordinator(const proto::Process& process) {
+    const auto metrics = co_await CallProcess(kMetricsMethod, process);
+    if (!metrics.ok()) {
+      status_.add_down_coordinator_ids(process.id());
+      co_return;
+    }
+    // The last entry of a coordinator counts.
+    proto::CoordinatorStatus& coordinator = *status_.add_coordinators();
+    coordinator.set_coordinator_id(process.id());
+    for (const proto::MetricFamily& family : metrics->families()) {
+      if (family.name() != kEtcdMemberUpMetricName) continue;
+      for (const proto::MetricSeries& series : family.series()) {
+        const std::string& endpoint = series.labels(0).value();
+        if (series.value() > 0) {
+          up_etcd_endpoints_.insert(endpoint);
+        } else {
+          coordinator.add_down_etcd_endpoints(endpoint);
+        }
+      }
+    }
+  }
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  proto::ClusterStatusResponse& status_;
+  std::set<std::string> up_etcd_endpoints_;  // Those that have answered any coordinator.
+};
+
+}  // namespace
+
+Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
+                                                   proto::ClusterStatusResponse status,
+                                                   StopRequest request) {
+  CO_RETURN_IF_ERROR(CheckStopRequest(status, request));
+  std::vector<const proto::Process*> processes;
+  {
+    const ClusterHealth health(status);
+    if (auto obstacles = ListStopObstacles(health, request); !obstacles.empty())
+      co_return obstacles;
+    processes = ListRequiredProcesses(health, request);
+  }
+  StatusUpdater updater(clock, rpc, status);
+  co_await updater.UpdateProcesses(std::move(processes));
+  co_return ListStopObstacles(ClusterHealth(status), request);
+}
+
+}  // namespace waybill

@@ -1,0 +1,1 @@
+waybill_add_layer(health waybill_manifest)

@@ -1,0 +1,28 @@
+// Whether the cluster still commits after some processes have stopped together.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "health/cluster_health.h"
+
+namespace waybill {
+
+struct StopRequest {
+  // Of nodes, coordinators and etcd members. A name that two of them share selects both. An etcd
+  // member may also be named by its endpoint.
+  std::vector<std::string> names;
+  // Each selects its nodes, its coordinators and their etcd members.
+  std::vector<std::string> racks;
+};
+
+// Fails with kNotFound if a name or a rack selects nothing, and kInvalidArgument if there is none.
+Status CheckStopRequest(const proto::ClusterStatusResponse& status, const StopRequest& request);
+// The remaining nodes and coordinators on whose state ListStopObstacles depends.
+std::vector<const proto::Process*> ListRequiredProcesses(const ClusterHealth& health,
+                                                         const StopRequest& request);
+// Why the stop would end writes. Empty if it would not.
+std::vector<std::string> ListStopObstacles(const ClusterHealth& health, const StopRequest& request);
+
+}  // namespace waybill

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "manifest/topology.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+// As ProbeProcess, but any answer of release 1 is a success.
+Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process);
+
+// Keeps calling the processes that a node's commits may need, at their advertised addresses: the
+// node itself, the other replicas of its shards, and every coordinator.
+class LinkMonitor {
+ public:
+  // topology is the node's current pointer, and topology_changed is notified when it is replaced.
+  LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& topology,
+              Signal& topology_changed, NodeId node_id);
+
+  void FillReport(proto::HealthReport& report) const;
+
+ private:
+  struct Link {
+    LogIndex incarnation = 0;
+    std::optional<Status> result;
+    TaskScope task;
+  };
+
+  Task<> FollowTopology(Signal& topology_changed);
+  void UpdateLinks();
+  Task<> MonitorLink(proto::Process process, Link& link);
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const SharedTopology& topology_;
+  const NodeId node_id_;
+  std::map<NodeId, Link> links_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill
