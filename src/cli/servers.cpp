@@ -48,9 +48,21 @@ namespace {
   ExitOnFatalError(ReexecuteProcess());
 }
 
-Task<> StopNode(EventLoop& loop, Node& node) {
-  co_await node.Stop();
+template <typename Server>
+Task<> StopServer(EventLoop& loop, Server& server) {
+  co_await server.Stop();
   loop.RequestStop();
+}
+
+template <typename Server>
+void StopOnSignal(EventLoop& loop, Server& server, TaskScope& stop_task, bool& is_stopping) {
+  loop.SetTerminationHandler([&] {
+    if (std::exchange(is_stopping, true)) {
+      ExitOnFatalError(absl::AbortedError("exiting at once on a second signal"));
+    }
+    LogInfo("stopping on a signal");
+    stop_task.Spawn(StopServer(loop, server));
+  });
 }
 
 Status CheckNodeSecurity(const NodeConfig& config) {
@@ -126,13 +138,7 @@ Status RunNode(NodeConfig config) {
     is_stopping ? ExitOnFatalError(error) : RestartOrExit(error);
   });
   TaskScope stop_task;
-  loop.SetTerminationHandler([&] {
-    if (std::exchange(is_stopping, true)) {
-      ExitOnFatalError(absl::AbortedError("exiting at once on a second signal"));
-    }
-    LogInfo("stopping on a signal");
-    stop_task.Spawn(StopNode(loop, node));
-  });
+  StopOnSignal(loop, node, stop_task, is_stopping);
   if (const Status status = node.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   if (node.IsUsingBackupFileSystem()) {
@@ -172,10 +178,9 @@ Status RunCoordinator(CoordinatorConfig config) {
                             std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
   options.add_log_status = std::bind_front(&EtcdMonitor::AddClusterStatus, &etcd_monitor);
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
-  loop.SetTerminationHandler([&loop] {
-    LogInfo("stopping on a signal");
-    loop.RequestStop();
-  });
+  bool is_stopping = false;
+  TaskScope stop_task;
+  StopOnSignal(loop, coordinator, stop_task, is_stopping);
   if (const Status status = coordinator.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   return OkStatus();

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "common/log.h"
+#include "coordinator/coordinator_client.h"
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/process_probe.h"
 #include "coordinator/recovery_handler.h"
@@ -10,11 +11,13 @@
 #include "coordinator/topology_changer.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kRegistrationRetryDelay = 100ms;
+constexpr Duration kHandoverTimeout = 1s;
 
 }  // namespace
 
@@ -80,7 +83,31 @@ class Coordinator::Implementation {
     return OkStatus();
   }
 
+  Task<> Stop() {
+    Clock& clock = runtime_.clock;
+    if (appender_.CanChangeCluster()) co_await dispatcher_.WaitUntilReplaceable();
+    TaskGroup steps;
+    steps.Spawn(server_.Drain());
+    if (appender_.CanChangeCluster()) steps.Spawn(HandOverAppending());
+    if (!co_await steps.WaitForAll(clock, clock.GetTime() + kHandoverTimeout)) {
+      LogWarning("stopping before the requests or the handover have finished");
+    }
+  }
+
  private:
+  // The recipient of a request that needs a write forwards it here, is refused by the draining
+  // server, and takes over. So the successor needs no method for this, and may be of any release.
+  Task<> HandOverAppending() {
+    CoordinatorClient coordinators(runtime_, rpc_, {options_.advertised_address});
+    coordinators.UpdateAddresses(GetTopology()->GetMessage());
+    proto::SyncRequest request;
+    request.set_mode(proto::SYNC_MODE_IMMEDIATE);
+    request.set_topology_version(GetTopology()->GetVersion());
+    const auto response = co_await coordinators.Call(kSyncMethod, request);
+    response.ok() ? LogInfo("handed over appending", {{"peer", response->header().rpc_address()}})
+                  : LogInfo("no other coordinator took over", {{"error", response.status()}});
+  }
+
   template <typename Request, typename Response>
   void AddMethod(Method<Request, Response> method,
                  Task<StatusOr<Response>> (RequestHandler::*handle)(Request)) {
@@ -226,5 +253,7 @@ Coordinator::Coordinator(Runtime& runtime, CoordinationLog& log, CoordinatorOpti
 Coordinator::~Coordinator() = default;
 
 Status Coordinator::Start() { return implementation_->Start(); }
+
+Task<> Coordinator::Stop() { return implementation_->Stop(); }
 
 }  // namespace waybill

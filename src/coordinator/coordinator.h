@@ -41,6 +41,9 @@ class Coordinator {
 
   // Listens, then loads the log and registers in the background.
   Status Start();
+  // Answers the requests that it has accepted, refuses others, and makes another coordinator the
+  // appender. Returns within a few seconds; the caller then destroys this.
+  Task<> Stop();
 
  private:
   class Implementation;

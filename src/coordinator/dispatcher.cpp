@@ -49,6 +49,14 @@ Status Dispatcher::CheckTakeover(const Status& forward_error) const {
   return OkStatus();
 }
 
+Task<> Dispatcher::WaitUntilReplaceable() {
+  // The others count from the poll at which they saw the run.
+  constexpr Duration kPollMargin = 100ms;
+  const Duration run_duration = runtime_.clock.GetTime() - follower_.GetRunStartTime();
+  co_await SleepFor(runtime_.clock,
+                    std::max(kMinRunDuration + kPollMargin - run_duration, Duration()));
+}
+
 Status Dispatcher::MakeUnreachableAppenderError() const {
   return MakeError(StatusCode::kUnavailable,
                    "coordinator {} is appending, but coordinator {} cannot forward to it",
