@@ -155,9 +155,9 @@ BENCHMARK(MeasureFindResentRows)->Arg(20)->Arg(20'000);
 void MeasureMerge(benchmark::State& state) {
   PartDirectory directory;
   const auto inputs = MakeTier(directory, state.range(0), {Compression(state.range(1))});
-  const MergeOptions options{.cluster_id = kClusterId, .format_version = 1, .create_output = [&] {
-                               return directory.CreateFile();
-                             }};
+  const MergeOptions options{.cluster_id = kClusterId,
+                             .format_version = PartFormat::MakeForTesting(1),
+                             .create_output = [&] { return directory.CreateFile(); }};
   size_t byte_count = 0;
   for (auto iteration : state) {
     PartId failed_part;

@@ -28,7 +28,7 @@ void AppendEvent(std::string_view shipment_id, int64_t time_us, int64_t serial, 
 VisiblePart MakePart(const std::string& rows) {
   std::vector<RowView> views = SplitRows(rows);
   std::ranges::sort(views);
-  return {Part::OpenFromMemory(EncodePart({1, {1, 1}, {}, 1}, views)).value(), {}};
+  return {Part::OpenFromMemory(EncodePart({1, {1, 1}, {}, PartFormat()}, views)).value(), {}};
 }
 
 void RunLookups(benchmark::State& state, ShipmentLookup lookup) {

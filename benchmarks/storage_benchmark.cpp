@@ -16,7 +16,7 @@ namespace waybill {
 namespace {
 
 constexpr ClusterId kClusterId = 1;
-constexpr FormatVersions kFormats = GetFormatVersions(kMaxClusterVersion);
+constexpr FormatVersions kFormats = {.part = PartFormat::MakeForTesting(kMaxReadableFormats.part)};
 constexpr uint64_t kManifestPartCount = 20'000;
 
 class DiskFixture {

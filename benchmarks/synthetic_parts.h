@@ -82,7 +82,9 @@ inline RowSet GenerateRows(size_t row_count, size_t shipment_count, uint64_t see
   return result;
 }
 
-inline PartIdentity MakeIdentity() { return {kClusterId, {1, 1}, HashRange{}, 1}; }
+inline PartIdentity MakeIdentity() {
+  return {kClusterId, {1, 1}, HashRange{}, PartFormat::MakeForTesting(1)};
+}
 
 inline std::string BuildPart(const RowSet& rows, const PartEncoding& encoding) {
   PartBuilder builder(MakeIdentity(), encoding);

@@ -10,28 +10,58 @@ namespace waybill {
 
 using ClusterVersion = uint32_t;
 
-struct FormatVersions {
+struct FormatNumbers {
   uint16_t part;
   uint16_t segment;
-  uint16_t metadata;  // The identity file, manifest journals and quarantine records.
+  uint16_t metadata;  // Identity, topology, journal, quarantine and backup records.
   uint16_t log_record;
   uint16_t message;
 };
 
 inline constexpr ClusterVersion kMinClusterVersion = 1;
 inline constexpr std::array kVersionTable = {
-    FormatVersions{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
-    FormatVersions{.part = 2, .segment = 1, .metadata = 1, .log_record = 2, .message = 2},
+    FormatNumbers{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
+    FormatNumbers{.part = 2, .segment = 1, .metadata = 2, .log_record = 2, .message = 2},
 };
 inline constexpr ClusterVersion kMaxClusterVersion = kMinClusterVersion + kVersionTable.size() - 1;
 
-// Readers accept every format up to these. Writers must use GetFormatVersions instead.
-inline constexpr FormatVersions kMaxReadableFormats = kVersionTable.back();
+// Readers accept every format up to these. Writers use FormatVersions instead.
+inline constexpr FormatNumbers kMaxReadableFormats = kVersionTable.back();
 
-// version must be the committed cluster version, and one that this binary supports.
-constexpr FormatVersions GetFormatVersions(ClusterVersion version) {
+// version must be one that this binary supports.
+constexpr FormatNumbers GetFormatNumbers(ClusterVersion version) {
   return kVersionTable.at(version - kMinClusterVersion);
 }
+
+class Topology;
+
+// A format that the committed cluster version allows. Only a Topology yields one above the oldest,
+// so code that passes a writer a constant, or the format of its input, does not compile.
+template <uint16_t FormatNumbers::* kKind>
+class WritableFormat {
+ public:
+  constexpr WritableFormat() = default;
+  static constexpr WritableFormat MakeForTesting(uint16_t number) { return WritableFormat(number); }
+
+  constexpr operator uint16_t() const { return number_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  friend Topology;
+  constexpr explicit WritableFormat(uint16_t number) : number_(number) {}
+
+  uint16_t number_ = kVersionTable.front().*kKind;
+};
+
+using PartFormat = WritableFormat<&FormatNumbers::part>;
+using SegmentFormat = WritableFormat<&FormatNumbers::segment>;
+using MetadataFormat = WritableFormat<&FormatNumbers::metadata>;
+
+// The formats of files. See Topology::GetFormats.
+struct FormatVersions {
+  PartFormat part;
+  SegmentFormat segment;
+  MetadataFormat metadata;
+};
 
 // A behaviour or a protocol on which the binaries of two cluster versions would disagree.
 struct Feature {

@@ -111,6 +111,15 @@ void AddRetentionMetrics(const proto::ClusterStatusResponse& status, MetricSet& 
   }
 }
 
+void AddUpgradeMetrics(const Json& upgrade, MetricSet& metrics) {
+  metrics.AddGauge("waybill_cluster_outdated_processes",
+                   "Processes, up or down, whose binary lacks the newest cluster version.",
+                   upgrade.at("outdated_processes").size());
+  metrics.AddGauge("waybill_cluster_finalize_pending",
+                   "1 if every process supports a higher cluster version.",
+                   upgrade.at("can_finalize").get<bool>());
+}
+
 Json RenderTarget(const proto::Process& node, std::string_view scope, std::string_view path) {
   constexpr std::string_view kSeparator = "://";
   const std::string& url = node.http_url();
@@ -143,6 +152,7 @@ void AddClusterMetrics(const proto::ClusterStatusResponse& status, MetricSet& me
   for (const Json& shard : document.at("shards")) AddShardMetrics(shard, metrics);
   AddProblemMetrics(document.at("problems"), metrics);
   AddNodeMetrics(document, metrics);
+  AddUpgradeMetrics(document.at("upgrade"), metrics);
   AddRetentionMetrics(status, metrics);
   if (status.coordinator_error().empty()) AddOperationMetrics(status, metrics);
 }

@@ -27,7 +27,7 @@ std::vector<PageId> ClusterState::ListChangedPages() const {
 }
 
 void ClusterState::FillPage(PageId id, proto::StatePage& page) const {
-  page.set_format_version(topology_->GetFormats().log_record);
+  page.set_format_version(GetFormatNumbers(topology_->GetMessage().cluster_version()).log_record);
   page.set_cluster_id(topology_->GetClusterId());
   page.set_index(index_);
   page.set_kind(id.kind);

@@ -374,7 +374,7 @@ proto::LogRecord& RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonc
   // An older binary ignores an unknown effect in a format that it reads, and would go on appending.
   const ClusterVersion version =
       std::max(topology.cluster_version(), record_->topology().cluster_version());
-  record_->set_format_version(GetFormatVersions(version).log_record);
+  record_->set_format_version(GetFormatNumbers(version).log_record);
   record_->set_cluster_id(topology.cluster_id());
   record_->set_index(index_);
   record_->set_history_id(history_id);

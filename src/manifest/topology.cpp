@@ -28,6 +28,12 @@ Topology::Topology(proto::Topology message) : message_(std::move(message)) {
   }
 }
 
+FormatVersions Topology::GetFormats() const {
+  const FormatNumbers numbers = GetFormatNumbers(message_.cluster_version());
+  return {PartFormat(numbers.part), SegmentFormat(numbers.segment),
+          MetadataFormat(numbers.metadata)};
+}
+
 Status Topology::CheckFeature(Feature feature) const {
   if (HasFeature(feature)) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,

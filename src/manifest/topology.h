@@ -22,7 +22,8 @@ class Topology {
   const proto::Topology& GetMessage() const { return message_; }
   ClusterId GetClusterId() const { return message_.cluster_id(); }
   LogIndex GetVersion() const { return message_.version(); }
-  FormatVersions GetFormats() const { return GetFormatVersions(message_.cluster_version()); }
+  // They rise at a finalize, so whatever keeps them needs a call in Node::SetTopology.
+  FormatVersions GetFormats() const;
   bool HasFeature(Feature feature) const { return feature.IsEnabledIn(message_.cluster_version()); }
   // kInvalidArgument, with the remedy, unless the cluster version has feature.
   Status CheckFeature(Feature feature) const;

@@ -292,6 +292,7 @@ class Node::Implementation {
       return;
     }
     rpc_.SetCluster(topology->GetClusterId(), topology->GetMessage().cluster_version());
+    if (store_ != nullptr) store_->SetFormats(topology->GetFormats());
     coordinators_.UpdateAddresses(topology->GetMessage());
     keeper_.SetTopology(topology->GetMessage());
     if (topology_ != nullptr) ForgetDepartedPeers(*topology_, *topology, rpc_);

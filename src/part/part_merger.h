@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/version.h"
 #include "part/part.h"
 
 namespace waybill {
@@ -25,7 +26,7 @@ inline constexpr size_t kMaxSeparatedDays = 16;
 
 struct MergeOptions {
   ClusterId cluster_id = 0;
-  uint16_t format_version = 0;
+  PartFormat format_version;
   // Outputs are cut at multiples of a power of two of the hash, to stay below about this size.
   uint64_t target_part_bytes = 128 * kMiB;
   // A UTC day with at least this many rows gets outputs of its own. The others share outputs.

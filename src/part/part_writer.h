@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "common/version.h"
 #include "event/row.h"
 #include "part/part_info.h"
 #include "part/row_stamp.h"
@@ -13,7 +14,7 @@ struct PartIdentity {
   ClusterId cluster_id = 0;
   PartId id;
   HashRange hash_range;
-  uint16_t format_version = 0;
+  PartFormat format_version;
   // What PartSalvager lets the rows of an insert part inherit, as it knows no commit version.
   uint64_t provisional_order_version = 0;
 };

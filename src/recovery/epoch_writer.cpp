@@ -56,7 +56,7 @@ proto::ShardEdit& EpochWriter::AddEdit(proto::LogRecord& record, ShardId shard_i
 }
 
 std::string EpochWriter::FinishRecord(proto::LogRecord record, bool is_last) {
-  record.set_format_version(GetFormatVersions(topology_.cluster_version()).log_record);
+  record.set_format_version(GetFormatNumbers(topology_.cluster_version()).log_record);
   record.set_cluster_id(topology_.cluster_id());
   record.set_index(GetNextIndex());
   record.set_history_id(history_id_);

@@ -85,6 +85,7 @@ void ShardState::ApplyUpdate(const proto::ManifestUpdate& update) {
       position_ = update.position();
     }
   };
+  if (journal_) journal_->SetFormat(context_.topology->GetFormats().metadata);
   if (update.snapshot().version() > GetVersion()) {
     ApplySnapshot(update.snapshot());
     advance_position();

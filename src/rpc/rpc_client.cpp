@@ -13,7 +13,7 @@ constexpr Duration kMinTimeoutScanInterval = 1ms;
 RpcClient::RpcClient(Runtime& runtime, ProbeOptions options)
     : context_{.runtime = runtime,
                .options = options,
-               .message_version = GetFormatVersions(kMinClusterVersion).message,
+               .message_version = GetFormatNumbers(kMinClusterVersion).message,
                .schedule_timeouts = [this](TimePoint time) { ScheduleTimeouts(time); }} {}
 
 RpcClient::~RpcClient() {
@@ -22,7 +22,7 @@ RpcClient::~RpcClient() {
 
 void RpcClient::SetCluster(ClusterId cluster_id, ClusterVersion cluster_version) {
   context_.cluster_id = cluster_id;
-  context_.message_version = GetFormatVersions(cluster_version).message;
+  context_.message_version = GetFormatNumbers(cluster_version).message;
 }
 
 bool RpcClient::Preconnect(std::string_view address) {

@@ -96,7 +96,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     const TimePoint now = server_.runtime_.clock.GetTime();
     if (progress_report_time_) {
       if (now < *progress_report_time_) return;
-      SendFrame(*connection_, {.message_version = GetFormatVersions(kMinClusterVersion).message,
+      SendFrame(*connection_, {.message_version = GetFormatNumbers(kMinClusterVersion).message,
                                .kind = FrameKind::kProbeReply});
     }
     progress_report_time_ = now + kProgressReportInterval;

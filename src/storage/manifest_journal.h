@@ -50,6 +50,7 @@ class ManifestJournal {
                   FormatVersions formats);
   ~ManifestJournal();
 
+  void SetFormat(MetadataFormat format) { format_version_ = format; }
   // True until the first Rewrite, after a write error, and when the edits outgrow the snapshot.
   bool NeedsRewrite() const;
   // Atomically replaces the file. Later edits follow this snapshot.
@@ -78,7 +79,7 @@ class ManifestJournal {
 
   Runtime& runtime_;
   const JournalIdentity identity_;
-  const uint16_t format_version_;
+  uint16_t format_version_;
   const std::shared_ptr<JournalFile> file_;  // Used by one worker job at a time.
 
   bool is_appending_ = false;

@@ -36,6 +36,8 @@ class PartFiles {
             ClusterId cluster_id, FormatVersions formats, PartCacheLimits cache_limits,
             const std::vector<QuarantineEntry>& quarantine_entries);
 
+  void SetFormat(MetadataFormat format) { quarantine_.SetFormat(format); }
+
   const std::string& GetDirectory() const { return directory_; }
   const StagingArea& GetStagingArea() const { return staging_; }
   std::string GetPath(PartId id) const;
@@ -102,7 +104,7 @@ class PartFiles {
   const ClusterId cluster_id_;
   const std::shared_ptr<PartCache> cache_;
   const StagingArea staging_;
-  const Quarantine quarantine_;
+  Quarantine quarantine_;
 
   bool is_maintenance_started_ = false;
   Signal maintenance_started_;

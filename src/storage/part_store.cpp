@@ -68,6 +68,11 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
 
 PartStore::~PartStore() = default;
 
+void PartStore::SetFormats(FormatVersions formats) {
+  segments_->SetFormat(formats.segment);
+  files_->SetFormat(formats.metadata);
+}
+
 PartCacheUsage PartStore::GetCacheUsage() const { return files_->GetCacheUsage(); }
 
 void PartStore::AdoptSegment(RecoveredSegment segment) {

@@ -74,6 +74,8 @@ class PartStore {
       PartStoreOptions options, std::function<void(Status)> on_sync_failure);
   ~PartStore();
 
+  void SetFormats(FormatVersions formats);
+
   // Starts the background work: preallocating and removing segments, spilling, and quarantining the
   // damage that Open found. Call it once a coordinator has answered. AddPart, PublishParts,
   // DeletePart and QuarantinePart also start it; until then the store changes no file.

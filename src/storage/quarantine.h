@@ -44,6 +44,8 @@ class Quarantine {
   Quarantine(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
              FormatVersions formats);
 
+  void SetFormat(MetadataFormat format) { format_version_ = format; }
+
   StatusOr<QuarantineEntry> AddBytes(std::string_view bytes, const QuarantineRecord& record) const;
   // Moves the file name out of directory. Fails with kNotFound if it does not exist.
   StatusOr<QuarantineEntry> AddFile(const std::string& directory, const std::string& name,

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/version.h"
 #include "runtime/runtime.h"
 #include "storage/job_runner.h"
 #include "storage/segment_file.h"
@@ -28,6 +29,9 @@ class SegmentLog {
   // Spares beyond two are removed when they have been unused for spare_lifetime.
   SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory, ClusterId cluster_id,
              uint16_t format_version, uint64_t segment_bytes, Duration spare_lifetime);
+
+  // Applies to the segments that are started from now on.
+  void SetFormat(SegmentFormat format) { format_version_ = format; }
 
   // Nothing is appended to the segment. After its pin is released it is removed, or recycled if
   // is_reusable and it has the full size.
@@ -95,7 +99,7 @@ class SegmentLog {
   const JobRunner jobs_;
   const std::string directory_;
   const ClusterId cluster_id_;
-  const uint16_t format_version_;
+  uint16_t format_version_;
   const uint64_t segment_bytes_;
   const Duration spare_lifetime_;
 

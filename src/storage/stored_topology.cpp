@@ -75,7 +75,7 @@ Status WriteStoredTopology(FileSystem& file_system, const std::string& data_dire
                            const proto::StoredTopology& stored) {
   std::string record;
   AppendMetadataRecord(MetadataMagic::kTopology,
-                       GetFormatVersions(stored.topology().cluster_version()).metadata, stored,
+                       GetFormatNumbers(stored.topology().cluster_version()).metadata, stored,
                        record);
   std::string bytes = record;
   bytes.resize(kSlotCount * RoundUpToBlock(record.size() + kDiskBlockSize));

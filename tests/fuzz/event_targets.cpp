@@ -27,7 +27,7 @@ void RepairShipmentHashes(std::string& rows) {
 }
 
 void CheckPartRoundTrip(const std::vector<RowView>& rows, const PartEncoding& encoding) {
-  PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, 1}, encoding);
+  PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, PartFormat()}, encoding);
   for (const RowView row : rows) builder.AddRow(row);
   builder.FinishPart();
   const VisiblePart part{Part::OpenFromMemory(builder.GetOutput()).value(), HashRange{}};

@@ -71,7 +71,7 @@ void CheckMerge(const std::shared_ptr<const Part>& part) {
   uint64_t output_count = 0;
   const MergeOptions options{
       .cluster_id = kFuzzClusterId,
-      .format_version = part->GetInfo().format_version,
+      .format_version = PartFormat::MakeForTesting(part->GetInfo().format_version),
       .target_part_bytes = kKiB,
       .min_day_row_count = 2,
       .create_output = [&]() -> StatusOr<MergeOutputFile> {
@@ -145,7 +145,7 @@ std::vector<std::string> MakePartSeeds() {
   std::vector<std::string> seeds;
   for (const auto& [row_count, encoding] : shapes) {
     const std::string rows = MakeSampleRows(row_count);
-    PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, 1}, encoding);
+    PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, PartFormat()}, encoding);
     for (const RowView row : SortDistinctRows(SplitRows(rows))) builder.AddRow(row);
     builder.FinishPart();
     for (const char mode : {'\0', '\1'}) seeds.push_back(mode + builder.GetOutput());

@@ -6,6 +6,7 @@
 #include "storage/layout.h"
 #include "storage/quarantine.h"
 #include "storage/segment_format.h"
+#include "support/formats.h"
 #include "unit/manifest/test_cluster.h"
 
 namespace waybill {
@@ -133,7 +134,7 @@ std::vector<std::string> MakeJournalSeeds() {
 std::string EncodeIdentityFile(const NodeIdentity& identity) {
   FuzzDisk disk;
   const auto directory = DataDirectory::Open(disk.GetFileSystem(), "/data").value();
-  WAYBILL_CHECK(directory->WriteIdentity(identity, kMaxReadableFormats).ok());
+  WAYBILL_CHECK(directory->WriteIdentity(identity, kLatestFormats).ok());
   return disk.GetFileSystem().TakeSnapshot().files.at("/data/IDENTITY");
 }
 
@@ -165,7 +166,7 @@ bool FuzzQuarantineRecord(std::string_view input) {
   FuzzDisk disk({.directories = {"/data", "/data/quarantine"},
                  .files = {{"/data/quarantine/entry.data", "bytes"},
                            {"/data/quarantine/entry.record", AssembleMetadataRecords(input)}}});
-  const Quarantine quarantine(disk.GetFileSystem(), "/data", kFuzzClusterId, kMaxReadableFormats);
+  const Quarantine quarantine(disk.GetFileSystem(), "/data", kFuzzClusterId, kLatestFormats);
   const auto entries = quarantine.ListEntries();
   if (absl::IsUnimplemented(entries.status())) return false;
   WAYBILL_CHECK(entries.value().size() == 1);
@@ -184,7 +185,7 @@ bool FuzzQuarantineRecord(std::string_view input) {
 
 std::vector<std::string> MakeQuarantineRecordSeeds() {
   FuzzDisk disk({.directories = {"/data", "/data/quarantine"}});
-  const Quarantine quarantine(disk.GetFileSystem(), "/data", kFuzzClusterId, kMaxReadableFormats);
+  const Quarantine quarantine(disk.GetFileSystem(), "/data", kFuzzClusterId, kLatestFormats);
   const QuarantineRecord record{{1, 2}, {3, QuarantineReason::kForeign, "detail"}, 4};
   const std::string id = quarantine.AddBytes("bytes", record).value().id;
   const std::string bytes =

@@ -154,6 +154,8 @@ function renderVersions(cluster) {
     "versions",
     "Versions",
     renderRow("Cluster version", cluster.cluster_version),
+    cluster.upgrade?.can_finalize === true &&
+      renderRow("Ready to finalize", `version ${cluster.upgrade.target_version}`),
     renderLimitedRows(groups, renderGroup),
   );
 }

@@ -20,8 +20,7 @@ bool IsStrayFile(std::string_view path) {
 }
 
 std::string MakePart(ClusterId cluster_id, PartId id, HashRange hash_range, RowView row) {
-  return EncodePart({cluster_id, id, hash_range, GetFormatVersions(kMinClusterVersion).part},
-                    {&row, 1});
+  return EncodePart({cluster_id, id, hash_range, PartFormat()}, {&row, 1});
 }
 
 }  // namespace

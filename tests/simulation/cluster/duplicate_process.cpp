@@ -16,7 +16,7 @@ void ChangeCluster(SimulatedDisk& disk, ClusterId cluster_id) {
   disk.Wipe();
   WAYBILL_CHECK(DataDirectory::Open(disk, kDataDirectory)
                     .value()
-                    ->WriteIdentity(identity, GetFormatVersions(kMinClusterVersion))
+                    ->WriteIdentity(identity, FormatVersions())
                     .ok());
   const std::string path = GetDataPath(kIdentityFileName);
   snapshot.files[path] = disk.TakeSnapshot().files.at(path);

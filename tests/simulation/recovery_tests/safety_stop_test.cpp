@@ -4,6 +4,7 @@
 #include "storage/data_directory.h"
 #include "storage/journal_format.h"
 #include "storage/layout.h"
+#include "support/formats.h"
 
 namespace waybill {
 namespace {
@@ -69,7 +70,7 @@ TEST_P(SafetyStopTest, DirectoryOfAnotherCluster) {
   const ClusterId other_id = topology_.cluster_id() + 1;
   ASSERT_EQ(DataDirectory::Open(disk_, std::string(kDataDirectory))
                 .value()
-                ->WriteIdentity({other_id, 1, owner_.GetName()}, kMaxReadableFormats),
+                ->WriteIdentity({other_id, 1, owner_.GetName()}, kLatestFormats),
             OkStatus());
   ExpectHalt(fmt::format("{:016x}", other_id), fmt::format("{:016x}", topology_.cluster_id()));
 }

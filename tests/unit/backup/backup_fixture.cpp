@@ -19,7 +19,8 @@ BackupFixture::RowList BackupFixture::MakeRows(std::string_view prefix, int row_
 ManifestEntry BackupFixture::StorePart(const RowList& rows) {
   std::vector<RowView> views;
   for (const std::string& row : rows) views.emplace_back(row.data());
-  const std::string bytes = EncodePart({kClusterId, {1, ++part_count_}, HashRange(), 1}, views);
+  const std::string bytes =
+      EncodePart({kClusterId, {1, ++part_count_}, HashRange(), PartFormat()}, views);
   const PartInfo info = Part::OpenFromMemory(bytes).value()->GetInfo();
   EXPECT_EQ(disk_.CreateDirectories(directory_.GetPath(BackupDirectory::GetPartSubdirectory(info))),
             OkStatus());

@@ -182,7 +182,7 @@ TEST_F(PartMergerTest, EveryOutputErrorIsReturned) {
 
 TEST_F(PartMergerTest, UnknownOutputFormatIsUnimplemented) {
   AddDay(0, 1);
-  options.format_version = 999;
+  options.format_version = PartFormat::MakeForTesting(999);
   EXPECT_EQ(MergeInputs().status().code(), StatusCode::kUnimplemented);
 }
 

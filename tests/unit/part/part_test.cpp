@@ -9,7 +9,7 @@ using testing::IsEmpty;
 
 TEST(PartTest, EncodedPartDescribesItself) {
   const RowList rows = SortRows({MakeRow("a", 5), MakeRow("a", 9), MakeRow("b", -2)});
-  const PartIdentity identity{42, {3, 4}, {1, UINT64_MAX - 1}, 1};
+  const PartIdentity identity{42, {3, 4}, {1, UINT64_MAX - 1}, PartFormat::MakeForTesting(1)};
   const std::string bytes = EncodePart(identity, GetViews(rows));
   const auto part = Part::OpenFromMemory(bytes).value();
   const PartInfo expected{.id = identity.id,

@@ -219,13 +219,13 @@ std::shared_ptr<const Part> PartFiles::OpenPart(const PartInfo& info) {
 std::shared_ptr<const Part> PartFiles::StorePart(const RowList& rows, const PartEncoding& encoding,
                                                  HashRange hash_range) {
   const PartId id = GenerateId();
-  WriteFile(id, BuildPart(rows, encoding, {kTestClusterId, id, hash_range, 1}));
+  WriteFile(id, BuildPart(rows, encoding, {kTestClusterId, id, hash_range, PartFormat()}));
   return OpenPart(Part::DescribeFile(disk_, GetPath(id)).value().info);
 }
 
 MergeOptions PartFiles::MakeMergeOptions() {
   return {.cluster_id = kTestClusterId,
-          .format_version = 1,
+          .format_version = PartFormat::MakeForTesting(1),
           .create_output = [this]() -> StatusOr<MergeOutputFile> {
             const PartId id = GenerateId();
             ASSIGN_OR_RETURN(auto file, OpenFile(GetPath(id), OpenMode::kTruncate));

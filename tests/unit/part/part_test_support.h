@@ -15,7 +15,8 @@
 namespace waybill {
 
 inline constexpr ClusterId kTestClusterId = 0xc1;
-inline constexpr PartIdentity kTestIdentity = {kTestClusterId, {7, 8}, HashRange{}, 1};
+inline constexpr PartIdentity kTestIdentity = {
+    kTestClusterId, {7, 8}, HashRange{}, PartFormat::MakeForTesting(1)};
 // One shipment per block, so that 64 shipments fill a section and 2,048 a directory.
 inline constexpr PartEncoding kTinyBlockEncoding = {.target_block_rows = 1};
 

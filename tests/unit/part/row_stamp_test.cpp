@@ -67,7 +67,8 @@ class RowStampTest : public testing::Test {
   RowList AddInsertPart(uint16_t format_version, RowStamp stamp,
                         std::span<const uint64_t> order_versions = {}) {
     RowList rows = MakeShipmentRows(kRowCount, int64_t(stamp.commit_version));
-    const PartIdentity identity{kTestClusterId, {7, stamp.commit_version}, {}, format_version};
+    const PartIdentity identity{
+        kTestClusterId, {7, stamp.commit_version}, {}, PartFormat::MakeForTesting(format_version)};
     const std::string bytes = EncodePart(identity, GetViews(rows), order_versions);
     inserts.push_back({Part::OpenFromMemory(bytes).value(), {}, stamp});
     return rows;
@@ -76,7 +77,7 @@ class RowStampTest : public testing::Test {
   StatusOr<std::vector<VisiblePart>> MergeInserts(uint16_t format_version,
                                                   int64_t cutoff_us = kNoCutoff) {
     MergeOptions options = files.MakeMergeOptions();
-    options.format_version = format_version;
+    options.format_version = PartFormat::MakeForTesting(format_version);
     options.cutoff_us = cutoff_us;
     PartId failed_part;
     ASSIGN_OR_RETURN(const std::vector<PartInfo> outputs,
@@ -114,7 +115,8 @@ TEST_F(RowStampTest, MergeStoresResolvedStamps) {
 }
 
 TEST_F(RowStampTest, SalvagedInsertPartInheritsItsProvisionalVersion) {
-  const PartIdentity identity{kTestClusterId, {7, 1}, {}, 2, /*provisional_order_version=*/40};
+  const PartIdentity identity{
+      kTestClusterId, {7, 1}, {}, PartFormat::MakeForTesting(2), /*provisional_order_version=*/40};
   const std::vector<uint64_t> order_versions = {kInheritedVersion, 0};
   files.WriteFile(identity.id, EncodePart(identity, GetViews(MakeShipmentRows(2)), order_versions));
   const auto salvager = PartSalvager::Open(files, PartFiles::GetPath(identity.id)).value();

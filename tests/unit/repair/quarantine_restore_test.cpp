@@ -22,7 +22,7 @@ std::string EncodeTestPart(ClusterId cluster_id) {
   }
   std::vector<RowView> rows = SplitRows(bytes);
   std::sort(rows.begin(), rows.end());
-  return EncodePart({cluster_id, {1, 2}, {}, 1}, rows);
+  return EncodePart({cluster_id, {1, 2}, {}, PartFormat()}, rows);
 }
 
 class QuarantineRestoreTest : public testing::Test {

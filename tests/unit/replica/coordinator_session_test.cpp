@@ -7,6 +7,7 @@
 
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
+#include "support/formats.h"
 #include "unit/replica/test_rows.h"
 
 namespace waybill {
@@ -60,8 +61,7 @@ class CoordinatorSessionTest : public testing::Test {
   CoordinatorClient coordinators_{runtime_, rpc_, {"coordinator:1"}};
   std::unique_ptr<PartStore> store_ =
       world_
-          .RunTask(
-              PartStore::Open(runtime_, "/data", kTestClusterId, kMaxReadableFormats, {}, nullptr))
+          .RunTask(PartStore::Open(runtime_, "/data", kTestClusterId, kLatestFormats, {}, nullptr))
           .value();
   SharedTopology topology_;
   ReplicaOptions options_;

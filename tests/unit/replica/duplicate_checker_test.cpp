@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "simulation/world/world.h"
+#include "support/formats.h"
 #include "unit/replica/test_rows.h"
 
 namespace waybill {
@@ -93,9 +94,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
   std::vector<Lane> job_lanes_;
   std::vector<std::pair<Callback, Callback>> held_jobs_;
   std::unique_ptr<PartStore> store_ =
-      world_
-          .RunTask(
-              PartStore::Open(base_, "/data", kTestClusterId, kMaxReadableFormats, {}, nullptr))
+      world_.RunTask(PartStore::Open(base_, "/data", kTestClusterId, kLatestFormats, {}, nullptr))
           .value();
   SharedTopology topology_ = MakeTopology();
   ReplicaOptions options_;

@@ -4,6 +4,7 @@
 
 #include "manifest/log_record.h"
 #include "simulation/world/world.h"
+#include "support/formats.h"
 #include "unit/replica/test_rows.h"
 
 namespace waybill {
@@ -24,8 +25,8 @@ class ReconciliationPlanTest : public testing::Test {
     SetWriterIncarnation(1);
     EXPECT_TRUE(runtime_.file_system.CreateDirectories("/data").ok());
     store_ = world_
-                 .RunTask(PartStore::Open(runtime_, "/data", kTestClusterId, kMaxReadableFormats,
-                                          {}, [](const Status& error) { FAIL() << error; }))
+                 .RunTask(PartStore::Open(runtime_, "/data", kTestClusterId, kLatestFormats, {},
+                                          [](const Status& error) { FAIL() << error; }))
                  .value();
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_, "/data", 1});
     state_.emplace(*context_, topology_->GetMessage().shards(0), 1, std::nullopt);

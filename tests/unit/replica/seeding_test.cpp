@@ -8,6 +8,7 @@
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
 #include "storage/layout.h"
+#include "support/formats.h"
 #include "unit/replica/test_rows.h"
 
 namespace waybill {
@@ -35,8 +36,8 @@ class TestNode {
            const ReplicaOptions& options)
       : runtime_(process.GetRuntime()),
         store_(world
-                   .RunTask(PartStore::Open(runtime_, kDirectory, kTestClusterId,
-                                            kMaxReadableFormats, {}, nullptr))
+                   .RunTask(PartStore::Open(runtime_, kDirectory, kTestClusterId, kLatestFormats,
+                                            {}, nullptr))
                    .value()),
         context_{runtime_, rpc_, *store_, topology, options, kDirectory, node_id, kIncarnation} {
     for (const proto::Shard& shard : topology->GetMessage().shards()) {
@@ -137,8 +138,7 @@ class SeedingTest : public testing::Test {
       AppendRow({.shipment_id = "A", .time_us = next_day_ * kMicrosecondsPerDay + index}, rows);
     }
     ++next_day_;
-    PartBuilder builder({kTestClusterId, id, {}, kMaxReadableFormats.part},
-                        {.target_block_rows = 1});
+    PartBuilder builder({kTestClusterId, id, {}, kLatestFormats.part}, {.target_block_rows = 1});
     for (const RowView row : SplitRows(rows)) builder.AddRow(row);
     builder.FinishPart();
     return Part::OpenFromMemory(std::move(builder.GetOutput())).value();

@@ -4,6 +4,7 @@
 
 #include "common/version.h"
 #include "replica/row_batch.h"
+#include "support/formats.h"
 
 namespace waybill {
 
@@ -17,7 +18,7 @@ inline std::shared_ptr<RowBatch> MakeBatch(std::initializer_list<int64_t> times_
 inline constexpr ClusterId kTestClusterId = 7;
 
 inline GroupPart MakeGroupPart(PartId id, const std::vector<std::shared_ptr<RowBatch>>& batches) {
-  return BuildGroupPart({kTestClusterId, id, {}, kMaxReadableFormats.part}, batches).value();
+  return BuildGroupPart({kTestClusterId, id, {}, kLatestFormats.part}, batches).value();
 }
 
 }  // namespace waybill

@@ -56,7 +56,8 @@ TEST_F(DataDirectoryTest, DetectsCorruptionOfEveryByte) {
 }
 
 TEST_F(DataDirectoryTest, RefusesUnknownFormat) {
-  ASSERT_OK(InitializeDirectory({.metadata = kMaxReadableFormats.metadata + 1}));
+  ASSERT_OK(InitializeDirectory(
+      {.metadata = MetadataFormat::MakeForTesting(kMaxReadableFormats.metadata + 1)}));
   EXPECT_TRUE(absl::IsUnimplemented(TryOpenDirectory()));
 }
 

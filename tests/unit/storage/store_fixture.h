@@ -14,7 +14,7 @@ namespace waybill {
 
 inline constexpr ClusterId kTestClusterId = 0xc1;
 inline constexpr ShardId kTestShardId = 7;
-inline constexpr FormatVersions kTestFormats = GetFormatVersions(kMinClusterVersion);
+inline constexpr FormatVersions kTestFormats;
 inline constexpr const char* kTestDirectory = "/data";
 
 #define ASSERT_OK(...) ASSERT_EQ((__VA_ARGS__), ::waybill::OkStatus())
