@@ -375,7 +375,7 @@ paths:
       operationId: getUpgrade
       tags: [cluster]
       summary: Show the cluster version and the binary of each process
-      x-required-role: read
+      x-required-role: metrics
       responses:
         "200":
           description: The progress of the upgrade, with `processes`.

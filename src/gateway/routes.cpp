@@ -62,7 +62,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/operations", "", kAdmin, SubmitOperation, kOperationParameters, kJsonMediaTypes},
     {"POST", "/v1/operations/", "/cancel", kAdmin, CancelOperation, {}, {}},
     {"GET", "/v1/operations/", "", kAdmin, DescribeOperation, {}, {}},
-    {"GET", "/v1/upgrade", "", kRead, DescribeUpgrade, {}, {}},
+    {"GET", "/v1/upgrade", "", kMetrics, DescribeUpgrade, {}, {}},
     {"POST", "/v1/upgrade/finalize", "", kAdmin, FinalizeUpgrade, kFinalizeParameters,
      kJsonMediaTypes},
     {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},

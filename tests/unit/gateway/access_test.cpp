@@ -126,7 +126,7 @@ TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
               UnorderedElementsAre("GET /healthz", "GET /readyz", "GET /ui", "GET /ui/"));
   EXPECT_THAT(routes[proto::KEY_ROLE_METRICS],
               UnorderedElementsAre("GET /metrics", "GET /metrics/cluster", "GET /metrics/targets",
-                                   "GET /v1/cluster", "GET /v1/retention"));
+                                   "GET /v1/cluster", "GET /v1/retention", "GET /v1/upgrade"));
   EXPECT_THAT(routes[proto::KEY_ROLE_READ],
               UnorderedElementsAre("GET /v1/export", "POST /v1/query", "GET /v1/shipments//events",
                                    "POST /v1/shipments/latest"));
