@@ -173,7 +173,9 @@ Duration Peer::GetProbeTimeout(TimePoint now) const {
 void Peer::CheckReachablePeer(TimePoint now) {
   const Duration timeout = GetProbeTimeout(now);
   if (probe_wait_ >= timeout) {
-    return MarkUnreachable(fmt::format("no reply to a probe within {} ms", timeout / 1ms));
+    const std::string_view step = GetOrOpenConnection().GetPendingStep();
+    return MarkUnreachable(
+        fmt::format("no reply to {} within {} ms", step.empty() ? "a probe" : step, timeout / 1ms));
   }
   if (probe_wait_ == Duration::zero()) {
     SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));

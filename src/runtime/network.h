@@ -52,6 +52,8 @@ class Connection {
   virtual void SetReadingEnabled(bool is_enabled) = 0;
   // With TLS, whether the peer's certificate has kAdminRoleName. Valid once data has arrived.
   virtual bool HasAdminRights() const { return true; }
+  // For messages: the step of connecting that is in progress, or empty once it is connected.
+  virtual std::string_view GetPendingStep() const { return {}; }
 };
 
 // Destruction stops accepting.

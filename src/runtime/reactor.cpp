@@ -19,15 +19,17 @@ constexpr Duration kRearmMargin = 3ms;
 }  // namespace
 
 void EventSource::ResetDescriptor(int descriptor) {
-  if (descriptor_ >= 0) {
-    // close alone leaves the registration while a forked child shares the descriptor.
-    SetInterest(0);
-    close(descriptor_);
-    for (epoll_event& event : reactor_.undelivered_events_) {
-      if (event.data.ptr == this) event.data.ptr = nullptr;
-    }
-  }
+  if (descriptor_ >= 0) close(ReleaseDescriptor());
   descriptor_ = descriptor;
+}
+
+int EventSource::ReleaseDescriptor() {
+  // close alone leaves the registration while a forked child shares the descriptor.
+  SetInterest(0);
+  for (epoll_event& event : reactor_.undelivered_events_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+  return std::exchange(descriptor_, -1);
 }
 
 int EventSource::SetInterest(uint32_t events) {

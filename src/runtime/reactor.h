@@ -30,6 +30,8 @@ class EventSource : public AutoUnlinkHook {
   int GetDescriptor() const { return descriptor_; }
   // Closes the current descriptor, discards its undelivered events, and takes over descriptor.
   void ResetDescriptor(int descriptor = -1);
+  // The same, but returns the current descriptor instead of closing it.
+  int ReleaseDescriptor();
   // Makes a system call only if events differs from the current mask. A mask of 0 also suppresses
   // EPOLLHUP and EPOLLERR. Returns errno, or 0.
   int SetInterest(uint32_t events);

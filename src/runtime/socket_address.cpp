@@ -60,14 +60,8 @@ StatusOr<AddressList> ResolveAddress(const HostAndPort& target) {
   return GetAddressInfo(target, 0);
 }
 
-Task<StatusOr<AddressList>> ResolveAddressAsync(WorkerPool& threads, HostAndPort target) {
-  if (auto addresses = GetAddressInfo(target, AI_NUMERICHOST); addresses.ok()) co_return addresses;
-  const auto shared_target = std::make_shared<const HostAndPort>(std::move(target));
-  auto resolve = [weak_target = std::weak_ptr(shared_target)]() -> StatusOr<AddressList> {
-    if (const auto live_target = weak_target.lock()) return ResolveAddress(*live_target);
-    return absl::CancelledError("the connection was closed");
-  };
-  co_return co_await RunOnWorker(threads, Lane::kRead, std::move(resolve));
+StatusOr<AddressList> ParseNumericAddress(const HostAndPort& target) {
+  return GetAddressInfo(target, AI_NUMERICHOST);
 }
 
 }  // namespace waybill::internal

@@ -3,18 +3,21 @@
 
 #include <sys/socket.h>
 
+#include <compare>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
-#include "runtime/worker_pool.h"
 
 namespace waybill::internal {
 
 struct HostAndPort {
   std::string host;
   uint16_t port = 0;
+
+  std::strong_ordering operator<=>(const HostAndPort&) const = default;
 };
 
 struct SocketAddress {
@@ -31,8 +34,7 @@ bool IsLoopbackAddress(const SocketAddress& address);
 
 // Returns at least one address. Blocks while it resolves a host name.
 StatusOr<std::vector<SocketAddress>> ResolveAddress(const HostAndPort& target);
-// Suspends only for a host name. Destroying the task cancels a lookup that is still queued.
-Task<StatusOr<std::vector<SocketAddress>>> ResolveAddressAsync(WorkerPool& threads,
-                                                               HostAndPort target);
+// The same without blocking. Fails for a host name.
+StatusOr<std::vector<SocketAddress>> ParseNumericAddress(const HostAndPort& target);
 
 }  // namespace waybill::internal

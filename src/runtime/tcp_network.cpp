@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "common/log.h"
+#include "runtime/tcp_connector.h"
 #include "runtime/tls_stream.h"
 
 namespace waybill::internal {

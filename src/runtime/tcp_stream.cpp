@@ -1,40 +1,23 @@
 #include "runtime/tcp_stream.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <system_error>
 
 #include "common/bytes.h"
+#include "runtime/tcp_connector.h"
 
 namespace waybill::internal {
 namespace {
 
-constexpr Duration kConnectTimeout = 5s;
 constexpr size_t kMaxSpareQueueCount = 64;
 constexpr size_t kMaxSpareQueueCapacity = 32 * kKiB;
 constexpr size_t kMinQueueCapacity = 2 * kKiB;
 // Bounds how long one sender keeps the other connections waiting.
 constexpr int kMaxReadsPerEvent = 4;
 
-Status MakeSocketError(std::string_view operation, int error) {
-  return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation,
-                   std::generic_category().message(error));
-}
-
 }  // namespace
-
-int OpenSocket(const SocketAddress& address) {
-  const int descriptor = socket(address.GetFamily(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return descriptor;
-  constexpr int kEnabled = 1;
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &kEnabled, sizeof kEnabled);
-  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
-  return descriptor;
-}
 
 struct TcpStream::ConnectAttempt {
   ~ConnectAttempt() { clock.CancelTimer(failure_timer); }
@@ -42,8 +25,8 @@ struct TcpStream::ConnectAttempt {
   Clock& clock;
   Callback on_connected;
   TimerId failure_timer;
-  std::vector<SocketAddress> untried_addresses;
-  TaskScope resolution;
+  bool is_resolved = false;
+  TaskScope task;
 };
 
 TcpStream::TcpStream(TcpContext& context, int descriptor)
@@ -57,12 +40,7 @@ TcpStream::TcpStream(TcpContext& context, const std::string& address, Callback o
       context_(context),
       state_(State::kConnecting),
       attempt_(std::make_unique<ConnectAttempt>(context.clock, std::move(on_connected))) {
-  if (StatusOr<HostAndPort> target = ParseAddress(address); target.ok()) {
-    ScheduleConnectFailure(MakeSocketError("connect", ETIMEDOUT), kConnectTimeout);
-    attempt_->resolution.Spawn(ResolveAndConnect(*std::move(target)));
-  } else {
-    ScheduleConnectFailure(target.status());
-  }
+  attempt_->task.Spawn(RunConnect(address));
 }
 
 TcpStream::~TcpStream() {
@@ -70,48 +48,31 @@ TcpStream::~TcpStream() {
   if (state_ == State::kOpen && GetQueuedByteCount() > 0) WriteOnce();
 }
 
-Task<> TcpStream::ResolveAndConnect(HostAndPort target) {
-  auto addresses = co_await ResolveAddressAsync(context_.helper_threads, std::move(target));
-  if (!addresses.ok()) co_return ScheduleConnectFailure(addresses.status());
-  attempt_->untried_addresses = *std::move(addresses);
-  ConnectToNextAddress(EADDRNOTAVAIL);
+Task<> TcpStream::RunConnect(std::string address) {
+  Status status = co_await ResolveAndConnect(std::move(address));
+  if (status.ok()) co_return;
+  // Not deferred work: a handler that reconnects at once must not starve other events.
+  attempt_->failure_timer = context_.clock.StartTimer(
+      context_.clock.GetTime(), [this, cause = std::move(status)] { Fail(cause); });
 }
 
-void TcpStream::ConnectToNextAddress(int last_error) {
-  std::vector<SocketAddress>& addresses = attempt_->untried_addresses;
-  while (!addresses.empty()) {
-    const SocketAddress address = addresses.front();
-    addresses.erase(addresses.begin());
-    ResetDescriptor();
-    ResetDescriptor(OpenSocket(address));
-    const bool has_started =
-        GetDescriptor() >= 0 &&
-        (connect(GetDescriptor(), address.GetData(), address.size) == 0 || errno == EINPROGRESS);
-    last_error = has_started ? SetInterest(EPOLLOUT) : errno;
-    if (last_error == 0) return;
-  }
-  ResetDescriptor();
-  ScheduleConnectFailure(MakeSocketError("connect", last_error));
-}
-
-// Not deferred work: a handler that reconnects at once must not starve other events.
-void TcpStream::ScheduleConnectFailure(Status cause, Duration delay) {
-  Clock& clock = context_.clock;
-  clock.CancelTimer(attempt_->failure_timer);
-  attempt_->failure_timer =
-      clock.StartTimer(clock.GetTime() + delay, [this, cause = std::move(cause)] { Fail(cause); });
-}
-
-void TcpStream::FinishConnecting() {
-  int error = 0;
-  socklen_t size = sizeof error;
-  if (getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
-  if (error != 0) return ConnectToNextAddress(error);
-  Callback on_connected = std::move(attempt_->on_connected);
-  attempt_.reset();
+Task<Status> TcpStream::ResolveAndConnect(std::string address) {
+  CO_ASSIGN_OR_RETURN(const HostAndPort target, ParseAddress(address));
+  CO_ASSIGN_OR_RETURN(auto addresses, co_await context_.resolver.ResolveTarget(target));
+  attempt_->is_resolved = true;
+  CO_ASSIGN_OR_RETURN(const ConnectedSocket connected,
+                      co_await ConnectToAnyAddress(context_.reactor, std::move(addresses)));
+  context_.resolver.PreferAddress(target, connected.address);
+  ResetDescriptor(connected.descriptor);
   state_ = State::kOpen;
   DeferWork();
-  if (on_connected) on_connected();
+  if (attempt_->on_connected) attempt_->on_connected();
+  co_return OkStatus();
+}
+
+std::string_view TcpStream::GetPendingStep() const {
+  if (state_ != State::kConnecting) return {};
+  return attempt_->is_resolved ? "the TCP handshake" : "the name lookup";
 }
 
 void TcpStream::SendBytes(std::string_view bytes) {
@@ -155,7 +116,6 @@ std::string TcpStream::GetPeerAddress() const {
 }
 
 void TcpStream::HandleEvents(uint32_t events) {
-  if (state_ == State::kConnecting) return FinishConnecting();
   if (is_half_closed_ && (events & (EPOLLERR | EPOLLHUP)) != 0) {
     return Fail(MakeSocketError("send", ECONNRESET));
   }
@@ -169,6 +129,7 @@ void TcpStream::HandleEvents(uint32_t events) {
 // Writes the send queue, and updates the epoll registration.
 void TcpStream::HandleDeferredWork() {
   if (state_ != State::kOpen) return;
+  attempt_.reset();
   if (GetQueuedByteCount() > 0 && !is_write_blocked_) {
     if (const int error = WriteOnce(); error != 0 && error != EAGAIN) {
       // The peer may have sent its reason before it closed the stream.

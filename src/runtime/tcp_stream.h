@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/host_resolver.h"
 #include "runtime/network.h"
 #include "runtime/reactor.h"
 #include "runtime/socket_address.h"
@@ -18,6 +19,7 @@ struct TcpContext {
   Reactor& reactor;
   Clock& clock;
   WorkerPool& helper_threads;
+  HostResolver resolver{clock, helper_threads};
   std::span<char> receive_buffer;
   // Empty send queues. The last one was used most recently, so it is likely to be in a CPU cache.
   std::vector<std::string> spare_send_queues;
@@ -25,9 +27,6 @@ struct TcpContext {
   std::vector<char> plaintext_buffer;
   size_t tls_handshake_count = 0;
 };
-
-// Returns a non-blocking, close-on-exec socket with TCP_NODELAY and SO_REUSEADDR, or -1 and errno.
-int OpenSocket(const SocketAddress& address);
 
 class TcpStream final : public Connection, private EventSource {
  public:
@@ -43,6 +42,7 @@ class TcpStream final : public Connection, private EventSource {
   size_t GetUndeliveredByteCount() const override;
   void SetResetOnClose(bool is_enabled) override;
   void SetReadingEnabled(bool is_enabled) override;
+  std::string_view GetPendingStep() const override;
 
   // For messages.
   std::string GetPeerAddress() const;
@@ -54,11 +54,9 @@ class TcpStream final : public Connection, private EventSource {
   void HandleEvents(uint32_t events) override;
   void HandleDeferredWork() override;
 
-  // These report a failure from a timer, and so never run a callback themselves.
-  Task<> ResolveAndConnect(HostAndPort target);
-  void ConnectToNextAddress(int last_error);
-  void ScheduleConnectFailure(Status cause, Duration delay = {});
-  void FinishConnecting();
+  // Reports a failure from a timer, and so never runs a handler's callback itself.
+  Task<> RunConnect(std::string address);
+  Task<Status> ResolveAndConnect(std::string address);
 
   // Returns errno, or 0 if the socket took any bytes.
   int WriteOnce();

@@ -37,6 +37,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
     socket_.SetResetOnClose(is_enabled);
   }
   void SetReadingEnabled(bool is_enabled) override;
+  std::string_view GetPendingStep() const override { return socket_.GetPendingStep(); }
   bool HasAdminRights() const override { return has_admin_rights_; }
 
  private:
