@@ -4,6 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -15,6 +17,21 @@ OpenSslPointer<BIO, BIO_free> OpenText(std::string_view text) {
 // Without it, OpenSSL would prompt on the terminal.
 int RefusePassphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*argument*/) {
   return -1;
+}
+
+template <typename Write>
+std::string CapturePem(Write write) {
+  const OpenSslPointer<BIO, BIO_free> output(BIO_new(BIO_s_mem()));
+  WAYBILL_CHECK(write(output.get()) == 1);
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(output.get(), &text);
+  return {text, size_t(size)};
+}
+
+// A renewed or cross-signed certificate of the same CA is not its subordinate.
+bool IsSubordinateAuthority(X509& certificate, X509& issuer) {
+  return X509_check_ca(&certificate) != 0 && X509_subject_name_cmp(&certificate, &issuer) != 0 &&
+         X509_check_issued(&issuer, &certificate) == X509_V_OK;
 }
 
 }  // namespace
@@ -38,6 +55,36 @@ StatusOr<std::vector<Certificate>> ParseCertificates(std::string_view pem) {
   }
   if (certificates.empty()) return absl::InvalidArgumentError("no PEM certificate was found");
   return certificates;
+}
+
+StatusOr<std::vector<Certificate>> ParseTrustAnchors(std::string_view ca_pem) {
+  ASSIGN_OR_RETURN(const std::vector<Certificate> authorities, ParseCertificates(ca_pem));
+  std::vector<Certificate> anchors;
+  for (const Certificate& authority : authorities) {
+    const auto is_subordinate = [&](const Certificate& other) {
+      return IsSubordinateAuthority(*other, *authority);
+    };
+    if (std::ranges::none_of(authorities, is_subordinate)) {
+      anchors.emplace_back(X509_dup(authority.get()));
+    }
+  }
+  return anchors;
+}
+
+std::string EncodeCertificate(const X509& certificate) {
+  return CapturePem([&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
+}
+
+std::string EncodePrivateKey(const EVP_PKEY& key) {
+  return CapturePem([&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, &key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::string EncodeServerTrustAnchor(const X509& certificate) {
+  const Certificate anchor(X509_dup(&certificate));
+  WAYBILL_CHECK(X509_add1_trust_object(anchor.get(), OBJ_nid2obj(NID_server_auth)) == 1);
+  return CapturePem([&](BIO* output) { return PEM_write_bio_X509_AUX(output, anchor.get()); });
 }
 
 StatusOr<PrivateKey> ParsePrivateKey(std::string_view pem) {

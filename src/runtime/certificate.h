@@ -30,6 +30,17 @@ StatusOr<std::vector<Certificate>> ParseCertificates(std::string_view pem);
 StatusOr<PrivateKey> ParsePrivateKey(std::string_view pem);
 Status CheckKeyMatches(const X509& certificate, const EVP_PKEY& key);
 
+// As ParseCertificates, but omits a CA that has issued another CA in ca_pem. A file with a whole
+// chain therefore trusts its last intermediate, and nothing else that the root has signed.
+StatusOr<std::vector<Certificate>> ParseTrustAnchors(std::string_view ca_pem);
+
+// These return PEM text.
+std::string EncodeCertificate(const X509& certificate);
+std::string EncodePrivateKey(const EVP_PKEY& key);
+// Returns a "TRUSTED CERTIFICATE" block, which OpenSSL accepts as the anchor of a server's chain
+// even if it is not self-signed.
+std::string EncodeServerTrustAnchor(const X509& certificate);
+
 // Seconds since the Unix epoch.
 int64_t GetExpiryTime(const X509& certificate);
 // For example "2027-03-05T13:18:00Z".

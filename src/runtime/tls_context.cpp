@@ -42,8 +42,9 @@ std::shared_ptr<SSL_CTX> CreateOpenSslContext() {
 }
 
 Status TrustAuthorities(SSL_CTX* context, const std::string& ca_pem) {
-  const auto authorities = ParseCertificates(ca_pem);
+  const auto authorities = ParseTrustAnchors(ca_pem);
   if (!authorities.ok()) return AddContext(authorities.status(), "the CA file is invalid");
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   for (const Certificate& authority : *authorities) {
     WAYBILL_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1);
   }

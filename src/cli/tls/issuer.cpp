@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
-#include <openssl/pem.h>
 
 #include <algorithm>
 #include <array>
@@ -68,15 +67,6 @@ std::string FormatAlternativeNames(const CertificateSubject& subject) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-template <typename Write>
-std::string CapturePem(Write write) {
-  const OpenSslPointer<BIO, BIO_free> output(BIO_new(BIO_s_mem()));
-  WAYBILL_CHECK(write(output.get()) == 1);
-  char* text = nullptr;
-  const long size = BIO_get_mem_data(output.get(), &text);
-  return {text, size_t(size)};
-}
-
 bool IsNameCharacter(char character) {
   return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
 }
@@ -121,16 +111,9 @@ StatusOr<Identity> Identity::Parse(std::string_view pem) {
   return Identity{std::move(certificates.front()), std::move(key)};
 }
 
-std::string Identity::EncodeCertificate() const {
-  return CapturePem([this](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
-}
+std::string Identity::EncodeCertificate() const { return waybill::EncodeCertificate(*certificate); }
 
-std::string Identity::EncodeWithKey() const {
-  return EncodeCertificate() + CapturePem([this](BIO* output) {
-           return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr,
-                                           nullptr);
-         });
-}
+std::string Identity::EncodeWithKey() const { return EncodeCertificate() + EncodePrivateKey(*key); }
 
 bool Identity::IsIssuedBy(const Identity& authority) const {
   return X509_check_issued(authority.certificate.get(), certificate.get()) == X509_V_OK;
