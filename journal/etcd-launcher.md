@@ -60,6 +60,7 @@ The membership is merged from all logs and running members; ids are never reused
 monotonic. An empty member ranks last. It starts, under its old id, only if a quorum needs it.
 
 The price: after a loss of the quorum, two intact members wait for a dead third, until `--force-start`.
+[The nodes' proof](etcd-resume.md) later removed most of that wait.
 
 ## Bootstrap
 

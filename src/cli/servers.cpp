@@ -10,6 +10,7 @@
 
 #include "cli/addresses.h"
 #include "cli/etcd/etcd_monitor.h"
+#include "cli/etcd/launcher_poller.h"
 #include "cli/process_metrics.h"
 #include "cli/system.h"
 #include "common/log.h"
@@ -25,6 +26,8 @@ StatusOr<LogWriter*> PrepareProcess(const std::string& name, const LogOptions& l
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, program_invocation_short_name);  // ReexecuteProcess leaves the name "exe".
   RETURN_IF_ERROR(RaiseDescriptorLimit());
+  // Debian's Abseil would record a stack trace and a lock graph for gRPC's mutexes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // Never destroyed, because its thread may be blocked when the process exits.
   auto* const log_writer = new LogWriter(STDERR_FILENO, name, log_options);
   SetLogSink(log_writer);
@@ -162,8 +165,6 @@ Status RunCoordinator(CoordinatorConfig config) {
            {"rpc_address", options.advertised_address},
            {"etcd", fmt::to_string(fmt::join(config.etcd_endpoints, ","))}});
 
-  // Debian's Abseil would record a stack trace and a lock graph for gRPC's mutexes.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   EventLoop loop(config.network_thread_count);
   TlsReloader reloader(loop.GetRuntime());
   ASSIGN_OR_RETURN(const auto tls,
@@ -177,6 +178,9 @@ Status RunCoordinator(CoordinatorConfig config) {
                             std::bind_front(&TlsReloader::AddMetrics, &reloader),
                             std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
   options.add_log_status = std::bind_front(&EtcdMonitor::AddClusterStatus, &etcd_monitor);
+  LauncherPoller launchers(loop.GetRuntime(), log, tls);
+  options.on_waiting_node = std::bind_front(&LauncherPoller::RecordWaitingNode, &launchers);
+  options.get_log_wait_reason = std::bind_front(&LauncherPoller::GetWaitReason, &launchers);
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
   bool is_stopping = false;
   TaskScope stop_task;

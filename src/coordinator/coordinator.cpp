@@ -60,11 +60,18 @@ class Coordinator::Implementation {
       return absl::InvalidArgumentError("a coordinator's name, rack and address must be UTF-8");
     }
     AddMethod(kInitMethod, &RequestHandler::HandleInit);
-    AddMethod(kRegisterMethod, &RequestHandler::HandleRegister);
+    server_.AddMethod(kRegisterMethod, [this](proto::RegisterRequest request) {
+      options_.on_waiting_node(request.process().rpc_address());
+      return handler_.HandleRegister(std::move(request));
+    });
     AddMethod(kRemoveCoordinatorMethod, &RequestHandler::HandleRemoveCoordinator);
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
-    AddMethod(kSyncMethod, &RequestHandler::HandleSync);
-    AddMethod(kClusterStatusMethod, &RequestHandler::HandleClusterStatus);
+    server_.AddMethod(kSyncMethod, [this](proto::SyncRequest request) {
+      if (!request.rpc_address().empty()) options_.on_waiting_node(request.rpc_address());
+      return handler_.HandleSync(std::move(request));
+    });
+    server_.AddMethod(kClusterStatusMethod,
+                      std::bind_front(&Implementation::HandleClusterStatus, this));
     server_.AddMethod(kMetricsMethod,
                       [this](const proto::MetricsRequest&) { return CollectMetrics(); });
     server_.AddMethod(kCheckSafeToStopMethod,
@@ -116,6 +123,16 @@ class Coordinator::Implementation {
   }
 
   const SharedTopology& GetTopology() const { return follower_.GetState().GetTopology(); }
+
+  Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(
+      proto::ClusterStatusRequest request) {
+    auto response = co_await handler_.HandleClusterStatus(std::move(request));
+    const std::string reason = options_.get_log_wait_reason();
+    if (reason.empty()) co_return response;
+    if (!response.ok()) co_return MakeError(response.status().code(), "{}", reason);
+    if (!response->coordinator_error().empty()) response->set_coordinator_error(reason);
+    co_return response;
+  }
 
   Task<StatusOr<proto::Metrics>> CollectMetrics() {
     MetricSet metrics;

@@ -29,6 +29,10 @@ struct CoordinatorOptions {
   std::vector<MetricSource> metric_sources;
   // Adds the state of the log's servers to each cluster status.
   std::function<void(proto::ClusterStatusResponse&)> add_log_status = [](auto&) {};
+  // Receives the RPC address of each node that waits for a coordinator.
+  std::function<void(const std::string&)> on_waiting_node = [](auto&) {};
+  // Why the log's servers do not start, with the remedy, or an empty string.
+  std::function<std::string()> get_log_wait_reason = [] { return ""; };
 };
 
 // One coordinator process. Destroying it at any moment is equivalent to a crash.

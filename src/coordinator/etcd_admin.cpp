@@ -39,9 +39,7 @@ Task<StatusOr<etcd::StatusResponse>> EtcdAdmin::GetStatus(std::string endpoint, 
 Task<StatusOr<etcd::MemberListResponse>> EtcdAdmin::ListMembersAfterCommit(std::string endpoint) {
   etcd::TxnRequest request;
   request.add_success()->mutable_delete_range()->set_key("waybill/v1/absent");
-  etcd::Empty ignored;
-  CO_RETURN_IF_ERROR(co_await client_.CallEndpoint(endpoint, internal::kEtcdTxnMethod, request,
-                                                   ignored, kTimeout));
+  CO_RETURN_IF_ERROR(co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request));
   etcd::MemberListResponse response;
   CO_RETURN_IF_ERROR(co_await client_.CallEndpoint(endpoint, internal::kEtcdMemberListMethod,
                                                    etcd::Empty(), response, kTimeout));
@@ -52,9 +50,7 @@ Task<Status> EtcdAdmin::AddLearner(std::string endpoint, std::string peer_url) {
   etcd::MemberAddRequest request;
   request.add_peer_urls(std::move(peer_url));
   request.set_is_learner(true);
-  etcd::Empty ignored;
-  co_return co_await client_.CallEndpoint(endpoint, "/etcdserverpb.Cluster/MemberAdd", request,
-                                          ignored, kTimeout);
+  co_return co_await CallWithSyncs(endpoint, "/etcdserverpb.Cluster/MemberAdd", request);
 }
 
 Task<Status> EtcdAdmin::PromoteLearner(std::string endpoint, uint64_t member_id) {
@@ -74,8 +70,13 @@ Task<Status> EtcdAdmin::CallWithMemberId(std::string endpoint, const char* metho
                                          uint64_t member_id) {
   etcd::MemberIdRequest request;
   request.set_id(member_id);
+  co_return co_await CallWithSyncs(endpoint, method, request);
+}
+
+Task<Status> EtcdAdmin::CallWithSyncs(std::string endpoint, const char* method,
+                                      const google::protobuf::MessageLite& request) {
   etcd::Empty ignored;
-  co_return co_await client_.CallEndpoint(endpoint, method, request, ignored, kTimeout);
+  co_return co_await client_.CallEndpoint(endpoint, method, request, ignored, sync_timeout_);
 }
 
 }  // namespace waybill

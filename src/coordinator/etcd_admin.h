@@ -43,9 +43,13 @@ class EtcdAdmin {
   Task<Status> MoveLeader(std::string leader_endpoint, uint64_t member_id);
 
  private:
+  // For a call that waits for syncs. Its timeout follows their latency.
+  Task<Status> CallWithSyncs(std::string endpoint, const char* method,
+                             const google::protobuf::MessageLite& request);
   Task<Status> CallWithMemberId(std::string endpoint, const char* method, uint64_t member_id);
 
   internal::EtcdClient& client_;
+  internal::AdaptiveTimeout sync_timeout_{kTimeout, 16 * kTimeout};
 };
 
 }  // namespace waybill

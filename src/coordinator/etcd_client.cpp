@@ -11,6 +11,7 @@
 #include "common/bytes.h"
 #include "common/url.h"
 #include "proto/etcd.pb.h"
+#include "runtime/certificate.h"
 #include "runtime/tls_context.h"
 
 namespace waybill::internal {
@@ -32,7 +33,13 @@ std::string_view ExtractAddress(std::string_view endpoint) {
 
 std::shared_ptr<grpc::ChannelCredentials> CreateChannelCredentials(const TlsSnapshot* tls) {
   if (tls == nullptr) return grpc::InsecureChannelCredentials();
-  return grpc::SslCredentials({.pem_root_certs = tls->credentials.ca_pem,
+  std::string anchors_pem;
+  // The snapshot has been validated.
+  for (const auto anchors = ParseTrustAnchors(tls->credentials.ca_pem);
+       const Certificate& anchor : *anchors) {
+    anchors_pem += EncodeServerTrustAnchor(*anchor);
+  }
+  return grpc::SslCredentials({.pem_root_certs = std::move(anchors_pem),
                                .pem_private_key = tls->credentials.key_pem,
                                .pem_cert_chain = tls->credentials.certificate_pem});
 }
@@ -253,6 +260,17 @@ Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
   }
   co_return MakeError(StatusCode::kDeadlineExceeded, "{} did not complete {} within {} ms",
                       endpoint, method, timeout / 1ms);
+}
+
+Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
+                                      const MessageLite& request, MessageLite& response,
+                                      AdaptiveTimeout& timeout) {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const Status status =
+      co_await CallEndpoint(std::move(endpoint), method, request, response, timeout.GetTimeout());
+  if (status.ok()) timeout.RecordLatency(runtime_.clock.GetTime() - start_time);
+  if (absl::IsDeadlineExceeded(status)) timeout.RecordTimeout();
+  co_return status;
 }
 
 Task<> EtcdClient::PreferLeader() {

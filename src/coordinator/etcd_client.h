@@ -62,6 +62,9 @@ class EtcdClient {
   Task<Status> CallEndpoint(std::string endpoint, const char* method,
                             const google::protobuf::MessageLite& request,
                             google::protobuf::MessageLite& response, Duration timeout);
+  Task<Status> CallEndpoint(std::string endpoint, const char* method,
+                            const google::protobuf::MessageLite& request,
+                            google::protobuf::MessageLite& response, AdaptiveTimeout& timeout);
 
   // Makes later calls start at etcd's leader, which saves the forwarding of each write.
   Task<> PreferLeader();

@@ -75,14 +75,18 @@ std::string DecompressValue(std::string_view stored) {
   return value;
 }
 
+std::optional<LogHead> ParseHeadValue(std::string_view value) {
+  const std::optional<uint64_t> index = ParseHex64(value.substr(0, kHexSize));
+  const std::optional<uint64_t> checksum = index ? ParseHex64(value.substr(kHexSize)) : index;
+  if (!checksum) return std::nullopt;
+  return LogHead{*index, *checksum};
+}
+
 // range is the result of reading kHeadKey.
 StatusOr<LogHead> ParseHead(const etcd::RangeResponse& range) {
   if (range.entries().empty()) return LogHead{};
-  const std::string_view value = range.entries(0).value();
-  const std::optional<uint64_t> index = ParseHex64(value.substr(0, kHexSize));
-  const std::optional<uint64_t> checksum = index ? ParseHex64(value.substr(kHexSize)) : index;
-  if (!checksum) return MakeMalformedError(range.entries(0));
-  return LogHead{*index, *checksum};
+  if (const std::optional<LogHead> head = ParseHeadValue(range.entries(0).value())) return *head;
+  return MakeMalformedError(range.entries(0));
 }
 
 StatusOr<StoredRecord> ParseRecord(const etcd::KeyValue& entry) {
@@ -326,6 +330,21 @@ Task<StatusOr<etcd::StatusResponse>> EtcdLog::GetMemberStatus(std::string endpoi
                                                               Duration timeout) {
   EtcdAdmin admin(implementation_->GetClient());
   co_return co_await admin.GetStatus(std::move(endpoint), timeout);
+}
+
+std::optional<LogAppend> ParseAppendTransaction(const etcd::TxnRequest& request) {
+  if (request.compare_size() != 1 || request.compare(0).key() != kHeadKey ||
+      request.success_size() < 2) {
+    return std::nullopt;
+  }
+  etcd::KeyValue entry;
+  entry.set_key(request.success(1).put().key());
+  entry.set_value(request.success(1).put().value());
+  StatusOr<StoredRecord> record = ParseRecord(entry);
+  if (!record.ok()) return std::nullopt;
+  return LogAppend{.expected_head = ParseHeadValue(request.compare(0).value()).value_or(LogHead{}),
+                   .index = record->index,
+                   .record = std::move(record->bytes)};
 }
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,5 +47,9 @@ class EtcdLog : public CoordinationLog {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// Returns the expected head, the index and the record of a transaction that EtcdLog::Append has
+// sent, and nothing for any other.
+std::optional<LogAppend> ParseAppendTransaction(const etcd::TxnRequest& request);
 
 }  // namespace waybill

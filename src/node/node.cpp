@@ -9,6 +9,7 @@
 #include "manifest/api_keys.h"
 #include "node/disk_probe.h"
 #include "node/link_monitor.h"
+#include "node/log_witness.h"
 #include "node/node_metrics.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
@@ -101,6 +102,7 @@ class Node::Implementation {
         survey_(runtime, keeper_, options_.name, options_.rpc_advertised_address,
                 {[this] { return replicas_.GetCoordinatorError(); },
                  [this](const Status& error) { ReportFatalError(error); }}),
+        witness_(runtime, keeper_, options_.data_directory),
         server_(runtime) {}
 
   Status Start() {
@@ -111,6 +113,7 @@ class Node::Implementation {
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
     revocations_.Start(server_);
+    witness_.AddMethods(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
     if (!options_.http_listen_address.empty()) {
@@ -144,6 +147,7 @@ class Node::Implementation {
       LogWarning("stopping before the RPCs have finished");
     }
     co_await replicas_.StopReplicas();
+    co_await witness_.ReportEndOfRun();
   }
 
   bool IsReady() const { return replicas_.IsReady(); }
@@ -178,9 +182,11 @@ class Node::Implementation {
       coordinators_.AddFallbackAddresses(keeper_.GetStored().topology());
     }
     survey_.SetDirectory(*directory_, recovered.journals);
+    witness_.SetJournals(&recovered.journals);
     StatusOr<proto::Topology> registered = co_await RegisterProcess(MakeRegisterRequest(
         options_, recovered, keeper_.GetStored().topology(), registration_nonce_));
     survey_.MarkRegistered();
+    witness_.SetJournals(nullptr);
     CO_ASSIGN_OR_RETURN(proto::Topology message, std::move(registered));
     const Topology topology(message);
     const proto::Process& process = *topology.FindProcessByName(options_.name);
@@ -219,6 +225,7 @@ class Node::Implementation {
                     {[this](ShardState& shard) { StartShardTasks(shard); },
                      [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
                     std::move(recovered.journals));
+    witness_.Start(*context_);
     if (options_.should_preconnect)
       tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
@@ -230,6 +237,9 @@ class Node::Implementation {
     link_monitor_->FillReport(health);
     if (!heartbeat.disk().is_full()) {
       health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
+    }
+    if (!replicas_.GetCoordinatorError().ok()) {
+      heartbeat.set_rpc_address(options_.rpc_advertised_address);
     }
     if (!traffic_reporter_) return;
     if (auto report = traffic_reporter_->TakeReport(runtime_.clock.GetTime())) {
@@ -342,6 +352,7 @@ class Node::Implementation {
   TopologyKeeper keeper_;
   SurveyService survey_;
   RevocationRelay revocations_{runtime_, router_, [this] { return CheckKeysAreCurrent(); }};
+  LogWitness witness_;
   RpcServer server_;
   std::optional<Gateway> gateway_;
   std::optional<TrafficReporter> traffic_reporter_;

@@ -101,5 +101,8 @@ inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSu
 inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
     kSurveyReplicaMethod{361};
 inline constexpr Method<proto::NodeStatusRequest, proto::NodeStatusResponse> kNodeStatusMethod{362};
+inline constexpr Method<proto::LogEvidenceRequest, proto::LogEvidence> kLogEvidenceMethod{385};
+inline constexpr Method<proto::LogEvidence, proto::ReportEndedRunResponse> kReportEndedRunMethod{
+    386};
 
 }  // namespace waybill

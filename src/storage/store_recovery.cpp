@@ -291,4 +291,23 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
   return store;
 }
 
+StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
+                                             const std::string& data_directory) {
+  std::set<PartId> ids;
+  for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
+    const std::string directory = JoinPath(data_directory, name);
+    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(directory));
+    for (const DirectoryEntry& entry : entries) {
+      if (const auto id = ParsePartFileName(entry.name)) ids.insert(*id);
+      const auto generation = ParseSegmentFileName(entry.name);
+      if (!generation) continue;
+      ASSIGN_OR_RETURN(const std::string bytes,
+                       ReadSegmentFile(file_system, JoinPath(directory, entry.name)));
+      ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
+      for (const SegmentRecord& record : records) ids.insert(record.part_id);
+    }
+  }
+  return ids;
+}
+
 }  // namespace waybill

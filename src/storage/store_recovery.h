@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,5 +46,9 @@ struct RecoveredStore {
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
                                       ClusterId cluster_id, FormatVersions formats,
                                       int64_t wall_time_us);
+
+// The ids of the part files and of the segments' records. Changes nothing. Blocks.
+StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
+                                             const std::string& data_directory);
 
 }  // namespace waybill

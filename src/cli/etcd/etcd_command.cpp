@@ -2,20 +2,28 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "cli/addresses.h"
-#include "cli/local/process.h"
+#include "cli/system.h"
 #include "common/bytes.h"
 #include "common/url.h"
+#include "runtime/certificate.h"
 
 namespace waybill {
 namespace {
 
+std::string GetTrustAnchorsPath(const EtcdConfig& config) {
+  return config.data_directory + "/trust-anchors.pem";
+}
+
 // etcd reads the identity at each handshake, and the CA file only at its start.
-void AddTlsArguments(const std::string& directory, std::vector<std::string>& arguments) {
+void AddTlsArguments(const EtcdConfig& config, std::vector<std::string>& arguments) {
+  const std::string& directory = config.security.tls_directory;
   for (const std::string_view prefix : {"--", "--peer-"}) {
     arguments.push_back(fmt::format("{}cert-file={}", prefix, GetIdentityPath(directory)));
     arguments.push_back(fmt::format("{}key-file={}", prefix, GetIdentityPath(directory)));
-    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, GetCaPath(directory)));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, GetTrustAnchorsPath(config)));
     arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
   }
   arguments.push_back(fmt::format("--client-cert-allowed-hostname={}", kAdminRoleName));
@@ -34,7 +42,8 @@ std::string EtcdConfig::MakeMemberUrl(std::string_view address) const {
 std::string EtcdConfig::GetPeerUrl() const { return MakeMemberUrl(peer_advertised_address); }
 
 std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
-                                            const EtcdInitialCluster& initial_cluster) {
+                                            const EtcdInitialCluster& initial_cluster,
+                                            Duration election_timeout) {
   std::string members = config.name + "=" + config.GetPeerUrl();
   for (const etcd::Member& member : initial_cluster.members) {
     // A joining member matches the others by their URLs, so any distinct name will do.
@@ -55,12 +64,10 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       // etcd's check refuses a learner while a voter is down, and for 5 s after one has connected.
       // The launcher and `coordinator replace` check the quorum themselves.
       "--strict-reconfig-check=false",
-      // An election stalls every write. A round takes up to two timeouts, and on a real network
-      // a second round is common; both must fit in the 500 ms that the loss of a rack may take.
-      // Pre-vote keeps a member that was paused or partitioned from causing an election when it
-      // returns.
+      // It is constant, so that a leader satisfies followers with any election timeout.
       "--heartbeat-interval=10",
-      "--election-timeout=100",
+      fmt::format("--election-timeout={}", election_timeout / 1ms),
+      // Keeps a member that was paused or partitioned from causing an election when it returns.
       "--pre-vote=true",
       // etcd keeps the entries since its last snapshot in memory, and a WAL file has 64 MB.
       "--snapshot-count=5000",
@@ -75,7 +82,7 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       "--logger=zap",
       "--log-outputs=stderr",
   };
-  if (config.security.UsesTls()) AddTlsArguments(config.security.tls_directory, arguments);
+  if (config.security.UsesTls()) AddTlsArguments(config, arguments);
   return arguments;
 }
 
@@ -89,10 +96,13 @@ std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environme
   return environment;
 }
 
-StatusOr<std::string> FindEtcd() {
-  if (auto path = FindExecutable("etcd")) return *path;
-  return MakeError(StatusCode::kNotFound,
-                   "etcd is not in PATH; install it with `apt-get install etcd-server`");
+Status WriteEtcdTrustAnchors(const EtcdConfig& config, const TlsContext& tls) {
+  ASSIGN_OR_RETURN(const auto anchors, ParseTrustAnchors(tls.GetSnapshot()->credentials.ca_pem));
+  std::string pem;
+  for (const Certificate& anchor : anchors) pem += EncodeCertificate(*anchor);
+  std::error_code ignored;  // ReplaceFile reports it.
+  std::filesystem::create_directories(config.data_directory, ignored);
+  return ReplaceFile(GetTrustAnchorsPath(config), pem, Durability::kPageCache);
 }
 
 }  // namespace waybill

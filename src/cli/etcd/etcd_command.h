@@ -24,6 +24,7 @@ struct EtcdConfig {
   // Whether to start without a quorum although a member is absent.
   bool should_force_start = false;
   ServerSecurity security;
+  std::string etcd_path;  // Of the executable.
 
   // Returns the URL of a member's "HOST:PORT".
   std::string MakeMemberUrl(std::string_view address) const;
@@ -40,12 +41,13 @@ struct EtcdInitialCluster {
 
 // The arguments that follow the program name.
 std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
-                                            const EtcdInitialCluster& initial_cluster);
+                                            const EtcdInitialCluster& initial_cluster,
+                                            Duration election_timeout);
 
 // environment and the result hold "NAME=VALUE" strings.
 std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment);
 
-// Returns the path of the etcd executable.
-StatusOr<std::string> FindEtcd();
+// etcd trusts every certificate in its CA file, so it gets a file with only the anchors of tls.
+Status WriteEtcdTrustAnchors(const EtcdConfig& config, const TlsContext& tls);
 
 }  // namespace waybill

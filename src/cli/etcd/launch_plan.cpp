@@ -9,6 +9,10 @@ namespace {
 
 using etcd::DirectorySummary;
 
+constexpr std::string_view kForceStartRemedy =
+    ". If it cannot return, restart the waiting members with `waybill etcd --force-start`, and "
+    "then run `waybill recover --force` if a data directory may be an old copy";
+
 template <typename... Arguments>
 LaunchPlan MakePlan(LaunchAction action, fmt::format_string<Arguments...> format,
                     Arguments&&... arguments) {
@@ -27,6 +31,11 @@ std::set<uint64_t> ListIds(const EtcdMembers& members, bool should_include_learn
     if (should_include_learners || !member.is_learner()) ids.insert(member.id());
   }
   return ids;
+}
+
+// With other voters in its log, a member would count a quorum that no longer exists.
+bool HasCurrentVoters(const DirectorySummary& directory, const EtcdMembers& members) {
+  return CountVoters(members) > 1 && ListIds(directory.members(), false) == ListIds(members, false);
 }
 
 // Returns the term and index of the last entry of member's own log, or zeros if peer lacks it.
@@ -107,6 +116,15 @@ std::vector<std::string> ListAbsentPeers(const LaunchInput& input, const EtcdMem
   std::erase_if(required_urls,
                 [&](const std::string& url) { return GetPeer(input, url).IsPresent(); });
   return {required_urls.begin(), required_urls.end()};
+}
+
+bool CanStartWithProof(const LaunchInput& input, const EtcdMembers& members) {
+  const size_t present_count = std::ranges::count_if(members, [&](const etcd::Member& member) {
+    return !member.is_learner() && GetPeer(input, GetPeerUrl(member)).IsPresent();
+  });
+  const DirectorySummary& directory = input.GetDirectory();
+  return present_count > CountVoters(members) / 2 &&
+         (directory.state() != DirectorySummary::INTACT || HasCurrentVoters(directory, members));
 }
 
 // The other launchers then find a quorum of one, and add themselves as learners.
@@ -208,9 +226,7 @@ LaunchPlan PlanLaunchWithQuorum(const LaunchInput& input, const etcd::MemberList
     return PlanJoin(input, members, "joining as a learner");
   }
   LaunchPlan plan;
-  // With other voters in its log, the member would count a quorum that no longer exists.
-  if (has_own_log && CountVoters(members) > 1 &&
-      ListIds(directory.members(), false) == ListIds(members, false)) {
+  if (has_own_log && !input.has_diverged && HasCurrentVoters(directory, members)) {
     plan = MakePlan(LaunchAction::kResume,
                     "resuming at term {}, index {}; the other members hold every committed entry",
                     directory.last_term(), directory.last_index());
@@ -233,13 +249,15 @@ LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input) {
   if (auto plan = CheckOwnPeerUrl(input, input.GetDirectory().members())) return *plan;
   const EtcdMembers members = MergeMemberships(input.peers);
   const std::vector<std::string> absent_urls = ListAbsentPeers(input, members);
-  if (!absent_urls.empty() && (members.empty() || !input.should_force_start)) {
-    return MakePlan(LaunchAction::kWait,
-                    "etcd has no quorum, and an absent member may have the latest log; start {}{}",
-                    fmt::join(absent_urls, " and "),
-                    members.empty() ? ""
-                                    : ", or restart the other members with --force-start, which "
-                                      "loses commits if a data directory is an old copy");
+  const bool can_use_proof = CanStartWithProof(input, members);
+  if (!absent_urls.empty() && (members.empty() || !input.should_force_start) &&
+      !(can_use_proof && input.has_proof)) {
+    LaunchPlan plan =
+        MakePlan(LaunchAction::kWait,
+                 "etcd has no quorum, and an absent member may have the latest log; start {}{}",
+                 fmt::join(absent_urls, " and "), members.empty() ? "" : kForceStartRemedy);
+    plan.needs_proof = can_use_proof;
+    return plan;
   }
   if (members.empty()) return PlanBootstrap(input);
   for (const etcd::Member& member : members) {

@@ -29,6 +29,10 @@ struct LaunchInput {
   std::vector<std::string> configured_peer_urls;
   std::map<std::string, EtcdPeer> peers;  // By peer URL. This launcher is one of them.
   bool should_force_start = false;
+  // The nodes have proven that a present member's log lacks nothing that they have acknowledged.
+  bool has_proof = false;
+  // This member has applied a record that the quorum's log lacks.
+  bool has_diverged = false;
 
   const etcd::DirectorySummary& GetDirectory() const { return *peers.at(peer_url).directory; }
 };
@@ -51,6 +55,8 @@ struct LaunchPlan {
   // A leader remembers how much of the log a member has acknowledged, and never sends it again. A
   // new leader asks the member.
   bool needs_new_leader = false;
+  // For kWait: a member is absent, and LaunchInput::has_proof would replace it.
+  bool needs_proof = false;
 };
 
 // For when the other members have committed an entry while this one was not running. current is

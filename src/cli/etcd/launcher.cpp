@@ -1,63 +1,37 @@
 #include "cli/etcd/launcher.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
 #include <set>
 
 #include "cli/addresses.h"
-#include "cli/etcd/launch_plan.h"
+#include "cli/etcd/etcd_version.h"
+#include "cli/etcd/launcher_poller.h"
+#include "cli/etcd/log_verifier.h"
 #include "cli/etcd/member_directory.h"
-#include "cli/http_client.h"
-#include "cli/local/process.h"
-#include "cli/run_task.h"
+#include "cli/etcd/peer_probe.h"
+#include "cli/etcd/supervisor.h"
 #include "cli/servers.h"
+#include "common/large_buffer.h"
 #include "common/log.h"
 #include "gateway/http_server.h"
+#include "runtime/event_loop.h"
+#include "runtime/tls_runtime.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kEtcdTimerSlack = 1ms;
-constexpr std::string_view kSummaryTarget = "/waybill/v1/directory";
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
-constexpr Duration kProbeTimeout = 1s;
-// A member that has had no leader since its start accepts requests, and does not answer them.
-constexpr Duration kLeaderlessStatusTimeout = 100ms;
 // Shorter waits are part of every start.
 constexpr Duration kFirstReportDelay = 1s;
 constexpr Duration kReportInterval = 10s;
-
-Task<StatusOr<std::string>> FetchFromPeer(Runtime& runtime, std::shared_ptr<TlsContext> tls,
-                                          std::string peer_url, std::string_view target) {
-  CO_ASSIGN_OR_RETURN(const auto client,
-                      HttpClient::Create(runtime, {.endpoints = {std::move(peer_url)},
-                                                   .tls = std::move(tls),
-                                                   .attempt_timeout = kProbeTimeout,
-                                                   .total_timeout = 0s}));
-  co_return co_await client->FetchBody({.target = std::string(target)});
-}
-
-Task<> ProbePeer(Runtime& runtime, std::shared_ptr<TlsContext> tls, std::string peer_url,
-                 Future<EtcdPeer> result) {
-  EtcdPeer peer;
-  StatusOr<std::string> body = co_await FetchFromPeer(runtime, tls, peer_url, kSummaryTarget);
-  if (body.ok()) {
-    if (!peer.directory.emplace().ParseFromString(*body)) peer.directory.reset();
-  } else if (absl::IsNotFound(body.status())) {
-    body = co_await FetchFromPeer(runtime, tls, peer_url, "/members");
-    if (auto members = ParseMemberList(body.value_or("")); members.ok()) {
-      peer.members = *std::move(members);
-      const StatusOr<std::string> version =
-          co_await FetchFromPeer(runtime, tls, peer_url, "/version");
-      peer.is_version_undecided =
-          !version.ok() || version->find("not_decided") != std::string::npos;
-    }
-  }
-  peer.has_timed_out = absl::IsDeadlineExceeded(body.status());
-  result.SetValue(std::move(peer));
-}
+constexpr Duration kProofInterval = 1s;
+// A member that has stopped sending its tail may not take part in the election.
+constexpr Duration kPeerTailLifetime = 3s;
 
 class Launcher {
  public:
@@ -69,7 +43,8 @@ class Launcher {
         input_{.peer_url = config.GetPeerUrl(), .should_force_start = config.should_force_start},
         client_(runtime, {}, tls_),
         admin_(client_),
-        server_(runtime, [this](ServerRequest& request) { return AnswerRequest(request); }) {
+        verifier_(runtime),
+        server_(runtime, std::bind_front(&Launcher::AnswerRequest, this)) {
     for (const std::string& address : config.member_addresses) {
       input_.configured_peer_urls.push_back(config.MakeMemberUrl(address));
     }
@@ -79,17 +54,15 @@ class Launcher {
     // Holding the peer port proves that no earlier etcd process of this member still takes part.
     CO_RETURN_IF_ERROR(server_.Listen(config_.peer_listen_address));
     CO_RETURN_IF_ERROR(ReadDirectory());
-    TimePoint report_time = runtime_.clock.GetTime() + kFirstReportDelay;
     const TimePoint start_time = runtime_.clock.GetTime();
     while (true) {
-      co_await ProbePeers();
+      co_await UpdatePeers();
       LaunchPlan plan = co_await PlanNextStep();
       if (plan.action != LaunchAction::kWait) {
         CO_ASSIGN_OR_RETURN(const bool can_start, co_await ExecutePlan(plan));
         if (can_start) co_return EtcdInitialCluster{std::move(plan.members), runtime_.random()};
-      } else if (runtime_.clock.GetTime() >= report_time) {
-        LogWarning("waiting to start", {{"reason", plan.reason}});
-        report_time = runtime_.clock.GetTime() + kReportInterval;
+      } else if (runtime_.clock.GetTime() >= start_time + kFirstReportDelay) {
+        CO_RETURN_IF_ERROR(ReportWait(plan));
       }
       const Duration elapsed = runtime_.clock.GetTime() - start_time;
       co_await SleepFor(runtime_.clock,
@@ -100,13 +73,39 @@ class Launcher {
  private:
   // Running members send their Raft traffic here too, and retry after a 503.
   Task<ServerResponse> AnswerRequest(const ServerRequest& request) {
+    if (request.target == kWaitingNodesTarget) {
+      const std::vector<std::string> addresses = absl::StrSplit(request.body, '\n');
+      for (const std::string& address : addresses) verifier_.AddNodeAddress(address);
+      co_return ServerResponse{.content_type = "text/plain", .body = wait_reason_};
+    }
+    if (request.target == kLogTailTarget) {
+      if (!peer_tail_.ParseFromString(request.body)) peer_tail_.Clear();
+      peer_tail_expiry_time_ = runtime_.clock.GetTime() + kPeerTailLifetime;
+      co_return ServerResponse{};
+    }
     if (request.target != kSummaryTarget) co_return MakeErrorResponse(503, "etcd has not started");
     co_return ServerResponse{.content_type = "application/x-protobuf",
                              .body = input_.GetDirectory().SerializeAsString()};
   }
 
+  // Tells the operator, and the coordinators through etcd's client address.
+  Status ReportWait(const LaunchPlan& plan) {
+    wait_reason_ = plan.needs_proof ? fmt::format("{}. The members cannot resume by themselves: {}",
+                                                  plan.reason, proof_status_)
+                                    : plan.reason;
+    if (runtime_.clock.GetTime() >= next_report_time_) {
+      LogWarning("waiting to start", {{"reason", wait_reason_}});
+      next_report_time_ = runtime_.clock.GetTime() + kReportInterval;
+    }
+    if (coordinator_server_) return OkStatus();
+    coordinator_server_.emplace(runtime_, std::bind_front(&Launcher::AnswerRequest, this));
+    return coordinator_server_->Listen(config_.client_listen_address);
+  }
+
   Status ReadDirectory() {
-    ASSIGN_OR_RETURN(etcd::DirectorySummary summary, ReadMemberDirectory(config_.data_directory));
+    own_tail_.Clear();
+    ASSIGN_OR_RETURN(etcd::DirectorySummary summary,
+                     ReadMemberDirectory(config_.data_directory, &own_tail_));
     if (!summary.damage().empty()) LogWarning("the log is unusable", {{"error", summary.damage()}});
     input_.peers[input_.peer_url].directory = std::move(summary);
     return OkStatus();
@@ -114,48 +113,53 @@ class Launcher {
 
   // Probes the configured peers, and the members that the last round or this directory named. The
   // latter are how a member with an outdated configuration finds the cluster.
-  Task<> ProbePeers() {
+  Task<> UpdatePeers() {
     std::set<std::string> urls(input_.configured_peer_urls.begin(),
                                input_.configured_peer_urls.end());
     for (const etcd::Member& member : MergeMemberships(input_.peers))
       urls.insert(GetPeerUrl(member));
     urls.erase(input_.peer_url);
-    std::map<std::string, Future<EtcdPeer>> results;
-    TaskScope probes;
-    for (const std::string& url : urls) probes.Spawn(ProbePeer(runtime_, tls_, url, results[url]));
-    std::erase_if(input_.peers, [&](const auto& peer) { return peer.first != input_.peer_url; });
-    for (const auto& [url, result] : results) input_.peers[url] = co_await result.TakeValue();
-  }
-
-  // Sets leader_endpoint_, and follower_id_ to a voter that can take over from it.
-  Task<> FindLeader() {
-    leader_endpoint_.clear();
-    follower_id_ = 0;
-    for (const auto& [url, peer] : input_.peers) {
-      const etcd::Member* member = peer.members ? FindMemberByPeerUrl(*peer.members, url) : nullptr;
-      if (member == nullptr || member->is_learner() || member->client_urls().empty()) continue;
-      const size_t running_count = std::ranges::count_if(
-          input_.peers, [](const auto& other) { return other.second.members.has_value(); });
-      const bool can_have_quorum = running_count > CountVoters(*peer.members) / 2;
-      const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(
-          GetClientUrl(*member), can_have_quorum ? EtcdAdmin::kTimeout : kLeaderlessStatusTimeout);
-      if (!status.ok()) continue;
-      if (status->leader_id() == member->id()) {
-        leader_endpoint_ = GetClientUrl(*member);
-      } else {
-        follower_id_ = member->id();
-      }
-    }
+    EtcdPeers peers = co_await ProbePeers(runtime_, tls_, std::move(urls));
+    peers.insert(input_.peers.extract(input_.peer_url));
+    input_.peers = std::move(peers);
   }
 
   Task<LaunchPlan> PlanNextStep() {
-    co_await FindLeader();
-    if (leader_endpoint_.empty()) co_return PlanLaunchWithoutQuorum(input_);
-    const auto current = co_await admin_.ListMembersAfterCommit(leader_endpoint_);
-    if (!current.ok()) co_return LaunchPlan{.reason = std::string(GetMessage(current.status()))};
-    LaunchPlan plan = PlanLaunchWithQuorum(input_, *current);
-    if (plan.needs_new_leader && follower_id_ == 0) {
-      co_return LaunchPlan{.reason = "no other voter can take over the leadership"};
+    leadership_ = co_await FindLeader(admin_, input_.peers);
+    if (leadership_.leader_endpoint.empty()) co_return co_await PlanWithoutLeader();
+    StatusOr<LaunchPlan> plan = co_await PlanWithLeader();
+    co_return plan.ok() ? *std::move(plan)
+                        : LaunchPlan{.reason = std::string(GetMessage(plan.status()))};
+  }
+
+  Task<LaunchPlan> PlanWithoutLeader() {
+    const LaunchPlan plan = PlanLaunchWithoutQuorum(input_);
+    if (!plan.needs_proof || runtime_.clock.GetTime() < next_proof_time_) co_return plan;
+    std::vector<etcd::LogTail> tails = {own_tail_};
+    if (runtime_.clock.GetTime() < peer_tail_expiry_time_) tails.push_back(peer_tail_);
+    proof_status_ = co_await verifier_.VerifyAnyTail(std::move(tails));
+    next_proof_time_ = runtime_.clock.GetTime() + kProofInterval;
+    if (!proof_status_.ok()) co_return plan;
+    LogInfo("every node confirms that the log lacks nothing acknowledged");
+    co_await UpdatePeers();  // The absent member may have returned meanwhile.
+    LaunchInput input = input_;
+    input.has_proof = true;
+    co_return PlanLaunchWithoutQuorum(input);
+  }
+
+  Task<StatusOr<LaunchPlan>> PlanWithLeader() {
+    const std::string& endpoint = leadership_.leader_endpoint;
+    CO_ASSIGN_OR_RETURN(const auto current, co_await admin_.ListMembersAfterCommit(endpoint));
+    LaunchPlan plan = PlanLaunchWithQuorum(input_, current);
+    if (plan.action == LaunchAction::kResume) {
+      CO_ASSIGN_OR_RETURN(
+          const bool is_in_log,
+          co_await IsPositionInLog(runtime_, tls_, endpoint, own_tail_.committed_position()));
+      input_.has_diverged = !is_in_log;
+      plan = PlanLaunchWithQuorum(input_, current);
+    }
+    if (plan.needs_new_leader && leadership_.follower_id == 0) {
+      co_return absl::UnavailableError("no other voter can take over the leadership");
     }
     co_return plan;
   }
@@ -167,8 +171,8 @@ class Launcher {
                           plan.reason);
     }
     LogInfo("taking a step towards the start", {{"step", plan.reason}});
-    if (plan.needs_new_leader &&
-        !CheckCallResult(co_await admin_.MoveLeader(leader_endpoint_, follower_id_))) {
+    if (plan.needs_new_leader && !CheckCallResult(co_await admin_.MoveLeader(
+                                     leadership_.leader_endpoint, leadership_.follower_id))) {
       co_return false;
     }
     if (plan.action == LaunchAction::kResume) co_return true;
@@ -177,9 +181,9 @@ class Launcher {
     CO_RETURN_IF_ERROR(ReadDirectory());
     if (plan.action == LaunchAction::kRemoveSelf) {
       const uint64_t member_id = FindMemberByPeerUrl(plan.members, input_.peer_url)->id();
-      CheckCallResult(co_await admin_.RemoveMember(leader_endpoint_, member_id));
+      CheckCallResult(co_await admin_.RemoveMember(leadership_.leader_endpoint, member_id));
     } else if (plan.action == LaunchAction::kAddSelf) {
-      CheckCallResult(co_await admin_.AddLearner(leader_endpoint_, input_.peer_url));
+      CheckCallResult(co_await admin_.AddLearner(leadership_.leader_endpoint, input_.peer_url));
     }
     co_return plan.action == LaunchAction::kJoin || plan.action == LaunchAction::kBootstrap;
   }
@@ -193,24 +197,45 @@ class Launcher {
   const EtcdConfig& config_;
   const std::shared_ptr<TlsContext> tls_;
   LaunchInput input_;
-  std::string leader_endpoint_;
-  uint64_t follower_id_ = 0;
+  EtcdLeadership leadership_;
+  std::string wait_reason_;
+  TimePoint next_report_time_ = TimePoint::min();
+
+  etcd::LogTail own_tail_;
+  etcd::LogTail peer_tail_;  // Of a running member without a leader.
+  TimePoint peer_tail_expiry_time_ = TimePoint::min();
+  Status proof_status_;
+  TimePoint next_proof_time_ = TimePoint::min();
+
   internal::EtcdClient client_;
   EtcdAdmin admin_;
+  LogVerifier verifier_;
   HttpServer server_;
+  std::optional<HttpServer> coordinator_server_;
 };
 
-Task<StatusOr<EtcdInitialCluster>> PrepareStart(Runtime& runtime, const EtcdConfig& config) {
-  TlsReloader reloader(runtime);
+Status LaunchAndSupervise(const EtcdConfig& config) {
+  EventLoop loop;
+  TlsReloader reloader(loop.GetRuntime());
   TlsPolicy policy{.own_hosts = {GetHostName(config.client_advertised_address),
                                  GetHostName(config.peer_advertised_address)},
                    .own_role_name = kCoordinatorRoleName,
                    .client_role_name = kCoordinatorRoleName};
-  CO_ASSIGN_OR_RETURN(const auto tls,
-                      reloader.LoadInternalContext(config.security, std::move(policy)));
-  TlsRuntime tls_runtime(runtime, tls);
-  Launcher launcher(tls_runtime.GetRuntime(), config, tls);
-  co_return co_await launcher.PrepareStart();
+  ASSIGN_OR_RETURN(const auto tls,
+                   reloader.LoadInternalContext(config.security, std::move(policy)));
+  TlsRuntime tls_runtime(loop.GetRuntime(), tls);
+  Runtime& runtime = tls_runtime.GetRuntime();
+  // The temporary releases etcd's ports.
+  ASSIGN_OR_RETURN(EtcdInitialCluster initial_cluster,
+                   loop.RunTask(Launcher(runtime, config, tls).PrepareStart()));
+  TrimHeap();
+  FlushLog();
+  // Go's monitor thread polls with sleeps of 20 us while etcd works. A child inherits the setting.
+  prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
+  const Future<bool> stop_request;
+  loop.SetTerminationHandler([stop_request] { stop_request.SetValue(true); });
+  return loop.RunTask(
+      SuperviseEtcd(runtime, tls, config, std::move(initial_cluster), stop_request));
 }
 
 Status ResolveAddresses(EtcdConfig& config) {
@@ -242,18 +267,13 @@ Status RunEtcdLauncher(EtcdConfig config) {
                      "--name must not contain any of ,=&;%+, got '{}'", config.name);
   }
   RETURN_IF_ERROR(ResolveAddresses(config));
-  ASSIGN_OR_RETURN(const std::string etcd_path, FindEtcd());
+  ASSIGN_OR_RETURN(config.etcd_path, FindEtcd());
   RETURN_IF_ERROR(PrepareProcess(config.name, {}).status());
   LogInfo("launching etcd member", {{"pid", getpid()},
                                     {"peer_address", config.peer_advertised_address},
                                     {"data_dir", config.data_directory}});
-  const StatusOr<EtcdInitialCluster> initial_cluster = RunTask(PrepareStart, config);
-  if (!initial_cluster.ok()) ExitOnFatalError(initial_cluster.status());
-  FlushLog();
-  // Go's monitor thread polls with sleeps of 20 us while etcd works. exec keeps the setting.
-  prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
-  ExitOnFatalError(ReplaceProcess(etcd_path, BuildEtcdArguments(config, *initial_cluster),
-                                  BuildEtcdEnvironment(GetEnvironment())));
+  if (const Status status = LaunchAndSupervise(config); !status.ok()) ExitOnFatalError(status);
+  return OkStatus();
 }
 
 }  // namespace waybill

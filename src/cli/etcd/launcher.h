@@ -7,8 +7,8 @@
 
 namespace waybill {
 
-// Waits until the member can start safely, and then replaces this process with etcd. Meanwhile it
-// tells the other launchers about its log, at its peer address. Returns only with an error.
+// Waits until the member can start safely, and then runs etcd until that exits. While it waits, it
+// tells the other launchers about its log, at its peer address.
 Status RunEtcdLauncher(EtcdConfig config);
 
 }  // namespace waybill

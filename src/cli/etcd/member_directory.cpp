@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <cstring>
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cli/etcd/etcd_version.h"
+#include "cli/etcd/log_tail.h"
 #include "cli/system.h"
 #include "common/bytes.h"
 
@@ -21,6 +24,8 @@ namespace fs = std::filesystem;
 constexpr size_t kSectorSize = 512;
 constexpr uint64_t kMaxRecordSize = 10 * kMiB;
 constexpr size_t kReadSize = 256 * kKiB;
+// About 20 s of appends at the highest rate.
+constexpr size_t kMaxTailEntryCount = 4096;
 
 using Crc32c = boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>;
 
@@ -32,6 +37,7 @@ struct WalContents {
   uint64_t last_index = 0;
   std::vector<etcd::WalSnapshot> snapshots;
   std::map<uint64_t, etcd::MembershipChange> changes_by_index;
+  std::deque<etcd::RaftEntry> last_entries;  // Consecutive.
 };
 
 template <typename Message>
@@ -46,6 +52,10 @@ Status ApplyEntry(const std::string& data, WalContents& contents) {
   // An entry replaces those at and after its index.
   auto& changes = contents.changes_by_index;
   changes.erase(changes.lower_bound(entry.index()), changes.end());
+  auto& entries = contents.last_entries;
+  while (!entries.empty() && entries.back().index() + 1 != entry.index()) entries.pop_back();
+  if (entries.size() == kMaxTailEntryCount) entries.pop_front();
+  entries.push_back(entry);
   contents.last_term = entry.term();
   contents.last_index = entry.index();
   if (entry.type() != etcd::RaftEntry::MEMBERSHIP_CHANGE) return OkStatus();
@@ -158,8 +168,11 @@ etcd::Member ParseMember(uint64_t id, const nlohmann::json& object) {
   return member;
 }
 
-void LoadStore(const nlohmann::json& store, etcd::DirectorySummary& summary) {
+Status LoadStore(const nlohmann::json& store, etcd::DirectorySummary& summary) {
   const nlohmann::json& root = store.at("Root").at("Children").at("0").at("Children");
+  if (root.contains("version")) {
+    RETURN_IF_ERROR(CheckEtcdClusterVersion(root.at("version").at("Value").get<std::string>()));
+  }
   const auto parse_id = [](const std::string& key) {
     return std::strtoull(key.c_str(), nullptr, 16);
   };
@@ -167,10 +180,11 @@ void LoadStore(const nlohmann::json& store, etcd::DirectorySummary& summary) {
     const std::string attributes = node.at("Children").at("raftAttributes").at("Value");
     *summary.add_members() = ParseMember(parse_id(key), nlohmann::json::parse(attributes));
   }
-  if (!root.contains("removed_members")) return;
+  if (!root.contains("removed_members")) return OkStatus();
   for (const auto& entry : root.at("removed_members").at("Children").items()) {
     summary.add_removed_member_ids(parse_id(entry.key()));
   }
+  return OkStatus();
 }
 
 // Ignores a change that etcd rejects when it applies it. Throws nlohmann::json::exception.
@@ -212,7 +226,7 @@ StatusOr<etcd::WalSnapshot> LoadSnapshot(const std::string& path, const WalConte
     RETURN_IF_ERROR(bytes.status());
     etcd::SnapshotFile file;
     RETURN_IF_ERROR(ParseMessage(*bytes, file));
-    LoadStore(nlohmann::json::parse(file.snapshot().store()), summary);
+    RETURN_IF_ERROR(LoadStore(nlohmann::json::parse(file.snapshot().store()), summary));
     return *position;
   }
   return MakeError(StatusCode::kDataLoss, "{} lacks the snapshot that its log starts from", path);
@@ -232,7 +246,7 @@ StatusOr<std::vector<std::string>> ListWalFiles(const std::string& path) {
   return paths;
 }
 
-Status ReadSummary(const std::string& path, etcd::DirectorySummary& summary) {
+Status ReadSummary(const std::string& path, etcd::DirectorySummary& summary, etcd::LogTail* tail) {
   ASSIGN_OR_RETURN(const std::vector<std::string> wal_paths, ListWalFiles(path));
   WalContents contents;
   for (const std::string& wal_path : wal_paths) {
@@ -259,16 +273,19 @@ Status ReadSummary(const std::string& path, etcd::DirectorySummary& summary) {
   summary.set_member_id(contents.metadata.member_id());
   summary.set_last_term(has_later_entry ? contents.last_term : snapshot.term());
   summary.set_last_index(has_later_entry ? contents.last_index : snapshot.index());
+  if (tail != nullptr && contents.last_index >= snapshot.index()) {
+    *tail = ReplayAppends(contents.last_entries, contents.commit_index);
+  }
   return OkStatus();
 }
 
 }  // namespace
 
-StatusOr<etcd::DirectorySummary> ReadMemberDirectory(const std::string& path) {
+StatusOr<etcd::DirectorySummary> ReadMemberDirectory(const std::string& path, etcd::LogTail* tail) {
   etcd::DirectorySummary summary;
   Status status;
   try {
-    status = ReadSummary(path, summary);
+    status = ReadSummary(path, summary, tail);
   } catch (const nlohmann::json::exception& error) {
     status = MakeError(StatusCode::kDataLoss, "{} has a malformed membership (JSON error {})", path,
                        error.id);

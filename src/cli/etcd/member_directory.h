@@ -1,4 +1,4 @@
-// The data directory of an etcd member that is not running.
+// The data directory of an etcd member, in the formats of the versions that FindEtcd accepts.
 #pragma once
 
 #include <string>
@@ -10,8 +10,10 @@
 namespace waybill {
 
 // Reads the write-ahead log and the latest snapshot, and changes nothing. Proven corruption gives
-// the state DAMAGED, and an I/O error fails the call.
-StatusOr<etcd::DirectorySummary> ReadMemberDirectory(const std::string& path);
+// the state DAMAGED, and an I/O error fails the call. tail, unless it is null, receives the last
+// records of an INTACT log.
+StatusOr<etcd::DirectorySummary> ReadMemberDirectory(const std::string& path,
+                                                     etcd::LogTail* tail = nullptr);
 
 // Makes the directory empty for etcd. Its contents move to the subdirectory "previous-member",
 // where they replace those of the last call.

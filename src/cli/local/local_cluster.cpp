@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <iterator>
 
-#include "cli/etcd/etcd_command.h"
+#include "cli/etcd/etcd_version.h"
 #include "cli/flags/config_file.h"
 #include "cli/init.h"
 #include "cli/key_file.h"
@@ -312,11 +312,15 @@ Status LocalCluster::Initialize(const UpOptions& options) {
 }
 
 StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& process) const {
-  if (process.role == ProcessRole::kEtcd) RETURN_IF_ERROR(FindEtcd().status());
+  std::vector<std::string> environment = GetEnvironment();
+  if (process.role == ProcessRole::kEtcd) {
+    RETURN_IF_ERROR(FindEtcd().status());
+    environment.push_back(fmt::format("{}={}", kPidFileVariable, GetPidPath(process)));
+  }
   ASSIGN_OR_RETURN(std::string executable_path, FindWaybill(process.binary_path));
   return SpawnOptions{.executable_path = std::move(executable_path),
                       .arguments = BuildArguments(process),
-                      .environment = GetEnvironment(),
+                      .environment = std::move(environment),
                       .working_directory = GetProcessDirectory(process),
                       .log_path = GetLogPath(process),
                       .pid_path = GetPidPath(process),

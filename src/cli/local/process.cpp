@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -84,7 +86,9 @@ struct ChildDescriptors {
 StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
   ChildDescriptors descriptors;
   ASSIGN_OR_RETURN(descriptors.input, OpenFileDescriptor("/dev/null", O_RDONLY));
-  ASSIGN_OR_RETURN(descriptors.log, OpenFileDescriptor(log_path, O_WRONLY | O_CREAT | O_APPEND));
+  if (!log_path.empty()) {
+    ASSIGN_OR_RETURN(descriptors.log, OpenFileDescriptor(log_path, O_WRONLY | O_CREAT | O_APPEND));
+  }
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError("create", "a pipe");
   descriptors.barrier_reader = FileDescriptor(pipe_ends[0]);
@@ -94,16 +98,21 @@ StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
 
 // Runs between fork and exec, and therefore makes only async-signal-safe calls.
 [[noreturn]] void ExecuteChild(const SpawnOptions& options, const ChildDescriptors& descriptors,
-                               char* const* arguments, char* const* environment) {
-  if (options.should_exit_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
+                               char* const* arguments, char* const* environment, pid_t parent_pid) {
+  if (options.should_exit_with_parent) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent_pid) _exit(kExecFailureExitCode);
+  }
   close(descriptors.barrier_writer.Get());
   char byte = 0;
   if (TEMP_FAILURE_RETRY(read(descriptors.barrier_reader.Get(), &byte, 1)) != 1) {
     _exit(kExecFailureExitCode);
   }
   dup2(descriptors.input.Get(), STDIN_FILENO);
-  dup2(descriptors.log.Get(), STDOUT_FILENO);
-  dup2(descriptors.log.Get(), STDERR_FILENO);
+  if (!options.log_path.empty()) {
+    dup2(descriptors.log.Get(), STDOUT_FILENO);
+    dup2(descriptors.log.Get(), STDERR_FILENO);
+  }
   closefrom(STDERR_FILENO + 1);
   if (chdir(options.working_directory.c_str()) == 0) execve(arguments[0], arguments, environment);
   for (const std::string_view text :
@@ -147,29 +156,56 @@ StatusOr<ProcessHandle> SpawnProcess(const SpawnOptions& options) {
   const std::vector<char*> environment_pointers = BuildPointerArray(environment);
   ASSIGN_OR_RETURN(const ChildDescriptors descriptors, OpenChildDescriptors(options.log_path));
 
+  const pid_t parent_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) return MakeSystemError("fork", options.executable_path);
   if (pid == 0) {
-    ExecuteChild(options, descriptors, argument_pointers.data(), environment_pointers.data());
+    ExecuteChild(options, descriptors, argument_pointers.data(), environment_pointers.data(),
+                 parent_pid);
   }
-  const std::optional<ProcessStat> stat = ReadProcessStat(pid);
-  if (!stat) return MakeError(StatusCode::kInternal, "cannot read /proc/{}/stat", pid);
-  RETURN_IF_ERROR(ReplaceFile(
-      options.pid_path, fmt::format("{}\n{}\n{}\n", pid, stat->start_time_ticks, ReadBootId()),
-      Durability::kPageCache));
+  ASSIGN_OR_RETURN(const ProcessHandle handle, WritePidFile(options.pid_path, pid));
   if (write(descriptors.barrier_writer.Get(), "1", 1) != 1) {
     return MakeSystemError("start", options.executable_path);
   }
-  return ProcessHandle{pid, stat->start_time_ticks};
+  return handle;
 }
 
-Status ReplaceProcess(const std::string& executable_path, std::vector<std::string> arguments,
-                      std::vector<std::string> environment) {
+StatusOr<std::string> ReadProgramOutput(const std::string& executable_path,
+                                        std::vector<std::string> arguments) {
+  constexpr size_t kMaxOutputSize = 4096;
   arguments.insert(arguments.begin(), executable_path);
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  execve(executable_path.c_str(), BuildPointerArray(arguments).data(),
-         BuildPointerArray(environment).data());
-  return MakeSystemError("execute", executable_path);
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError("create", "a pipe");
+  FileDescriptor reader(pipe_ends[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDOUT_FILENO);
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, executable_path.c_str(), &actions, nullptr,
+                                BuildPointerArray(arguments).data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  close(pipe_ends[1]);
+  errno = error;
+  if (error != 0) return MakeSystemError("execute", executable_path);
+  std::string output;
+  while (
+      AppendFromFile(reader, executable_path, kMaxOutputSize - output.size(), output).value_or(0) >
+      0) {
+  }
+  reader = FileDescriptor();
+  waitpid(pid, nullptr, 0);
+  return output;
+}
+
+StatusOr<ProcessHandle> WritePidFile(const std::string& path, pid_t pid) {
+  const std::optional<ProcessStat> stat = ReadProcessStat(pid);
+  if (!stat) return MakeError(StatusCode::kInternal, "cannot read /proc/{}/stat", pid);
+  if (!path.empty()) {
+    RETURN_IF_ERROR(
+        ReplaceFile(path, fmt::format("{}\n{}\n{}\n", pid, stat->start_time_ticks, ReadBootId()),
+                    Durability::kPageCache));
+  }
+  return ProcessHandle{pid, stat->start_time_ticks};
 }
 
 ProcessHandle ReadPidFile(const std::string& path) {

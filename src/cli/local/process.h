@@ -37,8 +37,9 @@ struct SpawnOptions {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
   std::string working_directory;
-  std::string log_path;  // Standard output and standard error are appended to it.
-  std::string pid_path;
+  // Standard output and standard error are appended to it. Empty: they are inherited.
+  std::string log_path;
+  std::string pid_path;  // May be empty.
   // Whether the kernel kills the process when the calling thread exits.
   bool should_exit_with_parent = false;
 };
@@ -47,9 +48,15 @@ struct SpawnOptions {
 // that a crash of the caller leaves no untracked process.
 StatusOr<ProcessHandle> SpawnProcess(const SpawnOptions& options);
 
-// Runs the program in this process, with only the standard descriptors. Returns only an error.
-Status ReplaceProcess(const std::string& executable_path, std::vector<std::string> arguments,
-                      std::vector<std::string> environment);
+// Runs a program to its end, and returns the start of its standard output.
+StatusOr<std::string> ReadProgramOutput(const std::string& executable_path,
+                                        std::vector<std::string> arguments);
+
+// Holds the pid_path of a process that passes it on to the child that does its work.
+inline constexpr char kPidFileVariable[] = "WAYBILL_PID_FILE";
+
+// Returns the handle of pid. Writes nothing if path is empty.
+StatusOr<ProcessHandle> WritePidFile(const std::string& path, pid_t pid);
 
 // Returns an empty handle if the file is missing, malformed or from an earlier boot.
 ProcessHandle ReadPidFile(const std::string& path);

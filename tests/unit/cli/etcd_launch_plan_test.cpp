@@ -133,6 +133,24 @@ TEST_F(LaunchPlanTest, AbsentVoterNeedsTheOverride) {
   EXPECT_EQ(PlanWithoutQuorum(2).action, kResume);
 }
 
+TEST_F(LaunchPlanTest, ProofReplacesAnAbsentVoterOnlyForAQuorumWithCurrentVoters) {
+  SetWaiting(2, 3, 10);
+  EXPECT_FALSE(PlanWithoutQuorum(2).needs_proof);
+  SetRunning(1);
+  EXPECT_TRUE(PlanWithoutQuorum(2).needs_proof);
+  input_.has_proof = true;
+  EXPECT_EQ(PlanWithoutQuorum(2).action, kResume);
+  SetWaiting(2, 2, 4, MakeMembers({2}));
+  EXPECT_EQ(PlanWithoutQuorum(2).action, kWait);
+}
+
+TEST_F(LaunchPlanTest, DivergedLogRejoinsAsALearner) {
+  SetWaiting(1, 3, 10);
+  EXPECT_EQ(PlanWithQuorum(1).action, kResume);
+  input_.has_diverged = true;
+  EXPECT_EQ(PlanWithQuorum(1).action, kRemoveSelf);
+}
+
 TEST_F(LaunchPlanTest, OldLogWithOneVoterWaitsForTheOtherHosts) {
   SetWaiting(1, 2, 4, MakeMembers({1}));
   EXPECT_EQ(PlanWithoutQuorum(1).action, kWait);

@@ -1,0 +1,72 @@
+#include "cli/etcd/log_verifier.h"
+
+#include <algorithm>
+
+#include "cli/etcd/log_proof.h"
+#include "coordinator/etcd_log.h"
+#include "coordinator/log_follower.h"
+
+namespace waybill {
+namespace {
+
+// A node that has not registered reads its segments.
+constexpr Duration kEvidenceTimeout = 10s;
+constexpr size_t kMaxAddressCount = 16'384;
+
+}  // namespace
+
+void LogVerifier::AddNodeAddress(std::string_view address) {
+  if (!address.empty() && node_addresses_.size() < kMaxAddressCount) {
+    node_addresses_.emplace(address);
+  }
+}
+
+Task<Status> LogVerifier::VerifyAnyTail(std::vector<etcd::LogTail> tails) {
+  const std::vector<proto::LogEvidence> answers = co_await CollectEvidence();
+  for (const proto::Process& process : FindLatestTopology(answers).processes()) {
+    if (process.role() == proto::ROLE_NODE) AddNodeAddress(process.rpc_address());
+  }
+  std::ranges::sort(tails, {}, &etcd::LogTail::last_index);  // The longest log gives the error.
+  Status status;
+  for (const etcd::LogTail& tail : tails) {
+    status = CheckLogIsComplete(tail, answers);
+    if (status.ok()) break;
+  }
+  co_return status;
+}
+
+Task<std::vector<proto::LogEvidence>> LogVerifier::CollectEvidence() {
+  std::vector<Task<StatusOr<proto::LogEvidence>>> calls;
+  calls.reserve(node_addresses_.size());
+  for (const std::string& address : node_addresses_) {
+    calls.push_back(rpc_.Call(kLogEvidenceMethod, {address}, {}, kEvidenceTimeout));
+  }
+  std::vector<proto::LogEvidence> answers;
+  for (auto& call : calls) {
+    if (auto answer = co_await call; answer.ok()) answers.push_back(*std::move(answer));
+  }
+  co_return answers;
+}
+
+Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, std::shared_ptr<TlsContext> tls,
+                                     std::string endpoint, proto::LogPosition position) {
+  if (position.index() == 0) co_return true;
+  EtcdLog log(runtime, {std::move(endpoint)}, {.tls = std::move(tls)});
+  CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
+                      co_await log.ReadRecords(position.index()));
+  if (!records.empty()) {
+    // One run of an appender never spans a fork, so a later record of the run will do.
+    const StatusOr<proto::LogRecord> record = DecodeRecord(records.front().bytes);
+    if (record.ok() && record->history_id() == position.history_id()) co_return true;
+  }
+  LogFollower follower(runtime, log, 0, {[] {}, [] {}, [](const Status&) {}});
+  while (!follower.IsLoaded()) {
+    const Status status = (co_await follower.ReadRecords()).status();
+    // A log that this binary cannot read proves nothing.
+    if (!follower.IsLoaded() && !follower.GetStopStatus().ok()) co_return false;
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return follower.GetState().CheckPosition(position).ok();
+}
+
+}  // namespace waybill

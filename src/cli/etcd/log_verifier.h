@@ -1,0 +1,37 @@
+// Compares the log of a waiting etcd member with what the rest of the cluster has seen.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/etcd_directory.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+// Asks the nodes whether a log has everything that they have acknowledged.
+class LogVerifier {
+ public:
+  explicit LogVerifier(Runtime& runtime) : rpc_(runtime) {}
+
+  // One node is enough, because its topology names the others.
+  void AddNodeAddress(std::string_view address);
+
+  // Succeeds if CheckLogIsComplete does for any of tails, which is not empty.
+  Task<Status> VerifyAnyTail(std::vector<etcd::LogTail> tails);
+
+ private:
+  Task<std::vector<proto::LogEvidence>> CollectEvidence();
+
+  RpcClient rpc_;
+  std::set<std::string> node_addresses_;
+};
+
+// Returns whether the log at the etcd client URL endpoint contains position. It does not if the
+// other members have resumed without a record that this one has applied.
+Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, std::shared_ptr<TlsContext> tls,
+                                     std::string endpoint, proto::LogPosition position);
+
+}  // namespace waybill

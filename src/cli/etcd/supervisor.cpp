@@ -1,0 +1,207 @@
+#include "cli/etcd/supervisor.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+#include "cli/etcd/election_timeout.h"
+#include "cli/etcd/member_directory.h"
+#include "cli/etcd/peer_probe.h"
+#include "cli/local/process.h"
+#include "common/log.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// The voters take turns of this length, by the wall clock, to restart while etcd serves. A restart
+// begins in the first half of a turn.
+constexpr Duration kRestartTurn = 4s;
+constexpr Duration kStopTimeout = 10s;
+
+Task<> WaitForExit(Runtime& runtime, pid_t pid, Future<int> result) {
+  result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, [pid] {
+    int wait_status = 0;
+    TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
+    return wait_status;
+  }));
+}
+
+// etcd ends a graceful stop by raising the signal again.
+Status ConvertWaitStatus(int wait_status) {
+  if (wait_status == 0) return OkStatus();
+  if (WIFEXITED(wait_status)) {
+    return MakeError(StatusCode::kInternal, "etcd exited with status {}", WEXITSTATUS(wait_status));
+  }
+  if (WTERMSIG(wait_status) == SIGTERM || WTERMSIG(wait_status) == SIGINT) return OkStatus();
+  return MakeError(StatusCode::kInternal, "etcd was ended by signal {}", WTERMSIG(wait_status));
+}
+
+class Supervisor {
+ public:
+  Supervisor(Runtime& runtime, std::shared_ptr<TlsContext> tls, const EtcdConfig& config)
+      : runtime_(runtime),
+        tls_(std::move(tls)),
+        config_(config),
+        endpoint_(config.MakeMemberUrl(config.client_advertised_address)),
+        client_(runtime, {}, tls_),
+        admin_(client_) {
+    if (const char* path = std::getenv(kPidFileVariable)) pid_path_ = path;
+    for (const std::string& address : config.member_addresses) {
+      peer_urls_.insert(config.MakeMemberUrl(address));
+    }
+  }
+
+  // A restart needs no launch plan: the directory is the one that etcd has just been using.
+  Task<Status> RunEtcd(const EtcdInitialCluster& initial_cluster, Future<bool> stop_request) {
+    while (!stop_request.IsReady()) {
+      const Duration timeout = election_timeout_.GetTimeout();
+      CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(initial_cluster));
+      const Future<int> wait_status;
+      TaskScope tasks;
+      tasks.Spawn(WaitForExit(runtime_, etcd.pid, wait_status));
+      tasks.Spawn(ForwardStopRequest(etcd, stop_request));
+      tasks.Spawn(AdaptElectionTimeout(etcd));
+      const Status status = ConvertWaitStatus(co_await wait_status.TakeValue());
+      if (election_timeout_.GetTimeout() == timeout) co_return status;
+    }
+    co_return OkStatus();
+  }
+
+ private:
+  StatusOr<ProcessHandle> StartEtcd(const EtcdInitialCluster& initial_cluster) const {
+    if (tls_ != nullptr) RETURN_IF_ERROR(WriteEtcdTrustAnchors(config_, *tls_));
+    return SpawnProcess(
+        {.executable_path = config_.etcd_path,
+         .arguments = BuildEtcdArguments(config_, initial_cluster, election_timeout_.GetTimeout()),
+         .environment = BuildEtcdEnvironment(GetEnvironment()),
+         .working_directory = ".",
+         .pid_path = pid_path_,
+         .should_exit_with_parent = true});
+  }
+
+  Task<> ForwardStopRequest(ProcessHandle etcd, Future<bool> stop_request) {
+    co_await stop_request.TakeValue();
+    etcd.SendSignal(SIGTERM).IgnoreError();
+  }
+
+  // Stops etcd once it has changed election_timeout_.
+  Task<> AdaptElectionTimeout(ProcessHandle etcd) {
+    Clock& clock = runtime_.clock;
+    bool can_restart = false;
+    while (!election_timeout_.ShouldGrow() && !(election_timeout_.ShouldReset() && can_restart)) {
+      const TimePoint start_time = clock.GetTime();
+      co_await SleepFor(clock, kPollInterval);
+      can_restart = co_await ObserveMembers(start_time);
+    }
+    const bool has_leader = !election_timeout_.ShouldGrow();
+    if (has_leader) {
+      election_timeout_ = {};
+      LogInfo("etcd is fast again; restarting it with the normal election timeout");
+    } else {
+      election_timeout_.GrowTimeout();
+      LogWarning(
+          "etcd's elections fail; restarting it with a longer election timeout. Check the disks "
+          "and the network of the control hosts",
+          {{"election_timeout_ms", election_timeout_.GetTimeout() / 1ms}});
+    }
+    WritePidFile(pid_path_, getpid()).IgnoreError();
+    if (has_leader) {
+      etcd.SendSignal(SIGTERM).IgnoreError();  // A leader then transfers its leadership.
+      co_await SleepFor(clock, kStopTimeout);
+    }
+    etcd.SendSignal(SIGKILL).IgnoreError();
+  }
+
+  // Returns whether this member can restart now without interrupting the others.
+  Task<bool> ObserveMembers(TimePoint start_time) {
+    const auto get_elapsed = [&] { return runtime_.clock.GetTime() - start_time; };
+    if (!(co_await admin_.GetStatus(endpoint_, kPollInterval)).ok()) {
+      if (co_await ObserveWithoutLeader()) {
+        election_timeout_.RecordFailedElections(get_elapsed());
+        co_return false;
+      }
+    } else if (election_timeout_.GetTimeout() > ElectionTimeout::kMinimum) {
+      if (const std::optional<EtcdMembers> voters = co_await ListVotersIfAllAreFast()) {
+        election_timeout_.RecordFastCommits(get_elapsed());
+        co_return IsOwnRestartTurn(*voters);
+      }
+    }
+    election_timeout_.RecordOtherState(get_elapsed());
+    co_return false;
+  }
+
+  // Returns whether elections fail although a quorum takes part.
+  Task<bool> ObserveWithoutLeader() {
+    const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls_);
+    for (const etcd::Member& member : MergeMemberships(peers))
+      peer_urls_.insert(GetPeerUrl(member));
+    if (!peers.at(config_.GetPeerUrl()).members) co_return false;
+    if (HasRunningQuorum(peers)) {
+      co_return (co_await FindLeader(admin_, peers)).leader_endpoint.empty();
+    }
+    for (const auto& [url, peer] : peers) {
+      if (peer.directory) co_await SendLogTail(url);
+    }
+    co_return false;
+  }
+
+  // This member's log may be the only one that a waiting launcher can prove to be complete.
+  Task<> SendLogTail(std::string peer_url) {
+    auto read_tail = [path = config_.data_directory] {
+      etcd::LogTail tail;
+      ReadMemberDirectory(path, &tail).IgnoreError();
+      return tail.SerializeAsString();
+    };
+    std::string body = co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(read_tail));
+    (co_await CallMember(runtime_, tls_, std::move(peer_url), kLogTailTarget, std::move(body)))
+        .IgnoreError();
+  }
+
+  Task<std::optional<EtcdMembers>> ListMembersIfCommitIsFast(std::string endpoint) {
+    const TimePoint deadline = runtime_.clock.GetTime() + ElectionTimeout::kMinimum / 2;
+    const auto list = co_await admin_.ListMembersAfterCommit(std::move(endpoint));
+    if (!list.ok() || runtime_.clock.GetTime() > deadline) co_return std::nullopt;
+    co_return list->members();
+  }
+
+  Task<std::optional<EtcdMembers>> ListVotersIfAllAreFast() {
+    const std::optional<EtcdMembers> members = co_await ListMembersIfCommitIsFast(endpoint_);
+    if (!members || CountVoters(*members) < kEtcdVoterCount) co_return std::nullopt;
+    for (const etcd::Member& member : *members) {
+      if (GetClientUrl(member) == endpoint_) continue;
+      if (!co_await ListMembersIfCommitIsFast(GetClientUrl(member))) co_return std::nullopt;
+    }
+    co_return members;
+  }
+
+  // etcd lists voters in the order of their ids.
+  bool IsOwnRestartTurn(const EtcdMembers& voters) const {
+    const std::chrono::microseconds time(runtime_.clock.GetWallTimeUs());
+    return GetPeerUrl(voters[int(time / kRestartTurn % voters.size())]) == config_.GetPeerUrl() &&
+           time % kRestartTurn < kRestartTurn / 2;
+  }
+
+  Runtime& runtime_;
+  const std::shared_ptr<TlsContext> tls_;
+  const EtcdConfig& config_;
+  const std::string endpoint_;
+  std::string pid_path_;
+  std::set<std::string> peer_urls_;
+  ElectionTimeout election_timeout_;
+  internal::EtcdClient client_;
+  EtcdAdmin admin_;
+};
+
+}  // namespace
+
+Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdConfig config,
+                           EtcdInitialCluster initial_cluster, Future<bool> stop_request) {
+  Supervisor supervisor(runtime, std::move(tls), config);
+  co_return co_await supervisor.RunEtcd(initial_cluster, std::move(stop_request));
+}
+
+}  // namespace waybill

@@ -1,0 +1,102 @@
+#include "node/log_witness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "storage/store_recovery.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kReportTimeout = 250ms;
+
+}  // namespace
+
+void LogWitness::AddMethods(RpcServer& server) {
+  server.AddMethod(kLogEvidenceMethod,
+                   [this](const proto::LogEvidenceRequest&) { return HandleRequest(); });
+  server.AddMethod(kReportEndedRunMethod, [this](proto::LogEvidence evidence) {
+    return HandleEndedRun(std::move(evidence));
+  });
+}
+
+Task<> LogWitness::ReportEndOfRun() {
+  if (context_ == nullptr) co_return;
+  proto::LogEvidence evidence = CollectLiveEvidence();
+  if (std::ranges::none_of(evidence.undecided_part_ids(), [&](const proto::PartId& id) {
+        return FromProto(id).GetCreator() == context_->node_id;
+      })) {
+    co_return;
+  }
+  evidence.clear_topology();
+  const Topology& topology = *context_->topology;
+  std::map<NodeId, Task<StatusOr<proto::ReportEndedRunResponse>>> calls;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    if (FindAssignment(shard, context_->node_id) == nullptr) continue;
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      const NodeId id = replica.node_id();
+      if (id == context_->node_id || calls.contains(id)) continue;
+      calls.emplace(id, context_->rpc.Call(kReportEndedRunMethod,
+                                           {topology.FindProcess(id)->rpc_address(), id}, evidence,
+                                           kReportTimeout));
+    }
+  }
+  for (auto& [id, call] : calls) (co_await call).IgnoreError();
+}
+
+Task<StatusOr<proto::ReportEndedRunResponse>> LogWitness::HandleEndedRun(
+    proto::LogEvidence evidence) {
+  if (context_ != nullptr && context_->topology->FindProcess(evidence.node_id()) != nullptr) {
+    ended_runs_[evidence.node_id()].Swap(&evidence);
+  }
+  co_return proto::ReportEndedRunResponse();
+}
+
+Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest() {
+  if (context_ != nullptr) {
+    proto::LogEvidence evidence = CollectLiveEvidence();
+    for (const auto& [id, run] : ended_runs_) *evidence.add_ended_runs() = run;
+    co_return evidence;
+  }
+  auto list_parts = [&file_system = runtime_.file_system, path = data_directory_] {
+    return ListStoredPartIds(file_system, path);
+  };
+  CO_ASSIGN_OR_RETURN(std::set<PartId> part_ids,
+                      co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(list_parts)));
+  if (journals_ == nullptr) co_return absl::UnavailableError("the node is starting");
+  if (keeper_.HasLostFiles()) co_return absl::DataLossError("the node has lost files");
+
+  proto::LogEvidence evidence;
+  evidence.set_node_id(keeper_.GetStored().node_id());
+  *evidence.mutable_topology() = keeper_.GetStored().topology();
+  for (const RecoveredJournal& journal : *journals_) {
+    *evidence.add_positions() = journal.position;
+    evidence.set_highest_version(
+        std::max(evidence.highest_version(), journal.manifest.GetVersion()));
+    for (const auto& [id, entry] : journal.manifest.GetEntries()) part_ids.erase(id);
+    for (const PartId id : journal.retired_parts) part_ids.erase(id);
+  }
+  for (const PartId id : part_ids) ToProto(id, evidence.add_undecided_part_ids());
+  co_return evidence;
+}
+
+proto::LogEvidence LogWitness::CollectLiveEvidence() const {
+  proto::LogEvidence evidence;
+  evidence.set_node_id(context_->node_id);
+  evidence.set_incarnation(context_->incarnation);
+  *evidence.mutable_topology() = context_->topology->GetMessage();
+  for (const ShardState* shard : context_->shard_states) {
+    proto::ShardCursor cursor;
+    shard->FillCursor(&cursor);
+    *evidence.add_positions() = cursor.position();
+    evidence.set_highest_version(std::max(evidence.highest_version(), cursor.version()));
+    for (const auto& [id, part] : shard->GetUnlistedParts()) {
+      if (part.state == UnlistedPart::State::kPendingInsert) {
+        ToProto(id, evidence.add_undecided_part_ids());
+      }
+    }
+  }
+  return evidence;
+}
+
+}  // namespace waybill

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "recovery/topology_keeper.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+
+// Tells an etcd launcher what this node has seen of the coordinators' log. Changes no file.
+class LogWitness {
+ public:
+  LogWitness(Runtime& runtime, const TopologyKeeper& keeper, std::string data_directory)
+      : runtime_(runtime), keeper_(keeper), data_directory_(std::move(data_directory)) {}
+
+  void AddMethods(RpcServer& server);
+
+  // journals is set while the node waits to register, and otherwise null.
+  void SetJournals(const std::vector<RecoveredJournal>* journals) { journals_ = journals; }
+  void Start(NodeContext& context) { context_ = &context; }
+
+  // For a node that acknowledges nothing more. If it has created a part of unknown outcome, it
+  // leaves its evidence with the other replicas, because its next run could not provide it.
+  Task<> ReportEndOfRun();
+
+ private:
+  Task<StatusOr<proto::LogEvidence>> HandleRequest();
+  Task<StatusOr<proto::ReportEndedRunResponse>> HandleEndedRun(proto::LogEvidence evidence);
+  proto::LogEvidence CollectLiveEvidence() const;
+
+  Runtime& runtime_;
+  const TopologyKeeper& keeper_;
+  const std::string data_directory_;
+  const std::vector<RecoveredJournal>* journals_ = nullptr;
+  NodeContext* context_ = nullptr;
+  std::map<NodeId, proto::LogEvidence> ended_runs_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,144 @@
+"""The launcher as etcd's parent: slow disks, exits, etcd's versions and release 1's launcher."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.commands import BINARY_PATH, run_waybill, start_command
+from harness.etcd import call_method
+from harness.etcd_health import is_voting_member
+from harness.recorded_load import record_load
+from harness.releases import get_release_binary
+from harness.waiting import wait_until
+
+SYNC_DELAY_US = 200_000
+NORMAL_ELECTION_TIMEOUT_MS = 100
+
+
+def read_process_file(pid, name):
+    with contextlib.suppress(OSError):  # The process has exited.
+        return Path(f"/proc/{pid}/{name}").read_text()
+    return ""
+
+
+def list_member_pids(cluster):
+    return [member["pid"] for member in cluster.list_processes("etcd").values()]
+
+
+def list_election_timeouts(cluster):
+    command_lines = "".join(read_process_file(pid, "cmdline") for pid in list_member_pids(cluster))
+    return [int(text) for text in re.findall(r"--election-timeout=(\d+)", command_lines)]
+
+
+@contextlib.contextmanager
+def delay_etcd_syncs(cluster):
+    """Delay the syncs of each etcd, and of those that its launcher starts later."""
+    pids = list_member_pids(cluster)
+    for pid in list(pids):
+        [parent_pid] = re.findall(r"PPid:\s(\d+)", read_process_file(pid, "status"))
+        if str(cluster.directory) in read_process_file(parent_pid, "cmdline"):
+            pids.append(parent_pid)
+    command_line = ["strace", "-fqq", "-o/dev/null", "--trace=fsync,fdatasync"]
+    command_line += [f"--inject=fsync,fdatasync:delay_exit={SYNC_DELAY_US}"]
+    with subprocess.Popen(command_line + [f"--attach={pid}" for pid in pids]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+
+
+def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, members):
+    with record_load(cluster) as load:
+        leader_name = members.find_leader()
+        with delay_etcd_syncs(cluster):
+            with cluster.pause_processes(leader_name):
+                wait_until(
+                    lambda: max(list_election_timeouts(cluster)) > NORMAL_ELECTION_TIMEOUT_MS,
+                    "a longer election timeout",
+                )
+                load.wait_for_service()
+            for _ in range(3):
+                load.wait_for_service()
+        wait_until(
+            lambda: list_election_timeouts(cluster) == [NORMAL_ELECTION_TIMEOUT_MS] * 3,
+            "the normal election timeout",
+        )
+        members.wait_for_voters()
+
+
+def build_member_arguments(directory, base_port, index):
+    peer_addresses = [f"127.0.0.1:{base_port + 3 + other}" for other in range(3)]
+    return [
+        *("etcd", f"--name=member-{index}", f"--data-dir={directory}/data-{index}"),
+        *(f"--listen=127.0.0.1:{base_port + index}", f"--peer-listen={peer_addresses[index]}"),
+        f"--members={','.join(peer_addresses)}",
+    ]
+
+
+@pytest.mark.parametrize(
+    "version", ["3.3.25", "3.4.16", "3.5.2", "3.6.4", "3.7.0", "3.5.16-rc.0", ""]
+)
+def test_unsupported_version_is_refused(tmp_path, base_port, version):
+    etcd_path = tmp_path / "etcd"
+    etcd_path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    etcd_path.chmod(0o700)
+    result = run_waybill(
+        *build_member_arguments(tmp_path, base_port, 0),
+        environment={"PATH": tmp_path},
+        expected_exit_code=1,
+    )
+    assert f'"etcd Version: {version}"' in result.stderr
+    assert "3.4 from 3.4.23 and 3.5 from 3.5.16; install one of those" in result.stderr
+
+
+@contextlib.contextmanager
+def restart_member(cluster, name, binary_path):
+    """Yield the launcher of binary_path, which runs instead of the member's present one."""
+    members = cluster.list_processes("etcd")
+    member = members[name]
+    cluster.run_command("local", "stop", name)
+    command_line = [
+        *(binary_path, "etcd", f"--name={name}", f"--data-dir={member['data_dir']}"),
+        f"--listen={member['http_url'].removeprefix('http://')}",
+        f"--peer-listen={member['rpc_address']}",
+        f"--members={','.join(other['rpc_address'] for other in members.values())}",
+    ]
+    with start_command(cluster.directory.with_name(name), command_line) as launcher:
+        yield launcher
+
+
+@pytest.mark.parametrize(
+    ("target", "signal_number", "expected_exit_code"),
+    # On SIGABRT, Go exits with status 2, as after a panic. 2 would mean a configuration error.
+    [("etcd", signal.SIGABRT, 1), ("etcd", signal.SIGKILL, 1), ("launcher", signal.SIGTERM, 0)],
+)
+def test_exit_status(shared_cluster, target, signal_number, expected_exit_code):
+    url = shared_cluster.list_processes()["etcd-0"]["http_url"]
+    with restart_member(shared_cluster, "etcd-0", BINARY_PATH) as launcher:
+        wait_until(lambda: is_voting_member(url, 3), "a serving member")
+        pid = launcher.process.pid
+        etcd_pid = int(read_process_file(pid, f"task/{pid}/children") or pid)
+        os.kill(etcd_pid if target == "etcd" else pid, signal_number)
+        launcher.wait_for_exit(expected_exit_code)
+        assert not read_process_file(etcd_pid, "cmdline")
+
+
+@pytest.mark.parametrize("old_names", [["etcd-0"], ["etcd-1", "etcd-2"]])
+def test_launchers_of_release_1_take_part_in_a_cold_start(cluster, members, old_names):
+    member_ids = [members.get_member_id(name) for name in members.list_names()]
+    with record_load(cluster) as load:
+        cluster.kill_processes(*members.list_names())
+        with contextlib.ExitStack() as launchers:
+            for name in old_names:
+                launchers.enter_context(restart_member(cluster, name, get_release_binary(1)))
+            cluster.start_processes(*set(members.list_names()) - set(old_names))
+            for name in members.list_names():
+                call_method(members.get_url(name), "put", "test/marker", name)
+            load.wait_for_service()
+        cluster.bring_up()
+    assert [members.get_member_id(name) for name in members.list_names()] == member_ids

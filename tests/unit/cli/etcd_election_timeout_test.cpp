@@ -1,0 +1,54 @@
+#include <gtest/gtest.h>
+
+#include "cli/etcd/election_timeout.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kInterval = 250ms;
+
+// Returns how long elections failed before the timeout grew.
+Duration FailUntilGrowth(ElectionTimeout& timeout) {
+  Duration duration = -kInterval;
+  for (; !timeout.ShouldGrow(); duration += kInterval) timeout.RecordFailedElections(kInterval);
+  timeout.GrowTimeout();
+  return duration;
+}
+
+TEST(ElectionTimeoutTest, GrowsAfterSeveralFailedElections) {
+  ElectionTimeout timeout;
+  EXPECT_EQ(FailUntilGrowth(timeout), 2s);
+  EXPECT_EQ(timeout.GetTimeout(), 1s);
+  EXPECT_EQ(FailUntilGrowth(timeout), 6s);
+  EXPECT_EQ(timeout.GetTimeout(), 2s);
+}
+
+TEST(ElectionTimeoutTest, IgnoresFailoversAndPausesButNotLeadersThatNeverLast) {
+  ElectionTimeout timeout;
+  const auto repeat_failovers = [&](Duration leader_duration) {
+    for (int count = 0; count < 100; ++count) {
+      timeout.RecordOtherState(leader_duration);
+      timeout.RecordFailedElections(1min);
+      timeout.RecordFailedElections(kInterval);
+    }
+  };
+  repeat_failovers(2s);
+  EXPECT_FALSE(timeout.ShouldGrow());
+  repeat_failovers(kInterval);
+  EXPECT_TRUE(timeout.ShouldGrow());
+}
+
+TEST(ElectionTimeoutTest, ResetsOnlyAfterMostlyFastCommits) {
+  ElectionTimeout timeout;
+  FailUntilGrowth(timeout);
+  for (int count = 0; count < 100; ++count) {
+    timeout.RecordFastCommits(1s);
+    timeout.RecordOtherState(kInterval);
+  }
+  EXPECT_FALSE(timeout.ShouldReset());
+  timeout.RecordFastCommits(10s);
+  EXPECT_TRUE(timeout.ShouldReset());
+}
+
+}  // namespace
+}  // namespace waybill
