@@ -124,3 +124,14 @@ From the source of etcd 3.4.23 (`pkg/transport/listener.go`) and the headers of 
 
 There is no revocation, and an established connection outlives its certificate. Closing connections
 at each rotation would cause 20,000 handshakes and fail the calls in flight.
+
+## Intermediate CAs
+
+K33: OpenSSL ends a chain only at a self-signed certificate, so an intermediate needed its root in
+`ca.pem`, which admitted everything under that root. There are three verifiers. Ours sets
+`X509_V_FLAG_PARTIAL_CHAIN`. gRPC 1.51 has no such option, but reads `TRUSTED CERTIFICATE` blocks, whose
+explicit trust has the same effect. Go trusts any certificate in its pool.
+
+That alone would leave open the files that users of release 1 had to write. So a CA that has issued another
+CA of the same file is no anchor, and etcd gets a filtered copy. The price is that one file cannot trust a
+root's own leaves beside one of its intermediates.

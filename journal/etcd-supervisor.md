@@ -1,0 +1,36 @@
+# Supervising etcd, and its versions
+
+## The election timeout
+
+With syncs of 200 ms on all members, release 1 elected no leader (K18). A candidate syncs its vote and
+then the voter does, which takes longer than the 100 to 200 ms after which the next round starts. etcd
+reads the timeout only at its start. Only the chosen option was built.
+
+| option | verdict |
+|---|---|
+| A longer constant. | Every loss of a leader would exceed the 500 ms bound. |
+| One member with a long timeout. | The other two grant each other's pre-votes, and end its elections. |
+| Measure the disk at the start. | Misses a disk that slows down later, and slow links. |
+| Keep `exec`, and let a child kill etcd. | Needs an outside supervisor, which a local cluster lacks, and a file for the next timeout. |
+| **The launcher stays as the parent.** | Chosen. It also turns a panic's status 2 into 1, and serves a running member's log tail. |
+
+A failure is "a quorum of voters answers on its peer ports, and none is the leader". So a partition, a
+pause and one slow member restart nothing. Slowness is not measured on the way up, because the cause
+does not matter. On the way down it is: each member must commit within 50 ms for about 10 s, or the
+short timeout would cause the next outage. The restarts take turns by the wall clock; with skewed
+clocks two may overlap, which costs a restart's time and no data. The heartbeat stays at 10 ms, so
+members with different timeouts, release 1's included, work together.
+
+In a local cluster the pid file names etcd itself, so that pausing or measuring that pid still works.
+
+The other timeouts between a coordinator and etcd adapt already, and the checked load is served with
+200 ms added to each sync by `strace`. The launcher's commit and membership calls had a fixed 1 s, and
+now adapt up to 16 s. Status calls need no sync. A node's limit of 3.5 s for a write is unchanged.
+
+## Versions
+
+K22: the launcher parses etcd's log and snapshot, and checked no version. Debian has 3.4.23 (12), 3.5.16
+(13) and 3.5.30 (unstable); conda-forge ends at 3.4.16 here. No build of 3.6 was available, and it takes the
+membership from its database, so it is refused rather than assumed to work. etcd's upgrade guide asks for
+3.5.26 or later before 3.6, because 3.5.1 to 3.5.19 record a promoted member as a learner in that database.
+Two of our three members are promoted learners, so support for 3.6 must enforce that step.
