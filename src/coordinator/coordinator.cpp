@@ -9,6 +9,7 @@
 #include "coordinator/standby_monitor.h"
 #include "coordinator/stop_survey.h"
 #include "coordinator/topology_changer.h"
+#include "coordinator/zone_handler.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
 #include "runtime/task_group.h"
@@ -77,6 +78,7 @@ class Coordinator::Implementation {
     server_.AddMethod(kCheckSafeToStopMethod,
                       std::bind_front(&Implementation::CheckSafeToStop, this));
     AddIdentifyMethod(server_, process.registration_nonce());
+    server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     standby_monitor_.AddMethods(server_);

@@ -63,6 +63,11 @@ StatusOr<bool> BatchParser::ParseStep() {
   return is_complete;
 }
 
+ParsedBatch BatchParser::TakeBatch() {
+  batch_.local_times = event_parser_.GetLocalTimes();
+  return std::move(batch_);
+}
+
 size_t BatchParser::EstimateMemorySize() const {
   return reader_.GetMemorySize() + batch_.GetMemorySize() - batch_.rows.size() +
          std::max(PlanRowCapacity(), batch_.rows.capacity());

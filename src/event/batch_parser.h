@@ -42,6 +42,7 @@ struct ParsedBatch {
   std::string rows;  // Concatenated, in the order of the input.
   uint32_t row_count = 0;
   std::vector<RejectedEvent> rejected;
+  TimeCover local_times;  // Those that depend on BatchOptions::time_zone.
   bool is_marked_csv = false;
 
   // Returns the index, among the events of the batch, of a row.
@@ -66,7 +67,7 @@ class BatchParser {
   StatusOr<bool> ParseStep();
   // The bytes that it holds once the next step has allocated the rows that it expects in all.
   size_t EstimateMemorySize() const;
-  ParsedBatch TakeBatch() { return std::move(batch_); }
+  ParsedBatch TakeBatch();
 
  private:
   size_t PlanRowCapacity() const;

@@ -210,7 +210,7 @@ Status EventParser::ReadLiteralCell(const CsvColumn& column, std::string_view ce
 }
 
 Status EventParser::SetEventTime(std::string_view text) {
-  ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_));
+  ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_, &local_times_));
   has_time_ = true;
   return OkStatus();
 }

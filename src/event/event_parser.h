@@ -70,6 +70,8 @@ class EventParser {
 
   // The truncated name of the field that made the last event fail, if one field did.
   const std::optional<std::string>& GetInvalidField() const { return invalid_field_; }
+  // The times that it has resolved in time_zone.
+  const TimeCover& GetLocalTimes() const { return local_times_; }
 
  private:
   void StartEvent();
@@ -91,6 +93,7 @@ class EventParser {
   JsonReader reader_;
   ExtraFieldsBuilder extra_fields_{reader_};
   std::optional<std::string> invalid_field_;
+  TimeCover local_times_;
 
   // The state of the current event.
   RowFields fields_;

@@ -179,7 +179,8 @@ StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name) {
 }
 
 StatusOr<int64_t> ParseTimestamp(std::string_view text,
-                                 const std::optional<absl::TimeZone>& time_zone) {
+                                 const std::optional<absl::TimeZone>& time_zone,
+                                 TimeCover* local_times) {
   const auto time = ParseCivilTime(text);
   if (!time) return ParseEpochMilliseconds(text);
   int64_t seconds = time->local_seconds - time->offset_seconds.value_or(0);
@@ -190,6 +191,7 @@ StatusOr<int64_t> ParseTimestamp(std::string_view text,
   if (!kFourDigitYearRange.Contains(time_us)) {
     return MakeTimestampError(text, "is outside the years 0000 to 9999 in UTC");
   }
+  if (!time->offset_seconds && local_times != nullptr) local_times->AddTime(time_us);
   return time_us;
 }
 

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "event/time_cover.h"
 
 namespace waybill {
 
@@ -18,9 +19,11 @@ inline constexpr size_t kTimestampSize = 27;
 StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name);
 
 // Parses RFC 3339, or epoch milliseconds within the years 2000 to 2200, and truncates to
-// microseconds. A time without an offset is read in time_zone, and must be unique there.
+// microseconds. A time without an offset is read in time_zone, and must be unique there. It is
+// also added to local_times, unless that is null.
 StatusOr<int64_t> ParseTimestamp(std::string_view text,
-                                 const std::optional<absl::TimeZone>& time_zone = std::nullopt);
+                                 const std::optional<absl::TimeZone>& time_zone = std::nullopt,
+                                 TimeCover* local_times = nullptr);
 
 // Stores kTimestampSize bytes, such as 2026-03-05T13:18:00.000000Z. Returns the address after them.
 char* StoreTimestamp(char* destination, int64_t time_us);

@@ -162,6 +162,10 @@ EndpointResult IngestEvents(EndpointCall& call) {
     CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kMarkedCsvFeature));
   }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
+  if (options.time_zone && !batch->local_times.IsEmpty()) {
+    CO_RETURN_IF_ERROR(co_await call.router.GetZoneVerifier().CheckLocalTimes(*options.time_zone,
+                                                                              batch->local_times));
+  }
   WriteResult result;
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
   if (result.was_refused) co_return result.error;

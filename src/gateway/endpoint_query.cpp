@@ -76,6 +76,11 @@ EndpointResult QueryEvents(EndpointCall& call) {
   ServerResponse response;
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
+    CO_ASSIGN_OR_RETURN(const auto time_zone, call.parameters.GetTimeZone());
+    if (time_zone) {
+      *request.mutable_grouping()->mutable_cluster_offsets() =
+          co_await call.router.GetZoneVerifier().FetchClusterOffsets(*time_zone);
+    }
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await queries.ComputeAggregates(std::move(request), timeout));
     if (MayLackValues(response.body)) {

@@ -184,6 +184,11 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   if (auto response = PrepareCall(match, request, call)) co_return std::move(*response);
   StatusOr<ServerResponse> response = co_await route->handler(*call);
   if (!response.ok()) co_return MakeErrorResponse(response.status());
+  if (const TimeCover& times = call->parameters.GetLocalTimes(); !times.IsEmpty()) {
+    const absl::TimeZone time_zone = call->parameters.GetTimeZone()->value_or(absl::TimeZone());
+    const Status status = co_await router_.GetZoneVerifier().CheckLocalTimes(time_zone, times);
+    if (!status.ok()) co_return MakeErrorResponse(status);
+  }
   if (response->stream) {
     response->stream = std::make_unique<AuthorizedStream>(
         std::move(response->stream),

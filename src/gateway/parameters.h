@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "event/time_cover.h"
 
 namespace waybill {
 
@@ -40,6 +41,11 @@ class Parameters {
   StatusOr<std::optional<absl::TimeZone>> GetTimeZone() const;
   StatusOr<std::optional<int64_t>> GetTime(std::string_view name,
                                            const std::optional<absl::TimeZone>& time_zone) const;
+  // As ParseTimestamp, for a time elsewhere in the request.
+  StatusOr<int64_t> ParseTime(std::string_view text,
+                              const std::optional<absl::TimeZone>& time_zone) const;
+  // The times without an offset that those two have resolved. Gateway verifies them.
+  const TimeCover& GetLocalTimes() const { return local_times_; }
 
  private:
   struct Entry {
@@ -49,6 +55,7 @@ class Parameters {
 
   std::span<const std::string_view> accepted_names_;
   absl::InlinedVector<Entry, 4> entries_;
+  mutable TimeCover local_times_;
 };
 
 }  // namespace waybill

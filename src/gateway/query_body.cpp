@@ -192,7 +192,7 @@ class QueryBodyReader {
     condition.set_field("event_time");
     const auto parse_time = [&](std::string_view cell) {
       const bool is_quoted = has_json_cells && cell.starts_with('"');
-      return ParseTimestamp(is_quoted ? GetJsonContents(cell) : cell, time_zone);
+      return call_.parameters.ParseTime(is_quoted ? GetJsonContents(cell) : cell, time_zone);
     };
     TimeRange times = IsRange(condition) ? TimeRange{} : TimeRange::MakeEmpty();
     for (std::string& cell : *condition.mutable_cells()) {

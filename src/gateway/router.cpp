@@ -52,7 +52,8 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       topology_(topology.GetTopology()),
       writer_(runtime, rpc, topology),
       reader_(runtime, rpc, topology),
-      queries_(runtime, rpc, topology_, reader_, writer_) {}
+      queries_(runtime, rpc, topology_, reader_, writer_),
+      zone_verifier_(runtime, rpc, topology_) {}
 
 Router::~Router() = default;
 

@@ -7,6 +7,7 @@
 #include "gateway/query_router.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
+#include "gateway/zone_verifier.h"
 #include "health/stop_check.h"
 #include "manifest/topology.h"
 #include "rpc/rpc_client.h"
@@ -36,6 +37,7 @@ class Router {
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
   QueryRouter& GetQueryRouter() { return queries_; }
+  ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
   // request.hash_range may span shards, and covers all of them if it is absent. Follow
   // ExportResponse::next until it is absent.
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request);
@@ -91,6 +93,7 @@ class Router {
   WriteRouter writer_;
   ReplicaReader reader_;
   QueryRouter queries_;
+  ZoneVerifier zone_verifier_;
 };
 
 }  // namespace waybill

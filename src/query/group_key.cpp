@@ -47,6 +47,7 @@ inline uint32_t GroupKey::AssignBucketId(int64_t time_us) {
 }
 
 uint32_t GroupKey::AssignUncachedBucketId(int64_t time_us, int64_t minute, CachedMinute& slot) {
+  bucketed_times_.AddTime(time_us);
   const int64_t start_us = buckets_->FindStart(time_us);
   const uint32_t id = AssignId(EncodeTimeCell(start_us));
   // With a historical UTC offset that has seconds, a bucket begins within a UTC minute.
@@ -77,9 +78,18 @@ void GroupKey::AssignIds(ColumnBatch& batch, const RowSelection& rows, std::span
                          [&](size_t row_index) { return ids_by_code[column.codes[row_index]]; });
 }
 
-std::optional<std::string> GroupKey::FindCommonCell(TimeRange time_range) const {
+std::optional<std::string> GroupKey::FindCommonCell(TimeRange time_range) {
   if (!buckets_ || !buckets_->IsWithinOneBucket(time_range)) return std::nullopt;
+  bucketed_times_.AddTime(time_range.first);
+  bucketed_times_.AddTime(time_range.last);
   return EncodeTimeCell(buckets_->FindStart(time_range.first));
+}
+
+TimeCover GroupKey::ListZonedTimes() const {
+  if (!buckets_) return {};
+  TimeCover times = bucketed_times_;
+  for (const std::string& cell : cell_storage_) times.AddTime(DecodeTimeCell(cell));
+  return times;
 }
 
 size_t GroupKey::GetMemoryBytes() const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/range.h"
+#include "event/time_cover.h"
 #include "query/field.h"
 #include "query/time_bucket.h"
 
@@ -24,7 +25,9 @@ class GroupKey {
   // cell may be absent. The cell of a time bucket is its start.
   uint32_t AssignId(std::string_view cell);
   // Returns the cell that all rows within time_range have, if their times alone determine it.
-  std::optional<std::string> FindCommonCell(TimeRange time_range) const;
+  std::optional<std::string> FindCommonCell(TimeRange time_range);
+  // Returns the times at which the buckets so far depend on the time zone's rules.
+  TimeCover ListZonedTimes() const;
 
   FieldKind GetKind() const { return reader_.GetKind(); }
   std::string_view GetCell(uint32_t id) const { return cells_[id]; }
@@ -49,6 +52,7 @@ class GroupKey {
 
   FieldReader reader_;
   std::optional<TimeBuckets> buckets_;
+  TimeCover bucketed_times_;
   std::deque<std::string> cell_storage_;  // Its elements never move.
   size_t cell_byte_count_ = 0;
   std::vector<std::string_view> cells_;  // By id.

@@ -5,6 +5,7 @@
 
 #include "event/json_text.h"
 #include "event/timestamp.h"
+#include "manifest/zone_offsets.h"
 
 namespace waybill {
 namespace {
@@ -75,6 +76,11 @@ StatusOr<GroupTable> GroupTable::Create(const proto::Grouping& grouping) {
     ASSIGN_OR_RETURN(time_zone, LoadTimeZone(grouping.time_zone()));
   }
   GroupTable table;
+  if (grouping.has_cluster_offsets()) {
+    table.zone_name_ = time_zone.name();
+    table.disputed_times_ =
+        ListDisputedTimes(ListZoneOffsets(time_zone), grouping.cluster_offsets());
+  }
   table.keys_.reserve(grouping.keys_size());
   for (const std::string& name : grouping.keys()) {
     ASSIGN_OR_RETURN(GroupKey key, GroupKey::Create(name, grouping.matching(), time_zone));
@@ -135,7 +141,7 @@ Status GroupTable::AddBatch(ColumnBatch& batch, const RowSelection& rows) {
 StatusOr<bool> GroupTable::TryAddBounds(TimeRange time_range, uint64_t row_count) {
   if (accumulators_.size() != 1 || !accumulators_[0].IsRowCount()) return false;
   std::vector<std::string> cells;
-  for (const GroupKey& key : keys_) {
+  for (GroupKey& key : keys_) {
     std::optional<std::string> cell = key.FindCommonCell(time_range);
     if (!cell) return false;
     cells.push_back(std::move(*cell));
@@ -195,7 +201,16 @@ Status GroupTable::CheckLimits() const {
                    kMaxGroupCount, kReductionAdvice);
 }
 
+Status GroupTable::CheckZoneRules() const {
+  if (disputed_times_.empty()) return OkStatus();
+  for (const GroupKey& key : keys_) {
+    RETURN_IF_ERROR(CheckUndisputed(zone_name_, disputed_times_, key.ListZonedTimes()));
+  }
+  return OkStatus();
+}
+
 StatusOr<std::string> GroupTable::EncodeGroups() const {
+  RETURN_IF_ERROR(CheckZoneRules());
   std::string groups;
   proto::Group group;
   for (uint32_t group_id = 0; group_id < group_count_; ++group_id) {
@@ -230,6 +245,7 @@ std::vector<uint32_t> GroupTable::SortGroups() const {
 }
 
 StatusOr<std::string> GroupTable::RenderJson() const {
+  RETURN_IF_ERROR(CheckZoneRules());
   std::string json = R"({"rows":[)";
   for (const uint32_t group_id : SortGroups()) {
     json += json.back() == '[' ? "{" : ",{";

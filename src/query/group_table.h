@@ -61,9 +61,12 @@ class GroupTable {
   KeyIds GetKeyIds(uint32_t group_id) const;
   Status MergeGroup(const proto::Group& group);
   Status CheckLimits() const;
+  Status CheckZoneRules() const;
   std::vector<uint32_t> SortGroups() const;
 
   std::vector<std::string> column_names_;  // As JSON strings: the keys, then the aggregates.
+  std::string zone_name_;
+  std::vector<TimeRange> disputed_times_;
   std::vector<GroupKey> keys_;
   std::vector<PairIds> pair_ids_;  // For each key but the first.
   std::vector<Accumulator> accumulators_;

@@ -47,6 +47,7 @@ inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionRes
     kUpdateRetentionMethod{450};
 inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossResponse> kAcceptLossMethod{445};
 inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
+inline constexpr Method<proto::ZoneOffsetsRequest, proto::ZoneOffsets> kZoneOffsetsMethod{427};
 inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
     kStandbyHeartbeatMethod{430};
 

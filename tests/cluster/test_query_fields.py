@@ -7,8 +7,8 @@ import uuid
 import pytest
 
 from harness.commands import BINARY_PATH
-from harness.events import format_time, make_event, make_shipment_id
-from harness.releases import get_release_binary
+from harness.events import format_time, make_shipment_id
+from harness.upgrades import finalize_upgrade, replace_binary, start_release_1_cluster
 
 
 class CustomerEvents:
@@ -150,7 +150,7 @@ def test_query_command_matches_alike(shared_cluster, events):
 
 def test_version_1_answers_as_release_1_or_refuses(new_cluster):
     cluster = new_cluster
-    cluster.bring_up("--shards", 2, "--binary", get_release_binary(1))
+    start_release_1_cluster(cluster, "--shards", 2)
     cluster.run_command("local", "stop", "node-0")
     cluster.run_command("local", "start", "node-0", "--binary", BINARY_PATH)
     cluster.wait_until_healthy()
@@ -173,15 +173,17 @@ def test_version_1_answers_as_release_1_or_refuses(new_cluster):
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
 
 
-def test_a_scan_keeps_the_matching_of_its_first_page(api, events):
-    api.save_events(
-        [
-            make_event(make_shipment_id(), index, customer_id=events.customer_id, n=value)
-            for index, value in enumerate([1, "1", 1])
-        ]
+def test_a_scan_keeps_its_matching_across_finalize(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    events = CustomerEvents(new_cluster.get_api())
+    values = [1, "1", 1]
+    events.save_fields(
+        *({"event_time": format_time(index), "n": n} for index, n in enumerate(values))
     )
-    cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
-    version_1_cursor = cursor.removeprefix("f")
-    for text, expected_values in ((cursor, ["1", 1]), (version_1_cursor, [1])):
-        page = events.send_query({"n": 1}, cursor=text).parse_json()
+    old_cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
+    replace_binary(new_cluster)
+    finalize_upgrade(new_cluster)
+    new_cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
+    for cursor, expected_values in (old_cursor, [1]), (new_cursor, ["1", 1]):
+        page = events.send_query({"n": 1}, cursor=cursor).parse_json()
         assert [event["n"] for event in page["events"]] == expected_values

@@ -10,7 +10,7 @@ import pytest
 
 from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id
-from harness.releases import get_release_binary
+from harness.upgrades import start_release_1_cluster
 
 ID_FIELDS = ["shipment_id", "event_id", "customer_id"]
 DAMAGED_IDS = ["9.400111899223197e+21", "9.40011E+21", '="007"', "'007", "1,234,567", "12345.0"]
@@ -129,7 +129,7 @@ def test_an_unmarked_file_is_not_decoded(api):
 
 def test_a_marked_file_is_refused_in_cluster_version_1(new_cluster, tmp_path):
     cluster = new_cluster
-    cluster.bring_up("--shards", 1, "--binary", get_release_binary(1))
+    start_release_1_cluster(cluster, "--shards", 1)
     path = tmp_path / "output.csv"
     path.write_bytes(format_csv([make_event("a", city="'-x", waybill_csv_v1="")]))
     cluster.run_command("ingest", path, expected_exit_code=1)

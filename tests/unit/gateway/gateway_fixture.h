@@ -30,6 +30,10 @@ class GatewayTest : public testing::Test {
     process.set_id(1);
     process.set_role(proto::ROLE_NODE);
     process.set_rpc_address("store:1");
+    proto::Process& coordinator = *message.add_processes();
+    coordinator.set_id(2);
+    coordinator.set_role(proto::ROLE_COORDINATOR);
+    coordinator.set_rpc_address("store:1");
     for (const HashRange range : kShardRanges) {
       proto::Shard& shard = *message.add_shards();
       shard.set_id(message.shards_size());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/zone_handler.h"
 #include "event/row.h"
 #include "manifest/proto_conversion.h"
 #include "rpc/methods.h"
@@ -26,6 +27,7 @@ class MemoryStore {
     AddMethod(kLatestMethod);
     AddMethod(kAggregateMethod);
     AddMethod(kExportMethod);
+    server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
     WAYBILL_CHECK(server_.Listen("store:1").ok());
   }
 
