@@ -40,6 +40,8 @@ waybill_add_mutation(no_quarantine replica shard_state_parts.cpp
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
   "if (entries_.empty()) co_return OkStatus();" "co_return OkStatus();")
+waybill_add_mutation(no_part_census recovery part_census.cpp
+  "if (journals.empty()) return;" "return;")
 # The driver and the record builder both test this evidence, so it removes the condition from both.
 waybill_add_mutation(early_release replica shard_state.cpp
   "report->set_complete_version(ComputeCompleteVersion());"

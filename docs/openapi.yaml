@@ -592,6 +592,10 @@ paths:
                 node: {type: string}
                 id: {type: string}
                 all: {type: boolean, default: false}
+                allow_data_loss:
+                  type: boolean
+                  default: false
+                  description: Also delete entries with events that the cluster does not store.
       responses:
         "200":
           description: The entries that this request deleted.

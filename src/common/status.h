@@ -10,10 +10,11 @@
 //   kUnimplemented       a format or message version that this binary does not support
 //   kFailedPrecondition  an identity or log history mismatch
 //   kAlreadyExists       a recovery was requested, but the log is intact
-//   kAborted             a recovery has ended the node's epoch, so the process must start again
+//   kAborted             the process must start again: its epoch ended, or its files were replaced
 //   kNotFound            the named object does not exist
 //   kCancelled           a ReadMode::kCachedOnly read would block
 //   kInternal            an I/O error
+//   kUnknown             a file system call that failed for another cause, such as permissions
 #pragma once
 
 #include <absl/status/status.h>

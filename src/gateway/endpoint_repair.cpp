@@ -134,13 +134,16 @@ EndpointResult InspectQuarantineEntry(EndpointCall& call) { return SalvageEntry(
 EndpointResult RestoreQuarantinedRows(EndpointCall& call) { return SalvageEntry(call, true); }
 
 EndpointResult PurgeQuarantine(EndpointCall& call) {
-  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"all"}));
+  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"all", "allow_data_loss"}));
   CO_ASSIGN_OR_RETURN(const size_t is_all, call.parameters.GetChoice("all", {"false", "true"}));
   const std::string* const entry_id = call.parameters.FindValue("id");
   if ((entry_id != nullptr) == (is_all == 1)) {
     co_return MakeError(StatusCode::kInvalidArgument, R"(expected either "id" or "all": true)");
   }
+  CO_ASSIGN_OR_RETURN(const size_t allows_data_loss,
+                      call.parameters.GetChoice("allow_data_loss", {"false", "true"}));
   proto::PurgeQuarantineRequest request;
+  request.set_allows_data_loss(allows_data_loss == 1);
   entry_id != nullptr ? request.set_entry_id(*entry_id) : request.set_is_all(true);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await CallNamedNode(call, kPurgeQuarantineMethod, request));

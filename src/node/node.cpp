@@ -10,6 +10,7 @@
 #include "node/disk_probe.h"
 #include "node/link_monitor.h"
 #include "node/log_witness.h"
+#include "node/missing_data.h"
 #include "node/node_metrics.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
@@ -20,6 +21,7 @@
 #include "runtime/backoff.h"
 #include "runtime/task_group.h"
 #include "storage/data_directory.h"
+#include "storage/directory_probe.h"
 #include "storage/job_runner.h"
 #include "storage/stored_topology.h"
 
@@ -175,12 +177,15 @@ class Node::Implementation {
                           return ReadDirectory(file_system, path);
                         }));
     directory_ = recovered.directory;
+    tasks_.Spawn(RestartWhenDirectoryChanges());
     if (const std::optional<NodeIdentity>& identity = directory_->GetIdentity()) {
+      has_run_before_ = true;
       keeper_.AdoptStored(std::move(recovered.topology), identity->cluster_id, identity->node_id,
                           recovered.journals);
       router_.SetStoredTopology(keeper_.GetStored().topology());
       coordinators_.AddFallbackAddresses(keeper_.GetStored().topology());
     }
+    const bool has_lost_files = keeper_.HasLostFiles();
     survey_.SetDirectory(*directory_, recovered.journals);
     witness_.SetJournals(&recovered.journals);
     StatusOr<proto::Topology> registered = co_await RegisterProcess(MakeRegisterRequest(
@@ -206,13 +211,22 @@ class Node::Implementation {
             return directory->WriteIdentity(identity, formats);
           }));
     }
-    CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage()));
+    const SharedPathGuard guard = directory_->GetGuard();
+    CO_RETURN_IF_ERROR(co_await RunStartUpJob(
+        runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard] {
+          RETURN_IF_ERROR(guard->CheckPaths());
+          return ProbeDataDirectory(file_system, path);
+        }));
+    CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage(), guard));
     const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };
-    CO_ASSIGN_OR_RETURN(store_, co_await PartStore::Open(
-                                    runtime_, options_.data_directory, topology.GetClusterId(),
-                                    topology.GetFormats(), options_.store, report_fatal_error));
+    CO_ASSIGN_OR_RETURN(
+        store_,
+        co_await PartStore::Open(runtime_, options_.data_directory, topology.GetClusterId(),
+                                 topology.GetFormats(), options_.store, report_fatal_error, guard));
+    if (has_run_before_)
+      WarnAboutMissingData(options_.data_directory, has_lost_files, recovered.journals, *store_);
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,
-                                 options_.data_directory, node_id_, incarnation_});
+                                 options_.data_directory, node_id_, incarnation_, guard});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
     link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_);
@@ -228,8 +242,15 @@ class Node::Implementation {
     witness_.Start(*context_);
     if (options_.should_preconnect)
       tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
+    tasks_.Spawn(RestoreEarlierEpochs(
+        *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
+  }
+
+  // The next run registers as a new incarnation, which holds nothing until it has caught up.
+  Task<> RestartWhenDirectoryChanges() {
+    ReportFatalError(co_await WaitForChangedPath(runtime_, directory_->GetGuard()));
   }
 
   void AddReports(proto::SyncRequest& heartbeat) {
@@ -256,9 +277,11 @@ class Node::Implementation {
                {{"shard", shard.GetShardId()}});
       return;
     }
-    shard.Spawn(RestoreShardQuarantine(*context_, shard, [this](std::string rows) {
-      return restore_writer_.WriteRows(std::move(rows));
-    }));
+    shard.Spawn(RestoreShardQuarantine(*context_, shard, MakeRestoreWriter()));
+  }
+
+  RowWriter MakeRestoreWriter() {
+    return [this](std::string rows) { return restore_writer_.WriteRows(std::move(rows)); };
   }
 
   // Returns a topology in which this run is the registered one.
@@ -275,6 +298,7 @@ class Node::Implementation {
         const LogIndex incarnation = process == nullptr ? 0 : process->incarnation();
         if (incarnation != request.process().incarnation()) {
           request.mutable_process()->set_incarnation(incarnation);
+          has_run_before_ = true;
           continue;
         }
       } else if (!IsRetryable(response.status())) {
@@ -330,6 +354,7 @@ class Node::Implementation {
   const uint64_t registration_nonce_ = runtime_.random() | 1;
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
+  bool has_run_before_ = false;
   Status registration_error_ = absl::UnavailableError("it is starting");
   SharedTopology topology_;
   Signal topology_changed_;

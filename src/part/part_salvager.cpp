@@ -24,9 +24,12 @@ bool IsPlausibleBlockEntry(const IndexEntry& entry, uint64_t entry_offset) {
          bounds.time_range.first != 0 && bounds.time_range.first != -1;
 }
 
-Status IgnoreDamage(const Status& status) { return IsDamage(status) ? OkStatus() : status; }
-
 }  // namespace
+
+Status PartSalvager::IgnoreDamage(const Status& status) {
+  if (absl::IsInternal(status)) io_error_.Update(status);
+  return IsDamage(status) ? OkStatus() : status;
+}
 
 StatusOr<std::shared_ptr<PartSalvager>> PartSalvager::Open(FileSystem& file_system,
                                                            const std::string& path) {

@@ -32,11 +32,14 @@ class PartSalvager {
   uint64_t GetReadRowCount() const { return read_row_count_; }
   // Valid at the end. It is a lower bound if the footer is damaged.
   uint64_t GetUnreadableRowCount() const;
+  // The first one, or OK. Another attempt may read the rows that it hid.
+  const Status& GetIoError() const { return io_error_; }
 
  private:
   PartSalvager(std::unique_ptr<File> file, uint64_t file_size)
       : file_(std::move(file)), file_size_(file_size) {}
 
+  Status IgnoreDamage(const Status& status);
   Status LocateBlocks(FileSystem& file_system, const std::string& path);
   Status SearchBlockEntries(uint64_t begin_offset, uint64_t end_offset);
   Status DecodeBlock(const IndexEntry& block);
@@ -53,6 +56,7 @@ class PartSalvager {
   uint64_t damaged_row_count_ = 0;
   RowStamp insert_stamp_{kInheritedVersion, kInheritedVersion};
   std::vector<RowStamp> stamps_;
+  Status io_error_;
   BlockScratch scratch_;
 };
 

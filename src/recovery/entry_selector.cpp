@@ -16,11 +16,12 @@ double EstimateRowCount(const PartInfo& part, HashRange range) {
 
 }  // namespace
 
-// Of the journals that cover range, takes the one with the most rows in existing files.
+// Of the journals that cover range, takes the one with the most rows in files, and on a tie the
+// newest, whose parts have the most copies.
 std::vector<ManifestEntry> EntrySelector::SelectEntries(
     HashRange range, std::span<const proto::SurveyReplicaResponse> replicas, const FileSet& files) {
   std::vector<ManifestEntry> selected;
-  double selected_row_count = 0;
+  std::pair<double, LogIndex> selected_rank;
   for (const proto::SurveyReplicaResponse& replica : replicas) {
     for (const proto::SurveyedJournal& journal : replica.journals()) {
       if (!FromProto(journal.hash_range()).Contains(range)) continue;
@@ -35,9 +36,10 @@ std::vector<ManifestEntry> EntrySelector::SelectEntries(
           row_count += EstimateRowCount(part, range);
         }
       }
-      if (row_count <= selected_row_count) continue;
+      const std::pair rank(row_count, journal.manifest().version());
+      if (rank <= selected_rank) continue;
       selected = std::move(entries);
-      selected_row_count = row_count;
+      selected_rank = rank;
     }
   }
   return selected;

@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "coordinator/coordinator_client.h"
 #include "manifest/quorum.h"
-#include "recovery/entry_selector.h"
 #include "recovery/epoch_writer.h"
 #include "recovery/node_survey.h"
+#include "recovery/replica_survey.h"
+#include "recovery/retry.h"
 
 namespace waybill {
 namespace {
 
-constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kReplicaSurveyTimeout = 30s;
 constexpr int kMaxAttempts = 3;
 constexpr size_t kMaxDescribedReplicaCount = 6;
 constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
@@ -76,16 +76,18 @@ class Recovery {
         clock_(runtime.clock),
         options_(std::move(options)),
         rpc_(runtime),
-        coordinators_(runtime, rpc_, options_.coordinator_addresses) {}
+        coordinators_(runtime, rpc_, options_.coordinator_addresses),
+        replica_survey_(clock_, rpc_, options_.timeout) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
     for (int attempt = 1;; ++attempt) {
       CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
       if (!log.needs_recovery()) break;
       // The first survey leaves the nodes serving reads, in case it ends in a refusal.
-      CO_RETURN_IF_ERROR((co_await Survey(log, false)).status());
-      CO_ASSIGN_OR_RETURN(const ClusterSurvey survey, co_await Survey(log, true));
-      const Status status = co_await WriteEpoch(log, survey);
+      CO_RETURN_IF_ERROR((co_await Survey(log, false, options_.grace_period)).status());
+      CO_ASSIGN_OR_RETURN(proto::Topology message, co_await PlanEpoch(log));
+      const Topology topology(std::move(message));
+      const Status status = co_await WriteEpoch(log, topology);
       if (status.ok()) break;
       // The last request of an interrupted run may have moved the head after the inspection.
       if (!absl::IsFailedPrecondition(status) || has_started_epoch_ || attempt == kMaxAttempts) {
@@ -100,21 +102,11 @@ class Recovery {
     if (options_.on_progress) options_.on_progress(line);
   }
 
-  // Repeats the task that make_call returns after each retryable error, until the timeout.
-  template <typename MakeCall>
-  auto RetryCall(MakeCall make_call) -> decltype(make_call()) {
-    const TimePoint deadline = clock_.GetTime() + options_.timeout;
-    while (true) {
-      auto response = co_await make_call();
-      if (!IsRetryable(response.status()) || clock_.GetTime() >= deadline) co_return response;
-      co_await SleepFor(clock_, kRetryDelay);
-    }
-  }
-
   Task<StatusOr<proto::InspectLogResponse>> InspectLog(bool should_freeze) {
     proto::InspectLogRequest request;
     request.set_should_freeze(should_freeze);
-    return RetryCall([this, request] { return coordinators_.Call(kInspectLogMethod, request); });
+    return RetryCall(clock_, options_.timeout,
+                     [this, request] { return coordinators_.Call(kInspectLogMethod, request); });
   }
 
   // Succeeds if the log needs a recovery, or if an earlier one is waiting for restores.
@@ -144,11 +136,12 @@ class Recovery {
                             "no coordinator confirmed the state of the log within {} s",
                             options_.timeout / 1.0s);
       }
-      co_await SleepFor(clock_, kRetryDelay);
+      co_await SleepFor(clock_, kRecoveryRetryDelay);
     }
   }
 
-  Task<StatusOr<ClusterSurvey>> Survey(const proto::InspectLogResponse& log, bool should_fence) {
+  Task<StatusOr<ClusterSurvey>> Survey(const proto::InspectLogResponse& log, bool should_fence,
+                                       Duration grace_period) {
     if (options_.seed_addresses.empty() && !log.has_topology()) {
       co_return absl::InvalidArgumentError(
           "the coordinators know no node; pass the RPC address of one with --seed");
@@ -158,7 +151,7 @@ class Recovery {
                                        {.seed_addresses = options_.seed_addresses,
                                         .allows_data_loss = options_.allows_data_loss,
                                         .should_fence = should_fence,
-                                        .grace_period = options_.grace_period,
+                                        .grace_period = grace_period,
                                         .timeout = options_.timeout});
     if (survey.ok()) co_return survey;
     co_return MakeError(survey.status().code(),
@@ -167,25 +160,54 @@ class Recovery {
                         survey.status());
   }
 
-  Task<Status> WriteEpoch(const proto::InspectLogResponse& log, const ClusterSurvey& survey) {
+  // Fences the nodes, sets plan_ and returns the new topology.
+  Task<StatusOr<proto::Topology>> PlanEpoch(const proto::InspectLogResponse& log) {
+    CO_ASSIGN_OR_RETURN(proto::Topology topology,
+                        co_await SurveyReplicas(log, options_.grace_period));
+    if (!plan_.losses.empty() && !options_.allows_data_loss) {
+      ReportProgress("waiting for every node: " + DescribeLosses());
+      CO_ASSIGN_OR_RETURN(topology, co_await SurveyReplicas(log, options_.timeout));
+    }
+    if (plan_.losses.empty()) co_return topology;
+    if (!options_.allows_data_loss) {
+      co_return MakeError(StatusCode::kFailedPrecondition,
+                          "{}; no data was changed; start the missing nodes or put the files back, "
+                          "and run `waybill recover` again, or pass --allow-data-loss",
+                          DescribeLosses());
+    }
+    for (const std::string& loss : plan_.losses) ReportProgress("accepting a loss: " + loss);
+    co_return topology;
+  }
+
+  std::string DescribeLosses() const {
+    const size_t count = std::min(plan_.losses.size(), kMaxDescribedReplicaCount);
+    return fmt::format("{}{}", fmt::join(std::span(plan_.losses).first(count), "; "),
+                       count < plan_.losses.size() ? "; ..." : "");
+  }
+
+  Task<StatusOr<proto::Topology>> SurveyReplicas(const proto::InspectLogResponse& log,
+                                                 Duration grace_period) {
+    CO_ASSIGN_OR_RETURN(const ClusterSurvey survey, co_await Survey(log, true, grace_period));
     const uint64_t epoch = std::max(survey.GetHighestEpoch(), GetEpoch(log.head().index())) + 1;
     if (epoch > kMaxEpoch) {
       co_return MakeError(StatusCode::kOutOfRange, "epoch {} is above the limit of {}", epoch,
                           kMaxEpoch);
     }
     const Topology topology(survey.MakeRecoveredTopology(epoch));
+    ReportProgress("verifying the parts that only some replicas have");
+    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology));
+    co_return topology.GetMessage();
+  }
+
+  Task<Status> WriteEpoch(const proto::InspectLogResponse& log, const Topology& topology) {
     ReportProgress(fmt::format("writing the manifests of {} shards in epoch {}",
-                               topology.GetMessage().shards_size(), epoch));
+                               topology.GetMessage().shards_size(),
+                               GetEpoch(topology.GetVersion())));
     EpochWriter writer(topology.GetMessage(), runtime_.random() | 1, log.header().rpc_address());
     head_ = log.head();
     CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(), writer));
     has_started_epoch_ = true;
-    EntrySelector selector;
-    for (const proto::Shard& shard : topology.GetMessage().shards()) {
-      CO_ASSIGN_OR_RETURN(const auto replicas, co_await SurveyReplicas(topology, shard));
-      selector.AddShard(FromProto(shard.hash_range()), replicas);
-    }
-    for (const auto& [shard_id, entries] : selector.MakeManifests(topology)) {
+    for (const auto& [shard_id, entries] : std::exchange(plan_.manifests, {})) {
       CO_RETURN_IF_ERROR(co_await WriteEntries(shard_id, entries, writer));
     }
     const Status status = co_await AppendRecord(writer.MakeLastRecord(), writer);
@@ -193,24 +215,6 @@ class Recovery {
     // If only the reply was lost, other records have followed the last one.
     CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse current_log, co_await InspectLog(false));
     co_return current_log.needs_recovery() ? status : OkStatus();
-  }
-
-  Task<StatusOr<std::vector<proto::SurveyReplicaResponse>>> SurveyReplicas(
-      const Topology& topology, const proto::Shard& shard) {
-    std::vector<proto::SurveyReplicaResponse> replicas;
-    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-      if (!IsRestoringReplica(shard, replica.replica_id())) continue;
-      const proto::Process& node = *topology.FindProcess(replica.node_id());
-      proto::SurveyReplicaRequest request;
-      *request.mutable_hash_range() = shard.hash_range();
-      auto response = co_await RetryCall([&] {
-        return rpc_.Call(kSurveyReplicaMethod, {node.rpc_address(), node.id()}, request,
-                         kReplicaSurveyTimeout);
-      });
-      CO_RETURN_IF_ERROR(AddContext(response.status(), "cannot survey node " + node.name()));
-      replicas.push_back(*std::move(response));
-    }
-    co_return replicas;
   }
 
   Task<Status> WriteEntries(ShardId shard_id, std::span<const ManifestEntry> entries,
@@ -229,7 +233,7 @@ class Recovery {
     proto::AppendRecoveryRecordRequest request;
     *request.mutable_expected_head() = std::exchange(head_, writer.GetHead());
     request.set_record(std::move(record));
-    co_return (co_await RetryCall([&] {
+    co_return (co_await RetryCall(clock_, options_.timeout, [&] {
       return coordinators_.Call(kAppendRecoveryRecordMethod, request);
     })).status();
   }
@@ -245,13 +249,16 @@ class Recovery {
       } else if (!IsConfirmed(*status)) {
         obstacle = status->freeze_reason() + status->coordinator_error();
       } else if (!HasRestoringReplicas(status->topology())) {
+        const int64_t cutoff_us = Topology(status->topology()).GetCutoff();
+        CO_RETURN_IF_ERROR(
+            co_await replica_survey_.CheckReinsertedParts(std::move(plan_), cutoff_us));
         co_return MakeResult(*status);
       } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
         progress = obstacle;
         progress_time = clock_.GetTime();
         ReportProgress(progress);
       }
-      co_await SleepFor(clock_, 5 * kRetryDelay);
+      co_await SleepFor(clock_, 5 * kRecoveryRetryDelay);
     }
     co_return MakeError(StatusCode::kDeadlineExceeded,
                         "no progress for {} s: {}; run `waybill recover` to keep waiting, or "
@@ -279,6 +286,8 @@ class Recovery {
   const RecoverOptions options_;
   RpcClient rpc_;
   CoordinatorClient coordinators_;
+  ReplicaSurvey replica_survey_;
+  ManifestPlan plan_;
   proto::LogHead head_;
   bool has_started_epoch_ = false;
 };

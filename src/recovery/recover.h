@@ -17,7 +17,8 @@ struct RecoverOptions {
   // Also replaces a log that nothing contradicts: an old copy that no node can tell from the latest
   // one, or that of an earlier recovery which waits for a lost replica.
   bool should_force = false;
-  // Accepts a shard that lacks more than one replica, and so may lack acknowledged events.
+  // Accepts a shard that lacks more than one replica or every copy of a part, and so may lack
+  // acknowledged events.
   bool allows_data_loss = false;
   // How long to wait for the other nodes once every shard has enough intact replicas.
   Duration grace_period = 5s;
@@ -39,8 +40,8 @@ struct RecoverResult {
 
 // Returns once every shard has all of its acknowledged events again. Destroying the task at any
 // point is safe, and another call finishes the recovery. Fails with kAlreadyExists if the log is
-// intact, and with kFailedPrecondition if a shard has too few intact replicas; neither changes
-// anything, except that should_force has frozen the log.
+// intact, and with kFailedPrecondition if a shard has too few intact replicas or parts; neither
+// changes a file or the log, except that should_force has frozen it.
 Task<StatusOr<RecoverResult>> RecoverCluster(Runtime& runtime, RecoverOptions options);
 
 }  // namespace waybill

@@ -1,8 +1,11 @@
 #include "recovery/shard_restore.h"
 
+#include <algorithm>
 #include <set>
 
 #include "common/log.h"
+#include "recovery/hash_range_set.h"
+#include "runtime/backoff.h"
 
 namespace waybill {
 namespace {
@@ -10,25 +13,52 @@ namespace {
 // Most entries are single inserts, each of which waits for a whole commit.
 constexpr int kConcurrentEntryCount = 4;
 constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kReadinessPollInterval = 50ms;
+// For the retries that no recovery waits for.
+constexpr Backoff kBackgroundBackoff(kRetryDelay, 10min);
+constexpr double kBackgroundJitter = 0.25;
 
-class ShardRestore {
+class QuarantineRestore {
  public:
-  ShardRestore(NodeContext& context, ShardState& shard, RowWriter write_rows)
-      : context_(context), shard_(shard), write_rows_(std::move(write_rows)) {}
+  struct Scope {
+    HashRange hash_range;
+    // Selects the entries whose parts were created before this epoch.
+    uint64_t end_epoch = UINT64_MAX;
+    ShardState* reporting_shard = nullptr;  // May be null.
+  };
 
-  // Succeeds once a listing of the quarantine has no entry that is not restored.
+  QuarantineRestore(NodeContext& context, Scope scope, RowWriter write_rows)
+      : context_(context), scope_(scope), write_rows_(std::move(write_rows)) {}
+
+  // Succeeds once a listing of the quarantine has no entry that is not restored. The error
+  // satisfies IsFileAccessError only if all remaining entries are unreadable.
   Task<Status> RestoreAllEntries() {
     while (true) {
-      CO_RETURN_IF_ERROR(co_await ListEntries());
+      if (const Status status = co_await ListEntries(); !status.ok()) {
+        co_return absl::UnavailableError(status.message());
+      }
       if (entries_.empty()) co_return OkStatus();
-      error_ = OkStatus();
+      error_ = read_error_ = OkStatus();
       for (int index = 0; index < kConcurrentEntryCount; ++index) tasks_.Spawn(RestoreEntries());
       while (!tasks_.IsEmpty()) co_await task_finished_.Wait();
       CO_RETURN_IF_ERROR(error_);
+      CO_RETURN_IF_ERROR(read_error_);
+    }
+  }
+
+  Task<> RetryInBackground() {
+    Backoff backoff = kBackgroundBackoff;
+    for (Status status; !(status = co_await RestoreAllEntries()).ok();) {
+      LogWarning("restoring the quarantine will be retried", {{"error", status}});
+      const Duration delay = IsRetryable(status)
+                                 ? kRetryDelay
+                                 : backoff.GetNextDelay(context_.runtime.random, kBackgroundJitter);
+      co_await SleepFor(context_.runtime.clock, delay);
     }
   }
 
   uint64_t GetInsertedCount() const { return inserted_count_; }
+  size_t GetRestoredEntryCount() const { return restored_ids_.size(); }
 
  private:
   Task<Status> ListEntries() {
@@ -41,16 +71,24 @@ class ShardRestore {
     CO_ASSIGN_OR_RETURN(entries_, co_await context_.store.ListQuarantineEntries());
     // The shard id in an entry excludes nothing: the part may have been shared with another shard.
     std::erase_if(entries_, [this](const QuarantineEntry& entry) {
-      return restored_ids_.contains(entry.id);
+      return restored_ids_.contains(entry.id) ||
+             GetEpoch(entry.record.part_id.incarnation) >= scope_.end_epoch;
     });
-    shard_.SetUnrestoredEntryCount(entries_.size());
+    ReportEntryCount();
     co_return OkStatus();
   }
 
-  Task<WriteResult> WriteRows(std::string rows) {
+  void ReportEntryCount() const {
+    if (scope_.reporting_shard) scope_.reporting_shard->SetUnrestoredEntryCount(entries_.size());
+  }
+
+  Task<WriteResult> WriteRows(std::string rows, Status& write_error) {
     WriteResult result = co_await write_rows_(std::move(rows));
+    write_error = result.error;
     inserted_count_ += result.inserted_count;
-    shard_.AddRestoredRows(result.inserted_count + result.duplicate_count);
+    if (scope_.reporting_shard) {
+      scope_.reporting_shard->AddRestoredRows(result.inserted_count + result.duplicate_count);
+    }
     co_return result;
   }
 
@@ -58,41 +96,68 @@ class ShardRestore {
     while (!entries_.empty()) {
       const QuarantineEntry entry = std::move(entries_.back());
       entries_.pop_back();
+      Status write_error;
       const StatusOr<RestoreCounts> counts = co_await RestoreQuarantineEntry(
           context_.runtime, entry,
           {.cluster_id = context_.topology->GetClusterId(),
-           .hash_range = shard_.GetHashRange(),
+           .hash_range = scope_.hash_range,
            .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
-          [this](std::string rows) { return WriteRows(std::move(rows)); });
+          [&](std::string rows) { return WriteRows(std::move(rows), write_error); });
+      const Status status = counts.ok() ? counts->io_error : counts.status();
+      const bool is_write_error = !write_error.ok() && status == write_error;
       // kFailedPrecondition: nothing proves that the rows are this cluster's.
-      if (counts.ok() || absl::IsFailedPrecondition(counts.status()) ||
-          (absl::IsUnimplemented(counts.status()) &&
-           entry.record.cause.reason == QuarantineReason::kForeign)) {
+      const bool is_foreign = absl::IsFailedPrecondition(status) ||
+                              (absl::IsUnimplemented(status) &&
+                               entry.record.cause.reason == QuarantineReason::kForeign);
+      if (status.ok() || (is_foreign && !is_write_error)) {
         restored_ids_.insert(entry.id);
-        shard_.SetUnrestoredEntryCount(entries_.size());
+        ReportEntryCount();
       } else {
-        error_.Update(AddContext(counts.status(), "entry " + entry.id));
+        (IsFileAccessError(status) && !is_write_error ? read_error_ : error_)
+            .Update(AddContext(status, "entry " + entry.id));
       }
     }
     task_finished_.NotifyAll();
   }
 
   NodeContext& context_;
-  ShardState& shard_;
+  const Scope scope_;
   const RowWriter write_rows_;
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
   uint64_t inserted_count_ = 0;
   Status error_;
+  Status read_error_;
   Signal task_finished_;
   TaskScope tasks_;
 };
 
+// The hashes that RestoreShardQuarantine does not cover on this node.
+HashRangeSet ListUnrestoredRanges(const NodeContext& context) {
+  HashRangeSet ranges;
+  for (const proto::Shard& shard : context.topology->GetMessage().shards()) {
+    const proto::ReplicaAssignment* replica = FindAssignment(shard, context.node_id);
+    if (replica == nullptr || !IsRestoringReplica(shard, replica->replica_id())) {
+      ranges.InsertRange(FromProto(shard.hash_range()));
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
 
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
-  ShardRestore restore(context, shard, std::move(write_rows));
-  for (Status status; !(status = co_await restore.RestoreAllEntries()).ok();) {
+  QuarantineRestore restore(context,
+                            {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
+                            std::move(write_rows));
+  Status status;
+  for (TimePoint deadline = TimePoint::max();
+       !(status = co_await restore.RestoreAllEntries()).ok();) {
+    if (IsFileAccessError(status)) {
+      // `recover` fails if such an entry was the only copy of a part.
+      if (context.GetTime() >= deadline) break;
+      deadline = std::min(deadline, context.GetTime() + kUnreadableFileTimeout);
+    }
     LogWarning("restoring the quarantine will be retried",
                {{"shard", shard.GetShardId()}, {"error", status}});
     co_await SleepFor(context.runtime.clock, kRetryDelay);
@@ -100,6 +165,23 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter
   LogInfo("restored the quarantine",
           {{"shard", shard.GetShardId()}, {"inserted_rows", restore.GetInsertedCount()}});
   shard.MarkQuarantineRestored();
+  if (!status.ok()) co_await restore.RetryInBackground();
+}
+
+Task<> RestoreEarlierEpochs(NodeContext& context, std::function<bool()> is_ready,
+                            RowWriter write_rows) {
+  const uint64_t epoch = GetEpoch(context.incarnation);
+  if (epoch == 1) co_return;
+  const HashRangeSet ranges = ListUnrestoredRanges(context);
+  while (!is_ready()) co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
+  for (const HashRange range : ranges.GetRanges()) {
+    QuarantineRestore restore(context, {.hash_range = range, .end_epoch = epoch}, write_rows);
+    co_await restore.RetryInBackground();
+    if (restore.GetRestoredEntryCount() == 0) continue;
+    LogInfo("restored the quarantine entries of earlier epochs",
+            {{"entries", restore.GetRestoredEntryCount()},
+             {"inserted_rows", restore.GetInsertedCount()}});
+  }
 }
 
 }  // namespace waybill

@@ -1,5 +1,7 @@
-// A replica's part in a recovery.
+// A node's part in a recovery: it inserts the rows of the parts that the new manifests lack.
 #pragma once
+
+#include <functional>
 
 #include "repair/quarantine_restore.h"
 #include "replica/shard_state.h"
@@ -7,7 +9,14 @@
 namespace waybill {
 
 // Inserts the rows within the hash range of shard from every quarantine entry, retrying until that
-// succeeds, and then makes shard report it.
+// succeeds, and then makes shard report it. An entry that stays unreadable does not delay the
+// report.
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows);
+
+// The same for a node that a recovery did not wait for, and for the shards that it has no replica
+// of. Once is_ready holds, it inserts the rows of every entry from an earlier epoch. It keeps no
+// state, so each run of the node repeats it until the entries are purged.
+Task<> RestoreEarlierEpochs(NodeContext& context, std::function<bool()> is_ready,
+                            RowWriter write_rows);
 
 }  // namespace waybill

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manifest/retention.h"
+#include "recovery/copy_verifier.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -12,6 +13,8 @@ namespace {
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
                                                      const std::string& data_directory) {
   proto::SurveyReplicaResponse response;
+  const auto segments = file_system.ListDirectory(JoinPath(data_directory, kSegmentsDirectoryName));
+  response.set_has_lost_segments(!segments.ok() || segments->empty());
   const auto entries = file_system.ListDirectory(JoinPath(data_directory, kPartsDirectoryName));
   if (absl::IsNotFound(entries.status())) return response;
   RETURN_IF_ERROR(entries.status());
@@ -42,6 +45,7 @@ void SurveyService::AddMethods(RpcServer& server) {
   server.AddMethod(kSurveyReplicaMethod, [this](proto::SurveyReplicaRequest request) {
     return HandleSurveyReplica(std::move(request));
   });
+  server.AddMethod(kVerifyCopiesMethod, std::bind_front(&SurveyService::HandleVerifyCopies, this));
 }
 
 void SurveyService::SetDirectory(const DataDirectory& directory,
@@ -121,6 +125,16 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
     *surveyed.mutable_manifest() = journal.manifest.MakeSnapshot();
   }
   co_return response;
+}
+
+Task<StatusOr<proto::VerifyCopiesResponse>> SurveyService::HandleVerifyCopies(
+    proto::VerifyCopiesRequest request) {
+  if (directory_ == nullptr) co_return absl::UnavailableError("the node is starting");
+  co_return co_await RunOnWorker(runtime_.workers, Lane::kBackground,
+                                 [&file_system = runtime_.file_system, path = directory_->GetPath(),
+                                  cluster_id = identity_.cluster_id, request = std::move(request)] {
+                                   return VerifyCopies(file_system, path, cluster_id, request);
+                                 });
 }
 
 }  // namespace waybill

@@ -33,6 +33,8 @@ class SurveyService {
   Task<StatusOr<proto::SurveyNodeResponse>> HandleSurveyNode(proto::SurveyNodeRequest request);
   Task<StatusOr<proto::SurveyReplicaResponse>> HandleSurveyReplica(
       proto::SurveyReplicaRequest request);
+  Task<StatusOr<proto::VerifyCopiesResponse>> HandleVerifyCopies(
+      proto::VerifyCopiesRequest request);
 
   Runtime& runtime_;
   const TopologyKeeper& keeper_;

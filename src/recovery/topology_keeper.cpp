@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
+#include "storage/path_guard.h"
 #include "storage/stored_topology.h"
 
 namespace waybill {
@@ -58,7 +59,9 @@ void TopologyKeeper::AdoptStored(proto::StoredTopology stored, ClusterId cluster
   latest_ = stored_;
 }
 
-Task<Status> TopologyKeeper::Start(NodeId node_id, proto::Topology topology) {
+Task<Status> TopologyKeeper::Start(NodeId node_id, proto::Topology topology,
+                                   SharedPathGuard directory_guard) {
+  directory_guard_ = std::move(directory_guard);
   // A later recovery must choose an epoch above that of every part id.
   const bool is_new_epoch = GetEpoch(topology.version()) != GetEpoch(stored_.topology().version());
   latest_.set_node_id(node_id);
@@ -155,17 +158,35 @@ bool TopologyKeeper::IsIntactWithin(HashRange range) const {
 Task<Status> TopologyKeeper::WriteFile() {
   const uint64_t revision = latest_revision_;
   proto::StoredTopology contents = latest_;
-  const Status status = co_await RunOnWorker(
-      runtime_.workers, Lane::kMetadata,
-      [&file_system = runtime_.file_system, directory = data_directory_, contents] {
-        return WriteStoredTopology(file_system, directory, contents);
-      });
+  const Status status =
+      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                           [&file_system = runtime_.file_system, directory = data_directory_,
+                            guard = directory_guard_, contents] {
+                             RETURN_IF_ERROR(guard->CheckPaths());
+                             return WriteStoredTopology(file_system, directory, contents);
+                           });
   CO_RETURN_IF_ERROR(status);
   stored_ = std::move(contents);
   stored_revision_ = revision;
   has_lost_files_ = false;
   changed_.NotifyAll();
   co_return OkStatus();
+}
+
+Task<> TopologyKeeper::WaitForChange() {
+  const auto handle = co_await RunOnWorker(
+      runtime_.workers, Lane::kMetadata,
+      [&file_system = runtime_.file_system, path = JoinPath(data_directory_, kTopologyFileName)] {
+        return file_system.OpenFile(path, OpenMode::kPath);
+      });
+  Clock& clock = runtime_.clock;
+  while (!co_await changed_.WaitUntil(clock, clock.GetTime() + kPathCheckInterval,
+                                      [this] { return stored_revision_ != latest_revision_; })) {
+    const Status status = handle.ok() ? (*handle)->CheckPath() : handle.status();
+    if (status.ok()) continue;
+    LogWarning("storing the topology again", {{"error", status}});
+    RecordChange(/*is_local=*/true);
+  }
 }
 
 Task<> TopologyKeeper::RunWriteLoop() {
@@ -180,7 +201,7 @@ Task<> TopologyKeeper::RunWriteLoop() {
   if (!removal.ok())
     LogWarning("a temporary file remains until the next start", {{"error", removal}});
   while (true) {
-    while (stored_revision_ == latest_revision_) co_await changed_.Wait();
+    if (stored_revision_ == latest_revision_) co_await WaitForChange();
     const Duration delay(runtime_.random() % (2 * kMeanRemoteChangeDelay.count()));
     co_await changed_.WaitUntil(clock, clock.GetTime() + delay, [this] {
       return std::max(local_revision_, awaited_revision_) > stored_revision_;

@@ -21,7 +21,7 @@ class TopologyKeeper {
 
   // Stores what must be durable before the node creates a part or a journal, and then writes each
   // later change in the background.
-  Task<Status> Start(NodeId node_id, proto::Topology topology);
+  Task<Status> Start(NodeId node_id, proto::Topology topology, SharedPathGuard directory_guard);
   // The hashes of a released replica stop being intact. Those of a replaced shard do not.
   void SetTopology(proto::Topology topology);
   // Returns once the file reflects the earlier calls. A replica's files may be deleted only then.
@@ -43,9 +43,12 @@ class TopologyKeeper {
   void RecordChange(bool is_local);
   Task<Status> WriteFile();
   Task<> RunWriteLoop();
+  // Returns when there is something to write, also because the file was removed or replaced.
+  Task<> WaitForChange();
 
   Runtime& runtime_;
   const std::string data_directory_;
+  SharedPathGuard directory_guard_;
   proto::StoredTopology stored_;
   proto::StoredTopology latest_;
   bool has_lost_files_ = true;

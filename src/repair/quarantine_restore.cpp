@@ -73,6 +73,9 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
                         }));
     if (rows.empty()) break;
     if (!options.allows_foreign) {
+      if (!counts.description && entry.record.cause.shard_id == 0) {
+        CO_RETURN_IF_ERROR(salvager->GetIoError());
+      }
       CO_RETURN_IF_ERROR(CheckOrigin(entry, counts.description, options.cluster_id));
     }
     rows = SelectRows(rows, options.hash_range);
@@ -82,6 +85,7 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
     if (options.on_progress) options.on_progress(counts);
   }
   counts.unreadable_count = salvager->GetUnreadableRowCount();
+  counts.io_error = salvager->GetIoError();
   co_return counts;
 }
 

@@ -20,6 +20,7 @@ struct RestoreCounts {
   std::optional<PartDescription> description;  // Empty if the footer is damaged.
   LogIndex token_index = 0;
   uint64_t expired_count = 0;
+  Status io_error;  // Unless it is OK, another attempt may read more rows.
 };
 
 struct RestoreOptions {

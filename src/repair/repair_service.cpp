@@ -4,12 +4,15 @@
 
 #include "common/log.h"
 #include "repair/purge_guard.h"
+#include "repair/row_search.h"
 
 namespace waybill {
 namespace {
 
 // A short job ends within one request, and a long one never reaches a client's timeout.
 constexpr Duration kMaxProgressDelay = 1s;
+// With the 4 s that a purge may wait for segments, this stays within the gateway's timeout.
+constexpr Duration kMaxRedundancyCheckDelay = 3s;
 constexpr size_t kMaxRunningJobs = 2;
 constexpr size_t kMaxRetainedJobs = 32;
 
@@ -47,6 +50,7 @@ void RepairService::AddMethods(RpcServer& server) {
                    [this](const proto::ListQuarantineRequest&) { return HandleList(); });
   server.AddMethod(kSalvageMethod, std::bind_front(&RepairService::HandleSalvage, this));
   server.AddMethod(kPurgeQuarantineMethod, std::bind_front(&RepairService::HandlePurge, this));
+  server.AddMethod(kFindRowsMethod, std::bind_front(&RepairService::HandleFindRows, this));
 }
 
 Status RepairService::CheckStarted() const {
@@ -85,16 +89,37 @@ Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
   const size_t kept_count = std::erase_if(entries, [&](const QuarantineEntry& entry) {
     return needed_parts.contains(entry.record.part_id);
   });
+  std::map<std::string, Status> needed_entries;
+  if (!request.allows_data_loss()) {
+    const TimePoint deadline = context_->GetTime() + kMaxRedundancyCheckDelay;
+    CO_ASSIGN_OR_RETURN(needed_entries,
+                        co_await redundancy_checker_->FindNeededEntries(entries, deadline));
+    std::erase_if(entries, [&](const auto& entry) { return needed_entries.contains(entry.id); });
+  }
   proto::PurgeQuarantineResponse response;
   for (const QuarantineEntry& entry : entries) FillEntry(entry, response.add_entries());
   if (!entries.empty()) {
     CO_RETURN_IF_ERROR(co_await context_->store.PurgeQuarantineEntries(std::move(entries)));
+  }
+  if (!needed_entries.empty()) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "purged {} entries, but kept {} that may hold the only copies of events, "
+                        "such as {} ({}); run `waybill quarantine restore` first, or discard them "
+                        "with --allow-data-loss",
+                        response.entries_size(), needed_entries.size() + kept_count,
+                        needed_entries.begin()->first, needed_entries.begin()->second);
   }
   if (kept_count == 0) co_return response;
   co_return MakeError(StatusCode::kFailedPrecondition,
                       "purged {} entries, but kept {} that may be the last copies of live parts, "
                       "such as {}; purge them once `waybill verify` finds no missing part",
                       response.entries_size(), kept_count, *needed_parts.begin());
+}
+
+Task<StatusOr<proto::FindRowsResponse>> RepairService::HandleFindRows(
+    proto::FindRowsRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  co_return co_await FindLocalRows(context_->runtime.workers, replicas_, std::move(request));
 }
 
 Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(proto::SalvageRequest request) {

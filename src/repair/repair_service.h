@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "gateway/router.h"
 #include "repair/quarantine_restore.h"
+#include "repair/redundancy_checker.h"
 #include "replica/replica_set.h"
 
 namespace waybill {
@@ -16,7 +18,10 @@ class RepairService {
 
   void AddMethods(RpcServer& server);
   // Until this call, every request gets kUnavailable.
-  void Start(NodeContext& context) { context_ = &context; }
+  void Start(NodeContext& context) {
+    context_ = &context;
+    redundancy_checker_.emplace(context, router_);
+  }
 
  private:
   struct SalvageJob {
@@ -29,6 +34,7 @@ class RepairService {
   Task<StatusOr<proto::ListQuarantineResponse>> HandleList();
   Task<StatusOr<proto::SalvageResponse>> HandleSalvage(proto::SalvageRequest request);
   Task<StatusOr<proto::PurgeQuarantineResponse>> HandlePurge(proto::PurgeQuarantineRequest request);
+  Task<StatusOr<proto::FindRowsResponse>> HandleFindRows(proto::FindRowsRequest request);
 
   Status CheckStarted() const;
   Task<StatusOr<std::vector<QuarantineEntry>>> ListEntries();
@@ -39,6 +45,7 @@ class RepairService {
   ReplicaSet& replicas_;
   Router& router_;
   NodeContext* context_ = nullptr;
+  std::optional<RedundancyChecker> redundancy_checker_;
   std::deque<std::shared_ptr<SalvageJob>> jobs_;  // Oldest first.
   TaskScope tasks_;
 };

@@ -240,7 +240,7 @@ Task<Status> GroupCommitter::StorePart(std::shared_ptr<const Part> part,
   // The peers can commit this part, but a writer that lacks it cannot check the next one. A
   // full disk moves the writer role already, and must leave the replica able to commit merges.
   if (!context_.store.GetDiskSpace().IsFull() &&
-      (status.code() == StatusCode::kResourceExhausted || status.code() == StatusCode::kInternal)) {
+      (status.code() == StatusCode::kResourceExhausted || IsFileAccessError(status))) {
     peers_.SuspendCommits(status);
   }
   co_return status;

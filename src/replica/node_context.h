@@ -42,6 +42,7 @@ struct NodeContext {
   std::string data_directory;
   NodeId node_id = 0;
   LogIndex incarnation = 0;
+  SharedPathGuard directory_guard = std::make_shared<PathGuard>();
   PartIdGenerator part_ids{node_id, incarnation};
   std::shared_ptr<NodeTransfers> transfers =
       std::make_shared<NodeTransfers>(runtime, store, topology);

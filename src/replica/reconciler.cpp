@@ -18,6 +18,7 @@ constexpr Duration kMaxFetchDelay = 1s;
 // Two other replicas had synced a part before it was listed, so this compares the disk with theirs,
 // and a disk that they all share never makes the roles rotate.
 constexpr Duration kMaxSyncLag = 200ms;
+constexpr Duration kJournalSyncTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLongRetryDelay = 500ms;
 // A bulk transfer weighs its size, within these limits: from 4 to 16 run at a time.
@@ -58,7 +59,7 @@ Task<> Reconciler::RunReconciliation() {
 FetchPlan Reconciler::Reconcile() {
   const ReconciliationPlan plan =
       PlanReconciliation(state_, *context_.topology, state_.GetCatchUpVersion());
-  for (const PartId id : plan.parts_to_delete) state_.DeleteUnlistedPart(id);
+  DeleteRetiredParts(plan.parts_to_delete);
   for (const auto& [id, reason] : plan.parts_to_quarantine) {
     state_.QuarantinePart(id, reason,
                           fmt::format("not in manifest version {:#x}, and can no longer commit",
@@ -67,6 +68,32 @@ FetchPlan Reconciler::Reconcile() {
   if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
   if (state_.IsCaughtUp()) CheckForOverdueParts();
   return PlanFetches(plan.parts_to_fetch, state_, context_, state_.IsSeeding());
+}
+
+// A recovery concludes that events are lost if no replica has a part of the newest journal. So the
+// journal must not still list a part that was deleted because a merge replaced it.
+void Reconciler::DeleteRetiredParts(const std::vector<PartId>& ids) {
+  if (is_syncing_journal_) return;
+  std::set<PartId> unsynced_ids;
+  for (const PartId id : ids) {
+    if (deletable_parts_.contains(id)) {
+      state_.DeleteUnlistedPart(id);
+    } else {
+      unsynced_ids.insert(id);
+    }
+  }
+  deletable_parts_.clear();
+  if (!unsynced_ids.empty()) tasks_.Spawn(SyncRetirements(std::move(unsynced_ids)));
+}
+
+// The deletion follows a failed sync too, because it may be what frees a full disk.
+Task<> Reconciler::SyncRetirements(std::set<PartId> ids) {
+  is_syncing_journal_ = true;
+  co_await SleepFor(context_.runtime.clock, 0s);  // The caller has yet to wait for the signal.
+  co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
+  is_syncing_journal_ = false;
+  deletable_parts_ = std::move(ids);
+  state_.GetChangeSignal().NotifyAll();
 }
 
 void Reconciler::CheckForOverdueParts() {

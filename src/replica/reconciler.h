@@ -23,6 +23,9 @@ class Reconciler {
  private:
   Task<> RunReconciliation();
   FetchPlan Reconcile();
+  // Deletes those of ids whose retirement is durable, and starts to make that of the others so.
+  void DeleteRetiredParts(const std::vector<PartId>& ids);
+  Task<> SyncRetirements(std::set<PartId> ids);
   void CheckForOverdueParts();
   // Fetches the plan's parts until the next plan is due.
   Task<> FollowBulkPlan(FetchPlan plan);
@@ -41,6 +44,8 @@ class Reconciler {
   PartFetcher& fetcher_;
   Scrubber scrubber_;
 
+  std::set<PartId> deletable_parts_;
+  bool is_syncing_journal_ = false;
   // Parts that are in transit, or are waiting before another attempt.
   std::set<PartId> busy_parts_;
   // Counted apart, so that a small part that a write waits for never queues behind large ones.

@@ -8,7 +8,7 @@
 namespace waybill {
 namespace {
 
-// An I/O error is damage only if it persists for this many attempts.
+// An unreadable part is quarantined only after this many attempts.
 constexpr int kMaxAssignmentAttempts = 3;
 
 }  // namespace
@@ -40,11 +40,11 @@ Task<Status> RecoveredParts::AssignPart(PartId id) {
     context_.store.QuarantinePart(id, {0, reason, std::move(detail)});
   };
   if (!description.ok()) {
-    const bool is_damaged =
-        absl::IsDataLoss(description.status()) ||
-        (IsDamage(description.status()) && attempt_count_ >= kMaxAssignmentAttempts);
-    if (!is_damaged) co_return description.status();
-    quarantine(QuarantineReason::kCorrupt, std::string(GetMessage(description.status())));
+    const Status& error = description.status();
+    const bool is_unreadable = IsFileAccessError(error) && attempt_count_ >= kMaxAssignmentAttempts;
+    if (!absl::IsDataLoss(error) && !is_unreadable) co_return error;
+    const QuarantineCause cause = MakeCause(0, error);
+    quarantine(cause.reason, cause.detail);
     co_return OkStatus();
   }
   const PartInfo& info = description->info;

@@ -70,12 +70,13 @@ Task<> ReplicaLifecycle::RunStartUp(std::vector<RecoveredJournal> journals) {
 Task<> ReplicaLifecycle::RemoveUnreadJournals() {
   std::set<ReplicaId> kept_ids;
   for (const ShardState* state : context_.shard_states) kept_ids.insert(state->GetReplicaId());
-  const Status status =
-      co_await RunOnWorker(context_.runtime.workers, Lane::kMetadata,
-                           [&file_system = context_.runtime.file_system,
-                            directory = context_.data_directory, kept_ids = std::move(kept_ids)] {
-                             return RemoveOtherManifestJournals(file_system, directory, kept_ids);
-                           });
+  const Status status = co_await RunOnWorker(
+      context_.runtime.workers, Lane::kMetadata,
+      [&file_system = context_.runtime.file_system, directory = context_.data_directory,
+       guard = context_.directory_guard, kept_ids = std::move(kept_ids)] {
+        RETURN_IF_ERROR(guard->CheckPaths());
+        return RemoveOtherManifestJournals(file_system, directory, kept_ids);
+      });
   if (!status.ok())
     LogWarning("cannot remove the journals of released replicas", {{"error", status}});
 }
@@ -281,7 +282,10 @@ Task<> ReplicaLifecycle::RemoveJournal(ReplicaId replica_id, std::vector<PartId>
     const Status status = co_await RunOnWorker(
         context_.runtime.workers, Lane::kMetadata,
         [&file_system = context_.runtime.file_system, directory = context_.data_directory,
-         replica_id] { return RemoveManifestJournal(file_system, directory, replica_id); });
+         guard = context_.directory_guard, replica_id] {
+          RETURN_IF_ERROR(guard->CheckPaths());
+          return RemoveManifestJournal(file_system, directory, replica_id);
+        });
     if (status.ok()) break;
     LogWarning("cannot remove a manifest journal", {{"replica", replica_id}, {"error", status}});
     co_await SleepFor(clock, kStorageRetryDelay);

@@ -4,11 +4,11 @@
 
 #include "common/log.h"
 #include "manifest/crowded_host.h"
+#include "storage/directory_probe.h"
 
 namespace waybill {
 namespace {
 
-// An I/O error is damage only if it persists.
 constexpr int kMaxReadAttempts = 3;
 constexpr Duration kReadRetryDelay = 100ms;
 
@@ -44,6 +44,7 @@ Scrubber::Scrubber(NodeContext& context, ShardState& state, PeerGroup& peers)
 
 void Scrubber::Start() {
   tasks_.Spawn(RunSuspectChecks());
+  tasks_.Spawn(RunUnreadableChecks());
   tasks_.Spawn(RunVerificationChecks());
   tasks_.Spawn(RunDirectoryChecks());
   if (context_.options.scrub.bytes_per_second > 0) tasks_.Spawn(RunScrub());
@@ -51,8 +52,9 @@ void Scrubber::Start() {
 }
 
 void Scrubber::ReportReadError(PartId id, const Status& error) {
-  if (!IsDamage(error) || !state_.FindStoredPart(id)) return;
+  if (!(absl::IsDataLoss(error) || IsFileAccessError(error)) || !state_.FindStoredPart(id)) return;
   peers_.MarkDegraded(GetMessage(error));
+  if (unreadable_parts_.contains(id)) return;
   suspect_parts_.insert(id);
   suspect_added_.NotifyAll();
 }
@@ -71,17 +73,76 @@ Task<> Scrubber::RunSuspectChecks() {
   }
 }
 
+Task<> Scrubber::RunUnreadableChecks() {
+  while (true) {
+    while (unreadable_parts_.empty()) co_await unreadable_parts_changed_.Wait();
+    co_await SleepFor(context_.runtime.clock, kStorageRetryDelay);
+    for (const auto& [id, part] : std::map(unreadable_parts_)) co_await RecheckUnreadablePart(id);
+  }
+}
+
+Task<> Scrubber::RecheckUnreadablePart(PartId id) {
+  UnreadablePart& part = unreadable_parts_.at(id);  // Only this function erases it.
+  const auto stored = part.stored.lock();
+  const auto is_current = [&] { return stored != nullptr && state_.FindStoredPart(id) == stored; };
+  if (is_current()) part.error = co_await ReadPart(stored, part.path);
+  if (is_current() && !part.error.ok() && !absl::IsDataLoss(part.error)) {
+    peers_.MarkDegraded(GetMessage(part.error));
+    if (!IsFileAccessError(part.error) ||
+        context_.GetTime() < part.first_failure_time + kUnreadableFileTimeout) {
+      co_return;
+    }
+    // If the whole disk fails, the copy may be intact, and no new one could be stored.
+    const Status disk_status = co_await RunOnWorker(
+        context_.runtime.workers, Lane::kBackground,
+        [&file_system = context_.runtime.file_system, directory = context_.data_directory] {
+          return ProbeStagingArea(file_system, directory);
+        });
+    if (!disk_status.ok()) {
+      LogWarning("the disk is unusable", {{"error", disk_status}});
+      for (auto& [other_id, other] : unreadable_parts_)
+        other.first_failure_time = context_.GetTime();
+      co_return;
+    }
+  }
+  if (is_current() && !part.error.ok()) RecordDamage(id, part.error);
+  unreadable_parts_.erase(id);
+  unreadable_parts_changed_.NotifyAll();
+}
+
+Task<Status> Scrubber::WaitUntilReadable() {
+  Clock& clock = context_.runtime.clock;
+  while (const size_t part_count = unreadable_parts_.size()) {
+    if (!co_await unreadable_parts_changed_.WaitUntil(
+            clock, clock.GetTime() + 2 * kUnreadableFileTimeout,
+            [&] { return unreadable_parts_.size() < part_count; })) {
+      co_return MakeError(StatusCode::kUnavailable, "{} parts cannot be read: {}",
+                          unreadable_parts_.size(), unreadable_parts_.begin()->second.error);
+    }
+  }
+  co_return OkStatus();
+}
+
 Task<StatusOr<bool>> Scrubber::CheckPart(PartId id, ReadPath path) {
   const auto stored = state_.FindStoredPart(id);
   for (int attempt = 1; stored != nullptr; ++attempt) {
     const Status status = co_await ReadPart(stored, path);
     if (status.ok()) context_.counters.checked_byte_count += stored->part->GetInfo().byte_count;
     if (status.ok() || state_.FindStoredPart(id) != stored) break;
-    if (absl::IsDataLoss(status) || (IsDamage(status) && attempt == kMaxReadAttempts)) {
+    if (absl::IsDataLoss(status)) {
       RecordDamage(id, status);
       co_return true;
     }
-    if (attempt == kMaxReadAttempts) co_return status;
+    if (attempt == kMaxReadAttempts) {
+      if (!IsFileAccessError(status)) co_return status;
+      if (unreadable_parts_.emplace(id, UnreadablePart{stored, path, context_.GetTime(), status})
+              .second) {
+        LogWarning("cannot read a part",
+                   {{"shard", state_.GetShardId()}, {"part", id}, {"error", status}});
+      }
+      unreadable_parts_changed_.NotifyAll();
+      break;
+    }
     co_await SleepFor(context_.runtime.clock, kReadRetryDelay);
   }
   co_return false;
@@ -97,8 +158,11 @@ Task<Status> Scrubber::ReadPart(std::shared_ptr<const StoredPart> stored, ReadPa
 }
 
 void Scrubber::RecordDamage(PartId id, const Status& error) {
-  const std::string detail(GetMessage(error));
-  state_.QuarantinePart(id, QuarantineReason::kCorrupt, detail);
+  const QuarantineCause cause = MakeCause(state_.GetShardId(), error);
+  const std::string& detail = cause.detail;
+  LogWarning("quarantining a part", {{"shard", cause.shard_id}, {"part", id}, {"detail", detail}});
+  context_.store.QuarantinePart(id, cause);
+  for (ShardState* state : context_.shard_states) state->DetachPart(id);
   peers_.MarkDegraded(detail);
   ++context_.counters.damaged_part_count;
   bool is_checking = false;
@@ -225,6 +289,7 @@ Task<Status> Scrubber::CheckAndHeal(Verification& job) {
   const TimePoint start_time = clock.GetTime();
   Status status = co_await CheckDirectory();
   while (!job.unchecked_parts.empty()) co_await unchecked_parts_changed_.Wait();
+  status.Update(co_await WaitUntilReadable());
   if (!co_await state_.GetChangeSignal().WaitUntil(clock, clock.GetTime() + kFreshnessTimeout, [&] {
         return state_.GetFreshTime() >= start_time;
       })) {
@@ -356,6 +421,11 @@ Task<> Scrubber::RunDirectoryChecks() {
       LogWarning("cannot check the part files",
                  {{"shard", state_.GetShardId()}, {"error", status}});
     }
+    // The sync fails if the journal was removed or replaced, which no edit reveals on an idle
+    // shard.
+    if (state_.IsRetired()) continue;
+    co_await state_.GetJournal()->Sync(context_.GetTime() + kMinDirectoryCheckInterval);
+    if (!state_.IsRetired() && state_.GetJournal()->NeedsRewrite()) state_.RewriteJournal();
   }
 }
 

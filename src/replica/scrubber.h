@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -11,6 +12,7 @@ namespace waybill {
 
 // Finds damaged local copies and quarantines them, after which the reconciler fetches them again.
 // It checks a part after a read error, every part for a verification, and all in the background.
+// A copy that cannot be read is replaced only if that persists while the rest of the disk works.
 class Scrubber {
  public:
   Scrubber(NodeContext& context, ShardState& state, PeerGroup& peers);
@@ -36,10 +38,20 @@ class Scrubber {
     Signal finished;
   };
 
-  // Fails only if the check was inconclusive. Returns true if it quarantined the part.
+  struct UnreadablePart {
+    std::weak_ptr<const StoredPart> stored;
+    ReadPath path = ReadPath::kDisk;
+    TimePoint first_failure_time;
+    Status error;
+  };
+
+  // Returns true if it quarantined the part, and leaves an unreadable one to RunUnreadableChecks.
+  // Fails if the check was inconclusive for another cause.
   Task<StatusOr<bool>> CheckPart(PartId id, ReadPath path);
   Task<Status> ReadPart(std::shared_ptr<const StoredPart> stored, ReadPath path);
   void RecordDamage(PartId id, const Status& error);
+  Task<> RecheckUnreadablePart(PartId id);
+  Task<Status> WaitUntilReadable();
   Task<Status> CheckDirectory();
   QuarantineCause ClassifyStrayFile(const StrayFile& file) const;
 
@@ -51,6 +63,7 @@ class Scrubber {
   Task<Status> WaitUntilHealed(LogIndex version, proto::VerifyResponse& progress);
 
   Task<> RunSuspectChecks();
+  Task<> RunUnreadableChecks();
   Task<> RunVerificationChecks();
   Duration DrawSharedDiskDelay(uint64_t byte_count);
   Task<> RunScrub();
@@ -62,6 +75,8 @@ class Scrubber {
 
   std::set<PartId> suspect_parts_;
   Signal suspect_added_;
+  std::map<PartId, UnreadablePart> unreadable_parts_;
+  Signal unreadable_parts_changed_;
   std::deque<std::shared_ptr<Verification>> verifications_;  // Oldest first.
   Signal unchecked_parts_changed_;
   TaskScope tasks_;

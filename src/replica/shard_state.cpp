@@ -187,7 +187,7 @@ void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* updat
 void ShardState::StartJournal() {
   start_version_ = GetVersion();
   journal_.emplace(context_.runtime, context_.data_directory, GetIdentity(),
-                   context_.topology->GetFormats());
+                   context_.topology->GetFormats(), context_.directory_guard);
   RewriteJournal();
 }
 

@@ -88,6 +88,7 @@ inline constexpr Method<proto::ListQuarantineRequest, proto::ListQuarantineRespo
 inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageMethod{302};
 inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineResponse>
     kPurgeQuarantineMethod{303};
+inline constexpr Method<proto::FindRowsRequest, proto::FindRowsResponse> kFindRowsMethod{310};
 
 // Served by coordinators, for a recovery.
 inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{
@@ -105,5 +106,7 @@ inline constexpr Method<proto::NodeStatusRequest, proto::NodeStatusResponse> kNo
 inline constexpr Method<proto::LogEvidenceRequest, proto::LogEvidence> kLogEvidenceMethod{385};
 inline constexpr Method<proto::LogEvidence, proto::ReportEndedRunResponse> kReportEndedRunMethod{
     386};
+inline constexpr Method<proto::VerifyCopiesRequest, proto::VerifyCopiesResponse>
+    kVerifyCopiesMethod{370};
 
 }  // namespace waybill

@@ -1,7 +1,8 @@
 // Blocking, thread-safe file access. Call it from a WorkerPool job, except for kCachedOnly reads.
 //
-// Errors name the path. A missing file is kNotFound, a full disk or descriptor table is
-// kResourceExhausted, and any other failed system call is kInternal.
+// Errors name the path. A missing file is kNotFound, a lack of space, descriptors or memory is
+// kResourceExhausted, and an error of the medium is kInternal. Any other failed system call, such
+// as one without permission, is kUnknown: it says nothing about the file's contents.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +17,15 @@
 namespace waybill {
 
 inline constexpr size_t kDiskBlockSize = 4096;
+
+// Whether a file could not be accessed, for a cause other than its absence or a lack of resources.
+inline bool IsFileAccessError(const Status& status) {
+  return absl::IsInternal(status) || absl::IsUnknown(status);
+}
+
+inline Status MakeReplacedPathError(std::string_view path) {
+  return MakeError(StatusCode::kAborted, "{} was removed, renamed, replaced or mounted over", path);
+}
 
 enum class ReadMode : uint8_t {
   kBlocking,
@@ -32,6 +42,7 @@ enum class OpenMode : uint8_t {
   // contents must use these: otherwise it would continue in an empty file after a removal.
   kUpdate,
   kUpdateDirect,
+  kPath,  // Only for File::CheckPath. It may be a directory.
 };
 
 class File {
@@ -44,6 +55,9 @@ class File {
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status SyncData() = 0;
   virtual StatusOr<uint64_t> GetSize() const = 0;
+  // Fails with MakeReplacedPathError() unless the path that was opened still names this file. The
+  // handle keeps that lookup in the kernel's cache, so the event loop may call it.
+  virtual Status CheckPath() const { return OkStatus(); }
   // Waits until every other handle that took this lock is closed and its writes have ended.
   virtual Status LockExclusively() { return OkStatus(); }
   // For WorkerPool::TryWriteDurably. -1 if the file is not one of the operating system.

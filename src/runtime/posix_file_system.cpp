@@ -14,6 +14,7 @@
 #include <cstring>
 #include <filesystem>
 #include <system_error>
+#include <tuple>
 
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
@@ -24,14 +25,30 @@ namespace {
 constexpr size_t kMaxDirectTransferSize = kMiB;
 constexpr uint64_t kWritebackBytes = 512 * kKiB;
 
+StatusCode ClassifySystemError(int error) {
+  switch (error) {
+    case ENOENT:
+      return StatusCode::kNotFound;
+    case ENOSPC:
+    case EDQUOT:
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      return StatusCode::kResourceExhausted;
+    case EIO:
+    case ENODATA:  // A direct read reports the block layer's medium and integrity errors.
+    case EILSEQ:
+    case EBADMSG:  // File systems report their own damage with these two.
+    case EUCLEAN:
+      return StatusCode::kInternal;
+    default:
+      return StatusCode::kUnknown;
+  }
+}
+
 // Describes errno, which the failed system call has just set.
 Status MakeSystemError(std::string_view operation, std::string_view path, int error = errno) {
-  StatusCode code = StatusCode::kInternal;
-  if (error == ENOENT) code = StatusCode::kNotFound;
-  if (error == ENOSPC || error == EDQUOT || error == EMFILE || error == ENFILE) {
-    code = StatusCode::kResourceExhausted;
-  }
-  return MakeError(code, "cannot {} {}: {}", operation, path,
+  return MakeError(ClassifySystemError(error), "cannot {} {}: {}", operation, path,
                    std::generic_category().message(error));
 }
 
@@ -65,6 +82,21 @@ class BufferedFile : public File {
       bytes.remove_prefix(size);
     }
     return OkStatus();
+  }
+
+  // It requests no timestamp, because that would make the next write update the inode.
+  Status CheckPath() const override {
+    struct statx opened{};
+    struct statx named{};
+    if (statx(descriptor_.Get(), "", AT_EMPTY_PATH, STATX_INO, &opened) != 0 ||
+        statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) != 0) {
+      return errno == ENOENT || errno == ENOTDIR ? MakeReplacedPathError(path_)
+                                                 : MakeSystemError("stat", path_);
+    }
+    const auto get_id = [](const struct statx& file) {
+      return std::tuple(file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
+    };
+    return get_id(opened) == get_id(named) ? OkStatus() : MakeReplacedPathError(path_);
   }
 
   Status LockExclusively() override {
@@ -243,6 +275,8 @@ int GetOpenFlags(OpenMode mode) {
       return O_RDWR;
     case OpenMode::kUpdateDirect:
       return O_RDWR | O_DIRECT;
+    case OpenMode::kPath:
+      return O_PATH;
   }
   __builtin_unreachable();
 }

@@ -55,11 +55,14 @@ bool IsAllowedInNewDirectory(const DirectoryEntry& entry) {
 StatusOr<std::shared_ptr<DataDirectory>> DataDirectory::Open(FileSystem& file_system,
                                                              std::string path) {
   RETURN_IF_ERROR(file_system.CreateDirectories(path));
+  auto guard = std::make_shared<PathGuard>();
+  RETURN_IF_ERROR(guard->AddPath(file_system, path));
   ASSIGN_OR_RETURN(auto lock, file_system.LockDirectory(path));
   ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(path));
 
   std::optional<NodeIdentity> identity;
   if (std::ranges::count(entries, kIdentityFileName, &DirectoryEntry::name) > 0) {
+    RETURN_IF_ERROR(guard->AddPath(file_system, JoinPath(path, kIdentityFileName)));
     ASSIGN_OR_RETURN(identity, ReadIdentity(file_system, JoinPath(path, kIdentityFileName)));
     // An earlier run may have died between the rename and the sync.
     RETURN_IF_ERROR(file_system.SyncDirectory(path));
@@ -69,16 +72,17 @@ StatusOr<std::shared_ptr<DataDirectory>> DataDirectory::Open(FileSystem& file_sy
                      "data directory {} contains {:?} but no {} file; use an empty directory", path,
                      entry->name, kIdentityFileName);
   }
-  return std::shared_ptr<DataDirectory>(
-      new DataDirectory(file_system, std::move(path), std::move(lock), std::move(identity)));
+  return std::shared_ptr<DataDirectory>(new DataDirectory(
+      file_system, std::move(path), std::move(lock), std::move(guard), std::move(identity)));
 }
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
-                             std::unique_ptr<DirectoryLock> lock,
+                             std::unique_ptr<DirectoryLock> lock, std::shared_ptr<PathGuard> guard,
                              std::optional<NodeIdentity> identity)
     : file_system_(file_system),
       path_(std::move(path)),
       lock_(std::move(lock)),
+      guard_(std::move(guard)),
       identity_(std::move(identity)) {}
 
 const std::string& DataDirectory::GetPath() const { return path_; }
@@ -91,8 +95,10 @@ Status DataDirectory::WriteIdentity(const NodeIdentity& identity, FormatVersions
                      "data directory {} already belongs to node {:?} of cluster {:016x}", path_,
                      identity_->node_name, identity_->cluster_id);
   }
+  RETURN_IF_ERROR(guard_->CheckPaths());
   RETURN_IF_ERROR(ReplaceFileDurably(file_system_, path_, kIdentityFileName,
                                      EncodeIdentity(identity, formats.metadata)));
+  RETURN_IF_ERROR(guard_->AddPath(file_system_, JoinPath(path_, kIdentityFileName)));
   identity_ = identity;
   return OkStatus();
 }

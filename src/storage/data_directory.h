@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "common/version.h"
 #include "runtime/file_system.h"
+#include "storage/path_guard.h"
 
 namespace waybill {
 
@@ -25,6 +26,8 @@ class DataDirectory {
   static StatusOr<std::shared_ptr<DataDirectory>> Open(FileSystem& file_system, std::string path);
 
   const std::string& GetPath() const;
+  // Covers the directory and its identity file.
+  SharedPathGuard GetGuard() const { return guard_; }
   // Empty for a new directory.
   const std::optional<NodeIdentity>& GetIdentity() const;
   // Durably writes the identity of a new directory, before any other file.
@@ -32,11 +35,12 @@ class DataDirectory {
 
  private:
   DataDirectory(FileSystem& file_system, std::string path, std::unique_ptr<DirectoryLock> lock,
-                std::optional<NodeIdentity> identity);
+                std::shared_ptr<PathGuard> guard, std::optional<NodeIdentity> identity);
 
   FileSystem& file_system_;
   std::string path_;
   std::unique_ptr<DirectoryLock> lock_;
+  const std::shared_ptr<PathGuard> guard_;
   std::optional<NodeIdentity> identity_;
 };
 

@@ -11,6 +11,8 @@ namespace waybill {
 
 // The delay before a failed background operation is retried.
 inline constexpr Duration kStorageRetryDelay = 1s;
+// A file is replaced because it cannot be read only after its reads have failed for this long.
+inline constexpr Duration kUnreadableFileTimeout = 5s;
 
 // Marks the result of a sync, so that callers can distinguish its failure from a failed write. A
 // lack of space is not marked: it fails only the operation, whose file is then discarded.

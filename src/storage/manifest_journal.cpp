@@ -74,39 +74,55 @@ Status RemoveOtherManifestJournals(FileSystem& file_system, const std::string& d
 // All methods block.
 class ManifestJournal::JournalFile {
  public:
-  JournalFile(FileSystem& file_system, std::string directory, std::string name)
-      : file_system_(file_system), directory_(std::move(directory)), name_(std::move(name)) {}
+  JournalFile(FileSystem& file_system, SharedPathGuard guard, std::string directory,
+              std::string name)
+      : file_system_(file_system),
+        guard_(std::move(guard)),
+        directory_(std::move(directory)),
+        name_(std::move(name)) {}
 
   Status ReplaceContents(std::string_view bytes) {
+    RETURN_IF_ERROR(guard_->CheckPaths());
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     file_.reset();
     RETURN_IF_ERROR(ReplaceFileDurably(file_system_, directory_, name_, bytes));
     ASSIGN_OR_RETURN(file_, file_system_.OpenFile(JoinPath(directory_, name_), OpenMode::kUpdate));
-    size_ = bytes.size();
+    synced_size_ = size_ = bytes.size();
     return OkStatus();
   }
 
   // The last ReplaceContents must have succeeded.
-  Status AppendBytes(std::string_view bytes) {
-    RETURN_IF_ERROR(file_->WriteAt(size_, bytes));
+  Status AppendBytes(std::string_view bytes, bool should_sync) {
+    ASSIGN_OR_RETURN(const uint64_t file_size, file_->GetSize());
+    if (file_size != size_) {
+      return MakeError(StatusCode::kDataLoss, "{} has {} bytes, expected {}",
+                       JoinPath(directory_, name_), file_size, size_);
+    }
+    if (!bytes.empty()) RETURN_IF_ERROR(file_->WriteAt(size_, bytes));
     size_ += bytes.size();
-    return OkStatus();
+    if (should_sync && std::exchange(synced_size_, size_) != size_) {
+      RETURN_IF_ERROR(file_->SyncData());
+    }
+    return file_->CheckPath();
   }
 
  private:
   FileSystem& file_system_;
+  const SharedPathGuard guard_;
   const std::string directory_;
   const std::string name_;
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
+  uint64_t synced_size_ = 0;
 };
 
 ManifestJournal::ManifestJournal(Runtime& runtime, const std::string& data_directory,
-                                 JournalIdentity identity, FormatVersions formats)
+                                 JournalIdentity identity, FormatVersions formats,
+                                 SharedPathGuard directory_guard)
     : runtime_(runtime),
       identity_(identity),
       format_version_(formats.metadata),
-      file_(std::make_shared<JournalFile>(runtime.file_system,
+      file_(std::make_shared<JournalFile>(runtime.file_system, std::move(directory_guard),
                                           JoinPath(data_directory, kManifestsDirectoryName),
                                           std::to_string(identity.replica_id))) {
   tasks_.Spawn(RunWriteLoop());
@@ -149,6 +165,14 @@ Task<> ManifestJournal::Flush(TimePoint deadline) {
   is_flush_requested_ = false;
 }
 
+Task<> ManifestJournal::Sync(TimePoint deadline) {
+  if (!is_appending_) co_return;
+  const uint64_t sync_count = ++requested_sync_count_;
+  work_available_.NotifyAll();
+  co_await write_finished_.WaitUntil(runtime_.clock, deadline,
+                                     [&] { return finished_sync_count_ >= sync_count; });
+}
+
 void ManifestJournal::StopAppending() {
   is_appending_ = false;
   pending_edits_ = {};
@@ -157,11 +181,18 @@ void ManifestJournal::StopAppending() {
 Task<> ManifestJournal::RunWriteLoop() {
   Clock& clock = runtime_.clock;
   while (true) {
-    while (!pending_snapshot_ && pending_edits_.empty()) co_await work_available_.Wait();
-    co_await work_available_.WaitUntil(clock, clock.GetTime() + kFlushDelay,
-                                       [this] { return pending_snapshot_ || is_flush_requested_; });
+    while (!pending_snapshot_ && pending_edits_.empty() && !IsSyncRequested()) {
+      co_await work_available_.Wait();
+    }
+    co_await work_available_.WaitUntil(clock, clock.GetTime() + kFlushDelay, [this] {
+      return pending_snapshot_ || is_flush_requested_ || IsSyncRequested();
+    });
     is_writing_ = true;
-    const Status status = co_await (pending_snapshot_ ? WriteSnapshot() : WriteEdits());
+    // Edits may follow the snapshot, so only their write completes a sync.
+    const uint64_t sync_count = pending_snapshot_ ? finished_sync_count_ : requested_sync_count_;
+    const Status status =
+        co_await (pending_snapshot_ ? WriteSnapshot() : WriteEdits(IsSyncRequested()));
+    finished_sync_count_ = status.ok() ? sync_count : requested_sync_count_;
     is_writing_ = false;
     write_finished_.NotifyAll();
     if (status.ok()) continue;
@@ -188,10 +219,10 @@ Task<Status> ManifestJournal::WriteSnapshot() {
   co_return OkStatus();
 }
 
-Task<Status> ManifestJournal::WriteEdits() {
+Task<Status> ManifestJournal::WriteEdits(bool should_sync) {
   return RunOnWorker(runtime_.workers, Lane::kMetadata,
-                     [file = file_, bytes = std::exchange(pending_edits_, {})] {
-                       return file->AppendBytes(bytes);
+                     [file = file_, should_sync, bytes = std::exchange(pending_edits_, {})] {
+                       return file->AppendBytes(bytes, should_sync);
                      });
 }
 

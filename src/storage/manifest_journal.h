@@ -8,6 +8,7 @@
 #include "common/version.h"
 #include "manifest/manifest.h"
 #include "runtime/runtime.h"
+#include "storage/path_guard.h"
 
 namespace waybill {
 
@@ -47,7 +48,8 @@ Status RemoveOtherManifestJournals(FileSystem& file_system, const std::string& d
 class ManifestJournal {
  public:
   ManifestJournal(Runtime& runtime, const std::string& data_directory, JournalIdentity identity,
-                  FormatVersions formats);
+                  FormatVersions formats,
+                  SharedPathGuard directory_guard = std::make_shared<PathGuard>());
   ~ManifestJournal();
 
   void SetFormat(MetadataFormat format) { format_version_ = format; }
@@ -63,6 +65,9 @@ class ManifestJournal {
   bool IsWriting() const { return is_writing_; }
   // Returns when everything so far has been written, or at deadline.
   Task<> Flush(TimePoint deadline);
+  // Returns when everything so far is durable under the journal's path, when that has failed, or at
+  // deadline.
+  Task<> Sync(TimePoint deadline);
 
  private:
   struct Snapshot {
@@ -74,7 +79,8 @@ class ManifestJournal {
 
   Task<> RunWriteLoop();
   Task<Status> WriteSnapshot();
-  Task<Status> WriteEdits();
+  Task<Status> WriteEdits(bool should_sync);
+  bool IsSyncRequested() const { return finished_sync_count_ < requested_sync_count_; }
   void StopAppending();
 
   Runtime& runtime_;
@@ -89,6 +95,8 @@ class ManifestJournal {
   uint64_t edit_bytes_ = 0;  // Since the latest snapshot.
   bool is_writing_ = false;
   bool is_flush_requested_ = false;
+  uint64_t requested_sync_count_ = 0;
+  uint64_t finished_sync_count_ = 0;
   Signal work_available_;
   Signal write_finished_;
   TaskScope tasks_;

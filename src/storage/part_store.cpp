@@ -25,25 +25,39 @@ Status MakeNotStoredError(PartId id) {
 
 Task<StatusOr<std::unique_ptr<PartStore>>> PartStore::Open(
     Runtime& runtime, std::string data_directory, ClusterId cluster_id, FormatVersions formats,
-    PartStoreOptions options, std::function<void(Status)> on_sync_failure) {
-  auto recover_store = [&file_system = runtime.file_system, data_directory, cluster_id, formats,
-                        wall_time_us = runtime.clock.GetWallTimeUs()] {
-    return RecoverStore(file_system, data_directory, cluster_id, formats, wall_time_us);
-  };
-  CO_ASSIGN_OR_RETURN(RecoveredStore recovered,
-                      co_await RunStartUpJob(runtime, std::move(recover_store)));
-  co_return std::unique_ptr<PartStore>(new PartStore(runtime, data_directory, cluster_id, formats,
-                                                     options, std::move(on_sync_failure),
-                                                     std::move(recovered)));
+    PartStoreOptions options, std::function<void(Status)> on_fatal_error,
+    SharedPathGuard directory_guard) {
+  // A transient I/O error must not cost the records of a segment.
+  for (TimePoint deadline = TimePoint::max();;) {
+    auto recover_store = [&file_system = runtime.file_system, data_directory, cluster_id, formats,
+                          wall_time_us = runtime.clock.GetWallTimeUs(),
+                          replaces_files = runtime.clock.GetTime() >= deadline,
+                          directory_guard]() -> StatusOr<RecoveredStore> {
+      RETURN_IF_ERROR(directory_guard->CheckPaths());
+      return RecoverStore(file_system, data_directory, cluster_id, formats, wall_time_us,
+                          replaces_files);
+    };
+    StatusOr<RecoveredStore> recovered = co_await RunStartUpJob(runtime, std::move(recover_store));
+    if (recovered.ok()) {
+      co_return std::unique_ptr<PartStore>(
+          new PartStore(runtime, data_directory, cluster_id, formats, options,
+                        std::move(on_fatal_error), *std::move(recovered)));
+    }
+    if (!absl::IsUnavailable(recovered.status())) co_return recovered.status();
+    LogWarning("reading the data directory failed and will be retried",
+               {{"error", recovered.status()}});
+    deadline = std::min(deadline, runtime.clock.GetTime() + kUnreadableFileTimeout);
+    co_await SleepFor(runtime.clock, kStorageRetryDelay);
+  }
 }
 
 PartStore::PartStore(Runtime& runtime, const std::string& data_directory, ClusterId cluster_id,
                      FormatVersions formats, PartStoreOptions options,
-                     std::function<void(Status)> on_sync_failure, RecoveredStore recovered)
+                     std::function<void(Status)> on_fatal_error, RecoveredStore recovered)
     : runtime_(runtime),
       cluster_id_(cluster_id),
       options_(options),
-      jobs_(runtime.workers, std::move(on_sync_failure)),
+      jobs_(runtime.workers, recovered.guard, std::move(on_fatal_error)),
       recovered_partial_files_(std::move(recovered.partial_files)),
       disk_space_(runtime, data_directory, file_bytes_) {
   segments_ = std::make_unique<SegmentLog>(
@@ -76,8 +90,9 @@ void PartStore::SetFormats(FormatVersions formats) {
 PartCacheUsage PartStore::GetCacheUsage() const { return files_->GetCacheUsage(); }
 
 void PartStore::AdoptSegment(RecoveredSegment segment) {
-  const auto pin = segments_->AddRecoveredSegment(segment.generation, segment.size,
-                                                  segment.is_reusable, std::move(segment.part_ids));
+  const auto pin =
+      segments_->AddRecoveredSegment(segment.generation, std::move(segment.handle), segment.size,
+                                     segment.is_reusable, std::move(segment.part_ids));
   for (const auto& [part, offset] : segment.parts) {
     Entry& entry = CreateEntry(part->GetInfo().id);
     AttachMemoryCopy(entry, part);
@@ -96,6 +111,7 @@ void PartStore::StartMaintenance() {
   files_->StartMaintenance();
   disk_space_.StartPolling();
   tasks_.Spawn(RunSpillLoop());
+  tasks_.Spawn(RunPathChecks());
 }
 
 std::vector<PartId> PartStore::ListParts() const {
@@ -130,7 +146,7 @@ StatusOr<std::shared_ptr<const StoredPart>> PartStore::AddPart(std::shared_ptr<c
   const PartInfo& info = part->GetInfo();
   const size_t size = part->GetMemoryBytes().size();
   WAYBILL_CHECK(size > 0);
-  RETURN_IF_ERROR(jobs_.GetSyncFailure());
+  RETURN_IF_ERROR(jobs_.GetFatalError());
   if (part->GetClusterId() != cluster_id_) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "part {} belongs to cluster {:016x}, not {:016x}", info.id,
@@ -351,7 +367,7 @@ Task<> PartStore::RunPublication(std::vector<PartInfo> parts, Future<Status> res
     if (Entry* entry = CompleteWrite(*state, move_status)) SwitchToFile(*entry);
   }
   status.Update(move_status);
-  status.Update(jobs_.GetSyncFailure());
+  status.Update(jobs_.GetFatalError());
   for (const auto& state : existing_states) status.Update(co_await WaitUntilDurable(state));
   result.SetValue(std::move(status));
 }
@@ -359,7 +375,7 @@ Task<> PartStore::RunPublication(std::vector<PartInfo> parts, Future<Status> res
 PartStore::Entry* PartStore::CompleteWrite(PartState& state, Status status) {
   Entry* entry = FindCurrentEntry(state);
   if (entry == nullptr) return nullptr;
-  status.Update(jobs_.GetSyncFailure());
+  status.Update(jobs_.GetFatalError());
   if (!status.ok()) {
     state.write_error = AddContext(status, fmt::format("cannot write part {}", state.id));
     EraseEntry(*entry);
@@ -407,7 +423,7 @@ Task<Status> PartStore::SpillParts(std::vector<std::shared_ptr<PartState>> state
     parts.push_back(state->part);
   }
   CO_RETURN_IF_ERROR(co_await files_->WriteFiles(Lane::kBackground, std::move(parts)));
-  CO_RETURN_IF_ERROR(jobs_.GetSyncFailure());
+  CO_RETURN_IF_ERROR(jobs_.GetFatalError());
   for (const auto& state : states) {
     if (Entry* entry = FindCurrentEntry(*state)) SwitchToFile(*entry);
   }

@@ -66,12 +66,13 @@ struct RecoveredStore;
 class PartStore {
  public:
   // Lists the part files without opening them, scans the segments, discards staged files, and syncs
-  // what it found, because an earlier run may have died before its own sync. on_sync_failure must
-  // end the process: after a failed sync, no earlier write can be trusted. Waits while a full disk
-  // prevents any of this.
+  // what it found, because an earlier run may have died before its own sync. on_fatal_error must
+  // end the process: after a failed sync, or a change of a directory or a segment in
+  // use (kAborted), no earlier write can be trusted. Waits while a full disk prevents any of this.
   static Task<StatusOr<std::unique_ptr<PartStore>>> Open(
       Runtime& runtime, std::string data_directory, ClusterId cluster_id, FormatVersions formats,
-      PartStoreOptions options, std::function<void(Status)> on_sync_failure);
+      PartStoreOptions options, std::function<void(Status)> on_fatal_error,
+      SharedPathGuard directory_guard = std::make_shared<PathGuard>());
   ~PartStore();
 
   void SetFormats(FormatVersions formats);
@@ -173,7 +174,7 @@ class PartStore {
 
   PartStore(Runtime& runtime, const std::string& data_directory, ClusterId cluster_id,
             FormatVersions formats, PartStoreOptions options,
-            std::function<void(Status)> on_sync_failure, RecoveredStore recovered);
+            std::function<void(Status)> on_fatal_error, RecoveredStore recovered);
   void AdoptSegment(RecoveredSegment segment);
 
   const Entry* FindReadableEntry(PartId id) const;
@@ -194,6 +195,7 @@ class PartStore {
   // Returns the entry if the part is now durable.
   Entry* CompleteWrite(PartState& state, Status status);
 
+  Task<> RunPathChecks();
   Task<> RunSpillLoop();
   std::vector<std::shared_ptr<PartState>> SelectSpillBatch() const;
   Task<Status> SpillParts(std::vector<std::shared_ptr<PartState>> states);

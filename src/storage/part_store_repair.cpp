@@ -62,6 +62,15 @@ Task<Status> PartStore::VerifyPartOnDisk(std::shared_ptr<const StoredPart> part)
   co_return co_await segments_->VerifyRecord(copy->segment_record, copy->part);
 }
 
+// An idle node also counts as a holder: for duplicates, releases and the cluster's health.
+Task<> PartStore::RunPathChecks() {
+  while (jobs_.GetFatalError().ok()) {
+    co_await SleepFor(runtime_.clock, kPathCheckInterval);
+    jobs_.ReportIfFatal(jobs_.GetGuard().CheckPaths());
+    jobs_.ReportIfFatal(segments_->CheckPaths());
+  }
+}
+
 Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
   const uint64_t listed_file_number = last_file_number_;
   CO_ASSIGN_OR_RETURN(FileListing listing,

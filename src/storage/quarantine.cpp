@@ -5,7 +5,6 @@
 
 #include "common/hash.h"
 #include "manifest/proto_conversion.h"
-#include "part/part_format.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/metadata_record.h"
@@ -39,8 +38,8 @@ StatusOr<uint64_t> HashFile(FileSystem& file_system, const std::string& path, ui
   return hash;
 }
 
-bool IsMissingOrDamaged(const Status& status) {
-  return absl::IsNotFound(status) || IsDamage(status);
+bool IsRecordUnusable(const Status& status) {
+  return absl::IsNotFound(status) || absl::IsDataLoss(status) || IsFileAccessError(status);
 }
 
 // Indexed by QuarantineReason.
@@ -79,6 +78,13 @@ std::string_view GetQuarantineReasonName(QuarantineReason reason) {
   return kReasonNames.at(size_t(reason));
 }
 
+QuarantineCause MakeCause(ShardId shard_id, const Status& error) {
+  if (absl::IsDataLoss(error)) {
+    return {shard_id, QuarantineReason::kCorrupt, std::string(GetMessage(error))};
+  }
+  return {shard_id, QuarantineReason::kUnknown, fmt::format("unreadable: {}", error)};
+}
+
 void ToProto(const QuarantineRecord& record, proto::QuarantineRecord* message) {
   ToProto(record.part_id, message->mutable_part_id());
   message->set_shard_id(record.cause.shard_id);
@@ -108,7 +114,9 @@ StatusOr<QuarantineEntry> Quarantine::AddFile(const std::string& directory, cons
   uint64_t size = 0;
   const StatusOr<uint64_t> content_hash = HashFile(*file_system_, source_path, size);
   // An unreadable file must also leave its directory, or its part could never be replaced.
-  if (!IsDamage(content_hash.status())) RETURN_IF_ERROR(content_hash.status());
+  if (!absl::IsDataLoss(content_hash.status()) && !IsFileAccessError(content_hash.status())) {
+    RETURN_IF_ERROR(content_hash.status());
+  }
   uint64_t hash = content_hash.value_or(ComputeChecksum(GetValueBytes(record.time_us)));
   if (record.part_id == PartId{}) hash = ComputeChecksum(name, hash);
 
@@ -149,7 +157,7 @@ Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) co
 StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,
                                                 uint64_t byte_count) const {
   StatusOr<QuarantineRecord> record = ReadRecord(entry_id);
-  if (IsMissingOrDamaged(record.status())) {
+  if (IsRecordUnusable(record.status())) {
     const auto part_id = ParsePartId(entry_id.substr(0, entry_id.rfind('-')));
     record = QuarantineRecord{.part_id = part_id.value_or(PartId{}),
                               .cause = {.detail = std::string(GetMessage(record.status()))}};
@@ -176,7 +184,7 @@ StatusOr<QuarantineEntry> Quarantine::PrepareEntry(uint64_t content_hash, uint64
                                                    const QuarantineRecord& record) const {
   const std::string id = fmt::format("{}-{:016x}", record.part_id, content_hash);
   StatusOr<QuarantineRecord> stored_record = ReadRecord(id);
-  if (IsMissingOrDamaged(stored_record.status())) {
+  if (IsRecordUnusable(stored_record.status())) {
     RETURN_IF_ERROR(ReplaceFileDurably(*file_system_, directory_, id + std::string(kRecordSuffix),
                                        EncodeRecord(record, cluster_id_, format_version_)));
     stored_record = record;

@@ -22,6 +22,9 @@ struct QuarantineCause {
   std::string detail;
 };
 
+// The cause for a file whose check failed with error. Only proven damage is kCorrupt.
+QuarantineCause MakeCause(ShardId shard_id, const Status& error);
+
 struct QuarantineRecord {
   PartId part_id;  // Zero for a file whose name is not a part id.
   QuarantineCause cause;

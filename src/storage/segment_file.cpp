@@ -5,8 +5,12 @@
 
 namespace waybill {
 
-SegmentFile::SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity)
-    : file_system_(file_system), directory_(std::move(directory)), identity_(identity) {}
+SegmentFile::SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity,
+                         std::shared_ptr<File> handle)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      identity_(identity),
+      file_(std::move(handle)) {}
 
 StatusOr<bool> SegmentFile::PreallocateChunk(uint64_t size) {
   std::string bytes;
@@ -41,7 +45,7 @@ Status SegmentFile::WriteRecords(uint64_t offset,
   RETURN_IF_ERROR(MarkSyncResult(segment_file.SyncData()));
   if (!is_created_) RETURN_IF_ERROR(SyncDirectory());
   is_created_ = true;
-  return OkStatus();
+  return CheckPath();
 }
 
 Task<DurableWriteResult> SegmentFile::TryWriteRecords(
@@ -51,6 +55,8 @@ Task<DurableWriteResult> SegmentFile::TryWriteRecords(
   AppendRecords(offset, parts, bytes);
   return workers.TryWriteDurably(file_, offset, bytes);
 }
+
+Status SegmentFile::CheckPath() const { return file_ ? file_->CheckPath() : OkStatus(); }
 
 Status SegmentFile::ChangeGeneration(uint64_t generation) {
   RETURN_IF_ERROR(file_system_.RenameFile(GetPath(identity_.generation), GetPath(generation)));

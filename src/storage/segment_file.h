@@ -14,11 +14,13 @@ namespace waybill {
 // Small enough that an append to the same disk never queues behind much of it.
 inline constexpr size_t kZeroFillChunkBytes = 256 * kKiB;
 
-// The I/O of one segment. All methods but TryWriteRecords block, and only one may run at a time.
+// The I/O of one segment. All methods but TryWriteRecords and CheckPath block, and only one may run
+// at a time.
 class SegmentFile {
  public:
-  // Performs no I/O.
-  SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity);
+  // Performs no I/O. handle, which only CheckPath uses, is that of a recovered segment.
+  SegmentFile(FileSystem& file_system, std::string directory, SegmentIdentity identity,
+              std::shared_ptr<File> handle = nullptr);
 
   // Writes the next blocks of a new file of size bytes, so that later syncs allocate nothing.
   // Returns true when the file is complete and durable.
@@ -30,6 +32,8 @@ class SegmentFile {
   Task<DurableWriteResult> TryWriteRecords(
       WorkerPool& workers, uint64_t offset,
       std::span<const std::shared_ptr<const Part>> parts) const;
+  // As File::CheckPath. Once the segment has a record, it may also run during WriteRecords.
+  Status CheckPath() const;
   // Durably invalidates all records.
   Status ChangeGeneration(uint64_t generation);
   // Durable. A missing file is not an error.

@@ -63,10 +63,11 @@ SegmentLog::SegmentLog(Runtime& runtime, JobRunner jobs, std::string directory,
   tasks_.Spawn(RunAppendLoop());
 }
 
-std::shared_ptr<SegmentLog::Pin> SegmentLog::AddRecoveredSegment(uint64_t generation, uint64_t size,
-                                                                 bool is_reusable,
+std::shared_ptr<SegmentLog::Pin> SegmentLog::AddRecoveredSegment(uint64_t generation,
+                                                                 std::shared_ptr<File> handle,
+                                                                 uint64_t size, bool is_reusable,
                                                                  std::vector<PartId> part_ids) {
-  Segment& segment = sealed_.emplace_back(MakeSegment(generation));
+  Segment& segment = sealed_.emplace_back(MakeSegment(generation, std::move(handle)));
   for (const PartId id : part_ids) ++records_[id].record_count;
   segment.is_preallocated = is_reusable && size == segment_bytes_;
   segment.end_offset = size;
@@ -93,7 +94,7 @@ Task<Status> SegmentLog::VerifyRecord(PinnedRecord record, std::shared_ptr<const
                             path = JoinPath(directory_, FormatSegmentFileName(generation)), part] {
                              return CompareRecord(file_system, path, generation, offset, *part);
                            });
-  if (!IsDamage(status)) co_return status;
+  if (!absl::IsDataLoss(status) && !IsFileAccessError(status)) co_return status;
   for (Segment& segment : sealed_) {
     if (segment.pin.lock() == record.pin) segment.is_preallocated = false;
   }
@@ -102,6 +103,15 @@ Task<Status> SegmentLog::VerifyRecord(PinnedRecord record, std::shared_ptr<const
     RequestSeal();
   }
   co_return status;
+}
+
+Status SegmentLog::CheckPaths() const {
+  const auto check_path = [](const Segment& segment) {
+    return segment.pin.expired() || segment.part_ids.empty() ? OkStatus()
+                                                             : segment.file->CheckPath();
+  };
+  for (const Segment& segment : sealed_) RETURN_IF_ERROR(check_path(segment));
+  return active_ ? check_path(*active_) : OkStatus();
 }
 
 void SegmentLog::RequestSeal() {
@@ -145,9 +155,11 @@ uint64_t SegmentLog::GetPinnedBytes() const {
   return byte_count;
 }
 
-SegmentLog::Segment SegmentLog::MakeSegment(uint64_t generation) const {
+SegmentLog::Segment SegmentLog::MakeSegment(uint64_t generation,
+                                            std::shared_ptr<File> handle) const {
   const SegmentIdentity identity{cluster_id_, format_version_, generation};
-  return {.file = std::make_shared<SegmentFile>(runtime_.file_system, directory_, identity)};
+  return {.file = std::make_shared<SegmentFile>(runtime_.file_system, directory_, identity,
+                                                std::move(handle))};
 }
 
 std::shared_ptr<SegmentLog::Pin> SegmentLog::CreatePin(Segment& segment) {
@@ -198,7 +210,7 @@ void SegmentLog::SealActiveSegment() {
 
 Task<Status> SegmentLog::WriteRecords(std::vector<std::shared_ptr<const Part>> parts,
                                       uint64_t end_offset) {
-  CO_RETURN_IF_ERROR(jobs_.GetSyncFailure());
+  CO_RETURN_IF_ERROR(jobs_.GetFatalError());
   const uint64_t offset = active_->end_offset;
   const bool is_small_overwrite = active_->is_preallocated && end_offset <= segment_bytes_ &&
                                   end_offset - offset <= kMaxInlineBatchBytes;
@@ -206,7 +218,12 @@ Task<Status> SegmentLog::WriteRecords(std::vector<std::shared_ptr<const Part>> p
   if (is_small_overwrite) {
     result = co_await active_->file->TryWriteRecords(runtime_.workers, offset, parts);
   }
-  if (result == DurableWriteResult::kDurable) co_return OkStatus();
+  if (result == DurableWriteResult::kDurable) {
+    // A record in a file that a restart would not find must not count as a copy.
+    const Status status = active_->file->CheckPath();
+    jobs_.ReportIfFatal(status);
+    co_return status;
+  }
   auto write = [file = active_->file, offset, parts = std::move(parts), result]() -> Status {
     RETURN_IF_ERROR(file->WriteRecords(offset, parts));
     if (result != DurableWriteResult::kDiskError) return OkStatus();
@@ -259,7 +276,13 @@ Task<> SegmentLog::RunMaintenanceLoop() {
       sealed_.push_back({.file = std::move(spares_.front().file)});
       spares_.pop_front();
     }
-    Status status = co_await ReclaimSegments();
+    Status status;
+    // A recovery takes an empty directory for a loss, so the next file precedes the last removal.
+    if (spares_.empty() && !incomplete_spare_ && !sealed_.empty() &&
+        std::ranges::none_of(sealed_, &Segment::is_preallocated)) {
+      status = co_await ZeroFillChunk();
+    }
+    status.Update(co_await ReclaimSegments());
     if (GetZeroFillTime() <= clock.GetTime()) status.Update(co_await ZeroFillChunk());
     if (status.ok()) continue;
     LogWarning("segment maintenance failed and will be retried", {{"error", status}});

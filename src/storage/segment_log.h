@@ -35,7 +35,8 @@ class SegmentLog {
 
   // Nothing is appended to the segment. After its pin is released it is removed, or recycled if
   // is_reusable and it has the full size.
-  std::shared_ptr<Pin> AddRecoveredSegment(uint64_t generation, uint64_t size, bool is_reusable,
+  std::shared_ptr<Pin> AddRecoveredSegment(uint64_t generation, std::shared_ptr<File> handle,
+                                           uint64_t size, bool is_reusable,
                                            std::vector<PartId> part_ids);
   // Until this call, no file is preallocated, recycled or removed.
   void StartMaintenance();
@@ -44,6 +45,8 @@ class SegmentLog {
   Task<StatusOr<PinnedRecord>> AppendPart(std::shared_ptr<const Part> part);
   // Reads record from the disk and compares it with part. A damaged segment gets no more records.
   Task<Status> VerifyRecord(PinnedRecord record, std::shared_ptr<const Part> part);
+  // As File::CheckPath, for each segment whose records are in use.
+  Status CheckPaths() const;
   // Later parts go to another segment, so that the current one can be reclaimed.
   void RequestSeal();
   // Each file that has ever had a record is removed, not recycled, once its pin is released.
@@ -76,7 +79,7 @@ class SegmentLog {
     bool is_deleted = false;
   };
 
-  Segment MakeSegment(uint64_t generation) const;
+  Segment MakeSegment(uint64_t generation, std::shared_ptr<File> handle = nullptr) const;
   std::shared_ptr<Pin> CreatePin(Segment& segment);
   void ForgetRecord(PartId id);
 

@@ -61,10 +61,11 @@ class StoreScanner {
  public:
   StoreScanner(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                uint16_t format_version, const Quarantine& quarantine, int64_t wall_time_us,
-               RecoveredStore& store)
+               bool replaces_unreadable_files, RecoveredStore& store)
       : file_system_(file_system),
         quarantine_(quarantine),
         wall_time_us_(wall_time_us),
+        replaces_unreadable_files_(replaces_unreadable_files),
         staging_directory_(JoinPath(data_directory, kStagingDirectoryName)),
         parts_directory_(JoinPath(data_directory, kPartsDirectoryName)),
         segments_directory_(JoinPath(data_directory, kSegmentsDirectoryName)),
@@ -126,13 +127,12 @@ class StoreScanner {
 
   // The peers supply the parts whose records are lost.
   Status ReplaceSegment(const std::string& name, std::string_view bytes, const Status& error) {
+    if (!replaces_unreadable_files_) return absl::UnavailableError(error.message());
     LogWarning("replacing a segment with its readable blocks", {{"error", error}});
     const std::string staged_path = JoinPath(staging_directory_, name);
     RETURN_IF_ERROR(WriteAndSyncFile(file_system_, staged_path, bytes));
     RETURN_IF_ERROR(file_system_.SyncDirectory(staging_directory_));
-    const QuarantineRecord record{
-        .cause = {.reason = QuarantineReason::kCorrupt, .detail = std::string(GetMessage(error))},
-        .time_us = wall_time_us_};
+    const QuarantineRecord record{.cause = MakeCause(0, error), .time_us = wall_time_us_};
     RETURN_IF_ERROR(quarantine_.AddFile(segments_directory_, name, record).status());
     return PublishReplacement(name);
   }
@@ -145,6 +145,7 @@ class StoreScanner {
 
   Status ReadSegment(const DirectoryEntry& entry, uint64_t generation) {
     const std::string path = JoinPath(segments_directory_, entry.name);
+    ASSIGN_OR_RETURN(auto handle, file_system_.OpenFile(path, OpenMode::kPath));
     auto contents = RetryAfterIoError([&] { return ReadSegmentFile(file_system_, path); });
     Status io_error;
     if (absl::IsInternal(contents.status())) {
@@ -153,7 +154,8 @@ class StoreScanner {
     }
     ASSIGN_OR_RETURN(const std::string bytes, std::move(contents));
     ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
-    RecoveredSegment segment{.generation = generation, .size = bytes.size()};
+    RecoveredSegment segment{
+        .generation = generation, .handle = std::move(handle), .size = bytes.size()};
     for (const SegmentRecord& record : records) {
       segment.part_ids.push_back(record.part_id);
       const StatusOr<std::shared_ptr<const Part>> part = OpenRecord(record);
@@ -213,19 +215,23 @@ class StoreScanner {
     const auto file = store_.file_sizes.find(id);
     if (file == store_.file_sizes.end()) return false;
     const std::string name = FormatPartFileName(id);
+    Status error =
+        absl::DataLossError("the file differs from an intact segment record of the same part");
     if (file->second == part.GetMemoryBytes().size()) {
       const auto bytes = RetryAfterIoError(
           [&] { return ReadFileContents(file_system_, JoinPath(parts_directory_, name)); });
       if (bytes.ok() && *bytes == part.GetMemoryBytes()) return true;
-      if (!IsDamage(bytes.status())) RETURN_IF_ERROR(bytes.status());
+      if (IsFileAccessError(bytes.status())) {
+        error = bytes.status();
+      } else if (!absl::IsDataLoss(bytes.status())) {
+        RETURN_IF_ERROR(bytes.status());
+      }
     }
     store_.file_sizes.erase(file);
-    store_.rejected_files.push_back(
-        {.part_id = id,
-         .cause = {.reason = QuarantineReason::kCorrupt,
-                   .detail = "the file differs from an intact segment record of the same part"},
-         .directory = parts_directory_,
-         .file_name = name});
+    store_.rejected_files.push_back({.part_id = id,
+                                     .cause = MakeCause(0, error),
+                                     .directory = parts_directory_,
+                                     .file_name = name});
     return false;
   }
 
@@ -241,6 +247,7 @@ class StoreScanner {
   FileSystem& file_system_;
   const Quarantine& quarantine_;
   const int64_t wall_time_us_;
+  const bool replaces_unreadable_files_;
   const std::string staging_directory_;
   const std::string parts_directory_;
   const std::string segments_directory_;
@@ -268,20 +275,21 @@ Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory,
 
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
                                       ClusterId cluster_id, FormatVersions formats,
-                                      int64_t wall_time_us) {
+                                      int64_t wall_time_us, bool replaces_unreadable_files) {
+  RecoveredStore store;
   // The target directories of renames come before their sources.
   for (const std::string_view name : {kQuarantineDirectoryName, kPartsDirectoryName,
                                       kSegmentsDirectoryName, kStagingDirectoryName}) {
     const std::string directory = JoinPath(data_directory, name);
     RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+    RETURN_IF_ERROR(store.guard->AddPath(file_system, directory));
     RETURN_IF_ERROR(file_system.SyncDirectory(directory));
   }
   RETURN_IF_ERROR(file_system.SyncDirectory(data_directory));
 
-  RecoveredStore store;
   const Quarantine quarantine(file_system, data_directory, cluster_id, formats);
   StoreScanner scanner(file_system, data_directory, cluster_id, formats.segment, quarantine,
-                       wall_time_us, store);
+                       wall_time_us, replaces_unreadable_files, store);
   RETURN_IF_ERROR(scanner.ListPartFiles());
   RETURN_IF_ERROR(scanner.FinishSegmentReplacements());
   RETURN_IF_ERROR(scanner.ScanSegments());

@@ -19,6 +19,7 @@ struct RecoveredRecord {
 
 struct RecoveredSegment {
   uint64_t generation = 0;
+  std::shared_ptr<File> handle;  // Of OpenMode::kPath.
   uint64_t size = 0;
   bool is_reusable = false;  // It shows no damage, and has the header of a new segment.
   // The id of every record, including rejected ones and the duplicates of records and of files.
@@ -31,6 +32,8 @@ struct RecoveredSegment {
 
 // Each part id appears once, in file_sizes or in the parts of one segment.
 struct RecoveredStore {
+  // Covers the store's directories, from before they were read.
+  std::shared_ptr<PathGuard> guard = std::make_shared<PathGuard>();
   absl::btree_map<PartId, uint64_t> file_sizes;
   std::vector<RecoveredSegment> segments;
   std::vector<QuarantineRequest> rejected_files;
@@ -40,12 +43,12 @@ struct RecoveredStore {
 };
 
 // Creates missing directories, syncs what it finds and removes staged files other than partial
-// ones, and replaces a segment that has a persistent I/O error with its readable blocks,
-// quarantining the original. It changes nothing else. Opens a part file only if a segment has a
-// record of the same id. Blocks.
+// ones. With replaces_unreadable_files, it replaces a segment that has an I/O error with its
+// readable blocks and quarantines the original, instead of failing with kUnavailable. It changes
+// nothing else. Opens a part file only if a segment has a record of the same id. Blocks.
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
                                       ClusterId cluster_id, FormatVersions formats,
-                                      int64_t wall_time_us);
+                                      int64_t wall_time_us, bool replaces_unreadable_files);
 
 // The ids of the part files and of the segments' records. Changes nothing. Blocks.
 StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,

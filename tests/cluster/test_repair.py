@@ -11,9 +11,9 @@ from harness.cluster import reserve_cluster
 from harness.disk_faults import flip_bit, list_segment_files
 from harness.events import assert_stored_once, make_batch
 from harness.load import run_load
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
 from harness.waiting import wait_until
 
-NODE_NAMES = ["node-0", "node-1", "node-2"]
 EVENT_COUNT = 5000
 JSON_HEADERS = {"Content-Type": "application/json"}
 
@@ -26,17 +26,7 @@ def cluster(new_cluster):
 
 def save_part(cluster, event_count=EVENT_COUNT):
     """Give an empty shard one merged part. Return its events, its id and its file on each node."""
-    events = make_batch(event_count)
-    # A single insert part is not merged.
-    cluster.get_api().save_events(events[:1])
-    cluster.get_api().save_events(events[1:])
-
-    def find_files():
-        lists = [cluster.list_parts(0, name) for name in NODE_NAMES]
-        is_merged = all(len(parts) == 1 and parts[0]["path"] for parts in lists)
-        return is_merged and [Path(parts[0]["path"]) for parts in lists]
-
-    paths = wait_until(find_files, "one part file on each replica")
+    events, paths = save_merged_part(cluster, event_count=event_count)
     return events, paths[0].stem, paths
 
 
@@ -45,10 +35,6 @@ def run_verify(cluster, *flags, expected_exit_code=0):
     report = cluster.run_json_command("verify", *flags, expected_exit_code=expected_exit_code)
     assert report["ok"] is (expected_exit_code == 0)
     return {replica["node"]: replica for replica in report["replicas"]}
-
-
-def list_entries(cluster, *flags):
-    return cluster.run_json_command("quarantine", "list", *flags)["entries"]
 
 
 def replace_part_file(path, contents):
@@ -254,6 +240,26 @@ def test_foreign_entry_is_restored_only_with_the_flag(cluster, tmp_path):
 
     cluster.run_command("quarantine", "purge", "--all")
     wait_until(lambda: count_reported_entries() == (0, 0), "no entry in the status")
+
+
+@pytest.mark.parametrize("remedy", ["restore", "discard"])
+def test_purge_keeps_the_only_copy_of_a_row(cluster, tmp_path, remedy):
+    with reserve_cluster(tmp_path / "other" / "cluster") as other_cluster:
+        other_cluster.bring_up("--shards", 1)
+        events, _, paths = save_part(other_cluster)
+        entry = plant_file(cluster, paths[0].name, paths[0].read_bytes())
+    plant_file(cluster, "notes", b"no rows")
+    cluster.get_api().save_events(events[1:])
+
+    refusal = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1).stderr
+    assert entry["id"] in refusal and "lacks at least 1 of its events" in refusal
+    assert list_entries(cluster) == [entry]
+
+    if remedy == "restore":
+        cluster.run_command("quarantine", "restore", "--allow-foreign")
+    flags = ["--allow-data-loss"] if remedy == "discard" else []
+    assert cluster.run_json_command("quarantine", "purge", "--all", *flags)["entries"] == [entry]
+    assert cluster.get_api().count_events() == len(events) - (remedy == "discard")
 
 
 def test_purge_deletes_only_the_selected_entries(cluster):

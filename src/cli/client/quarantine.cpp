@@ -99,12 +99,16 @@ Task<StatusOr<Json>> PurgeEntries(Runtime& runtime, const QuarantineOptions& opt
     node_names.insert(FormatCell(entry, "node"));
   }
   Json body = options.entry_id ? Json{{"id", *options.entry_id}} : Json{{"all", true}};
+  if (options.allows_data_loss) body["allow_data_loss"] = true;
+  Status first_error;  // One node that keeps an entry does not stop the purge of the others.
   for (const std::string& node_name : node_names) {
     body["node"] = node_name;
-    CO_ASSIGN_OR_RETURN(const Json purged,
-                        co_await PostJson(*client, "/v1/quarantine/purge", body));
-    for (const Json& entry : GetArray(purged, "entries")) report["entries"].push_back(entry);
+    const StatusOr<Json> purged = co_await PostJson(*client, "/v1/quarantine/purge", body);
+    first_error.Update(purged.status());
+    if (!purged.ok()) continue;
+    for (const Json& entry : GetArray(*purged, "entries")) report["entries"].push_back(entry);
   }
+  CO_RETURN_IF_ERROR(first_error);
   co_return report;
 }
 

@@ -59,9 +59,10 @@ void AddRepairCommands(CommandSet& commands) {
   add_command("restore", "Insert the rows that verify, and keep the entries", RunQuarantineRestore)
       ->add_flag("--allow-foreign", options.allows_foreign,
                  "Also insert rows that belong, or may belong, to another cluster");
-  add_command("purge", "Delete entries permanently", RunQuarantinePurge)
-      ->add_flag("--all", options.is_all, "Delete every entry")
-      ->excludes("id");
+  CLI::App* const purge = add_command("purge", "Delete entries permanently", RunQuarantinePurge);
+  purge->add_flag("--all", options.is_all, "Delete every entry")->excludes("id");
+  purge->add_flag("--allow-data-loss", options.allows_data_loss,
+                  "Also delete entries with events that the cluster does not store");
 }
 
 void AddIngestCommand(CommandSet& commands) {

@@ -10,6 +10,7 @@ import collections
 import contextlib
 import random
 import signal
+import threading
 import time
 
 from harness import disk_faults
@@ -78,13 +79,18 @@ class FaultInjector:
     def wipe_directory(self, name):
         disk_faults.wipe_directory(self.cluster.get_data_directory(name))
 
+    @contextlib.contextmanager
+    def pause_process(self, name):
+        with self.cluster.pause_processes(name):
+            wait_until(
+                lambda: self.cluster.list_processes()[name]["state"] == "paused",
+                f"the pause of {name}",
+            )
+            yield
+
     def save_paused_snapshots(self, names):
         for name in names:
-            with self.cluster.pause_processes(name):
-                wait_until(
-                    lambda name=name: self.cluster.list_processes()[name]["state"] == "paused",
-                    f"the pause of {name}",
-                )
+            with self.pause_process(name):
                 self.save_snapshot(name)
 
     @contextlib.contextmanager
@@ -205,6 +211,21 @@ class FaultInjector:
         self.damage_files(name, ["parts/*"])
         yield
 
+    @contextlib.contextmanager
+    def inject_live_replacement(self, name):
+        """Put the older directory, or an empty subdirectory, under the running node."""
+        target = self.rng.choice(["directory", "parts", "segments", "manifests", "staging"])
+        self.load.add_note(f"  {target}")
+        # Otherwise the node could restart on a half-copied directory, and exit.
+        with self.pause_process(name):
+            if target == "directory":
+                self.load.record_quarantine()
+                self.restore_snapshot(name)
+                self.load.record_quarantine(name)
+            elif (path := self.cluster.get_data_directory(name) / target).exists():
+                disk_faults.wipe_directory(path)
+        yield
+
     def choose_fault(self, name):
         faults = [
             self.inject_kill,
@@ -226,6 +247,7 @@ class FaultInjector:
                 self.inject_old_directory,
                 self.inject_corruption,
                 self.inject_live_corruption,
+                self.inject_live_replacement,
             ],
             "coordinator": [],
             "etcd": [self.inject_wipe, self.inject_old_directory, self.inject_corruption],
@@ -295,6 +317,10 @@ class FaultInjector:
             self.recover_completely()
             time.sleep(self.rng.uniform(1, MAX_HOLD_SECONDS))
         self.cluster.kill_processes(*member_names, *restarted_names)
+        node_name = self.rng.choice(self.list_names("node"))
+        node_fault = self.rng.choice(["none", "corruption", "live_corruption", "late_return"])
+        self.load.add_note(f"{node_fault} of {node_name} around the recovery")
+        self.fault_counts["recovery", node_fault] += 1
         for name in member_names:
             if should_erase:
                 self.wipe_directory(name)
@@ -303,7 +329,19 @@ class FaultInjector:
         self.cluster.start_processes(*member_names, *restarted_names)
         wait_until_etcd_is_healthy(self.cluster)
         time.sleep(self.rng.uniform(0, MAX_HOLD_SECONDS))
-        self.cluster.run_command("recover", *[] if should_erase else ["--force"])
+        if node_fault == "corruption":
+            with self.inject_corruption(node_name):
+                pass
+        with contextlib.ExitStack() as stack:
+            if node_fault == "late_return":
+                stack.enter_context(self.inject_kill(node_name))
+            elif node_fault == "live_corruption":
+                timer = threading.Timer(
+                    self.rng.uniform(0, 1), self.damage_files, [node_name, ["parts/*"]]
+                )
+                timer.start()
+                stack.callback(timer.join)
+            self.cluster.run_command("recover", *[] if should_erase else ["--force"])
         self.recover_completely()
         self.save_paused_snapshots(member_names)  # Earlier ones are of another etcd cluster.
 

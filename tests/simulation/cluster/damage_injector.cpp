@@ -4,6 +4,7 @@
 
 #include "part/part_writer.h"
 #include "storage/layout.h"
+#include "storage/manifest_journal.h"
 
 namespace waybill {
 namespace {
@@ -54,6 +55,7 @@ void DamageInjector::DamageOnePart(Server& node) {
 }
 
 void DamageInjector::DamageAllParts(Server& node) {
+  if (random_.DrawBool(0.2)) return RemoveUnderRunningNode(node, kPartsDirectoryName);
   if (random_.DrawBool(0.5)) node.process.Crash();
   const std::vector<std::string> paths = ListFiles(node, kPartsDirectoryName);
   if (!paths.empty()) world_.IncrementCounter("damage.all_parts_damaged");
@@ -68,16 +70,32 @@ void DamageInjector::RemoveAllParts(Server& node) {
   DamageFiles(node, ListFiles(node, kSegmentsDirectoryName), Damage::kRemoval);
 }
 
+void DamageInjector::DamageUnderreplicatedParts(Server& node) {
+  node.process.LosePower();
+  const std::vector<PartId> replicated_ids = manifest_checker_.ListFullyReplicatedParts(node);
+  const auto journals = ReadManifestJournals(node.process.GetDisk(), kDataDirectory);
+  std::set<std::string> paths;
+  for (const RecoveredJournal& journal : journals.value()) {
+    for (const auto& [id, entry] : journal.manifest.GetEntries()) {
+      if (std::ranges::count(replicated_ids, id) == 0) paths.insert(GetPartFilePath(id));
+    }
+  }
+  DamageFiles(node, {paths.begin(), paths.end()},
+              random_.DrawBool(0.2) ? Damage::kReadError : DrawDamage());
+}
+
 void DamageInjector::RemovePart(Server& node, PartId id) {
   node.process.Crash();
   DamageFiles(node, {GetPartFilePath(id)}, Damage::kRemoval);
 }
 
 void DamageInjector::DamageSegments(Server& node) {
+  if (random_.DrawBool(0.4)) return RemoveUnderRunningNode(node, kSegmentsDirectoryName);
   DamageSomeFiles(node, kSegmentsDirectoryName, "damage.segment");
 }
 
 void DamageInjector::DamageJournals(Server& node) {
+  if (random_.DrawBool(0.4)) return RemoveUnderRunningNode(node, kManifestsDirectoryName);
   DamageSomeFiles(node, kManifestsDirectoryName, "damage.journal");
 }
 
@@ -144,6 +162,18 @@ std::vector<std::string> DamageInjector::ListFiles(const Server& node,
 DamageInjector::Damage DamageInjector::DrawDamage() {
   return random_.DrawChoice({Damage::kInversion, Damage::kInversion, Damage::kTruncation,
                              Damage::kEmptying, Damage::kRemoval});
+}
+
+void DamageInjector::RemoveUnderRunningNode(Server& node, std::string_view directory_name) {
+  world_.IncrementCounter(fmt::format("damage.live_removal.{}", directory_name));
+  const std::vector<std::string> paths = ListFiles(node, directory_name);
+  DamageFiles(node, paths, Damage::kRemoval);
+  SimulatedDisk& disk = node.process.GetDisk();
+  const auto remaining_files = disk.ListDirectory(GetDataPath(directory_name));
+  if (remaining_files.ok() && remaining_files->empty() && random_.DrawBool(0.5)) {
+    world_.IncrementCounter("damage.directory_removal");
+    disk.EraseDirectory(GetDataPath(directory_name));
+  }
 }
 
 void DamageInjector::DamageSomeFiles(Server& node, std::string_view directory_name,

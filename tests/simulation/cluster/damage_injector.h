@@ -19,12 +19,14 @@ class DamageInjector {
   // These may leave the node running.
   void DamageOnePart(Server& node);
   void DamageAllParts(Server& node);
+  void DamageSegments(Server& node);
+  void DamageJournals(Server& node);
   void AddStrayFile(Server& node, bool has_operations);
   // These crash the node first.
   void RemoveAllParts(Server& node);
+  // Takes the files that its journals list and that another replica lacks.
+  void DamageUnderreplicatedParts(Server& node);
   void RemovePart(Server& node, PartId id);
-  void DamageSegments(Server& node);
-  void DamageJournals(Server& node);
 
  private:
   enum class Damage : uint8_t { kInversion, kTruncation, kEmptying, kRemoval, kReadError };
@@ -36,6 +38,8 @@ class DamageInjector {
   void DamageFiles(Server& node, const std::vector<std::string>& paths,
                    std::optional<Damage> damage);
   void DamageFile(Server& node, const std::string& path, std::string bytes, Damage damage);
+  // Removes the files of a subdirectory, and at times the subdirectory too.
+  void RemoveUnderRunningNode(Server& node, std::string_view directory_name);
   void DamageSomeFiles(Server& node, std::string_view directory_name,
                        std::string_view counter_name);
 

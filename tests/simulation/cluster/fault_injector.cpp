@@ -185,6 +185,14 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd([&delay] { delay = {}; });
     }
     case FaultKind::kDiskErrors:
+      if (random_.DrawBool(0.3)) {
+        world_.IncrementCounter("disk.read_outage");
+        options.read_error =
+            MakeError(random_.DrawChoice({StatusCode::kInternal, StatusCode::kUnknown,
+                                          StatusCode::kResourceExhausted}),
+                      "{}", SimulatedDisk::kIoErrorMessage);
+        return ScheduleFaultEnd([&options] { options.read_error = OkStatus(); });
+      }
       options.io_error_probability = random_.DrawChoice({0.02, 0.2, 1.0});
       return ScheduleFaultEnd([&options] { options.io_error_probability = 0; });
     case FaultKind::kFullDisk:
@@ -241,7 +249,11 @@ bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
   if (!manifest_checker_.CanWipeDisk(node)) return false;
   spdlog::info("replacing the disk of {} with {} files", node.GetName(), contents.files.size());
   world_.IncrementCounter(contents.files.empty() ? "disk.wiped" : "disk.rolled_back");
-  node.process.LosePower();
+  if (!has_random_faults_ || !node.IsRunning() || random_.DrawBool(0.6)) {
+    node.process.LosePower();
+  } else {
+    world_.IncrementCounter("disk.mounted_over");
+  }
   node.process.GetDisk().RestoreSnapshot(contents);
   manifest_checker_.RecordDiskWipe(node);
   return true;

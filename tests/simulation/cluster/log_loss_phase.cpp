@@ -10,6 +10,10 @@ constexpr DurationRange kAttemptDuration = {1ms, 1500ms};
 constexpr DurationRange kDowntime = {1ms, 400ms};
 constexpr int kMaxInterruptionCount = 3;
 
+// What happens to the replicas besides. Early damage precedes the recovery; late damage interrupts
+// it.
+enum class ReplicaFault : uint8_t { kNone, kLostNode, kEarlyDamage, kLateDamage, kLostHolders };
+
 // absent_node may be null.
 void StartServers(SimulationRun& run, const Server* absent_node) {
   for (Server& server : run.cluster.GetServers()) {
@@ -72,11 +76,11 @@ Task<Status> WaitForFreeze(SimulationRun& run) {
   co_return is_frozen ? OkStatus() : absl::UnavailableError("the status has no freeze_reason");
 }
 
-void LoseLog(SimulationRun& run) {
+// lagging_node may be null.
+void LoseLog(SimulationRun& run, Server* lagging_node) {
   LogContents old_contents = run.cluster.GetLogStore().GetContents();
   // A replica that misses the last writes leaves them on two disks only.
-  Server& lagging_node = *run.random.DrawElement(run.cluster.GetNodes());
-  if (run.random.DrawBool(0.5)) lagging_node.process.Crash();
+  if (lagging_node != nullptr) lagging_node->process.Crash();
   run.RunFor(run.random.DrawDuration(kLostDuration));
   run.operation_client.CancelActions();
   if (run.random.DrawBool(0.4)) return EraseLog(run);
@@ -114,6 +118,30 @@ Task<Status> RunRecovery(SimulationRun& run) {
     run.verdict.ReportSafetyViolation("log loss", "recover has ended early: {}", status.ToString());
   }
   co_return OkStatus();
+}
+
+// The other replicas must suffice, whatever this one has lost.
+void DamageNode(SimulationRun& run, Server& node) {
+  run.world.IncrementCounter("recovery.log_rebuild_with_damage");
+  std::invoke(
+      run.random.DrawChoice({&DamageInjector::DamageOnePart, &DamageInjector::DamageAllParts,
+                             &DamageInjector::RemoveAllParts, &DamageInjector::DamageSegments,
+                             &DamageInjector::DamageJournals}),
+      run.damage_injector, node);
+}
+
+// Both holders of the last writes fail. The checker reports a recovery that finishes without them.
+void RecoverWithoutHolders(SimulationRun& run, Server& damaged_node, Server& absent_node) {
+  absent_node.process.LosePower();
+  run.damage_injector.DamageUnderreplicatedParts(damaged_node);
+  StartServers(run, &absent_node);
+  std::optional<Status> status;
+  TaskScope command;
+  command.Spawn(World::StoreResult(RunRecovery(run), status));
+  run.RunFor(run.random.DrawChoice<Duration>({4s, 20s}));
+  if (status && absl::IsFailedPrecondition(*status)) {
+    run.world.IncrementCounter("recovery.log_rebuild_refused");
+  }
 }
 
 void CrashServers(SimulationRun& run) {
@@ -162,8 +190,17 @@ void CheckLogLoss(SimulationRun& run) {
     run.retention_client.StartRandomChanges();
     run.RunFor(run.random.DrawDuration(kLostDuration));
   }
-  LoseLog(run);
-  const bool loses_node = run.random.DrawBool(0.5);
+  std::vector<Server*> replicas =
+      run.random.DrawElement(run.manifest_checker.GetShards()).second.ListNodes();
+  std::ranges::rotate(replicas, replicas.begin() + int64_t(run.random.DrawIndex(replicas.size())));
+  using enum ReplicaFault;
+  const ReplicaFault fault =
+      run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage, kLateDamage, kLostHolders});
+  const bool has_lag = fault == kLostHolders || run.random.DrawBool(0.5);
+  LoseLog(run, has_lag ? replicas[0] : nullptr);
+  if (fault == kEarlyDamage) DamageNode(run, *run.random.DrawElement(replicas));
+  if (fault == kLostHolders) RecoverWithoutHolders(run, *replicas[1], *replicas[2]);
+  const bool loses_node = fault == kLostNode;
   const Server* const absent_node = loses_node ? LoseNode(run) : nullptr;
   StartServers(run, absent_node);
   run.world.GetNetworkOptions() = run.scenario.faults.network;
@@ -171,6 +208,7 @@ void CheckLogLoss(SimulationRun& run) {
   run.RunFor(run.random.DrawDuration(kDowntime));
   for (int64_t count = run.random.DrawInteger(0, kMaxInterruptionCount); count > 0; --count) {
     InterruptRecovery(run);
+    if (fault == kLateDamage) run.damage_injector.DamageOnePart(*replicas[1]);
     StartServers(run, absent_node);
   }
   run.world.GetNetworkOptions() = run.scenario.network;

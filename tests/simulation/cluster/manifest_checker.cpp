@@ -159,6 +159,8 @@ void ManifestChecker::ApplyProcess(const proto::Process& process) {
   const auto wipe = last_wipes_.find(process.name());
   if (wipe != last_wipes_.end() && process.incarnation() == log_index_) {
     wipe->second.last_excused_version = std::min(wipe->second.last_excused_version, log_index_);
+    if (std::exchange(wipe->second.is_unnoticed, false))
+      wipe->second.time = world_.GetElapsedTime();
   }
 }
 

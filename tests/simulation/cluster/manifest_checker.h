@@ -99,6 +99,8 @@ class ManifestChecker {
     Duration time;
     // The node counts as a holder of parts up to this version. That ends with its registration.
     LogIndex last_excused_version;
+    // The disk was replaced under a running process, and the node has not registered since.
+    bool is_unnoticed = false;
     bool has_recovered = false;
   };
   struct DamagedCopy {

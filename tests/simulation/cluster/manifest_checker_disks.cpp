@@ -33,8 +33,9 @@ void ManifestChecker::CheckLivePartsAreDurable() {
 }
 
 void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration start_time) {
-  const bool overlaps_wipe = std::ranges::any_of(
-      last_wipes_, [&](const auto& wipe) { return wipe.second.time >= start_time; });
+  const bool overlaps_wipe = std::ranges::any_of(last_wipes_, [&](const auto& wipe) {
+    return wipe.second.is_unnoticed || wipe.second.time >= start_time;
+  });
   if ((last_wipes_.empty() && damaged_copies_.empty()) || overlaps_wipe) return;
   std::map<ShardId, ReplicaDisks> disks_by_shard;
   for (const ModelEvent* event : events) {
@@ -64,7 +65,7 @@ std::vector<Server*> ManifestChecker::ListReplicasWithout(const ModelEvent& even
 bool ManifestChecker::CanWipeDisk(const Server& node) {
   for (auto& [name, wipe] : last_wipes_) {
     const Server& server = cluster_.GetNode(name);
-    wipe.has_recovered |= server.IsRunning() && server.node->IsReady();
+    wipe.has_recovered |= !wipe.is_unnoticed && server.IsRunning() && server.node->IsReady();
   }
   const auto is_other_emptied_replica = [&](const ReplicaDisk& disk) {
     const auto wipe = last_wipes_.find(disk.replica.node->GetName());
@@ -86,7 +87,7 @@ bool ManifestChecker::CanWipeDisk(const Server& node) {
 }
 
 void ManifestChecker::RecordDiskWipe(const Server& node) {
-  last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered};
+  last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered, node.IsRunning()};
 }
 
 void ManifestChecker::RecordDamage(const Server& node, const std::vector<PartId>& ids) {

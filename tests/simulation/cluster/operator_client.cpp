@@ -61,17 +61,33 @@ Task<Status> OperatorClient::RestoreEntry(Server& node, std::string entry_id) {
   co_return OkStatus();
 }
 
-Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id) {
+Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
+                                          bool allows_data_loss) {
+  std::string purged_rows;
   for (const auto& [id, entry] : quarantine_checker_.GetEntries(node)) {
     if (!entry_id.empty() && id != entry_id) continue;
     quarantine_checker_.RecordPurgeRequest(node, id);
     replica_checker_.RecordPurge(node, entry.part_id);
+    if (allows_data_loss) discarded_entries_.emplace(node.GetName(), id);
+    if (!discarded_entries_.contains({node.GetName(), id}))
+      purged_rows += DecodePartRows(entry.bytes).value_or("");
   }
   proto::PurgeQuarantineRequest request;
   entry_id.empty() ? request.set_is_all(true) : request.set_entry_id(entry_id);
-  co_return (
-      co_await rpc_.Call(kPurgeQuarantineMethod, {node.GetAddress()}, request, kRequestTimeout))
-      .status();
+  request.set_allows_data_loss(allows_data_loss);
+  const uint64_t restore_count = node.process.GetDisk().GetRestoreCount();
+  CO_RETURN_IF_ERROR(
+      (co_await rpc_.Call(kPurgeQuarantineMethod, {node.GetAddress()}, request, kRequestTimeout))
+          .status());
+  if (node.process.GetDisk().GetRestoreCount() != restore_count) co_return OkStatus();
+  for (const RowView row : SplitRows(purged_rows)) {
+    const ModelEvent* const event = model_.FindEvent(row);
+    if (row.GetTime() < model_.GetIngestCutoff() || (event != nullptr && event->IsCommitted()))
+      continue;
+    verdict_.ReportSafetyViolation("purge", "{} purged the only copy of {}", node.GetName(),
+                                   DescribeRow(row));
+  }
+  co_return OkStatus();
 }
 
 Task<> OperatorClient::RunRandomRequests() {
@@ -89,7 +105,7 @@ Task<> OperatorClient::RunRandomRequests() {
       status = co_await RestoreEntry(node, id);
     } else if (!manifest_checker_.IsLivePart(entry.part_id) || !DecodePartRows(entry.bytes)) {
       // An intact copy of a live part, which I/O errors have moved here, may be a needed one.
-      status = co_await PurgeEntries(node, id);
+      status = co_await PurgeEntries(node, id, random_.DrawBool(0.3));
     }
     spdlog::debug("operator: request to {}: {}", node.GetName(), status.ToString());
   }

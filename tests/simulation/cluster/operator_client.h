@@ -23,7 +23,7 @@ class OperatorClient {
   // Restores the entry twice. The refusal of another cluster's entry counts as a success.
   Task<Status> RestoreEntry(Server& node, std::string entry_id);
   // An empty entry_id selects all entries.
-  Task<Status> PurgeEntries(Server& node, std::string entry_id);
+  Task<Status> PurgeEntries(Server& node, std::string entry_id, bool allows_data_loss);
 
  private:
   Task<> RunRandomRequests();
@@ -42,6 +42,8 @@ class OperatorClient {
   QuarantineChecker& quarantine_checker_;
   Verdict& verdict_;
   RpcClient rpc_;
+  // The node names and entry ids of the purges that allowed data loss.
+  std::set<std::pair<std::string, std::string>> discarded_entries_;
   TaskScope tasks_;
 };
 

@@ -224,7 +224,9 @@ void CheckQuarantineCommands(SimulationRun& run) {
     run.RequireSuccess("restore", [&] { return run.operator_client.RestoreEntry(node, id); });
   }
   run.CheckDisks();
-  run.RequireSuccess("purge", [&] { return run.operator_client.PurgeEntries(node, ""); });
+  run.RequireSuccess("purge", [&] {
+    return run.operator_client.PurgeEntries(node, "", /*allows_data_loss=*/true);
+  });
   node.process.LosePower();
   run.cluster.StartServer(node);
   run.CheckDisks();

@@ -96,6 +96,10 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
     }
     const auto reason = QuarantineReason(record->reason());
     world_.IncrementCounter(fmt::format("quarantine.{}", GetQuarantineReasonName(reason)));
+    if (reason == QuarantineReason::kCorrupt && NamesIoError(*record)) {
+      verdict_.ReportSafetyViolation(
+          "quarantine", "{} calls entry {} corrupt because of an I/O error", node.GetName(), *id);
+    }
     const PartId part_id = FromProto(record->part_id());
     entries[std::string(*id)] = {
         .bytes = std::string(bytes),

@@ -232,6 +232,51 @@ TEST_P(RecoverTest, OneIntactReplicaNeedsAnOverride) {
   ExpectAllEvents();
 }
 
+// Nothing on the two answering disks shows that there were later writes.
+TEST_P(RecoverTest, LateReplicaInsertsWhatAnOldDiskLacked) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  StopServer(*replicas[0]);
+  const DiskSnapshot old_disk = replicas[1]->process.GetDisk().TakeSnapshot();
+  RunFor(2s);
+  StopLoad();
+  StopServer(*replicas[1]);
+  StopServer(*replicas[2]);
+  replicas[1]->process.GetDisk().RestoreSnapshot(old_disk);
+  RestartOnLog({});
+  StartServer(*replicas[0]);
+  StartServer(*replicas[1]);
+  ExpectRecovery();
+  StartServer(*replicas[2]);
+  RunFor(10s);
+  ExpectAllEvents();
+}
+
+TEST_P(RecoverTest, FailsIfTheOnlyCopiesAreRemovedAfterTheSurvey) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  StopServer(*replicas[0]);
+  RunFor(2s);
+  StopLoad();
+  log_store_.RestoreContents({});
+  StopServer(*replicas[2]);
+  RunFor(400ms);
+  StopServer(*replicas[1], CrashKind::kProcess);
+  StartServer(*replicas[0]);
+  StartServer(*replicas[1]);
+  RecoverOptions options = MakeRecoverOptions();
+  options.on_progress = [&](const std::string& line) {
+    if (!line.starts_with("writing the manifests")) return;
+    replicas[1]->process.GetDisk().EraseDirectory(GetDataPath(kSegmentsDirectoryName));
+  };
+  const Status status = world_.RunTask(StartRecovery(options)).status();
+  // In some seeds every part has a file of its own.
+  if (!status.ok()) {
+    EXPECT_THAT(GetMessage(status), HasSubstr("during the recovery"));
+    StartServer(*replicas[2]);
+    RunFor(10s);
+  }
+  ExpectAllEvents();
+}
+
 TEST_P(RecoverTest, ReplicaLostDuringTheRestoreNeedsForce) {
   Server& lost_node = *ListReplicas(0).back();
   InterruptAfterUpload(lost_node);

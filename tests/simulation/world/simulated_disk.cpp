@@ -31,12 +31,14 @@ Status MakeCrashedError(const std::string& path) {
   return MakeError(StatusCode::kInternal, "{}: the simulated process has crashed", path);
 }
 
-bool IsReadOnly(OpenMode mode) { return mode == OpenMode::kRead || mode == OpenMode::kReadDirect; }
 bool IsUpdate(OpenMode mode) {
   return mode == OpenMode::kUpdate || mode == OpenMode::kUpdateDirect;
 }
 bool IsDirectWrite(OpenMode mode) {
   return mode == OpenMode::kWriteDirect || mode == OpenMode::kUpdateDirect;
+}
+bool IsReadOnly(OpenMode mode) {
+  return mode == OpenMode::kRead || mode == OpenMode::kReadDirect || mode == OpenMode::kPath;
 }
 
 }  // namespace
@@ -83,6 +85,7 @@ class SimulatedDisk::Handle final : public File {
   Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const override {
     RETURN_IF_ERROR(CheckAccess(offset, output.size()));
     if (mode == ReadMode::kBlocking) {
+      RETURN_IF_ERROR(AddContext(disk_.options_.read_error, path_));
       RETURN_IF_ERROR(disk_.WaitForDevice(path_));
     } else if (disk_.scheduler_.GetRandom().DrawBool(disk_.options_.would_block_probability)) {
       disk_.scheduler_.IncrementCounter("disk.would_block");
@@ -134,6 +137,16 @@ class SimulatedDisk::Handle final : public File {
     return inode_->cached.size();
   }
 
+  // A directory has no inode, and is identified by how often its path has been erased.
+  Status CheckPath() const override {
+    RETURN_IF_ERROR(CheckAccess());
+    const auto file = disk_.files_.find(path_);
+    const bool is_named = inode_ == nullptr
+                              ? disk_.erased_directories_.count(path_) == erasure_count_
+                              : file != disk_.files_.end() && file->second == inode_;
+    return is_named ? OkStatus() : MakeReplacedPathError(path_);
+  }
+
  private:
   Status CheckAccess(uint64_t offset = 0, size_t size = 0) const {
     WAYBILL_CHECK(!IsDirectWrite(mode_) ||
@@ -147,6 +160,7 @@ class SimulatedDisk::Handle final : public File {
   const std::string path_;
   const std::shared_ptr<Inode> inode_;
   const OpenMode mode_;
+  const size_t erasure_count_ = disk_.erased_directories_.count(path_);
 };
 
 class SimulatedDisk::Lock final : public DirectoryLock {
@@ -176,6 +190,7 @@ StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path,
   RETURN_IF_ERROR(BeginAccess(path));
   const std::string name = NormalizePath(path);
   if (directories_.contains(name)) {
+    if (mode == OpenMode::kPath) return std::make_unique<Handle>(*this, name, nullptr, mode);
     return MakeError(StatusCode::kInternal, "{}: Is a directory", path);
   }
   if (!files_.contains(name)) {
@@ -332,6 +347,20 @@ void SimulatedDisk::EraseFile(const std::string& path) {
   PersistEntryChanges([&](const EntryChange& change) { return change.removed_path == path; });
 }
 
+void SimulatedDisk::EraseDirectory(const std::string& path) {
+  const auto is_within = [&](const std::string& other) {
+    return (other + '/').starts_with(path + '/');
+  };
+  for (const auto& [file_path, inode] : FileTable(files_)) {
+    if (is_within(file_path)) EraseFile(file_path);
+  }
+  PersistEntryChanges([&](const EntryChange& change) { return is_within(change.removed_path); });
+  for (const std::string& directory : directories_) {
+    if (is_within(directory)) erased_directories_.insert(directory);
+  }
+  std::erase_if(directories_, is_within);
+}
+
 DiskSnapshot SimulatedDisk::TakeSnapshot() const {
   DiskSnapshot snapshot{.directories = directories_};
   for (const auto& [path, inode] : files_) snapshot.files.emplace(path, inode->cached);
@@ -345,6 +374,7 @@ std::string_view SimulatedDisk::GetCachedContents(const std::string& path) const
 
 void SimulatedDisk::RestoreSnapshot(const DiskSnapshot& snapshot) {
   ++restore_count_;
+  erased_directories_.insert(directories_.begin(), directories_.end());
   directories_ = snapshot.directories;
   files_.clear();
   for (const auto& [path, bytes] : snapshot.files) {

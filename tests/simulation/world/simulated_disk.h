@@ -17,6 +17,8 @@ struct DiskOptions {
   double would_block_probability = 0;
   // For each blocking read, and for each mutation. The error is kInternal.
   double io_error_probability = 0;
+  // Unless it is OK, each blocking read fails with it.
+  Status read_error;
 };
 
 // What a power loss does to unsynced data and directory entries.
@@ -84,6 +86,7 @@ class SimulatedDisk final : public FileSystem {
   // bytes, and keep an erased file.
   void OverwriteFile(const std::string& path, std::string bytes);
   void EraseFile(const std::string& path);
+  void EraseDirectory(const std::string& path);
 
   // Called before each rename, and with an empty target_path before each removal. A rename first
   // removes the file that it replaces. bytes is the contents of source_path.
@@ -95,7 +98,7 @@ class SimulatedDisk final : public FileSystem {
   DiskSnapshot TakeSnapshot() const;
   // The same for one file, or nothing if it does not exist. Valid until the next mutation.
   std::string_view GetCachedContents(const std::string& path) const;
-  // Replaces all contents, durably.
+  // Replaces all contents, durably. For open handles, it is like a mount over the old ones.
   void RestoreSnapshot(const DiskSnapshot& snapshot);
   void Wipe() { RestoreSnapshot({}); }
 
@@ -142,6 +145,7 @@ class SimulatedDisk final : public FileSystem {
   std::string mount_point_;
   SimulatedDisk* mounted_disk_ = nullptr;
   std::set<std::string> directories_;
+  std::multiset<std::string> erased_directories_;
   FileTable files_;
   FileTable durable_files_;
   std::vector<EntryChange> unsynced_changes_;

@@ -48,7 +48,7 @@ TEST_F(PosixFileSystemTest, OpenModesKeepOrTruncateTheContents) {
   ASSERT_TRUE(OpenFile(OpenMode::kWrite)->WriteAt(0, "abcd").ok());
   ASSERT_TRUE(OpenFile(OpenMode::kWrite)->WriteAt(3, "XY").ok());
   EXPECT_EQ(ReadBytes(*OpenFile(OpenMode::kRead), 0, 5).value(), "abcXY");
-  EXPECT_EQ(OpenFile(OpenMode::kRead)->WriteAt(0, "a").code(), StatusCode::kInternal);
+  EXPECT_EQ(OpenFile(OpenMode::kRead)->WriteAt(0, "a").code(), StatusCode::kUnknown);
   EXPECT_EQ(OpenFile(OpenMode::kTruncate)->GetSize().value(), 0);
 }
 
@@ -105,7 +105,7 @@ TEST_F(PosixFileSystemTest, CreatesListsRenamesAndRemoves) {
   ASSERT_TRUE(file_system_.CreateDirectories(root + "/a/b").ok());
   const auto file = OpenFile(OpenMode::kWrite);
   ASSERT_TRUE(file->WriteAt(0, "abc").ok());
-  EXPECT_EQ(file_system_.CreateDirectories(path_).code(), StatusCode::kInternal);
+  EXPECT_EQ(file_system_.CreateDirectories(path_).code(), StatusCode::kUnknown);
   ASSERT_TRUE(file_system_.RenameFile(path_, root + "/a/a").ok());
   ASSERT_TRUE(file_system_.SyncDirectory(root + "/a").ok());
   EXPECT_THAT(file_system_.ListDirectory(root + "/a").value(),

@@ -11,12 +11,13 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-// Forwards every call except OpenFile, which fails.
+// Forwards every call except an OpenFile of a part or for I/O, which fails.
 class NoOpenFileSystem final : public FileSystem {
  public:
   explicit NoOpenFileSystem(FileSystem& target) : target_(target) {}
 
-  StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode) override {
+  StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
+    if (mode == OpenMode::kPath && !path.ends_with(".part")) return target_.OpenFile(path, mode);
     ADD_FAILURE() << "opened " << path;
     return absl::InternalError(path);
   }
@@ -27,9 +28,7 @@ class NoOpenFileSystem final : public FileSystem {
   Status CreateDirectories(const std::string& path) override {
     return target_.CreateDirectories(path);
   }
-  Status RemoveDirectory(const std::string& path) override {
-    return target_.RemoveDirectory(path);
-  }
+  Status RemoveDirectory(const std::string& path) override { return target_.RemoveDirectory(path); }
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override {
     return target_.ListDirectory(path);
   }

@@ -1,0 +1,29 @@
+#include "node/missing_data.h"
+
+#include "common/log.h"
+
+namespace waybill {
+
+void WarnAboutMissingData(const std::string& data_directory, bool has_lost_files,
+                          const std::vector<RecoveredJournal>& journals, const PartStore& store) {
+  if (has_lost_files) {
+    LogWarning(
+        "the node has run before, but its data directory is empty or has lost files; it will copy "
+        "its replicas from its peers; check that its volume is mounted",
+        {{"data_dir", data_directory}});
+  }
+  for (const RecoveredJournal& journal : journals) {
+    size_t missing_count = 0;
+    for (const auto& [id, entry] : journal.manifest.GetEntries()) {
+      if (!store.HasPart(id)) ++missing_count;
+    }
+    if (missing_count == 0) continue;
+    LogWarning("the data directory lacks parts that its journal lists",
+               {{"data_dir", data_directory},
+                {"shard", journal.identity.shard_id},
+                {"missing_parts", missing_count},
+                {"listed_parts", journal.manifest.GetEntries().size()}});
+  }
+}
+
+}  // namespace waybill

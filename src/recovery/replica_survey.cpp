@@ -1,0 +1,165 @@
+#include "recovery/replica_survey.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/bytes.h"
+#include "recovery/entry_selector.h"
+#include "recovery/retry.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kCallTimeout = 30s;
+// One request reads about this much at most.
+constexpr uint64_t kVerificationBytes = 64 * kMiB;
+constexpr int kVerificationPartCount = 512;
+
+// Release 1 verifies nothing and lists no segment, so its files and its own inserts are trusted.
+proto::VerifyCopiesResponse PresumeCopies(const proto::SurveyReplicaResponse& replica,
+                                          const std::vector<PartInfo>& parts) {
+  std::map<PartId, uint64_t> file_sizes;
+  for (const auto& file : replica.files()) file_sizes[FromProto(file.id())] = file.byte_count();
+  proto::VerifyCopiesResponse copies;
+  for (const PartInfo& part : parts) {
+    if (file_sizes[part.id] == part.byte_count) ToProto(part.id, copies.add_file_ids());
+  }
+  for (const proto::SurveyedJournal& journal : replica.journals()) {
+    for (const proto::ManifestEntry& entry : journal.manifest().entries()) {
+      if (entry.level() == 0) *copies.add_other_ids() = entry.id();
+    }
+  }
+  return copies;
+}
+
+void DescribeLosses(const Topology& topology, const proto::Shard& shard,
+                    const std::vector<proto::Process>& nodes, const PartCensus& census,
+                    const PartAccount& account, std::vector<std::string>& losses) {
+  std::string other_replicas;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    if (IsRestoringReplica(shard, replica.replica_id())) continue;
+    other_replicas += fmt::format(", and {} did not answer or was emptied",
+                                  topology.FindProcess(replica.node_id())->name());
+  }
+  const auto add_loss = [&](size_t index, const std::string& cause) {
+    losses.push_back(fmt::format("shard {}: {} is not intact ({}){}", shard.id(),
+                                 nodes[index].name(), cause, other_replicas));
+  };
+  uint64_t row_count = 0;
+  for (const auto& [id, part] : account.lost_parts) row_count += part.row_count;
+  for (const size_t index : account.incomplete_replica_indexes) {
+    add_loss(index,
+             fmt::format("{} events in {} parts of its journal, such as {}, have no intact copy",
+                         row_count, account.lost_parts.size(), account.lost_parts.begin()->first));
+  }
+  const auto& replicas = census.GetReplicas();
+  const size_t whole_count =
+      std::ranges::count(replicas, false, &proto::SurveyReplicaResponse::has_lost_segments);
+  if (whole_count + 1 >= size_t(shard.replicas_size())) return;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index].has_lost_segments()) add_loss(index, "its segment files are missing");
+  }
+}
+
+}  // namespace
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> method,
+                                                 const proto::Process& node, Request request) {
+  auto response = co_await RetryCall(clock_, timeout_, [&] {
+    return rpc_.Call(method, {node.rpc_address(), node.id()}, request, kCallTimeout);
+  });
+  CO_RETURN_IF_ERROR(AddContext(response.status(), "cannot survey node " + node.name()));
+  co_return response;
+}
+
+Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topology) {
+  ManifestPlan plan;
+  EntrySelector selector;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    auto& [nodes, parts] = plan.reinserted_parts[shard.id()];
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (!IsRestoringReplica(shard, replica.replica_id())) continue;
+      nodes.push_back(*topology.FindProcess(replica.node_id()));
+    }
+    const HashRange range = FromProto(shard.hash_range());
+    CO_ASSIGN_OR_RETURN(const PartCensus census,
+                        co_await TakeCensus(range, topology.GetCutoff(), nodes));
+    selector.AddShard(range, census.ListIntactFiles());
+    PartAccount account = census.AccountForParts();
+    DescribeLosses(topology, shard, nodes, census, account, plan.losses);
+    parts = std::move(account.needed_parts);
+  }
+  plan.manifests = selector.MakeManifests(topology);
+  for (const auto& [shard_id, entries] : plan.manifests) {
+    auto& parts = plan.reinserted_parts.at(shard_id).parts;
+    for (const ManifestEntry& entry : entries) parts.erase(entry.part.id);
+  }
+  co_return plan;
+}
+
+Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cutoff_us,
+                                                     const std::vector<proto::Process>& nodes) {
+  proto::SurveyReplicaRequest request;
+  ToProto(range, request.mutable_hash_range());
+  std::vector<proto::SurveyReplicaResponse> replicas;
+  for (const proto::Process& node : nodes) {
+    CO_ASSIGN_OR_RETURN(replicas.emplace_back(),
+                        co_await CallNode(kSurveyReplicaMethod, node, request));
+  }
+  PartCensus census(range, cutoff_us, std::move(replicas));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const std::vector<PartInfo> parts = census.ListUnverifiedParts();
+    auto copies = co_await VerifyCopies(nodes[index], parts);
+    if (absl::IsUnimplemented(copies.status()))
+      copies = PresumeCopies(census.GetReplicas()[index], parts);
+    CO_RETURN_IF_ERROR(copies.status());
+    census.AddVerifiedCopies(*copies);
+  }
+  co_return census;
+}
+
+Task<StatusOr<proto::VerifyCopiesResponse>> ReplicaSurvey::VerifyCopies(
+    const proto::Process& node, std::vector<PartInfo> parts) {
+  proto::VerifyCopiesResponse copies;
+  for (auto part = parts.begin(); part != parts.end();) {
+    proto::VerifyCopiesRequest request;
+    for (uint64_t byte_count = 0; part != parts.end() && byte_count < kVerificationBytes &&
+                                  request.parts_size() < kVerificationPartCount;
+         ++part) {
+      ToProto(MakeEntry(*part), request.add_parts());
+      byte_count += part->byte_count;
+    }
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await CallNode(kVerifyCopiesMethod, node, std::move(request)));
+    copies.MergeFrom(response);
+  }
+  co_return copies;
+}
+
+Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us) {
+  for (auto& [shard_id, reinserted] : plan.reinserted_parts) {
+    std::map<PartId, PartInfo>& parts = reinserted.parts;
+    std::erase_if(parts, [&](const auto& part) { return part.second.IsExpired(cutoff_us); });
+    for (const proto::Process& node : reinserted.nodes) {
+      const auto infos = std::views::values(parts);
+      const auto copies = co_await VerifyCopies(node, {infos.begin(), infos.end()});
+      if (absl::IsUnimplemented(copies.status())) {
+        parts.clear();
+        break;
+      }
+      CO_RETURN_IF_ERROR(copies.status());
+      for (const proto::PartId& id : copies->file_ids()) parts.erase(FromProto(id));
+      for (const proto::PartId& id : copies->other_ids()) parts.erase(FromProto(id));
+    }
+    if (parts.empty()) continue;
+    co_return MakeError(StatusCode::kDataLoss,
+                        "shard {} serves again but may lack events, because the only copies of {} "
+                        "parts, such as {}, were damaged or became unreadable during the recovery; "
+                        "start its absent replicas, which insert the events that they have",
+                        shard_id, parts.size(), parts.begin()->first);
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill

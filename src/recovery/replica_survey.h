@@ -1,0 +1,53 @@
+// Asks the fenced replicas for their journals and parts, and plans the manifests of a new epoch.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manifest/topology.h"
+#include "recovery/part_census.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+// Parts that are outside the new manifests, and whose rows one of nodes must insert again.
+struct ReinsertedParts {
+  std::vector<proto::Process> nodes;
+  std::map<PartId, PartInfo> parts;
+};
+
+struct ManifestPlan {
+  std::map<ShardId, std::vector<ManifestEntry>> manifests;
+  std::map<ShardId, ReinsertedParts> reinserted_parts;
+  // One description for each cause for which acknowledged events would, or might, be missing.
+  std::vector<std::string> losses;
+};
+
+class ReplicaSurvey {
+ public:
+  // timeout limits the retries of each request.
+  ReplicaSurvey(Clock& clock, RpcClient& rpc, Duration timeout)
+      : clock_(clock), rpc_(rpc), timeout_(timeout) {}
+
+  // topology is that of the new epoch. Its restoring replicas must all answer.
+  Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology);
+  // After the restores, fails with kDataLoss if a part was damaged or removed before its turn.
+  Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us);
+
+ private:
+  Task<StatusOr<PartCensus>> TakeCensus(HashRange range, int64_t cutoff_us,
+                                        const std::vector<proto::Process>& nodes);
+  // Fails with kUnimplemented if node runs release 1.
+  Task<StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(const proto::Process& node,
+                                                           std::vector<PartInfo> parts);
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
+                                    Request request);
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const Duration timeout_;
+};
+
+}  // namespace waybill

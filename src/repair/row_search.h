@@ -1,0 +1,19 @@
+// Finds out whether the cluster stores given rows, without inserting them.
+#pragma once
+
+#include <string>
+
+#include "gateway/router.h"
+#include "replica/snapshot_provider.h"
+
+namespace waybill {
+
+// Answers from the local replica.
+Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers,
+                                                      SnapshotProvider& replicas,
+                                                      proto::FindRowsRequest request);
+
+// rows is a concatenation of well-formed rows, for any shards.
+Task<StatusOr<uint64_t>> CountMissingRows(Router& router, std::string rows);
+
+}  // namespace waybill

@@ -1,0 +1,106 @@
+"""System calls that fail although no byte is damaged."""
+
+import errno
+
+import pytest
+
+from harness.commands import REPOSITORY_ROOT
+from harness.events import assert_stored_once, make_batch
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
+from harness.waiting import wait_until
+
+LIBRARY_PATH = REPOSITORY_ROOT / "build/libwaybill_failing_io.so"
+
+
+class FailingIo:
+    """Controls tests/failing_io in the processes that have its environment."""
+
+    def __init__(self, rule_path):
+        self.rule_path = rule_path
+        self.environment = {"LD_PRELOAD": LIBRARY_PATH, "WAYBILL_FAILING_IO": rule_path}
+
+    def start_failures(self, call, error_name, pattern):
+        self.rule_path.write_text(f"{call} {getattr(errno, error_name)} {pattern}\n")
+
+    def stop_failures(self):
+        self.rule_path.unlink()
+
+
+@pytest.fixture
+def failing_io(tmp_path):
+    assert LIBRARY_PATH.exists()
+    return FailingIo(tmp_path / "rule")
+
+
+@pytest.fixture
+def cluster(new_cluster, failing_io):
+    new_cluster.bring_up("--shards", 1, environment=failing_io.environment)
+    return new_cluster
+
+
+@pytest.mark.parametrize(
+    ("call", "error_name", "pattern", "expected_text"),
+    [
+        ("open_direct", "EINVAL", "*", "O_DIRECT"),
+        ("open", "EACCES", "*/segments/*", "Permission denied"),
+        ("open", "EROFS", "*/manifests/*", "Read-only file system"),
+    ],
+)
+def test_unusable_directory_stops_the_start(
+    new_cluster, failing_io, call, error_name, pattern, expected_text
+):
+    failing_io.start_failures(call, error_name, pattern)
+    result = new_cluster.bring_up(
+        "--shards", 1, environment=failing_io.environment, expected_exit_code=1
+    )
+    assert expected_text in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("call", "error_name"),
+    [
+        ("open_direct", "EINVAL"),
+        ("open", "EACCES"),
+        ("open", "EMFILE"),
+        ("read", "ENOMEM"),
+        ("read", "EIO"),
+    ],
+)
+def test_failing_disk_quarantines_nothing(cluster, failing_io, call, error_name):
+    events, _ = save_merged_part(cluster)
+    failing_io.start_failures(call, error_name, f"{cluster.get_data_directory('node-0')}/*")
+    report = cluster.run_json_command("verify", expected_exit_code=1)
+    assert [replica["damaged_part_count"] for replica in report["replicas"]] == [0, 0, 0]
+    assert_stored_once(cluster.get_api("node-1").export_events(), events)
+    failing_io.stop_failures()
+    cluster.run_command("verify")
+    assert list_entries(cluster) == []
+
+
+@pytest.mark.parametrize(("call", "error_name"), [("open", "EACCES"), ("read", "EIO")])
+def test_persistently_unreadable_part_is_replaced(cluster, failing_io, call, error_name):
+    _, paths = save_merged_part(cluster)
+    original_inode = paths[0].stat().st_ino
+    failing_io.start_failures(call, error_name, paths[0])
+    cluster.run_command("verify")
+    failing_io.stop_failures()
+    [entry] = list_entries(cluster)
+    assert entry["reason"] == "unknown" and entry["detail"].startswith("unreadable: ")
+    assert paths[0].stat().st_ino != original_inode
+    assert paths[0].read_bytes() == paths[1].read_bytes()
+
+
+def test_transient_read_errors_at_start_up_cost_no_segment(cluster, failing_io):
+    events = make_batch(100)
+    cluster.get_api().save_events(events)
+    cluster.kill_processes(*NODE_NAMES)
+    failing_io.start_failures("read", "EIO", "*.segment")
+    cluster.run_command("local", "start", *NODE_NAMES, environment=failing_io.environment)
+    wait_until(
+        lambda: any("Input/output error" in cluster.read_log(name) for name in NODE_NAMES),
+        "a failed read",
+    )
+    failing_io.stop_failures()
+    cluster.wait_until_healthy()
+    assert_stored_once(cluster.get_api().export_events(), events)
+    assert list_entries(cluster) == []

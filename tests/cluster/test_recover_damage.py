@@ -1,0 +1,132 @@
+"""`waybill recover` with replicas that are damaged, lagging or late."""
+
+import shutil
+
+import pytest
+
+from harness import disk_faults
+from harness.commands import start_waybill
+from harness.etcd import erase_etcd
+from harness.events import assert_stored_once, make_batch
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
+from harness.waiting import wait_until
+
+HOLDER_NAMES = NODE_NAMES[:2]
+PART_DAMAGE = {
+    "removal": lambda path: path.unlink(),
+    "truncation": lambda path: disk_faults.truncate_file(path, 1000),
+    "flipped_bit": lambda path: disk_faults.flip_bit(path, 100),
+}
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+def stop_nodes(cluster, *names):
+    cluster.run_command("local", "stop", *names)
+
+
+def save_part_on_two_replicas(cluster):
+    """Stop every node. Return all events, and node-0's file of those that node-2 lacks."""
+    first_events, _ = save_merged_part(cluster)
+    stop_nodes(cluster, "node-2")
+    events, paths = save_merged_part(cluster, HOLDER_NAMES)
+    stop_nodes(cluster, *HOLDER_NAMES)
+    return first_events + events, paths[0]
+
+
+def assert_recovery_waits_for_node_1(cluster, tmp_path, events):
+    erase_etcd(cluster)
+    cluster.start_processes("node-0", "node-2")
+    result = cluster.run_command("recover", "--grace=1", "--timeout=10", expected_exit_code=1)
+    assert "node-0 is not intact" in result.stderr and "node-1 did not answer" in result.stderr
+
+    with start_waybill(
+        tmp_path / "recover", "recover", "--grace=1", "--dir", cluster.directory
+    ) as command:
+        wait_until(lambda: "waiting for every node" in command.read_stderr(), "the wait")
+        cluster.start_processes("node-1")
+        command.wait_for_exit()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+@pytest.mark.parametrize("damage", PART_DAMAGE)
+def test_recover_waits_for_the_other_holder_of_a_damaged_part(cluster, tmp_path, damage):
+    events, path = save_part_on_two_replicas(cluster)
+    PART_DAMAGE[damage](path)
+    assert_recovery_waits_for_node_1(cluster, tmp_path, events)
+
+
+def test_recover_waits_for_the_other_holder_of_removed_segments(cluster, tmp_path):
+    events, _ = save_merged_part(cluster)
+    stop_nodes(cluster, "node-2")
+    new_events = make_batch(100)
+    cluster.get_api().save_events(new_events)
+    cluster.kill_processes(*HOLDER_NAMES)  # Usually before a journal lists the insert.
+    shutil.rmtree(cluster.get_data_directory("node-0") / "segments")
+    assert_recovery_waits_for_node_1(cluster, tmp_path, events + new_events)
+
+
+@pytest.mark.parametrize("loss", ["old_disk", "accepted"])
+def test_late_replica_inserts_its_rows_without_an_operator(cluster, tmp_path, loss):
+    first_events, _ = save_merged_part(cluster)
+    data_directory = cluster.get_data_directory("node-0")
+    stop_nodes(cluster, "node-0", "node-2")
+    disk_faults.copy_directory(data_directory, tmp_path / "old")
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    events, _ = save_merged_part(cluster, HOLDER_NAMES)
+    stop_nodes(cluster, *HOLDER_NAMES)
+    if loss == "old_disk":
+        disk_faults.copy_directory(tmp_path / "old", data_directory)
+    else:
+        disk_faults.wipe_directory(data_directory)
+    erase_etcd(cluster)
+    cluster.start_processes("node-0", "node-2")
+    flags = ["--allow-data-loss"] if loss == "accepted" else []
+    assert cluster.run_json_command("recover", "--grace=1", *flags)["row_count"] == len(
+        first_events
+    )
+
+    cluster.start_processes("node-1")
+    events += first_events
+    wait_until(lambda: cluster.get_status()["shards"][0]["row_count"] == len(events), "every event")
+    cluster.wait_until_healthy()
+    cluster.run_command("quarantine", "purge", "--all")
+    assert list_entries(cluster) == []
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_recover_avoids_the_damaged_part_of_a_lagging_replica(cluster, tmp_path):
+    # After a split, the other replicas rewrite the part, so all journals have the same row count.
+    events, paths = save_merged_part(cluster)
+    data_directory = cluster.get_data_directory("node-0")
+    stop_nodes(cluster, "node-0")
+    disk_faults.copy_directory(data_directory, tmp_path / "old")
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+    cluster.run_command("shard", "split", cluster.get_status()["shards"][0]["id"], "--wait")
+    wait_until(lambda: not any(path.exists() for path in paths), "the rewrite of the part")
+    stop_nodes(cluster, *NODE_NAMES)
+    disk_faults.copy_directory(tmp_path / "old", data_directory)
+    disk_faults.flip_bit(paths[0], 100)
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    assert cluster.run_json_command("recover")["row_count"] == len(events)
+    assert_stored_once(cluster.get_api("node-1").export_events(), events)
+
+
+def test_recover_combines_replicas_that_each_lack_another_part(cluster):
+    parts = [save_merged_part(cluster) for _ in NODE_NAMES]
+    stop_nodes(cluster, *NODE_NAMES)
+    for index, damage_file in enumerate(PART_DAMAGE.values()):
+        damage_file(parts[index][1][index])
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.run_command("recover")
+    cluster.wait_until_healthy()
+    events = [event for part_events, _ in parts for event in part_events]
+    assert_stored_once(cluster.get_api().export_events(), events)

@@ -1,0 +1,95 @@
+#include "recovery/part_census.h"
+
+#include <gmock/gmock.h>
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr HashRange kLowerHalf{0, UINT64_MAX / 2};
+constexpr HashRange kUpperHalf{kLowerHalf.last + 1, UINT64_MAX};
+
+ManifestEntry MakeTestEntry(uint64_t serial, VersionRange insert_versions) {
+  return {.part = {.id = {1, serial}, .time_range = {10, 20}, .row_count = 1, .byte_count = 100},
+          .insert_versions = insert_versions};
+}
+
+std::vector<uint64_t> ListSerials(const std::map<PartId, PartInfo>& parts) {
+  std::vector<uint64_t> serials;
+  serials.reserve(parts.size());
+  for (const auto& [id, part] : parts) serials.push_back(id.serial);
+  return serials;
+}
+
+// Part 3 is the merge of the inserts 1 and 2, at version 3.
+class PartCensusTest : public testing::Test {
+ protected:
+  void AddReplica(LogIndex version, const std::vector<ManifestEntry>& entries,
+                  const std::vector<ManifestEntry>& files = {}, HashRange range = {}) {
+    proto::SurveyReplicaResponse& replica = replicas_.emplace_back();
+    proto::SurveyedJournal& journal = *replica.add_journals();
+    ToProto(range, journal.mutable_hash_range());
+    journal.mutable_manifest()->set_version(version);
+    for (const auto& entry : entries) ToProto(entry, journal.mutable_manifest()->add_entries());
+    for (const ManifestEntry& entry : files) {
+      proto::PartFile& file = *replica.add_files();
+      ToProto(entry.part.id, file.mutable_id());
+      file.set_byte_count(entry.part.byte_count);
+    }
+  }
+
+  PartAccount AccountForParts(const std::vector<uint64_t>& verified_serials,
+                              int64_t cutoff_us = kNoCutoff) {
+    PartCensus census({}, cutoff_us, replicas_);
+    proto::VerifyCopiesResponse copies;
+    for (const uint64_t serial : verified_serials)
+      ToProto(PartId{1, serial}, copies.add_other_ids());
+    census.AddVerifiedCopies(copies);
+    return census.AccountForParts();
+  }
+
+  const ManifestEntry first_ = MakeTestEntry(1, {1, 1});
+  const ManifestEntry second_ = MakeTestEntry(2, {2, 2});
+  const ManifestEntry merged_ = MakeTestEntry(3, {1, 2});
+  std::vector<proto::SurveyReplicaResponse> replicas_;
+};
+
+TEST_F(PartCensusTest, TrustsOnlyTheFilesThatEveryReplicaHas) {
+  AddReplica(2, {first_, second_}, {first_, second_});
+  EXPECT_THAT(PartCensus({}, kNoCutoff, replicas_).ListUnverifiedParts(),
+              ElementsAre(first_.part, second_.part));
+  AddReplica(1, {first_}, {first_});
+  const PartCensus census({}, kNoCutoff, replicas_);
+  EXPECT_THAT(census.ListUnverifiedParts(), ElementsAre(second_.part));
+  EXPECT_EQ(census.ListIntactFiles().front().files_size(), 1);
+}
+
+TEST_F(PartCensusTest, JournalFromBeforeTheLastInsertIsNoSubstitute) {
+  AddReplica(1, {first_});
+  AddReplica(3, {merged_});
+  const PartAccount account = AccountForParts({1});
+  EXPECT_THAT(ListSerials(account.lost_parts), ElementsAre(3));
+  EXPECT_THAT(account.incomplete_replica_indexes, ElementsAre(1));
+  EXPECT_THAT(AccountForParts({1}, /*cutoff_us=*/21).lost_parts, IsEmpty());
+}
+
+TEST_F(PartCensusTest, InputsSubstituteForAMergeOnlyIfAllAreIntact) {
+  AddReplica(2, {first_, second_});
+  AddReplica(3, {merged_});
+  EXPECT_THAT(AccountForParts({1, 2}).lost_parts, IsEmpty());
+  EXPECT_THAT(ListSerials(AccountForParts({1, 2}).needed_parts), ElementsAre(1, 2));
+  EXPECT_THAT(ListSerials(AccountForParts({2}).lost_parts), ElementsAre(3));
+}
+
+TEST_F(PartCensusTest, PartsOfAnOlderJournalMayBeMissing) {
+  AddReplica(2, {first_, second_});
+  AddReplica(3, {merged_}, {}, kLowerHalf);
+  EXPECT_THAT(ListSerials(AccountForParts({3}).lost_parts), ElementsAre(1, 2));
+  AddReplica(3, {merged_}, {}, kUpperHalf);
+  EXPECT_THAT(AccountForParts({3}).lost_parts, IsEmpty());
+}
+
+}  // namespace
+}  // namespace waybill
