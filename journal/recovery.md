@@ -1,5 +1,7 @@
 # Recovery
 
+[Evidence in a recovery](recovery-evidence.md) corrects what this entry says about intact replicas.
+
 etcd can lose its data or return with an old copy. The replicas still have every acknowledged event,
 each on two of three disks, but no disk says exactly which parts were live: a journal lags by 200 ms
 or more, and an acknowledged insert may exist only as a segment record of unknown outcome.
