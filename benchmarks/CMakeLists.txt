@@ -15,3 +15,6 @@ target_link_libraries(coordinator_load PRIVATE waybill_cli)
 
 add_executable(tls_cost tls_cost.cpp)
 target_link_libraries(tls_cost PRIVATE waybill_cli benchmark::benchmark)
+
+add_executable(part_lifecycle part_lifecycle.cpp)
+target_link_libraries(part_lifecycle PRIVATE waybill_query)

@@ -102,7 +102,10 @@ class PartDirectory {
   std::shared_ptr<const Part> StorePart(const std::string& bytes) {
     const MergeOutputFile output = CreateFile().value();
     WAYBILL_CHECK(output.file->WriteAt(0, bytes).ok());
-    const std::string path = GetPath(output.id);
+    return OpenPart(output.id);
+  }
+  std::shared_ptr<const Part> OpenPart(PartId id) {
+    const std::string path = GetPath(id);
     auto part = Part::OpenFromFile(file_system_, cache_, path, kClusterId,
                                    Part::DescribeFile(file_system_, path).value().info);
     WAYBILL_CHECK(part->ReadEncodedBytes(0, 1).ok());  // Opens the descriptor.
@@ -113,6 +116,7 @@ class PartDirectory {
     ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(GetPath(id), OpenMode::kTruncate));
     return MergeOutputFile{id, std::move(file)};
   }
+  PartCache& GetCache() { return *cache_; }
   void RemoveFile(PartId id) { WAYBILL_CHECK(file_system_.RemoveFile(GetPath(id)).ok()); }
 
  private:

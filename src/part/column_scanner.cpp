@@ -1,10 +1,10 @@
 #include "part/column_scanner.h"
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
 
-#include "part/block_columns.h"
+#include "part/format1/block_columns.h"
+#include "part/format2/block_columns.h"
 #include "part/part_cursor.h"
 
 namespace waybill {
@@ -14,17 +14,67 @@ constexpr uint64_t kPartCost = 4;
 constexpr uint64_t kOpenFileCost = 512;
 constexpr uint64_t kIndexPageCost = 64;
 constexpr uint64_t kBytesPerCostUnit = 128;
+// Copying fewer bytes costs less than a system call.
+constexpr uint64_t kMinSkippedBytes = 8 * kKiB;
 
 std::span<const uint64_t> SelectHashes(std::span<const uint64_t> hashes, HashRange range) {
   const auto begin = std::ranges::lower_bound(hashes, range.first);
   return {begin, std::upper_bound(begin, hashes.end(), range.last)};
 }
 
-// Scans part format 1, a section at a time.
+// Reads only a prefix of a large block while that suffices and is in the page cache. Otherwise it
+// reads whole blocks ahead, since a disk serves one large read faster than many small ones.
+class BlockLoader final : public BlockBytes {
+ public:
+  explicit BlockLoader(const PageSource& source) : source_(source), prefetcher_(source) {}
+
+  // block must outlive its use. A read ends at read_end_offset at most.
+  Status StartBlock(const IndexEntry& block, uint64_t read_end_offset) {
+    block_ = &block;
+    const PageReference prefix = block.GetPrefix(std::exchange(needed_prefix_index_, 0));
+    ASSIGN_OR_RETURN(bytes_, ReadFirstPrefix(prefix, read_end_offset));
+    return OkStatus();
+  }
+
+  StatusOr<std::string_view> LoadPrefix(size_t prefix_index) override {
+    needed_prefix_index_ = std::max(needed_prefix_index_, prefix_index);
+    const PageReference prefix = block_->GetPrefix(prefix_index);
+    if (prefix.size <= bytes_.size()) return bytes_;
+    ASSIGN_OR_RETURN(
+        bytes_, prefetcher_.HasPage(prefix)
+                    ? prefetcher_.ReadPage(prefix, prefix.GetEndOffset())
+                    : source_.ReadBlock(prefix, ReadMode::kBlocking, buffers_[prefix_index + 1]));
+    return bytes_;
+  }
+
+ private:
+  StatusOr<std::string_view> ReadFirstPrefix(const PageReference& prefix,
+                                             uint64_t read_end_offset) {
+    if (source_.IsInMemory() ||
+        (block_->page.size - prefix.size >= kMinSkippedBytes && !prefetcher_.HasPage(prefix))) {
+      auto bytes = source_.ReadBlock(prefix, ReadMode::kCachedOnly, buffers_[0]);
+      if (!IsWouldBlock(bytes.status())) return bytes;
+    }
+    return prefetcher_.ReadPage(prefix, read_end_offset);
+  }
+
+  const PageSource& source_;
+  BlockPrefetcher prefetcher_;
+  std::array<ScratchBuffer, kBlockPrefixCount + 2> buffers_;  // For the first read, then by prefix.
+  const IndexEntry* block_ = nullptr;
+  std::string_view bytes_;
+  size_t needed_prefix_index_ = kBlockPrefixCount;  // The last block predicts the next.
+};
+
+std::unique_ptr<BlockColumns> CreateColumns(uint16_t format_version) {
+  if (format_version == 1) return std::make_unique<Format1Columns>();
+  return std::make_unique<Format2Columns>();
+}
+
+// Scans a section at a time.
 class BlockScanner final : public ColumnScanner {
  public:
-  BlockScanner(const Part& part, const ScanRanges& ranges, RowStamp insert_stamp)
-      : part_(part), ranges_(ranges), insert_stamp_(insert_stamp) {
+  BlockScanner(const Part& part, const ScanRanges& ranges) : part_(part), ranges_(ranges) {
     if (ranges.hashes.empty()) return;
     ranges_.hash_range = ranges.hash_range.Intersect({ranges.hashes.front(), ranges.hashes.back()});
   }
@@ -33,7 +83,7 @@ class BlockScanner final : public ColumnScanner {
     if (!reader_) {
       const PartInfo& info = part_.GetInfo();
       if (!ShouldRead({info.hash_range, info.time_range, info.row_count}, visitor)) return false;
-      reader_.emplace(part_, ranges_.hash_range, insert_stamp_);
+      reader_.emplace(part_, ranges_.hash_range);
       if (reader_->uncached_source) cost_ += kOpenFileCost;
     }
     const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
@@ -47,19 +97,20 @@ class BlockScanner final : public ColumnScanner {
 
  private:
   struct Reader {
-    Reader(const Part& part, HashRange hash_range, RowStamp insert_stamp)
+    Reader(const Part& part, HashRange hash_range)
         : uncached_source(part.GetMemoryBytes().empty()
                               ? part.GetPageSource().MakeUncachedCopy(OpenMode::kRead)
                               : nullptr),
           source(uncached_source ? *uncached_source : part.GetPageSource()),
           sections(source, hash_range),
-          columns(insert_stamp) {}
+          columns(CreateColumns(source.GetFormatVersion())) {}
 
     std::unique_ptr<PageSource> uncached_source;
     const PageSource& source;
     SectionCursor sections;
-    BlockPrefetcher prefetcher{source};
-    BlockColumns columns;
+    BlockLoader loader{source};
+    BlockReader block_reader{source};
+    std::unique_ptr<BlockColumns> columns;
     RowSelection rows;
   };
 
@@ -116,18 +167,20 @@ class BlockScanner final : public ColumnScanner {
 
   Status ScanBlock(const IndexEntry& block, uint64_t read_end_offset, ColumnVisitor& visitor) {
     cost_ += std::max(block.bounds.row_count, block.page.size / kBytesPerCostUnit);
-    ASSIGN_OR_RETURN(const std::string_view bytes,
-                     reader_->prefetcher.ReadBlock(block, read_end_offset));
-    BlockColumns& columns = reader_->columns;
-    RETURN_IF_ERROR(columns.OpenBlock(bytes, block.bounds));
+    BlockLoader& loader = reader_->loader;
+    RETURN_IF_ERROR(loader.StartBlock(block, read_end_offset));
+    ASSIGN_OR_RETURN(const std::string_view prefix, loader.LoadPrefix(0));
+    ASSIGN_OR_RETURN(const PartDictionary* const dictionary,
+                     reader_->block_reader.LoadDictionary(prefix));
+    BlockColumns& columns = *reader_->columns;
+    RETURN_IF_ERROR(columns.OpenBlock(loader, block.bounds, dictionary));
     SelectRows(block.bounds, columns, reader_->rows);
     if (!reader_->rows.empty()) visitor.AddBatch(columns, reader_->rows);
     return columns.GetStatus();
   }
 
   void SelectRows(const RowBounds& bounds, ColumnBatch& batch, RowSelection& rows) const {
-    rows.resize(bounds.row_count);
-    std::iota(rows.begin(), rows.end(), 0);
+    rows.assign(kAscendingIndexes.begin(), kAscendingIndexes.begin() + bounds.row_count);
     if (!ranges_.time_range.Contains(bounds.time_range)) {
       KeepRows(rows, [times = batch.ReadTimes(), range = ranges_.time_range](size_t row_index) {
         return range.Contains(times[row_index]);
@@ -142,16 +195,14 @@ class BlockScanner final : public ColumnScanner {
 
   const Part& part_;
   ScanRanges ranges_;
-  RowStamp insert_stamp_;
   std::optional<Reader> reader_;  // Absent while the part's own bounds suffice.
   uint64_t cost_ = kPartCost;
 };
 
 }  // namespace
 
-std::unique_ptr<ColumnScanner> ColumnScanner::Create(const Part& part, const ScanRanges& ranges,
-                                                     RowStamp insert_stamp) {
-  return std::make_unique<BlockScanner>(part, ranges, insert_stamp);
+std::unique_ptr<ColumnScanner> ColumnScanner::Create(const Part& part, const ScanRanges& ranges) {
+  return std::make_unique<BlockScanner>(part, ranges);
 }
 
 }  // namespace waybill

@@ -31,12 +31,11 @@ class ColumnVisitor {
 
 class ColumnScanner {
  public:
-  // part and ranges.hashes must outlive the scanner. insert_stamp is as in VisiblePart.
-  static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges,
-                                               RowStamp insert_stamp = {});
+  // part and ranges.hashes must outlive the scanner.
+  static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges);
   virtual ~ColumnScanner() = default;
 
-  // Visits the next few thousand rows, in row order. Returns false once the scan has ended.
+  // Visits the rows of the next section, in row order. Returns false once the scan has ended.
   virtual StatusOr<bool> ScanNextRows(ColumnVisitor& visitor) = 0;
   // The work so far, in rows, with a charge for each index page and for large rows.
   virtual uint64_t GetCost() const = 0;

@@ -1,6 +1,6 @@
 #include "part/first_row.h"
 
-#include "part/block_codec.h"
+#include "part/block_reader.h"
 
 namespace waybill {
 
@@ -19,9 +19,9 @@ StatusOr<std::string> ReadFirstRow(const PageSource& source, const Section& sect
 StatusOr<std::string> ReadFirstRow(const PageSource& source, const IndexEntry& block,
                                    ReadMode mode) {
   const ScratchLease<BlockScratch> scratch;
-  ASSIGN_OR_RETURN(const auto bytes, source.ReadBlock(block.page, mode, scratch->read_buffer));
-  RETURN_IF_ERROR(scratch->decoder.OpenBlock(bytes, block.bounds));
-  RETURN_IF_ERROR(scratch->decoder.DecodeRows(0, 1, scratch->decoded));
+  BlockReader reader(source, mode);
+  ASSIGN_OR_RETURN(BlockDecoder* const decoder, reader.ReadBlock(block, *scratch));
+  RETURN_IF_ERROR(decoder->DecodeRows(0, 1, scratch->decoded));
   return std::string(scratch->decoded.rows.front().GetBytes());
 }
 

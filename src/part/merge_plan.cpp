@@ -6,19 +6,6 @@
 namespace waybill {
 namespace {
 
-constexpr double kMaxRowFilterRows = 1'000'000;
-// A small group is merged again within seconds, and a group of several full-size parts is the
-// long-lived form of the data.
-constexpr double kMinLz4GroupBytes = 4 * kMiB;
-constexpr double kMinZstdGroupBytes = 256 * kMiB;
-
-PartEncoding ChooseEncoding(double group_byte_count, double output_row_count) {
-  const bool has_row_filter = output_row_count < kMaxRowFilterRows;
-  if (group_byte_count >= kMinZstdGroupBytes) return {Compression::kZstd, 64, has_row_filter};
-  if (group_byte_count >= kMinLz4GroupBytes) return {Compression::kLz4, 32, has_row_filter};
-  return {Compression::kNone, 32, has_row_filter};
-}
-
 double GetWidth(HashRange range) {
   return range.IsEmpty() ? 0 : double(range.last - range.first) + 1;
 }
@@ -28,6 +15,7 @@ double GetWidth(HashRange range) {
 StatusOr<MergePlan> MergePlan::Create(std::span<const VisiblePart> inputs,
                                       const MergeOptions& options, PartId& failed_part) {
   MergePlan plan;
+  plan.format_version_ = options.format_version;
   plan.target_part_bytes_ = options.target_part_bytes;
   for (const VisiblePart& input : inputs) {
     if (!input.visible_range.IsEmpty()) plan.hull_.Include(input.visible_range);
@@ -36,6 +24,7 @@ StatusOr<MergePlan> MergePlan::Create(std::span<const VisiblePart> inputs,
       failed_part = input.part->GetInfo().id;
       return std::move(estimate).status();
     }
+    plan.row_count_ += estimate->row_count;
     if (estimate->row_count > 0) plan.inputs_.push_back(*std::move(estimate));
   }
   plan.SelectDays(options.min_day_row_count);
@@ -105,7 +94,10 @@ PlannedOutput MergePlan::PlanOutput(size_t group, uint64_t hash) const {
     const HashRange cell = hull_.Intersect({hash & ~offset_mask, hash | offset_mask});
     const SizeEstimate size = EstimateSize(group, cell);
     if (size.byte_count <= double(target_part_bytes_) || offset_mask == 0) {
-      return {cell, ChooseEncoding(EstimateSize(group, hull_).byte_count, size.row_count)};
+      const SizeEstimate group_size = EstimateSize(group, hull_);
+      return {cell,
+              ChooseMergeEncoding(format_version_, {size.row_count, group_size.row_count,
+                                                    group_size.byte_count, double(row_count_)})};
     }
   }
 }

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "part/part_builder.h"
+#include "part/part_encoding.h"
 #include "part/part_merger.h"
 
 namespace waybill {
@@ -49,6 +49,8 @@ class MergePlan {
   void CountGroupRows(InputEstimate& input) const;
   SizeEstimate EstimateSize(size_t group, HashRange hash_range) const;
 
+  uint16_t format_version_ = 0;
+  uint64_t row_count_ = 0;
   uint64_t target_part_bytes_ = 0;
   HashRange hull_ = HashRange::MakeEmpty();
   std::vector<InputEstimate> inputs_;

@@ -1,5 +1,7 @@
 #include "part/page_source.h"
 
+#include "part/format2/part_dictionary.h"
+
 namespace waybill {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr size_t kFooterReadSize = 4 * kKiB;
 constexpr size_t kPageOverheadBytes = 96;
 // Covers the key columns of a typical block.
 constexpr size_t kBlockPrefetchSize = kKiB;
+constexpr size_t kMaxPrefetchSize = 8 * kKiB;
 
 // Copies entries into the base class of Node, whose slots cannot move.
 template <typename Node, typename Entry>
@@ -123,9 +126,12 @@ StatusOr<std::string_view> PageSource::ReadPage(const PageReference& page, ReadM
 
 StatusOr<std::string_view> PageSource::ReadBlock(const PageReference& page, ReadMode mode,
                                                  ScratchBuffer& buffer) const {
+  if (!IsInMemory()) return ReadPage(page, mode, buffer);
   // Part::OpenFromMemory has verified every block.
-  if (IsInMemory()) return ReadUnverifiedBytes(page.offset, page.size, mode, buffer);
-  return ReadPage(page, mode, buffer);
+  ASSIGN_OR_RETURN(const auto bytes, ReadUnverifiedBytes(page.offset, page.size, mode, buffer));
+  // A read of a few rows visits every column, in a chain of dependent cache misses.
+  if (GetFormatVersion() > 1) PrefetchBytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchSize));
+  return bytes;
 }
 
 StatusOr<PartFooter> PageSource::ReadFooter(ReadMode mode) const {
@@ -144,9 +150,13 @@ StatusOr<PartFooter> PageSource::ReadFooter(ReadMode mode) const {
 }
 
 std::shared_ptr<const LoadedFooter> PageSource::StoreFooter(PartFooter footer) const {
+  {
+    const auto lock = LockSlots();
+    dictionary_page_ = footer.dictionary;
+  }
+  auto directories = MakeNodes<Directory>(footer.directories);
   auto loaded = std::make_shared<const LoadedFooter>(
-      LoadedFooter{MakeNodes<Directory>(footer.directories), std::move(footer.days), footer.stamps,
-                   footer.provisional_order_version, footer.offset});
+      LoadedFooter{static_cast<FooterFields&&>(footer), std::move(directories)});
   StorePage(footer_slot_, loaded,
             sizeof(LoadedFooter) + std::span(loaded->directories).size_bytes() +
                 loaded->days.capacity() * sizeof(DayCount));
@@ -189,7 +199,7 @@ StatusOr<std::shared_ptr<const BlockList>> PageSource::LoadBlockList(const Secti
   if (auto blocks = FindValue<BlockList>(section.blocks_slot)) return blocks;
   ASSIGN_OR_RETURN(BlockList entries, ReadEntries<IndexEntry>(section, kMaxSectionBlocks, mode));
   auto blocks = std::make_shared<const BlockList>(std::move(entries));
-  StorePage(section.blocks_slot, blocks, section.page.size);
+  StorePage(section.blocks_slot, blocks, std::span(*blocks).size_bytes());
   return blocks;
 }
 
@@ -221,6 +231,20 @@ StatusOr<LoadedFilter> PageSource::LoadShipmentFilter(const Section& section, Re
 
 StatusOr<LoadedFilter> PageSource::LoadRowFilter(const Section& section, ReadMode mode) const {
   return LoadFilter(section.row_filter, section.row_filter_slot, mode);
+}
+
+StatusOr<std::shared_ptr<const PartDictionary>> PageSource::LoadDictionary(ReadMode mode) const {
+  if (auto dictionary = FindValue<PartDictionary>(dictionary_slot_)) return dictionary;
+  const PageReference reference = [this] {
+    const auto lock = LockSlots();
+    return dictionary_page_;
+  }();
+  ScratchBuffer buffer;
+  ASSIGN_OR_RETURN(const std::string_view page, ReadPage(reference, mode, buffer));
+  const size_t byte_count = sizeof(PartDictionary) + buffer.GetCapacity();
+  ASSIGN_OR_RETURN(auto dictionary, PartDictionary::Parse(page, std::move(buffer)));
+  StorePage(dictionary_slot_, dictionary, byte_count);
+  return dictionary;
 }
 
 void PageSource::PrefetchBlock(const PageReference& page) const {

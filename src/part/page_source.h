@@ -14,6 +14,8 @@
 
 namespace waybill {
 
+class PartDictionary;
+
 // The loaded forms of the pages. Each has a slot for every page that it refers to, except blocks,
 // which only the operating system caches.
 struct Directory : IndexEntry {
@@ -26,12 +28,8 @@ struct Section : SectionEntry {
   mutable CacheSlot blocks_slot;
 };
 
-struct LoadedFooter {
+struct LoadedFooter : FooterFields {
   std::vector<Directory> directories;
-  std::vector<DayCount> days;
-  StampSummary stamps;
-  uint64_t provisional_order_version = 0;
-  uint64_t offset = 0;
 };
 
 using SectionList = std::vector<Section>;
@@ -69,6 +67,7 @@ class PageSource {
   // Reads the description from the footer. Call it first if the constructor had none.
   Status LoadDescription();
   const PartDescription& GetDescription() const { return description_; }
+  bool IsInMemory() const { return file_.file_system == nullptr; }
   uint16_t GetFormatVersion() const { return description_.info.format_version; }
 
   // Returns a source that shares no page or descriptor with this one, and caches no file page.
@@ -82,10 +81,14 @@ class PageSource {
                                                            ReadMode mode) const;
   StatusOr<LoadedFilter> LoadShipmentFilter(const Section& section, ReadMode mode) const;
   StatusOr<LoadedFilter> LoadRowFilter(const Section& section, ReadMode mode) const;
+  // The footer must have been loaded once. Fails with kDataLoss if the part has no dictionary.
+  StatusOr<std::shared_ptr<const PartDictionary>> LoadDictionary(ReadMode mode) const;
 
   // Bypasses the cache, so that a scan does not evict the pages of lookups.
   StatusOr<BlockList> ReadBlockList(const Section& section) const;
   // The result points into buffer or into the part's memory.
+  StatusOr<std::string_view> ReadPage(const PageReference& page, ReadMode mode,
+                                      ScratchBuffer& buffer) const;
   StatusOr<std::string_view> ReadBlock(const PageReference& page, ReadMode mode,
                                        ScratchBuffer& buffer) const;
   StatusOr<std::string_view> ReadUnverifiedBytes(uint64_t offset, uint64_t size, ReadMode mode,
@@ -105,15 +108,12 @@ class PageSource {
   }
 
  private:
-  bool IsInMemory() const { return file_.file_system == nullptr; }
   std::unique_lock<std::mutex> LockSlots() const;
   template <typename Value>
   std::shared_ptr<const Value> FindValue(CacheSlot& slot) const;
   void StorePage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count) const;
 
   StatusOr<std::shared_ptr<const File>> OpenFile(ReadMode mode) const;
-  StatusOr<std::string_view> ReadPage(const PageReference& page, ReadMode mode,
-                                      ScratchBuffer& buffer) const;
   StatusOr<PartFooter> ReadFooter(ReadMode mode) const;
   std::shared_ptr<const LoadedFooter> StoreFooter(PartFooter footer) const;
   template <typename Entry, typename ParentEntry>
@@ -127,6 +127,8 @@ class PageSource {
   PartFile file_;  // Precedes the slots, so that the cache outlives them.
   mutable CacheSlot footer_slot_;
   mutable CacheSlot file_slot_;
+  mutable CacheSlot dictionary_slot_;
+  mutable PageReference dictionary_page_;  // Outlives an evicted footer. Guarded like the slots.
   std::string_view bytes_;
   bool is_described_ = false;
 };

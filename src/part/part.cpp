@@ -22,7 +22,7 @@ bool SelectsAllRows(const PartInfo& info, HashRange hash_range, int64_t cutoff_u
   return hash_range.Contains(info.hash_range) && info.time_range.first >= cutoff_us;
 }
 
-// Visits the rows within hash_range that are not below cutoff_us, with their stored stamps.
+// Visits the rows within hash_range that are not below cutoff_us.
 Status VisitSelectedRows(const PageSource& source, HashRange hash_range, int64_t cutoff_us,
                          absl::FunctionRef<void(const StampedRow&)> visitor) {
   if (!hash_range.Overlaps(source.GetDescription().info.hash_range)) return OkStatus();
@@ -121,13 +121,10 @@ Status Part::VerifyRows() const {
   return VerifyPart(*source_.MakeUncachedCopy(OpenMode::kRead), VerificationLevel::kRows);
 }
 
-StatusOr<VersionRange> VisiblePart::ReadCommitVersions(ReadMode mode) const {
-  const PageSource& source = part->GetPageSource();
-  const auto footer = source.LoadFooter(mode);
-  if (!footer.ok()) return source.AnnotateError(footer.status());
-  const VersionRange versions = CombineCommitVersions((*footer)->directories);
-  if (versions.first != kInheritedVersion) return versions;
-  return VersionRange{insert_stamp.commit_version, insert_stamp.commit_version};
+StatusOr<VersionRange> Part::ReadCommitVersions(ReadMode mode) const {
+  const auto footer = source_.LoadFooter(mode);
+  if (!footer.ok()) return source_.AnnotateError(footer.status());
+  return CombineCommitVersions((*footer)->directories);
 }
 
 StatusOr<uint64_t> VisiblePart::ComputeStampDigest(int64_t cutoff_us) const {
@@ -136,13 +133,13 @@ StatusOr<uint64_t> VisiblePart::ComputeStampDigest(int64_t cutoff_us) const {
   if (SelectsAllRows(part->GetInfo(), visible_range, cutoff_us)) {
     const auto footer = source.LoadFooter(ReadMode::kBlocking);
     if (!footer.ok()) return source.AnnotateError(footer.status());
-    return (*footer)->stamps.ComputeDigest(insert_stamp);
+    return (*footer)->stamp_digest;
   }
-  StampSummary stamps;
+  uint64_t digest = 0;
   RETURN_IF_ERROR(VisitSelectedRows(source, visible_range, cutoff_us, [&](const StampedRow& row) {
-    stamps.AddRow(row.ComputeDigest(), row.stamp);
+    digest += row.stamp.ComputeDigest(row.ComputeDigest());
   }));
-  return stamps.ComputeDigest(insert_stamp);
+  return digest;
 }
 
 }  // namespace waybill

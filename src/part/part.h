@@ -35,7 +35,6 @@ struct ShipmentScan {
   bool is_descending = false;
   // The scan may omit the rows that precede this key in its direction.
   std::optional<TimelineKey> start;
-  RowStamp insert_stamp;  // As VisiblePart::insert_stamp.
 };
 
 // Receives rows that are valid only during the call. Returns false to end the scan.
@@ -80,6 +79,9 @@ class Part {
   Status FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests, ReadMode mode,
                   std::vector<uint32_t>& indexes) const;
 
+  // The lowest and the highest commit version of the rows.
+  StatusOr<VersionRange> ReadCommitVersions(ReadMode mode) const;
+
   // The remaining methods block.
 
   StatusOr<uint64_t> CountRows(HashRange hash_range, TimeRange time_range) const;
@@ -110,11 +112,7 @@ class Part {
 struct VisiblePart {
   std::shared_ptr<const Part> part;
   HashRange visible_range;
-  // What the rows of an insert part inherit. It has no effect on a merge output or on format 1.
-  RowStamp insert_stamp;
 
-  // The lowest and the highest commit version of the part's rows, visible or not.
-  StatusOr<VersionRange> ReadCommitVersions(ReadMode mode) const;
   // The digest of the stamps of the visible rows that are not below cutoff_us. Its sum over the
   // inputs of a merge equals its sum over the outputs. Blocks, and decodes the rows unless all of
   // them count.

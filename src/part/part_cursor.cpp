@@ -14,11 +14,9 @@ const Element& PopFront(std::span<const Element>& elements) {
 
 }  // namespace
 
-StatusOr<std::string_view> BlockPrefetcher::ReadBlock(const IndexEntry& block,
-                                                      uint64_t end_offset) {
-  const PageReference& page = block.page;
-  if (page.offset < window_offset_ || page.size > window_.size() ||
-      page.offset - window_offset_ > window_.size() - page.size) {
+StatusOr<std::string_view> BlockPrefetcher::ReadPage(const PageReference& page,
+                                                     uint64_t end_offset) {
+  if (!HasPage(page)) {
     const uint64_t size =
         std::max(page.size, std::min<uint64_t>(read_size_, end_offset - page.offset));
     window_ = {};
@@ -83,10 +81,10 @@ Status RowCursor::AdvanceSection() {
 Status RowCursor::DecodeBlock(const IndexEntry& block) {
   // A section's blocks end where its block list begins.
   ASSIGN_OR_RETURN(const std::string_view bytes,
-                   prefetcher_.ReadBlock(block, section_->page.offset));
-  const ScratchLease<BlockDecoder> decoder;
-  RETURN_IF_ERROR(decoder->OpenBlock(bytes, block.bounds));
-  return decoder->DecodeAllRows(decoded_);
+                   prefetcher_.ReadPage(block.page, section_->page.offset));
+  const ScratchLease<BlockScratch> scratch;
+  ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.OpenBlock(block, bytes, *scratch));
+  return decoder->DecodeRows(0, block.bounds.row_count, decoded_);
 }
 
 }  // namespace waybill

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "part/block_codec.h"
+#include "part/block_reader.h"
 #include "part/page_source.h"
 
 namespace waybill {
@@ -21,7 +21,12 @@ class BlockPrefetcher {
       : source_(source), max_read_size_(max_read_size) {}
 
   // Reads ahead up to end_offset at most. The result is valid until the next call.
-  StatusOr<std::string_view> ReadBlock(const IndexEntry& block, uint64_t end_offset);
+  StatusOr<std::string_view> ReadPage(const PageReference& page, uint64_t end_offset);
+  // Whether ReadPage needs no read.
+  bool HasPage(const PageReference& page) const {
+    return page.offset >= window_offset_ && page.size <= window_.size() &&
+           page.offset - window_offset_ <= window_.size() - page.size;
+  }
 
  private:
   const PageSource& source_;
@@ -62,7 +67,6 @@ class RowCursor {
         prefetcher_(source, max_read_size) {}
 
   // Returns the rows of one block, or none at the end. They are valid until the next call.
-  // Their stamps are not resolved.
   StatusOr<std::span<const StampedRow>> ReadNextRows();
 
  private:
@@ -75,6 +79,7 @@ class RowCursor {
   std::optional<RowView> after_;
   SectionCursor sections_;
   BlockPrefetcher prefetcher_;
+  BlockReader block_reader_{source_};
   const Section* section_ = nullptr;
   BlockList blocks_;
   std::span<const IndexEntry> remaining_blocks_;

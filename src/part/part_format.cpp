@@ -57,8 +57,8 @@ Status ParseFooterBody(std::string_view body, uint16_t format_version, PartFoote
   if (format_version == 1) {
     column_list = reader.ReadLengthPrefixed();
   } else {
-    footer.stamps = reader.ReadValue<StampSummary>();
-    footer.provisional_order_version = reader.ReadValue<uint64_t>();
+    footer.stamp_digest = reader.ReadValue<uint64_t>();
+    footer.dictionary = reader.ReadValue<PageReference>();
   }
   ByteReader day_reader(reader.ReadLengthPrefixed());
   const size_t day_byte_count = day_reader.GetRemaining().size();
@@ -105,8 +105,8 @@ std::string EncodeFooter(PartFooter& footer) {
   if (info.format_version == 1) {
     AppendLengthPrefixed(bytes, GetColumnList());
   } else {
-    AppendValue(bytes, footer.stamps);
-    AppendValue(bytes, footer.provisional_order_version);
+    AppendValue(bytes, footer.stamp_digest);
+    AppendValue(bytes, footer.dictionary);
   }
   AppendLengthPrefixed(bytes, GetArrayBytes(footer.days));
   bytes.append(EncodeEntries(footer.directories, info.format_version));
@@ -137,7 +137,8 @@ StatusOr<PartFooter> ParseFooter(std::string_view bytes, uint64_t part_size,
                                  const PartDescription* expected) {
   const Trailer trailer = ParseTrailer(bytes);
   const std::string_view covered_bytes = bytes.substr(0, bytes.size() - sizeof trailer.checksum);
-  PartFooter footer{.offset = part_size - bytes.size()};
+  PartFooter footer;
+  footer.offset = part_size - bytes.size();
   RETURN_IF_ERROR(VerifyPage({footer.offset, bytes.size(), trailer.checksum}, covered_bytes));
   if (expected != nullptr && trailer.checksum != expected->info.checksum) {
     return MakeCorruptionError("part checksum is {:016x}, expected {:016x}", trailer.checksum,

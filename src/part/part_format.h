@@ -4,6 +4,7 @@
 // stored in its parent, and the footer's checksum is PartInfo::checksum.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -19,9 +20,14 @@
 
 namespace waybill {
 
-inline constexpr size_t kMaxBlockRows = 255;
+inline constexpr size_t kMaxFormat1BlockRows = 255;
+inline constexpr size_t kMaxBlockRows = 2048;
 inline constexpr size_t kMaxSectionBlocks = 64;
 inline constexpr size_t kMaxDirectorySections = 32;
+
+constexpr size_t GetMaxBlockRows(uint16_t format_version) {
+  return format_version == 1 ? kMaxFormat1BlockRows : kMaxBlockRows;
+}
 
 struct PageReference {
   uint64_t offset = 0;
@@ -48,6 +54,11 @@ struct RowBounds {
   bool operator==(const RowBounds&) const = default;
 };
 
+// A block of format 2 begins with the columns that most queries need, so a scan may read only one
+// of its prefixes. They are numbered by size, and this index stands for the whole block.
+inline constexpr size_t kBlockPrefixCount = 2;
+using BlockPrefixSizes = std::array<uint32_t, kBlockPrefixCount>;
+
 // Describes a block or a directory. Format 1 stores the first kFormat1Size bytes of an entry, and
 // the other members are zero.
 struct IndexEntry {
@@ -56,11 +67,14 @@ struct IndexEntry {
   RowBounds bounds;
   PageReference page;
   VersionRange commit_versions{0, 0};
-  // The prefix of a block that holds the columns that most queries read. Zero for a directory.
-  uint64_t head_size = 0;
-  uint64_t head_checksum = 0;
+  // Both are zero for a directory.
+  BlockPrefixSizes prefix_sizes{};
+  std::array<uint64_t, kBlockPrefixCount> prefix_checksums{};
 
-  PageReference GetHead() const { return {page.offset, head_size, head_checksum}; }
+  PageReference GetPrefix(size_t prefix_index) const {
+    if (prefix_index == kBlockPrefixCount || prefix_sizes[prefix_index] == 0) return page;
+    return {page.offset, prefix_sizes[prefix_index], prefix_checksums[prefix_index]};
+  }
 };
 
 struct SectionEntry {
@@ -73,16 +87,28 @@ struct SectionEntry {
   VersionRange commit_versions{0, 0};
 };
 
-static_assert(sizeof(IndexEntry) == 96 && sizeof(SectionEntry) == 128);
+static_assert(sizeof(IndexEntry) == 104 && sizeof(SectionEntry) == 128);
 
-struct PartFooter {
-  PartDescription description;
+// The members of a footer that readers use as they are stored. Format 1 has only days.
+struct FooterFields {
   std::vector<DayCount> days;
-  std::vector<IndexEntry> directories;
-  StampSummary stamps;
-  uint64_t provisional_order_version = 0;
-  uint64_t offset = 0;  // Not stored: the total size of the pages before the footer.
+  uint64_t stamp_digest = 0;  // The sum of RowStamp::ComputeDigest over the rows.
+  PageReference dictionary;   // The first page. The size is zero if the part has none.
+  uint64_t offset = 0;        // Not stored: the total size of the pages before the footer.
+
+  // Every block depends on the dictionary, so a copy for PartSalvager precedes the footer.
+  PageReference GetDictionaryCopy() const {
+    return {offset - dictionary.size, dictionary.size, dictionary.checksum};
+  }
 };
+
+struct PartFooter : FooterFields {
+  PartDescription description;
+  std::vector<IndexEntry> directories;
+};
+
+// Whether a directory's shipment filters follow its last section, instead of each its block list.
+constexpr bool HasContiguousFilters(uint16_t format_version) { return format_version > 1; }
 
 // The last bytes of a part have the same layout in every format version.
 inline constexpr size_t kPartTrailerSize = 22;

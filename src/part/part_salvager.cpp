@@ -1,5 +1,6 @@
 #include "part/part_salvager.h"
 
+#include "part/format2/block_header.h"
 #include "part/page_source.h"
 
 namespace waybill {
@@ -7,13 +8,11 @@ namespace {
 
 // Also the granularity at which an I/O error is skipped during a search.
 constexpr size_t kSearchWindowBytes = 64 * kKiB;
-// Well above the largest block, which is one event and a few rows. It bounds the allocation.
-constexpr uint64_t kMaxBlockBytes = 64 * kMiB;
 // Limits the blocks that a search finds to this multiple of the file size, so that a file full of
 // overlapping entries takes linear time.
 constexpr uint64_t kMaxReadAmplification = 4;
 
-// A block stores its times relative to the entry's earliest time, which the block's checksum does
+// Format 1 stores its times relative to the entry's earliest time, which the block's checksum does
 // not cover. The latest time confirms it, unless both were overwritten with zeros or ones.
 bool IsPlausibleBlockEntry(const IndexEntry& entry, uint64_t entry_offset) {
   const RowBounds& bounds = entry.bounds;
@@ -44,11 +43,14 @@ Status PartSalvager::LocateBlocks(FileSystem& file_system, const std::string& pa
   PageSource source(PartFile{&file_system, std::make_shared<PartCache>(PartCacheLimits{}), path});
   if (const Status status = source.LoadDescription(); !status.ok()) {
     RETURN_IF_ERROR(IgnoreDamage(status));
+    RETURN_IF_ERROR(TryLoadDictionary(0));
     return SearchBlockEntries(0, file_size_);
   }
   description_ = source.GetDescription();
   ASSIGN_OR_RETURN(const auto footer, source.LoadFooter(ReadMode::kBlocking));
-  insert_stamp_ = {footer->provisional_order_version, footer->provisional_order_version};
+  for (const PageReference& page : {footer->dictionary, footer->GetDictionaryCopy()}) {
+    if (page.size > 0 && dictionary_ == nullptr) RETURN_IF_ERROR(TryLoadDictionary(page.offset));
+  }
   uint64_t directory_end_offset = 0;
   for (const Directory& directory : footer->directories) {
     const uint64_t begin_offset =
@@ -70,6 +72,22 @@ Status PartSalvager::LocateBlocks(FileSystem& file_system, const std::string& pa
     }
   }
   return OkStatus();
+}
+
+Status PartSalvager::TryLoadDictionary(uint64_t offset) {
+  const auto load_dictionary = [&]() -> Status {
+    if (offset > file_size_ || file_size_ - offset < PartDictionary::kHeaderSize) return OkStatus();
+    std::array<char, PartDictionary::kHeaderSize> header{};
+    RETURN_IF_ERROR(file_->ReadAt(offset, header, ReadMode::kBlocking));
+    const size_t size = LoadValue<uint32_t>(header.data());
+    if (size > std::min(kMaxBlockBytes, file_size_ - offset)) return OkStatus();
+    ScratchBuffer buffer;
+    char* const page = buffer.Reserve(size);
+    RETURN_IF_ERROR(file_->ReadAt(offset, {page, size}, ReadMode::kBlocking));
+    ASSIGN_OR_RETURN(dictionary_, PartDictionary::Parse({page, size}, std::move(buffer)));
+    return OkStatus();
+  };
+  return IgnoreDamage(load_dictionary());
 }
 
 Status PartSalvager::SearchBlockEntries(uint64_t begin_offset, uint64_t end_offset) {
@@ -109,7 +127,7 @@ StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
     }
     for (const StampedRow& row : scratch_.decoded.rows) {
       rows.append(row.GetBytes());
-      stamps_.push_back(row.stamp.ResolveVersions(insert_stamp_));
+      stamps_.push_back(row.stamp);
     }
     read_row_count_ += block.bounds.row_count;
     read_end_offset_ = block.page.GetEndOffset();
@@ -127,12 +145,17 @@ Status PartSalvager::DecodeBlock(const IndexEntry& block) {
   const std::string_view bytes(buffer.data(), buffer.size());
   Status status = file_->ReadAt(page.offset, buffer, ReadMode::kBlocking);
   if (status.ok()) status = VerifyPage(page, bytes);
+  const auto header = status.ok() ? Format2BlockHeader::Parse(bytes) : Format2BlockHeader{};
+  const bool is_format2 = header.marker == Format2BlockHeader::kMarker;
+  BlockDecoder& decoder = scratch_.GetDecoder(is_format2 ? 2 : 1);
+  // An intact page that fails to open is an index page, or a block whose dictionary is damaged.
+  const bool is_block = !status.ok() || is_format2;
+  if (status.ok()) status = decoder.OpenBlock(bytes, block.bounds, dictionary_.get());
   if (!status.ok()) {
-    damaged_row_count_ += block.bounds.row_count;
+    if (is_block) damaged_row_count_ += block.bounds.row_count;
     return status;
   }
-  RETURN_IF_ERROR(scratch_.decoder.OpenBlock(bytes, block.bounds));
-  RETURN_IF_ERROR(scratch_.decoder.DecodeAllRows(scratch_.decoded));
+  RETURN_IF_ERROR(decoder.DecodeRows(0, block.bounds.row_count, scratch_.decoded));
   RowBounds bounds;
   for (const RowView row : scratch_.decoded.rows) bounds.IncludeRow(row.GetHash(), row.GetTime());
   if (bounds == block.bounds) return OkStatus();

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "part/block_codec.h"
+#include "part/block_reader.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -24,8 +24,7 @@ class PartSalvager {
   // Returns the concatenated rows of the next intact blocks, stopping once they reach target_bytes.
   // The result is empty at the end.
   StatusOr<std::string> ReadRows(size_t target_bytes);
-  // The stamp of each row that the last ReadRows returned. The rows of an insert part inherit its
-  // provisional_order_version. If its footer is damaged, they keep kInheritedVersion.
+  // The stamp of each row that the last ReadRows returned.
   const std::vector<RowStamp>& GetStamps() const { return stamps_; }
 
   // The rows that ReadRows has returned.
@@ -41,12 +40,15 @@ class PartSalvager {
 
   Status IgnoreDamage(const Status& status);
   Status LocateBlocks(FileSystem& file_system, const std::string& path);
+  // Leaves dictionary_ null unless an intact dictionary begins at offset.
+  Status TryLoadDictionary(uint64_t offset);
   Status SearchBlockEntries(uint64_t begin_offset, uint64_t end_offset);
   Status DecodeBlock(const IndexEntry& block);
 
   const std::unique_ptr<File> file_;
   const uint64_t file_size_;
   std::optional<PartDescription> description_;
+  std::shared_ptr<const PartDictionary> dictionary_;
   std::vector<IndexEntry> blocks_;
   uint64_t searched_block_bytes_ = 0;
 
@@ -54,7 +56,6 @@ class PartSalvager {
   uint64_t read_end_offset_ = 0;  // The end of the last intact block.
   uint64_t read_row_count_ = 0;
   uint64_t damaged_row_count_ = 0;
-  RowStamp insert_stamp_{kInheritedVersion, kInheritedVersion};
   std::vector<RowStamp> stamps_;
   Status io_error_;
   BlockScratch scratch_;

@@ -17,7 +17,6 @@ enum class InputState : uint8_t { kUnopened, kReading, kFinished };
 struct ScanInput {
   const Part* part = nullptr;
   HashRange hash_range;
-  RowStamp insert_stamp;
   InputState state = InputState::kUnopened;
   std::span<const StampedRow> rows;  // The rest of the current block.
   std::unique_ptr<RowCursor> cursor;
@@ -38,7 +37,7 @@ class PartScanner {
       ScanInput& input = inputs_[winner.input_index];
       if (input.state == InputState::kFinished) return OkStatus();
       if (input.state == InputState::kReading) {
-        if (!visitor(input.rows.front().ResolveStamp(input.insert_stamp))) return OkStatus();
+        if (!visitor(input.rows.front())) return OkStatus();
         input.rows = input.rows.subspan(1);
         if (!input.rows.empty()) continue;
       }
@@ -124,11 +123,10 @@ Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
     after = RowView(after_bytes.data());
   }
   std::vector<ScanInput> inputs;
-  for (const auto& [part, visible_range, insert_stamp] : parts) {
+  for (const auto& [part, visible_range] : parts) {
     const HashRange range =
         hash_range.Intersect(visible_range).Intersect(part->GetInfo().hash_range);
-    if (!range.IsEmpty())
-      inputs.push_back({.part = part.get(), .hash_range = range, .insert_stamp = insert_stamp});
+    if (!range.IsEmpty()) inputs.push_back({.part = part.get(), .hash_range = range});
   }
   if (inputs.empty()) return OkStatus();
   return PartScanner(std::move(inputs), after).VisitRows(visitor, failed_part);

@@ -48,6 +48,7 @@ StatusOr<PartStreamVerifier> PartStreamVerifier::Create(std::string_view index,
 
   PartStreamVerifier verifier;
   verifier.format_version_ = expected.info.format_version;
+  if (footer.dictionary.size > 0) verifier.pages_.push_back({footer.dictionary});
   for (const IndexEntry& directory : footer.directories) {
     const std::string_view section_list = index.substr(0, directory.page.size);
     index.remove_prefix(section_list.size());
@@ -56,8 +57,13 @@ StatusOr<PartStreamVerifier> PartStreamVerifier::Create(std::string_view index,
         const auto sections,
         ParseEntries<SectionEntry>(section_list, verifier.format_version_, kMaxDirectorySections));
     for (const SectionEntry& section : sections) verifier.AddSection(section);
+    if (HasContiguousFilters(verifier.format_version_)) {
+      for (const SectionEntry& section : sections)
+        verifier.pages_.push_back({section.shipment_filter});
+    }
     verifier.pages_.push_back({directory.page});
   }
+  if (footer.dictionary.size > 0) verifier.pages_.push_back({footer.GetDictionaryCopy()});
   verifier.pages_.push_back({{footer.offset, footer_size, ComputeChecksum(footer_bytes)}});
 
   uint64_t end_offset = 0;
@@ -74,7 +80,7 @@ StatusOr<PartStreamVerifier> PartStreamVerifier::Create(std::string_view index,
 
 void PartStreamVerifier::AddSection(const SectionEntry& section) {
   pages_.push_back({.page = section.page, .is_block_list = true});
-  pages_.push_back({section.shipment_filter});
+  if (!HasContiguousFilters(format_version_)) pages_.push_back({section.shipment_filter});
   if (section.row_filter.size > 0) pages_.push_back({section.row_filter});
 }
 

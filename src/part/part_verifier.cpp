@@ -1,5 +1,6 @@
 #include "part/part_verifier.h"
 
+#include "part/format2/block_header.h"
 #include "part/part_cursor.h"
 
 namespace waybill {
@@ -13,10 +14,12 @@ struct SectionFilters {
 // Recomputes from the rows what the index, the filters and the footer store.
 class RowChecker {
  public:
+  explicit RowChecker(const PageSource& source) : block_reader_(source) {}
+
   Status CheckBlock(const IndexEntry& block, std::string_view bytes,
                     const SectionFilters& filters) {
-    RETURN_IF_ERROR(scratch_->decoder.OpenBlock(bytes, block.bounds));
-    RETURN_IF_ERROR(scratch_->decoder.DecodeAllRows(scratch_->decoded));
+    ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.OpenBlock(block, bytes, *scratch_));
+    RETURN_IF_ERROR(decoder->DecodeRows(0, block.bounds.row_count, scratch_->decoded));
     RowBounds bounds;
     auto commit_versions = VersionRange::MakeEmpty();
     bool is_ordered = true;
@@ -32,7 +35,7 @@ class RowChecker {
       bounds.IncludeRow(row.GetHash(), row.GetTime());
       day_histogram_.AddRow(row.GetTime());
       row_digest_ += digest;
-      stamps_.AddRow(digest, row.stamp);
+      stamp_digest_ += row.stamp.ComputeDigest(digest);
       commit_versions.Include(row.stamp.commit_version);
     }
     last_row_ = rows.back().GetBytes();
@@ -41,7 +44,9 @@ class RowChecker {
     if (!is_in_filters) return MakeBlockError(block, "are missing from a filter");
     if (bounds != block.bounds || commit_versions != block.commit_versions)
       return MakeBlockError(block, "differ from their index entry");
-    if (HasSplitRun()) return MakeBlockError(block, "have two runs of one shipment");
+    // A lookup reads only one run of its shipment in a block.
+    if (CountShipments(rows) != decoder->GetRunCount())
+      return MakeBlockError(block, "have two runs of one shipment");
     return OkStatus();
   }
 
@@ -50,7 +55,8 @@ class RowChecker {
       return MakeCorruptionError("row digest is {:016x}, expected {:016x}", row_digest_,
                                  info.row_digest);
     }
-    if (stamps_ != footer.stamps) return MakeCorruptionError("stamp digest differs from the rows");
+    if (stamp_digest_ != footer.stamp_digest)
+      return MakeCorruptionError("stamp digest differs from the rows");
     if (day_histogram_.ListLargestDays() != footer.days) {
       return MakeCorruptionError("day histogram differs from the rows");
     }
@@ -62,20 +68,21 @@ class RowChecker {
     return MakeCorruptionError("rows of the block at offset {} {}", block.page.offset, problem);
   }
 
-  // A lookup reads only the first run of its shipment in a block.
-  bool HasSplitRun() const {
-    const std::vector<StampedRow>& rows = scratch_->decoded.rows;
-    const auto runs = scratch_->decoder.GetRuns();
-    return std::ranges::adjacent_find(runs, [&](const ShipmentRun& left, const ShipmentRun& right) {
-             return rows[left.begin].GetHash() == rows[right.begin].GetHash() &&
-                    left.shipment_id == right.shipment_id;
-           }) != runs.end();
+  static size_t CountShipments(std::span<const StampedRow> rows) {
+    size_t count = 1;
+    for (size_t index = 1; index < rows.size(); ++index) {
+      if (rows[index].GetHash() != rows[index - 1].GetHash() ||
+          rows[index].GetShipmentId() != rows[index - 1].GetShipmentId())
+        ++count;
+    }
+    return count;
   }
 
+  BlockReader block_reader_;
   ScratchLease<BlockScratch> scratch_;
   std::string last_row_;
   uint64_t row_digest_ = 0;
-  StampSummary stamps_;
+  uint64_t stamp_digest_ = 0;
   DayHistogram day_histogram_;
 };
 
@@ -83,15 +90,30 @@ class PartVerifier {
  public:
   PartVerifier(const PageSource& source, VerificationLevel level)
       : source_(source), prefetcher_(source) {
-    if (level == VerificationLevel::kRows) row_checker_.emplace();
+    if (level == VerificationLevel::kRows) row_checker_.emplace(source);
   }
 
   Status VerifyAllPages() {
     ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(ReadMode::kBlocking));
+    const bool has_dictionary = footer->dictionary.size > 0;
+    if (has_dictionary) {
+      RETURN_IF_ERROR(CheckContiguity(footer->dictionary));
+      RETURN_IF_ERROR(source_.LoadDictionary(ReadMode::kBlocking).status());
+    }
     for (const Directory& directory : footer->directories) {
       ASSIGN_OR_RETURN(const auto sections, source_.LoadSections(directory, ReadMode::kBlocking));
       for (const Section& section : *sections) RETURN_IF_ERROR(VerifySection(section));
+      if (HasContiguousFilters(source_.GetFormatVersion())) {
+        for (const Section& section : *sections)
+          RETURN_IF_ERROR(CheckContiguity(section.shipment_filter));
+      }
       RETURN_IF_ERROR(CheckContiguity(directory.page));
+    }
+    if (has_dictionary) {
+      const PageReference copy = footer->GetDictionaryCopy();
+      RETURN_IF_ERROR(CheckContiguity(copy));
+      ScratchBuffer buffer;
+      RETURN_IF_ERROR(source_.ReadPage(copy, ReadMode::kBlocking, buffer).status());
     }
     RETURN_IF_ERROR(CheckContiguity({.offset = footer->offset}));
     if (!row_checker_) return OkStatus();
@@ -107,12 +129,27 @@ class PartVerifier {
     for (const IndexEntry& block : *blocks) {
       RETURN_IF_ERROR(CheckContiguity(block.page));
       ASSIGN_OR_RETURN(const std::string_view bytes,
-                       prefetcher_.ReadBlock(block, section.page.offset));
+                       prefetcher_.ReadPage(block.page, section.page.offset));
+      RETURN_IF_ERROR(VerifyPrefixes(block, bytes));
       if (row_checker_) RETURN_IF_ERROR(row_checker_->CheckBlock(block, bytes, filters));
     }
     RETURN_IF_ERROR(CheckContiguity(section.page));
-    RETURN_IF_ERROR(CheckContiguity(section.shipment_filter));
+    if (!HasContiguousFilters(source_.GetFormatVersion()))
+      RETURN_IF_ERROR(CheckContiguity(section.shipment_filter));
     return filters.rows.IsPresent() ? CheckContiguity(section.row_filter) : OkStatus();
+  }
+
+  Status VerifyPrefixes(const IndexEntry& block, std::string_view bytes) const {
+    if (source_.GetFormatVersion() == 1) return OkStatus();
+    if (block.prefix_sizes != MeasureBlockPrefixes(bytes)) {
+      return MakeCorruptionError("prefixes of the block at offset {} have the wrong sizes",
+                                 block.page.offset);
+    }
+    for (size_t index = 0; index < kBlockPrefixCount; ++index) {
+      RETURN_IF_ERROR(
+          VerifyPage(block.GetPrefix(index), bytes.substr(0, block.prefix_sizes[index])));
+    }
+    return OkStatus();
   }
 
   // A gap between pages would be bytes that no checksum covers.

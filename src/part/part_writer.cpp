@@ -9,14 +9,16 @@ std::string EncodePart(const PartIdentity& identity, std::span<const RowView> ro
   WAYBILL_CHECK(order_versions.empty() || order_versions.size() == rows.size());
   size_t row_byte_count = 0;
   for (const RowView row : rows) row_byte_count += row.GetBytes().size();
-  PartBuilder builder(identity, PartEncoding{});
+  PartBuilder builder(identity, ChooseInsertEncoding(identity.format_version));
   builder.GetOutput().reserve(row_byte_count + kKiB);
   for (size_t index = 0; index < rows.size(); ++index) {
-    builder.AddRow(
-        rows[index],
-        {kInheritedVersion, order_versions.empty() ? kInheritedVersion : order_versions[index]});
+    builder.AddRow(rows[index],
+                   {identity.commit_version,
+                    order_versions.empty() ? identity.commit_version : order_versions[index]});
   }
   builder.FinishPart();
+  // The part stays in memory until it is merged, and may be half as large as its rows.
+  builder.GetOutput().shrink_to_fit();
   return std::move(builder.GetOutput());
 }
 

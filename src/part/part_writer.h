@@ -6,7 +6,6 @@
 #include "common/version.h"
 #include "event/row.h"
 #include "part/part_info.h"
-#include "part/row_stamp.h"
 
 namespace waybill {
 
@@ -15,14 +14,12 @@ struct PartIdentity {
   PartId id;
   HashRange hash_range;
   PartFormat format_version;
-  // What PartSalvager lets the rows of an insert part inherit, as it knows no commit version.
-  uint64_t provisional_order_version = 0;
+  uint64_t commit_version = 0;  // Of every row of an insert part.
 };
 
 // Encodes a short-lived insert part, for speed rather than size. rows must be non-empty, distinct,
-// in row order and within identity.hash_range. The rows inherit the stamp that a reader supplies.
-// order_versions is empty, or has each row's order version or kInheritedVersion. Format 1 discards
-// it.
+// in row order and within identity.hash_range. order_versions has an element for each row, or is
+// empty if all equal identity.commit_version. Format 1 discards the versions.
 std::string EncodePart(const PartIdentity& identity, std::span<const RowView> rows,
                        std::span<const uint64_t> order_versions = {});
 

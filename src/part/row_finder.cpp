@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "part/block_codec.h"
+#include "part/block_reader.h"
 #include "part/first_row.h"
 #include "part/part.h"
 
@@ -109,43 +109,39 @@ class RowFinder {
 
   Status SearchEntry(const IndexEntry& block, Candidates candidates) {
     const ScratchLease<BlockScratch> scratch;
-    BlockDecoder& decoder = scratch->decoder;
-    ASSIGN_OR_RETURN(const auto bytes, source_.ReadBlock(block.page, mode_, scratch->read_buffer));
-    RETURN_IF_ERROR(decoder.OpenBlock(bytes, block.bounds));
-    const Range<size_t> matches = MatchKeys(decoder, candidates);
-    if (matches.IsEmpty()) return OkStatus();
-
-    RETURN_IF_ERROR(decoder.DecodeRows(matches.first, matches.last + 1, scratch->decoded));
-    for (const RowView row : scratch->decoded.rows) {
+    ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.ReadBlock(block, *scratch));
+    ASSIGN_OR_RETURN(const RowSelection matches,
+                     MatchKeys(*decoder, block.bounds.hash_range, candidates));
+    return decoder->VisitRows(matches, scratch->decoded, [&](RowView row) {
       auto candidate = std::ranges::partition_point(
           candidates, [row](const Candidate& other) { return other.row < row; });
       for (; candidate != candidates.end() && candidate->row == row; ++candidate) {
         indexes_.push_back(candidate->index);
       }
-    }
-    return OkStatus();
+    });
   }
 
-  // Returns the hull of the rows that have the shipment id and the time of a candidate.
-  static Range<size_t> MatchKeys(const BlockDecoder& decoder, Candidates candidates) {
-    const auto get_key = [](const Candidate& candidate) {
-      return std::pair(candidate.row.GetShipmentId(), candidate.time_us);
-    };
-    auto matches = Range<size_t>::MakeEmpty();
-    for (const ShipmentRun& run : decoder.GetRuns()) {
-      const uint64_t hash = HashShipmentId(run.shipment_id);
-      const Candidates selected = SelectCandidates(candidates, {hash, hash});
-      if (selected.empty()) continue;
-      for (size_t index = run.begin; index < run.end; ++index) {
-        const std::pair key(run.shipment_id, decoder.GetTime(index));
-        if (std::ranges::binary_search(selected, key, {}, get_key)) matches.Include(index);
+  // Returns the rows that have the shipment id and the time of a candidate.
+  static StatusOr<RowSelection> MatchKeys(BlockDecoder& decoder, HashRange block_range,
+                                          Candidates candidates) {
+    RowSelection matches;
+    std::string_view shipment_id;
+    ShipmentTimes shipment;
+    for (const Candidate& candidate : candidates) {
+      if (candidate.row.GetShipmentId() != shipment_id) {
+        shipment_id = candidate.row.GetShipmentId();
+        ASSIGN_OR_RETURN(shipment, decoder.FindShipment(shipment_id, candidate.hash, block_range));
       }
+      Range<size_t> rows = shipment.FindRows({candidate.time_us, candidate.time_us});
+      if (!matches.empty()) rows = rows.Intersect({.first = size_t{matches.back()} + 1});
+      for (size_t index = rows.first; index <= rows.last; ++index) matches.push_back(index);
     }
     return matches;
   }
 
   const PageSource& source_;
   ReadMode mode_;
+  BlockReader block_reader_{source_, mode_};
   std::vector<uint32_t>& indexes_;
 };
 

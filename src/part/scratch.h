@@ -11,25 +11,28 @@
 namespace waybill {
 
 // Uninitialized memory that only grows.
-class ScratchBuffer {
+template <typename Element>
+class ScratchArray {
  public:
-  // Returns at least size bytes. The previous contents are lost.
-  char* Reserve(size_t size) {
+  // Returns at least size elements. The previous contents are lost.
+  Element* Reserve(size_t size) {
     if (size > capacity_ || kIsSizeExact) [[unlikely]] {
       capacity_ = kIsSizeExact ? size : size + std::min(size / 4, 16 * kKiB);
-      data_ = std::make_unique_for_overwrite<char[]>(capacity_);
+      data_ = std::make_unique_for_overwrite<Element[]>(capacity_);
     }
     return data_.get();
   }
-  size_t GetCapacity() const { return capacity_; }
+  size_t GetCapacity() const { return capacity_ * sizeof(Element); }
 
  private:
   // Spare capacity would hide an overrun from AddressSanitizer.
   static constexpr bool kIsSizeExact = __has_feature(address_sanitizer);
 
-  std::unique_ptr<char[]> data_;
+  std::unique_ptr<Element[]> data_;
   size_t capacity_ = 0;
 };
+
+using ScratchBuffer = ScratchArray<char>;
 
 // Borrows a Value from a thread-local free list. Nested leases get different objects, so a visitor
 // may read another part. An object whose GetCapacity() has become large is freed instead of kept.

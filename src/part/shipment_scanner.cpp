@@ -1,7 +1,7 @@
 // Part::ScanShipment, the read path of a lookup.
 #include <algorithm>
 
-#include "part/block_codec.h"
+#include "part/block_reader.h"
 #include "part/first_row.h"
 #include "part/part.h"
 
@@ -81,23 +81,16 @@ class ShipmentScanner {
 
   Status ScanEntry(const IndexEntry& block) {
     const ScratchLease<BlockScratch> scratch;
-    BlockDecoder& decoder = scratch->decoder;
-    ASSIGN_OR_RETURN(const auto bytes, source_.ReadBlock(block.page, mode_, scratch->read_buffer));
-    RETURN_IF_ERROR(decoder.OpenBlock(bytes, block.bounds));
-    const auto runs = decoder.GetRuns();
-    const auto run = std::ranges::find(runs, scan_.shipment_id, &ShipmentRun::shipment_id);
-    if (run == runs.end()) return OkStatus();
+    ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.ReadBlock(block, *scratch));
+    ASSIGN_OR_RETURN(const ShipmentTimes shipment,
+                     decoder->FindShipment(scan_.shipment_id, scan_.hash, block.bounds.hash_range));
+    const Range<size_t> indexes = shipment.FindRows(scan_.time_range);
+    if (indexes.IsEmpty()) return OkStatus();
 
-    size_t begin = run->begin;
-    size_t end = run->end;
-    while (begin < end && decoder.GetTime(begin) < scan_.time_range.first) ++begin;
-    while (begin < end && decoder.GetTime(end - 1) > scan_.time_range.last) --end;
-    if (begin == end) return OkStatus();
-
-    RETURN_IF_ERROR(decoder.DecodeRows(begin, end, scratch->decoded));
+    RETURN_IF_ERROR(decoder->DecodeRows(indexes.first, indexes.last + 1, scratch->decoded));
     const std::span<const StampedRow> rows = scratch->decoded.rows;
     for (size_t index = 0; index < rows.size() && !is_stopped_; ++index) {
-      is_stopped_ = !visitor_(GetInScanOrder(rows, index).ResolveStamp(scan_.insert_stamp));
+      is_stopped_ = !visitor_(GetInScanOrder(rows, index));
     }
     return OkStatus();
   }
@@ -105,6 +98,7 @@ class ShipmentScanner {
   const PageSource& source_;
   const ShipmentScan& scan_;
   ReadMode mode_;
+  BlockReader block_reader_{source_, mode_};
   RowVisitor visitor_;
   bool is_stopped_ = false;
 };

@@ -124,9 +124,9 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
     return lookup.is_descending ? left_times.last > right_times.last
                                 : left_times.first < right_times.first;
   });
-  for (const auto& [part, visible_range, insert_stamp] : lookup.parts) {
-    const ShipmentScan scan{lookup.shipment_id,   lookup.hash,  collector.GetTimeRange(),
-                            lookup.is_descending, lookup.after, insert_stamp};
+  for (const auto& [part, visible_range] : lookup.parts) {
+    const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
+                            lookup.is_descending, lookup.after};
     if (!visible_range.Contains(lookup.hash)) continue;
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();

@@ -12,7 +12,7 @@ constexpr uint64_t kAdvanceCost = 16;
 void QueryExecution::StartScan(const VisiblePart& part, ScanRanges ranges, ColumnVisitor& visitor) {
   ranges.hash_range = ranges.hash_range.Intersect(input_.hash_range).Intersect(part.visible_range);
   ranges.time_range = ranges.time_range.Intersect(input_.time_range);
-  scanner_ = ColumnScanner::Create(*part.part, ranges, part.insert_stamp);
+  scanner_ = ColumnScanner::Create(*part.part, ranges);
   visitor_ = &visitor;
   scanned_part_ = part.part->GetInfo().id;
   scan_cost_ = 0;

@@ -78,13 +78,19 @@ void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
   accepted_codes_.resize(column.dictionary.size());
   std::ranges::transform(column.dictionary, accepted_codes_.begin(),
                          [this](std::string_view cell) { return AcceptsCell(cell); });
+  if (std::ranges::count(accepted_codes_, 1) == 0) return rows.clear();
   KeepRows(rows, [&](size_t row_index) { return accepted_codes_[column.codes[row_index]] != 0; });
 }
 
 bool RowFilter::Condition::AcceptsCell(std::string_view cell) const {
   if (IsAbsent(cell)) return message_.accepts_absent();
   const auto& cells = message_.cells();
-  if (cells.size() == 1) return cell == cells[0];
+  if (cells.size() == 1) {
+    // Ids mostly differ in their last byte, which saves a call of memcmp.
+    const std::string_view expected = cells[0];
+    return cell.size() == expected.size() && (cell.empty() || cell.back() == expected.back()) &&
+           cell == expected;
+  }
   if (!IsRange(message_)) return std::binary_search(cells.begin(), cells.end(), cell);
   return (!message_.has_lower() || IsWithinBound(cell, message_.lower(), /*is_lower=*/true)) &&
          (!message_.has_upper() || IsWithinBound(cell, message_.upper(), /*is_lower=*/false));

@@ -188,13 +188,13 @@ def test_scrub_heals_a_part_that_nothing_reads(new_cluster):
 
 def test_restore_of_a_damaged_entry_counts_duplicates_and_unreadable_rows(cluster):
     events, part_id, paths = save_part(cluster)
-    flip_bit(paths[0], 100)
+    flip_bit(paths[0], paths[0].stat().st_size // 2)  # In a block.
     run_verify(cluster)
     [entry] = [entry for entry in list_entries(cluster) if entry["part"] == part_id]
 
     [details] = cluster.run_json_command("quarantine", "inspect", entry["id"])["entries"]
     assert details["footer"]["rows"] == details["readable"] + details["unreadable"] == EVENT_COUNT
-    assert 0 < details["unreadable"] < 100
+    assert 0 < details["unreadable"] <= 256  # One block of a small part.
     assert "checksum" in cluster.run_command("quarantine", "inspect", entry["id"]).stdout
     result = cluster.run_json_command("quarantine", "restore", "--node", "node-0", entry["id"])
     assert (result["inserted"], result["duplicates"], result["unreadable"]) == (

@@ -26,8 +26,10 @@ void RepairShipmentHashes(std::string& rows) {
   }
 }
 
-void CheckPartRoundTrip(const std::vector<RowView>& rows, const PartEncoding& encoding) {
-  PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, PartFormat()}, encoding);
+void CheckPartRoundTrip(const std::vector<RowView>& rows, uint16_t format_version,
+                        const PartEncoding& encoding) {
+  PartBuilder builder(
+      {kFuzzClusterId, {1, 1}, HashRange{}, PartFormat::MakeForTesting(format_version)}, encoding);
   for (const RowView row : rows) builder.AddRow(row);
   builder.FinishPart();
   const VisiblePart part{Part::OpenFromMemory(builder.GetOutput()).value(), HashRange{}};
@@ -55,8 +57,12 @@ bool FuzzRows(std::string_view input) {
     AppendEventJson(row, json);
   }
   WAYBILL_CHECK(encoded_rows == bytes);
-  CheckPartRoundTrip(SortDistinctRows(*rows), {.compression = kCompressions[mode % 3],
-                                               .target_block_rows = size_t{1} + mode / 32});
+  for (const uint16_t format_version : {1, 2}) {
+    CheckPartRoundTrip(SortDistinctRows(*rows), format_version,
+                       {.compression = kCompressions[mode % 3],
+                        .target_block_rows = size_t{1} + mode / 32,
+                        .dictionary_sample_bytes = mode % 2 * kKiB});
+  }
   return true;
 }
 

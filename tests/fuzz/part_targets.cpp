@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
-#include "part/block_columns.h"
+#include "part/format1/block_columns.h"
+#include "part/format2/block_columns.h"
+#include "part/format2/block_header.h"
 #include "part/part_builder.h"
 #include "part/part_merger.h"
 #include "part/part_salvager.h"
@@ -138,17 +140,22 @@ bool FuzzSalvage(std::string_view input) {
 std::vector<std::string> MakePartSeeds() {
   const std::pair<size_t, PartEncoding> shapes[] = {
       {1, {}},
-      {8, {.target_block_rows = 2}},
+      {8, {.target_block_rows = 2, .dictionary_sample_bytes = kKiB}},
       {12, {.compression = Compression::kLz4}},
       {12, {.compression = Compression::kZstd, .has_row_filter = false}},
       {3 * (kMaxSectionBlocks + 1), {.target_block_rows = 1}}};  // Two sections.
   std::vector<std::string> seeds;
   for (const auto& [row_count, encoding] : shapes) {
     const std::string rows = MakeSampleRows(row_count);
-    PartBuilder builder({kFuzzClusterId, {1, 1}, HashRange{}, PartFormat()}, encoding);
-    for (const RowView row : SortDistinctRows(SplitRows(rows))) builder.AddRow(row);
-    builder.FinishPart();
-    for (const char mode : {'\0', '\1'}) seeds.push_back(mode + builder.GetOutput());
+    for (const uint16_t format_version : {1, 2}) {
+      PartBuilder builder(
+          {kFuzzClusterId, {1, 1}, HashRange{}, PartFormat::MakeForTesting(format_version)},
+          encoding);
+      for (const RowView row : SortDistinctRows(SplitRows(rows)))
+        builder.AddRow(row, {row.ComputeDigest() % 100, 7});
+      builder.FinishPart();
+      for (const char mode : {'\0', '\1'}) seeds.push_back(mode + builder.GetOutput());
+    }
   }
   return seeds;
 }
@@ -159,20 +166,45 @@ std::string ConcatenateRows(std::span<const StampedRow> rows) {
   return bytes;
 }
 
+struct WholeBlock final : BlockBytes {
+  explicit WholeBlock(std::string_view block_bytes) : bytes(block_bytes) {}
+  StatusOr<std::string_view> LoadPrefix(size_t /*prefix_index*/) override { return bytes; }
+
+  std::string_view bytes;
+};
+
+// Returns each row's shipment id and time, up to the first error.
+std::vector<std::pair<std::string, int64_t>> ReadKeys(BlockDecoder& decoder) {
+  std::vector<std::pair<std::string, int64_t>> keys;
+  for (size_t run_index = 0; run_index < decoder.GetRunCount(); ++run_index) {
+    const StatusOr<ShipmentRun> run = decoder.ReadRun(run_index);
+    if (!run.ok()) break;
+    WAYBILL_CHECK(run->begin == keys.size());
+    const std::string shipment_id(run->shipment_id);
+    const auto times = decoder.ReadTimes(run->begin, run->end);
+    if (!times.ok()) break;
+    for (const int64_t time_us : *times) keys.emplace_back(shipment_id, time_us);
+  }
+  return keys;
+}
+
 // One block, whose row count is the mode. In a whole part, few mutations would hit its header, and
 // a read past its end would land in the next page.
 bool FuzzBlock(std::string_view input) {
   const uint8_t row_count = ConsumeModeByte(input);
-  BlockDecoder decoder;
-  if (!decoder.OpenBlock(input, {.time_range = {0, 0}, .row_count = row_count}).ok()) return false;
-  std::vector<std::pair<std::string_view, int64_t>> keys;
-  for (const ShipmentRun& run : decoder.GetRuns()) {
-    WAYBILL_CHECK(run.begin == keys.size() && run.end <= row_count);
-    while (keys.size() < run.end) keys.emplace_back(run.shipment_id, decoder.GetTime(keys.size()));
-  }
+  const RowBounds bounds{.time_range = {0, 0}, .row_count = row_count};
+  const bool is_format2 = Format2BlockHeader::Parse(input).marker == Format2BlockHeader::kMarker;
+  BlockScratch scratch;
+  BlockDecoder& decoder = scratch.GetDecoder(is_format2 ? 2 : 1);
+  if (!decoder.OpenBlock(input, bounds, /*dictionary=*/nullptr).ok()) return false;
+  const auto keys = ReadKeys(decoder);
 
-  BlockColumns columns;
-  WAYBILL_CHECK(columns.OpenBlock(input, {.time_range = {0, 0}, .row_count = row_count}).ok());
+  Format1Columns format1_columns;
+  Format2Columns format2_columns;
+  BlockColumns& columns =
+      is_format2 ? static_cast<BlockColumns&>(format2_columns) : format1_columns;
+  WholeBlock block(input);
+  WAYBILL_CHECK(columns.OpenBlock(block, bounds, /*dictionary=*/nullptr).ok());
   std::vector<RowFields> column_rows(row_count);
   for (size_t row_index = 0; row_index < row_count; ++row_index) {
     RowFields& fields = column_rows[row_index];
@@ -189,7 +221,7 @@ bool FuzzBlock(std::string_view input) {
   DecodedRows suffix;
   const Status suffix_status = decoder.DecodeRows(begin, row_count, suffix);
   DecodedRows decoded;
-  if (!decoder.DecodeAllRows(decoded).ok()) return false;
+  if (!decoder.DecodeRows(0, row_count, decoded).ok()) return false;
   WAYBILL_CHECK(ParseRows(ConcatenateRows(decoded.rows)).ok());
   WAYBILL_CHECK(columns.GetStatus().ok() &&
                 std::ranges::equal(column_rows, decoded.rows, {}, &RowFields::strings,
@@ -197,7 +229,7 @@ bool FuzzBlock(std::string_view input) {
   WAYBILL_CHECK(suffix_status.ok() &&
                 std::ranges::equal(suffix.rows, std::span(decoded.rows).subspan(begin)));
   WAYBILL_CHECK(std::ranges::equal(keys, decoded.rows, {}, {}, [](RowView row) {
-    return std::pair(row.GetShipmentId(), row.GetTime());
+    return std::pair(std::string(row.GetShipmentId()), row.GetTime());
   }));
   return true;
 }
@@ -205,11 +237,15 @@ bool FuzzBlock(std::string_view input) {
 std::vector<std::string> MakeBlockSeeds() {
   std::vector<std::string> seeds;
   for (const auto compression : {Compression::kNone, Compression::kLz4, Compression::kZstd}) {
-    for (const size_t row_count : {2, 12}) {
+    for (const size_t row_count : {2, 12, 200}) {
       const std::string rows = MakeSampleRows(row_count);
-      BlockEncoder encoder;
-      for (const RowView row : SortDistinctRows(SplitRows(rows))) encoder.AddRow(row);
-      seeds.push_back(char(row_count) + std::string(encoder.FinishBlock(compression)));
+      Format1Encoder format1_encoder;
+      Format2Encoder format2_encoder;
+      for (BlockEncoder* encoder :
+           std::array<BlockEncoder*, 2>{&format1_encoder, &format2_encoder}) {
+        for (const RowView row : SortDistinctRows(SplitRows(rows))) encoder->AddRow(row, {});
+        seeds.push_back(char(row_count) + std::string(encoder->FinishBlock(compression).bytes));
+      }
     }
   }
   return seeds;

@@ -58,8 +58,8 @@ TEST(ColumnScannerTest, ColumnsEqualTheSelectedRows) {
     Random random(seed);
     PartFiles files;
     const RowList rows = GenerateRows(random, 1500);
-    const PartEncoding encoding = GenerateEncoding(random);
-    const auto part = seed % 2 ? files.StorePart(rows, encoding) : OpenMemoryPart(rows, encoding);
+    const PartLayout layout = GenerateLayout(random);
+    const auto part = seed % 2 ? files.StorePart(rows, layout) : OpenMemoryPart(rows, layout);
     ScanRanges ranges;
     if (seed % 3 > 0) ranges = {GenerateHashRange(random, rows), GenerateTimeRange(random, rows)};
     std::vector<uint64_t> hashes;
@@ -79,10 +79,13 @@ TEST(ColumnScannerTest, ColumnsEqualTheSelectedRows) {
   }
 }
 
-TEST(ColumnScannerTest, LeavesTheCacheAloneAndReadsLittleForOneShipment) {
+using ColumnScannerFormatTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, ColumnScannerFormatTest, ListFormatVariants());
+
+TEST_P(ColumnScannerFormatTest, LeavesTheCacheAloneAndReadsLittleForOneShipment) {
   PartFiles files;
   const RowList rows = MakeShipmentRows(50'000);
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   RowAssembler assembler;
   ASSERT_EQ(RunScan(*part, {}, assembler), OkStatus());
   EXPECT_EQ(assembler.whole_rows.size(), rows.size());
@@ -95,13 +98,13 @@ TEST(ColumnScannerTest, LeavesTheCacheAloneAndReadsLittleForOneShipment) {
   ASSERT_EQ(RunScan(*part, {.hashes = {&hash, 1}}, assembler), OkStatus());
   EXPECT_THAT(assembler.whole_rows, testing::ElementsAre(rows[777]));
   // The footer, a section list, a filter, a block list and a block.
-  EXPECT_EQ(files.GetStatistics().read_count, 5);
+  EXPECT_EQ(files.GetStatistics().read_count, 5 + GetDictionaryCount());
   EXPECT_LT(files.GetStatistics().read_byte_count, 20 * kKiB);
 }
 
-TEST(ColumnScannerTest, DetectsADamagedBlock) {
+TEST_P(ColumnScannerFormatTest, DetectsADamagedBlock) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(100));
+  const auto part = files.StorePart(MakeShipmentRows(100), MakeLayout());
   files.GetDisk().CorruptByte(PartFiles::GetPath(part->GetInfo().id), 100);
   RowAssembler assembler;
   EXPECT_EQ(RunScan(*part, {}, assembler).code(), StatusCode::kDataLoss);

@@ -34,11 +34,25 @@ class PartSealer {
       pages_.emplace_back(page, part.GetMemoryBytes().find(GetValueBytes(page)) +
                                     offsetof(PageReference, checksum));
     };
+    if (const PageReference page = footer->dictionary; page.size > 0) {
+      constexpr size_t kHeaderSize = PartDictionary::kHeaderSize;
+      pages_.emplace_back(PageReference{kHeaderSize, page.size - kHeaderSize}, sizeof(uint32_t));
+      add_page(page);
+      dictionary_copy_ = footer->GetDictionaryCopy();
+    }
     for (const Directory& directory : footer->directories) {
       const auto sections = source.LoadSections(directory, kBlocking).value();
       for (const Section& section : *sections) {
         const BlockList blocks = source.ReadBlockList(section).value();
-        for (const IndexEntry& block : blocks) add_page(block.page);
+        for (const IndexEntry& block : blocks) {
+          add_page(block.page);
+          if (source.GetFormatVersion() == 1) continue;
+          const size_t checksum_offset = part.GetMemoryBytes().find(GetValueBytes(block)) +
+                                         offsetof(IndexEntry, prefix_checksums);
+          for (size_t index = 0; index < kBlockPrefixCount; ++index) {
+            pages_.emplace_back(block.GetPrefix(index), checksum_offset + index * sizeof(uint64_t));
+          }
+        }
         for (const auto& page : {section.page, section.shipment_filter, section.row_filter}) {
           add_page(page);
         }
@@ -51,15 +65,17 @@ class PartSealer {
     for (const auto& [page, checksum_offset] : pages_) {
       StoreValue(&bytes[checksum_offset], ComputeChecksum({&bytes[page.offset], page.size}));
     }
+    std::copy_n(bytes.data(), dictionary_copy_.size, &bytes[dictionary_copy_.offset]);
     SealFooter(bytes, footer_offset_);
   }
 
  private:
   size_t footer_offset_ = 0;
+  PageReference dictionary_copy_;
   std::vector<std::pair<PageReference, size_t>> pages_;  // Children precede their parents.
 };
 
-class CorruptionTest : public testing::TestWithParam<Compression> {
+class CorruptionTest : public testing::TestWithParam<PartLayout> {
  protected:
   std::shared_ptr<const Part> StoreBytes(std::string_view file_bytes) {
     files.WriteFile(info.id, file_bytes);
@@ -81,7 +97,7 @@ class CorruptionTest : public testing::TestWithParam<Compression> {
   }
 
   const RowList rows = MakeSmallRowList();
-  const std::shared_ptr<const Part> original = OpenMemoryPart(rows, {GetParam(), 5});
+  const std::shared_ptr<const Part> original = OpenMemoryPart(rows, GetParam());
   const std::string bytes{original->GetMemoryBytes()};
   const PartInfo info = original->GetInfo();
   PartFiles files;
@@ -143,23 +159,28 @@ TEST_P(CorruptionTest, ResealedPartFailsVerifyRowsOrReadsCorrectly) {
   EXPECT_GT(row_failure_count, 1000);
 }
 
-INSTANTIATE_TEST_SUITE_P(Compressions, CorruptionTest,
-                         testing::Values(Compression::kNone, Compression::kLz4,
-                                         Compression::kZstd));
+INSTANTIATE_TEST_SUITE_P(
+    Layouts, CorruptionTest,
+    testing::Values(PartLayout{1, {Compression::kNone, 5}}, PartLayout{1, {Compression::kLz4, 5}},
+                    PartLayout{1, {Compression::kZstd, 5}}, PartLayout{2, {.target_block_rows = 5}},
+                    PartLayout{2, {.target_block_rows = 5, .dictionary_sample_bytes = kKiB}}));
 
-TEST(PartErrorTest, VerifyRowsRejectsUnorderedAndEqualRows) {
+using PartErrorTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartErrorTest, ListFormatVariants());
+
+TEST_P(PartErrorTest, VerifyRowsRejectsUnorderedAndEqualRows) {
   for (const PartEncoding& encoding : {PartEncoding{}, kTinyBlockEncoding}) {
     for (const int64_t last_time_us : {1, 2}) {
-      const auto part =
-          OpenMemoryPart({MakeRow("a", 0), MakeRow("a", 2), MakeRow("a", last_time_us)}, encoding);
+      const auto part = OpenMemoryPart(
+          {MakeRow("a", 0), MakeRow("a", 2), MakeRow("a", last_time_us)}, MakeLayout(encoding));
       EXPECT_TRUE(part->VerifyChecksums().ok());
       EXPECT_THAT(part->VerifyRows().ToString(), HasSubstr("out of order"));
     }
   }
 }
 
-TEST(PartErrorTest, UnknownFormatVersionIsUnimplemented) {
-  const auto original = OpenMemoryPart(MakeShipmentRows(3));
+TEST_P(PartErrorTest, UnknownFormatVersionIsUnimplemented) {
+  const auto original = OpenMemoryPart(MakeShipmentRows(3), MakeLayout());
   std::string bytes(original->GetMemoryBytes());
   StoreValue(&bytes[bytes.size() - kPartTrailerSize + sizeof(uint32_t)], uint16_t{999});
   SealFooter(bytes, original->GetPageSource().LoadFooter(kBlocking).value()->offset);
@@ -180,9 +201,9 @@ TEST(PartErrorTest, UnknownFormatVersionIsUnimplemented) {
   }
 }
 
-TEST(PartErrorTest, FileMustMatchItsDescription) {
+TEST_P(PartErrorTest, FileMustMatchItsDescription) {
   PartFiles files;
-  PartInfo info = files.StorePart(MakeShipmentRows(3))->GetInfo();
+  PartInfo info = files.StorePart(MakeShipmentRows(3), MakeLayout())->GetInfo();
   const auto cache = std::make_shared<PartCache>(PartCacheLimits{});
   const auto foreign = Part::OpenFromFile(files, cache, PartFiles::GetPath(info.id), 99, info);
   EXPECT_EQ(foreign->VerifyChecksums().code(), kDataLoss);
@@ -190,9 +211,9 @@ TEST(PartErrorTest, FileMustMatchItsDescription) {
   EXPECT_EQ(ReadShipment(*files.OpenPart(info), "S0").status().code(), kDataLoss);
 }
 
-TEST(PartErrorTest, VerificationIgnoresCachedPagesAndDescriptor) {
+TEST_P(PartErrorTest, VerificationIgnoresCachedPagesAndDescriptor) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(3));
+  const auto part = files.StorePart(MakeShipmentRows(3), MakeLayout());
   const std::string path = PartFiles::GetPath(part->GetInfo().id);
   ASSERT_TRUE(ReadShipment(*part, "S0").ok());
   const uint64_t last_offset = part->GetInfo().byte_count - 1;
@@ -204,9 +225,9 @@ TEST(PartErrorTest, VerificationIgnoresCachedPagesAndDescriptor) {
   EXPECT_EQ(part->VerifyChecksums(), MakeCorruptionError("part file {}: file is missing", path));
 }
 
-TEST(PartErrorTest, ResourceErrorsAreNotDataLossAndNotCached) {
+TEST_P(PartErrorTest, ResourceErrorsAreNotDataLossAndNotCached) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(3));
+  const auto part = files.StorePart(MakeShipmentRows(3), MakeLayout());
   files.SetOpenError(absl::ResourceExhaustedError("descriptor table is full"));
   EXPECT_EQ(ReadShipment(*part, "S0").status().code(), StatusCode::kResourceExhausted);
   EXPECT_EQ(part->VerifyRows().code(), StatusCode::kResourceExhausted);

@@ -11,7 +11,7 @@ constexpr int64_t kTimeUs = 5;
 constexpr size_t kMaxReadCount = 40;
 
 // Three shipments with one hash, each with rows of one time between an earlier and a later row.
-class EqualTimesTest : public testing::Test {
+class EqualTimesTest : public FormatTest {
  protected:
   EqualTimesTest() {
     for (uint64_t shipment = 0; shipment < 3; ++shipment) {
@@ -23,7 +23,7 @@ class EqualTimesTest : public testing::Test {
       rows_.push_back(MakeRow(id, kTimeUs + 1));
     }
     rows_ = SortRows(std::move(rows_));
-    part_ = files_.StorePart(rows_, kTinyBlockEncoding);
+    part_ = files_.StorePart(rows_, MakeLayout(kTinyBlockEncoding));
   }
 
   // Returns the first row that follows start in its shipment's timeline, or an empty string.
@@ -44,7 +44,9 @@ class EqualTimesTest : public testing::Test {
   std::shared_ptr<const Part> part_;
 };
 
-TEST_F(EqualTimesTest, ScanResumesAtEveryRow) {
+INSTANTIATE_TEST_SUITE_P(Formats, EqualTimesTest, ListFormatVariants());
+
+TEST_P(EqualTimesTest, ScanResumesAtEveryRow) {
   for (size_t index = 0; index + 1 < rows_.size(); ++index) {
     const RowView row = GetView(rows_[index]);
     const RowView next_row = GetView(rows_[index + 1]);
@@ -54,7 +56,7 @@ TEST_F(EqualTimesTest, ScanResumesAtEveryRow) {
   }
 }
 
-TEST_F(EqualTimesTest, ScanReadsFewBlocksBeforeItsStart) {
+TEST_P(EqualTimesTest, ScanReadsFewBlocksBeforeItsStart) {
   const size_t middle = rows_.size() / 2;
   for (const bool is_descending : {false, true}) {
     ReadNextRow(GetView(rows_[middle]), is_descending);  // Loads the indexes.
@@ -65,9 +67,9 @@ TEST_F(EqualTimesTest, ScanReadsFewBlocksBeforeItsStart) {
   }
 }
 
-TEST_F(EqualTimesTest, FindRowsFindsEveryRowAndReadsFewBlocksForOne) {
+TEST_P(EqualTimesTest, FindRowsFindsEveryRowAndReadsFewBlocksForOne) {
   EXPECT_EQ(FindRowIndexes(*part_, rows_).value().size(), rows_.size());
-  part_ = files_.StorePart(rows_, {.target_block_rows = 1, .has_row_filter = false});
+  part_ = files_.StorePart(rows_, MakeLayout({.target_block_rows = 1, .has_row_filter = false}));
   ASSERT_TRUE(FindRowIndexes(*part_, rows_).ok());  // Loads the indexes.
   for (size_t index = 0; index < rows_.size(); index += 7) {
     ASSERT_THAT(FindRowIndexes(*part_, {rows_[index]}).value(), testing::ElementsAre(0));

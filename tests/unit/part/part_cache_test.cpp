@@ -14,12 +14,15 @@ using testing::IsEmpty;
 
 constexpr ReadMode kCachedOnly = ReadMode::kCachedOnly;
 
-TEST(PartCacheTest, ColdLookupMakesFiveSmallReads) {
+using PartCacheTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartCacheTest, ListFormatVariants());
+
+TEST_P(PartCacheTest, ColdLookupReadsOnePageOfEachKind) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(200'000));
+  const auto part = files.StorePart(MakeShipmentRows(200'000), MakeLayout());
   EXPECT_EQ(files.GetStatistics().max_open_file_count, 0);
   EXPECT_EQ(ReadShipment(*part, "S77").value().size(), 1);
-  EXPECT_EQ(files.GetStatistics().read_count, 5);
+  EXPECT_EQ(files.GetStatistics().read_count, 5 + GetDictionaryCount());
   EXPECT_LT(files.GetStatistics().read_byte_count, 20 * kKiB);
 
   files.ResetStatistics();
@@ -27,10 +30,10 @@ TEST(PartCacheTest, ColdLookupMakesFiveSmallReads) {
   EXPECT_EQ(files.GetStatistics().read_count, 1);
 }
 
-TEST(PartCacheTest, CachedOnlyReadNeverOpensFile) {
+TEST_P(PartCacheTest, CachedOnlyReadNeverOpensFile) {
   PartFiles files;
   const RowList rows = MakeShipmentRows(100);
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   EXPECT_EQ(ReadShipment(*part, "S1", kCachedOnly).status(), MakeWouldBlockError());
   EXPECT_EQ(FindRowIndexes(*part, rows, kCachedOnly).status(), MakeWouldBlockError());
   EXPECT_THAT(FindRowIndexes(*part, {MakeRow("S1", 1)}, kCachedOnly).value(), IsEmpty());
@@ -41,9 +44,9 @@ TEST(PartCacheTest, CachedOnlyReadNeverOpensFile) {
   EXPECT_EQ(FindRowIndexes(*part, rows, kCachedOnly).value().size(), rows.size());
 }
 
-TEST(PartCacheTest, CachedFilterAnswersMissWithoutPageCache) {
+TEST_P(PartCacheTest, CachedFilterAnswersMissWithoutPageCache) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(100));
+  const auto part = files.StorePart(MakeShipmentRows(100), MakeLayout());
   ASSERT_TRUE(ReadShipment(*part, "S1").ok());
   files.GetDisk().GetOptions().would_block_probability = 1;
   EXPECT_THAT(ReadShipment(*part, "absent", kCachedOnly).value(), IsEmpty());
@@ -51,10 +54,10 @@ TEST(PartCacheTest, CachedFilterAnswersMissWithoutPageCache) {
   EXPECT_EQ(ReadShipment(*part, "S1").value().size(), 1);
 }
 
-TEST(PartCacheTest, FailedFindRowsLeavesIndexesUnchanged) {
+TEST_P(PartCacheTest, FailedFindRowsLeavesIndexesUnchanged) {
   PartFiles files;
   const RowList rows = MakeShipmentRows(2000);
-  const auto part = files.StorePart(rows, kTinyBlockEncoding);
+  const auto part = files.StorePart(rows, MakeLayout(kTinyBlockEncoding));
   ASSERT_TRUE(FindRowIndexes(*part, rows).ok());
   files.GetDisk().GetOptions().would_block_probability = 0.01;
   const std::vector<RowView> views = GetViews(rows);
@@ -65,12 +68,12 @@ TEST(PartCacheTest, FailedFindRowsLeavesIndexesUnchanged) {
   EXPECT_THAT(indexes, ElementsAre(7));
 }
 
-TEST(PartCacheTest, UsageStaysWithinLimitsAndEndsWithParts) {
+TEST_P(PartCacheTest, UsageStaysWithinLimitsAndEndsWithParts) {
   constexpr PartCacheLimits kLimits{.byte_count = 40 * kKiB, .open_file_count = 3};
   PartFiles files(kLimits);
   const RowList rows = MakeShipmentRows(5000);
   std::vector<std::shared_ptr<const Part>> parts(20);
-  for (auto& part : parts) part = files.StorePart(rows);
+  for (auto& part : parts) part = files.StorePart(rows, MakeLayout());
   Random random(1);
   for (int lookup = 0; lookup < 2000; ++lookup) {
     const std::string& row = random.DrawElement(rows);
@@ -88,14 +91,14 @@ TEST(PartCacheTest, UsageStaysWithinLimitsAndEndsWithParts) {
   EXPECT_EQ(files.GetStatistics().open_file_count, 0);
 }
 
-TEST(PartCacheTest, FrequentlyUsedPagesSurviveEviction) {
+TEST_P(PartCacheTest, FrequentlyUsedPagesSurviveEviction) {
   PartFiles files({.byte_count = 64 * kKiB});
   const RowList rows = MakeShipmentRows(1000);
-  const auto hot_part = files.StorePart(rows);
+  const auto hot_part = files.StorePart(rows, MakeLayout());
   ASSERT_TRUE(ReadShipment(*hot_part, "S1").ok());
   std::vector<std::shared_ptr<const Part>> cold_parts(100);
   for (auto& cold_part : cold_parts) {
-    cold_part = files.StorePart(rows);
+    cold_part = files.StorePart(rows, MakeLayout());
     ASSERT_TRUE(ReadShipment(*cold_part, "S1").ok());
     files.ResetStatistics();
     ASSERT_TRUE(ReadShipment(*hot_part, "S1").ok());
@@ -103,9 +106,9 @@ TEST(PartCacheTest, FrequentlyUsedPagesSurviveEviction) {
   }
 }
 
-TEST(PartCacheTest, ConcurrentReadsEvictionsAndDestructionsAreCorrect) {
+TEST_P(PartCacheTest, ConcurrentReadsEvictionsAndDestructionsAreCorrect) {
   const RowList rows = MakeShipmentRows(5000);
-  const auto memory_part = OpenMemoryPart(rows, {Compression::kZstd, 4});
+  const auto memory_part = OpenMemoryPart(rows, MakeLayout({Compression::kZstd, 4}));
   const std::string path = fmt::format("{}waybill-part-test-{}", testing::TempDir(), getpid());
   PosixFileSystem file_system;
   ASSERT_TRUE(file_system.OpenFile(path, OpenMode::kTruncate)

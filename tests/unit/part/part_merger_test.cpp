@@ -15,10 +15,12 @@ constexpr HashRange MakeEighths(uint64_t first, uint64_t end) {
   return {first * kEighth, end * kEighth - 1};
 }
 
-class PartMergerTest : public testing::Test {
+class PartMergerTest : public FormatTest {
  protected:
+  PartMergerTest() { options.format_version = PartFormat::MakeForTesting(GetFormatVersion()); }
+
   void AddInput(const RowList& rows, HashRange range = {}) {
-    inputs.push_back({files.StorePart(SelectRows(rows, range), {}, range), range});
+    inputs.push_back({files.StorePart(SelectRows(rows, range), MakeLayout(), range), range});
   }
   void AddDay(int64_t day, size_t row_count) {
     AddInput(MakeShipmentRows(row_count, day * kMicrosecondsPerDay + int64_t(inputs.size())));
@@ -42,13 +44,15 @@ class PartMergerTest : public testing::Test {
   PartId failed_part;
 };
 
-TEST_F(PartMergerTest, SmallOutputCoversHullOfVisibleRanges) {
+INSTANTIATE_TEST_SUITE_P(Formats, PartMergerTest, ListFormatVariants());
+
+TEST_P(PartMergerTest, SmallOutputCoversHullOfVisibleRanges) {
   AddInput(MakeShipmentRows(100), {1234, 3 * kEighth});
   AddInput(MakeShipmentRows(100), {5 * kEighth, 7 * kEighth + 5});
   EXPECT_THAT(MergeAndListRanges(), ElementsAre(HashRange{1234, 7 * kEighth + 5}));
 }
 
-TEST_F(PartMergerTest, LargeOutputIsCutAtAlignedCellsWithinHull) {
+TEST_P(PartMergerTest, LargeOutputIsCutAtAlignedCellsWithinHull) {
   const HashRange shard_range{kEighth + 99, 7 * kEighth + 99};
   AddInput(MakeShipmentRows(10'000, 1), shard_range);
   AddInput(MakeShipmentRows(10'000, 2), shard_range);
@@ -62,7 +66,7 @@ TEST_F(PartMergerTest, LargeOutputIsCutAtAlignedCellsWithinHull) {
   }
 }
 
-TEST_F(PartMergerTest, DenseSliceDoesNotFragmentSparseInput) {
+TEST_P(PartMergerTest, DenseSliceDoesNotFragmentSparseInput) {
   AddInput(MakeShipmentRows(40'000, 1), MakeEighths(0, 1));
   AddInput(MakeShipmentRows(200, 2));
   options.target_part_bytes = GetInputByteCount() * 2 / 3;
@@ -71,7 +75,7 @@ TEST_F(PartMergerTest, DenseSliceDoesNotFragmentSparseInput) {
                           MakeEighths(1, 2), MakeEighths(2, 4), MakeEighths(4, 8)));
 }
 
-TEST_F(PartMergerTest, OneShipmentAboveTargetGivesOneOutput) {
+TEST_P(PartMergerTest, OneShipmentAboveTargetGivesOneOutput) {
   RowList rows;
   for (int64_t time_us = 0; time_us < 1000; ++time_us) rows.push_back(MakeRow("long", time_us));
   AddInput(rows);
@@ -80,13 +84,13 @@ TEST_F(PartMergerTest, OneShipmentAboveTargetGivesOneOutput) {
   EXPECT_THAT(MergeAndListRanges(), ElementsAre(HashRange{hash, hash}));
 }
 
-TEST_F(PartMergerTest, NoVisibleRowGivesNoOutput) {
+TEST_P(PartMergerTest, NoVisibleRowGivesNoOutput) {
   EXPECT_THAT(MergeAndListRanges(), IsEmpty());
-  inputs.push_back({files.StorePart(MakeShipmentRows(10)), {5, 6}});
+  inputs.push_back({files.StorePart(MakeShipmentRows(10), MakeLayout()), {5, 6}});
   EXPECT_THAT(MergeAndListRanges(), IsEmpty());
 }
 
-TEST_F(PartMergerTest, DayWithEnoughRowsAcrossInputsIsSeparated) {
+TEST_P(PartMergerTest, DayWithEnoughRowsAcrossInputsIsSeparated) {
   options.min_day_row_count = 100;
   AddDay(-1, 60);
   AddDay(-1, 40);
@@ -103,7 +107,7 @@ TEST_F(PartMergerTest, DayWithEnoughRowsAcrossInputsIsSeparated) {
                                          std::tuple(3, 9, 101)));
 }
 
-TEST_F(PartMergerTest, OnlyLargestDaysAreSeparated) {
+TEST_P(PartMergerTest, OnlyLargestDaysAreSeparated) {
   options.min_day_row_count = 1;
   for (int64_t day = 1; day <= 40; ++day) AddDay(day, day);
   const auto outputs = MergeInputs().value();
@@ -114,7 +118,7 @@ TEST_F(PartMergerTest, OnlyLargestDaysAreSeparated) {
   }
 }
 
-TEST_F(PartMergerTest, LargeMergeStreamsAndSyncsIncrementally) {
+TEST_P(PartMergerTest, LargeMergeStreamsAndSyncsIncrementally) {
   Random random(1);
   RowList rows;
   std::string text(1000, ' ');
@@ -132,20 +136,22 @@ TEST_F(PartMergerTest, LargeMergeStreamsAndSyncsIncrementally) {
   EXPECT_LT(files.GetCache().GetUsage().byte_count, 16 * kKiB);
 }
 
-TEST_F(PartMergerTest, EncodingDependsOnSize) {
+TEST_P(PartMergerTest, EncodingDependsOnSize) {
   const auto plan_encoding = [&](size_t input_count) {
     inputs.resize(input_count, VisiblePart(inputs[0]));
     return MergePlan::Create(inputs, options, failed_part).value().PlanOutput(0, 0).encoding;
   };
   AddInput(MakeShipmentRows(10'000));
-  EXPECT_EQ(plan_encoding(1).compression, Compression::kNone);
-  EXPECT_EQ(plan_encoding(50).compression, Compression::kLz4);
-  EXPECT_TRUE(plan_encoding(50).has_row_filter);
+  EXPECT_EQ(plan_encoding(1).compression,
+            GetFormatVersion() == 1 ? Compression::kNone : Compression::kLz4);
+  EXPECT_EQ(plan_encoding(1).dictionary_sample_bytes > 0, GetFormatVersion() == 2);
+  EXPECT_EQ(plan_encoding(40).compression, Compression::kLz4);
+  EXPECT_TRUE(plan_encoding(40).has_row_filter);
   EXPECT_EQ(plan_encoding(1000).compression, Compression::kZstd);
   EXPECT_FALSE(plan_encoding(1000).has_row_filter);
 }
 
-TEST_F(PartMergerTest, EqualRowsFailWithoutBlamingInput) {
+TEST_P(PartMergerTest, EqualRowsFailWithoutBlamingInput) {
   const RowList rows = MakeShipmentRows(100);
   AddInput(rows);
   AddInput({rows[50]});
@@ -153,7 +159,7 @@ TEST_F(PartMergerTest, EqualRowsFailWithoutBlamingInput) {
   EXPECT_EQ(failed_part, PartId());
 }
 
-TEST_F(PartMergerTest, UnreadableInputIsNamed) {
+TEST_P(PartMergerTest, UnreadableInputIsNamed) {
   AddDay(0, 100);
   AddDay(0, 100);
   const PartInfo info = inputs[1].part->GetInfo();
@@ -166,9 +172,9 @@ TEST_F(PartMergerTest, UnreadableInputIsNamed) {
   }
 }
 
-TEST_F(PartMergerTest, EveryOutputErrorIsReturned) {
-  AddDay(0, 10'000);
-  AddDay(1, 10'000);
+TEST_P(PartMergerTest, EveryOutputErrorIsReturned) {
+  AddDay(0, 50'000);
+  AddDay(1, 50'000);
   const uint64_t first_mutation = files.GetDisk().GetMutationCount();
   ASSERT_TRUE(MergeInputs().ok());
   const uint64_t mutation_count = files.GetDisk().GetMutationCount() - first_mutation;
@@ -180,13 +186,13 @@ TEST_F(PartMergerTest, EveryOutputErrorIsReturned) {
   }
 }
 
-TEST_F(PartMergerTest, UnknownOutputFormatIsUnimplemented) {
+TEST_P(PartMergerTest, UnknownOutputFormatIsUnimplemented) {
   AddDay(0, 1);
   options.format_version = PartFormat::MakeForTesting(999);
   EXPECT_EQ(MergeInputs().status().code(), StatusCode::kUnimplemented);
 }
 
-TEST_F(PartMergerTest, ScanOpensOnlyTheSlicesThatItReaches) {
+TEST_P(PartMergerTest, ScanOpensOnlyTheSlicesThatItReaches) {
   for (uint64_t slice = 0; slice < 8; ++slice) {
     AddInput(MakeShipmentRows(1000), MakeEighths(slice, slice + 1));
   }

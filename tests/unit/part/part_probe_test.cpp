@@ -27,9 +27,9 @@ TEST(PartProbeTest, NeverExcludesAStoredRow) {
     PartFiles files;
     PartFiles evicting_files({.byte_count = 20 * kKiB});
     const RowList rows = GenerateRows(random, 3000);
-    const PartEncoding encoding = GenerateEncoding(random);
-    const std::array parts = {files.StorePart(rows, encoding), OpenMemoryPart(rows, encoding),
-                              evicting_files.StorePart(rows, encoding)};
+    const PartLayout layout = GenerateLayout(random);
+    const std::array parts = {files.StorePart(rows, layout), OpenMemoryPart(rows, layout),
+                              evicting_files.StorePart(rows, layout)};
     std::vector<PartProbe> probes;
     for (const auto& part : parts) {
       ASSERT_TRUE(FindRowIndexes(*part, rows).ok());
@@ -40,10 +40,13 @@ TEST(PartProbeTest, NeverExcludesAStoredRow) {
   }
 }
 
-TEST(PartProbeTest, ExcludesAbsentKeysOnceThePagesAreLoadedAndReadsNothing) {
+using PartProbeFormatTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartProbeFormatTest, ListFormatVariants());
+
+TEST_P(PartProbeFormatTest, ExcludesAbsentKeysOnceThePagesAreLoadedAndReadsNothing) {
   PartFiles files;
   const RowList rows = MakeShipmentRows(5000);
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   std::vector<PartProbe> probes;
   AddProbes(*part, MakeShipmentRows(1000, 0, "absent"), false, probes);
   AddProbes(*part, MakeShipmentRows(1000, /*time_us=*/1), true, probes);

@@ -14,9 +14,9 @@ struct GeneratedPart {
       *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<uint64_t>()))};
   PartFiles files{{.byte_count = random.DrawChoice<size_t>({0, 20 * kKiB, 64 * kMiB})}};
   RowList rows = GenerateRows(random, *rc::gen::inRange<size_t>(1, 8000));
-  PartEncoding encoding = GenerateEncoding(random);
+  PartLayout layout = GenerateLayout(random);
   std::shared_ptr<const Part> part =
-      random.DrawBool(0.5) ? OpenMemoryPart(rows, encoding) : files.StorePart(rows, encoding);
+      random.DrawBool(0.5) ? OpenMemoryPart(rows, layout) : files.StorePart(rows, layout);
 };
 
 TEST(PartPropertyTest, RoundTripPreservesRowsAndSummary) {
@@ -108,10 +108,10 @@ struct GeneratedInputs {
     for (const std::string& row : all_rows) random.DrawElement(part_rows).push_back(row);
     for (const RowList& rows : part_rows) {
       if (rows.empty()) continue;
-      const PartEncoding encoding = GenerateEncoding(random);
+      const PartLayout layout = GenerateLayout(random);
       const HashRange range = random.DrawBool(0.5) ? HashRange{} : GenerateHashRange(random, rows);
       parts.push_back(
-          {random.DrawBool(0.5) ? OpenMemoryPart(rows, encoding) : files.StorePart(rows, encoding),
+          {random.DrawBool(0.5) ? OpenMemoryPart(rows, layout) : files.StorePart(rows, layout),
            range});
       std::ranges::copy(SelectRows(rows, range), std::back_inserter(visible_rows));
     }

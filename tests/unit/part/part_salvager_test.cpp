@@ -41,15 +41,18 @@ TEST(PartSalvagerTest, ReadsEveryRowOfAnIntactPart) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     Random random(seed);
     const RowList rows = GenerateRows(random, 3000);
-    const Salvage salvage = SalvageBytes(BuildPart(rows, GenerateEncoding(random)));
+    const Salvage salvage = SalvageBytes(BuildPart(rows, GenerateLayout(random)));
     EXPECT_EQ(salvage.rows, rows);
     EXPECT_EQ(salvage.unreadable_count, 0);
   }
 }
 
-TEST(PartSalvagerTest, LosesAtMostOneBlockToAnyFlippedByte) {
+using PartSalvagerFormatTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartSalvagerFormatTest, ListFormatVariants());
+
+TEST_P(PartSalvagerFormatTest, LosesAtMostOneBlockToAnyFlippedByte) {
   const RowList rows = SortRows(MakeShipmentRows(70, kEventTimeUs));
-  const std::string bytes = BuildPart(rows, kTinyBlockEncoding);
+  const std::string bytes = BuildPart(rows, MakeLayout(kTinyBlockEncoding));
   for (size_t offset = 0; offset < bytes.size(); offset += 3) {
     std::string damaged_bytes = bytes;
     damaged_bytes[offset] = char(damaged_bytes[offset] ^ 1 << offset % 8);
@@ -60,9 +63,9 @@ TEST(PartSalvagerTest, LosesAtMostOneBlockToAnyFlippedByte) {
   }
 }
 
-TEST(PartSalvagerTest, ReadsTheCompleteSectionsOfATruncatedPart) {
+TEST_P(PartSalvagerFormatTest, ReadsTheCompleteSectionsOfATruncatedPart) {
   const RowList rows = SortRows(MakeShipmentRows(40 * kMaxSectionBlocks, kEventTimeUs));
-  const std::string bytes = BuildPart(rows, kTinyBlockEncoding);
+  const std::string bytes = BuildPart(rows, MakeLayout(kTinyBlockEncoding));
   for (size_t percent = 0; percent < 100; percent += 9) {
     const Salvage salvage = SalvageBytes(bytes.substr(0, bytes.size() * percent / 100));
     EXPECT_FALSE(salvage.has_footer);
@@ -76,7 +79,7 @@ TEST(PartSalvagerTest, NeverReturnsAnAlteredRow) {
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     Random random(seed);
     const RowList rows = GenerateRows(random, 300);
-    std::string bytes = BuildPart(rows, GenerateEncoding(random));
+    std::string bytes = BuildPart(rows, GenerateLayout(random));
     for (int count = 0; count < 5; ++count) {
       const size_t offset = random.DrawIndex(bytes.size());
       const size_t size = std::min<size_t>(random.DrawChoice({1, 16, 512}), bytes.size() - offset);
@@ -88,8 +91,8 @@ TEST(PartSalvagerTest, NeverReturnsAnAlteredRow) {
 }
 
 // The block's checksum does not cover its base time.
-TEST(PartSalvagerTest, RejectsABlockEntryWhoseTimesAreZeroed) {
-  std::string bytes = BuildPart(MakeShipmentRows(1, kEventTimeUs));
+TEST_P(PartSalvagerFormatTest, RejectsABlockEntryWhoseTimesAreZeroed) {
+  std::string bytes = BuildPart(MakeShipmentRows(1, kEventTimeUs), MakeLayout());
   const TimeRange time_range{kEventTimeUs, kEventTimeUs};
   bytes.replace(bytes.find(GetValueBytes(time_range)), sizeof time_range, sizeof time_range, '\0');
   const Salvage salvage = SalvageBytes(bytes);
@@ -97,19 +100,19 @@ TEST(PartSalvagerTest, RejectsABlockEntryWhoseTimesAreZeroed) {
   EXPECT_EQ(salvage.unreadable_count, 1);
 }
 
-TEST(PartSalvagerTest, SkipsAnUnreadableSector) {
+TEST_P(PartSalvagerFormatTest, SkipsAnUnreadableSector) {
   const RowList rows = SortRows(MakeShipmentRows(5000, kEventTimeUs));
   PartFiles files;
-  files.WriteFile(kFileId, BuildPart(rows));
-  files.GetDisk().MakeByteUnreadable(PartFiles::GetPath(kFileId), 100);
+  files.WriteFile(kFileId, BuildPart(rows, MakeLayout()));
+  files.GetDisk().MakeByteUnreadable(PartFiles::GetPath(kFileId), 1000);
   const Salvage salvage = SalvageFile(files).value();
   EXPECT_TRUE(IsSubsequence(salvage.rows, rows));
   EXPECT_EQ(salvage.unreadable_count, PartEncoding().target_block_rows);
 }
 
-TEST(PartSalvagerTest, ReturnsAResourceError) {
+TEST_P(PartSalvagerFormatTest, ReturnsAResourceError) {
   PartFiles files;
-  files.WriteFile(kFileId, BuildPart(MakeShipmentRows(1)));
+  files.WriteFile(kFileId, BuildPart(MakeShipmentRows(1), MakeLayout()));
   files.SetOpenError(absl::ResourceExhaustedError("too many open files"));
   EXPECT_TRUE(absl::IsResourceExhausted(SalvageFile(files).status()));
 }

@@ -14,7 +14,7 @@ PartStreamVerifier CreateVerifier(const Part& part) {
 TEST(PartStreamTest, VerifiesAPartInChunksOfAnySize) {
   Random random(1);
   for (int iteration = 0; iteration < 50; ++iteration) {
-    const auto part = OpenMemoryPart(GenerateRows(random, 3000), GenerateEncoding(random));
+    const auto part = OpenMemoryPart(GenerateRows(random, 3000), GenerateLayout(random));
     const std::string_view bytes = part->GetMemoryBytes();
     PartStreamVerifier verifier = CreateVerifier(*part);
     for (size_t received_size = 0; received_size < bytes.size();) {
@@ -28,17 +28,20 @@ TEST(PartStreamTest, VerifiesAPartInChunksOfAnySize) {
   }
 }
 
-TEST(PartStreamTest, VerifiesEachSectionBeforeItsDirectoryEnds) {
+using PartStreamFormatTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartStreamFormatTest, ListFormatVariants());
+
+TEST_P(PartStreamFormatTest, VerifiesEachSectionBeforeItsDirectoryEnds) {
   // One directory of 32 sections.
-  const auto part = OpenMemoryPart(MakeShipmentRows(2048), kTinyBlockEncoding);
+  const auto part = OpenMemoryPart(MakeShipmentRows(2048), MakeLayout(kTinyBlockEncoding));
   const std::string_view bytes = part->GetMemoryBytes();
   PartStreamVerifier verifier = CreateVerifier(*part);
   ASSERT_EQ(verifier.VerifyBytes(bytes.substr(0, bytes.size() / 2)), OkStatus());
   EXPECT_GE(verifier.GetVerifiedSize(), bytes.size() / 2 - bytes.size() / 32);
 }
 
-TEST(PartStreamTest, StopsBeforeAnyWrongByteAndContinuesWithTheRightOne) {
-  const auto part = OpenMemoryPart(MakeShipmentRows(70), kTinyBlockEncoding);
+TEST_P(PartStreamFormatTest, StopsBeforeAnyWrongByteAndContinuesWithTheRightOne) {
+  const auto part = OpenMemoryPart(MakeShipmentRows(70), MakeLayout(kTinyBlockEncoding));
   const std::string_view bytes = part->GetMemoryBytes();
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
     std::string corrupt_bytes(bytes);
@@ -51,15 +54,16 @@ TEST(PartStreamTest, StopsBeforeAnyWrongByteAndContinuesWithTheRightOne) {
   }
 }
 
-TEST(PartStreamTest, RejectsACorruptTruncatedOrForeignIndex) {
-  const auto part = OpenMemoryPart(MakeShipmentRows(2100), kTinyBlockEncoding);
+TEST_P(PartStreamFormatTest, RejectsACorruptTruncatedOrForeignIndex) {
+  const auto part = OpenMemoryPart(MakeShipmentRows(2100), MakeLayout(kTinyBlockEncoding));
   const std::string index = part->ReadEncodedIndex().value();
   const auto is_rejected = [&](std::string_view bytes) {
     return absl::IsDataLoss(
         PartStreamVerifier::Create(bytes, {kTestClusterId, part->GetInfo()}).status());
   };
   EXPECT_FALSE(is_rejected(index));
-  EXPECT_TRUE(is_rejected(OpenMemoryPart(MakeShipmentRows(5))->ReadEncodedIndex().value()));
+  EXPECT_TRUE(
+      is_rejected(OpenMemoryPart(MakeShipmentRows(5), MakeLayout())->ReadEncodedIndex().value()));
   for (size_t offset = 0; offset < index.size(); ++offset) {
     std::string corrupt_index = index;
     corrupt_index[offset] ^= 1;
@@ -69,9 +73,9 @@ TEST(PartStreamTest, RejectsACorruptTruncatedOrForeignIndex) {
   }
 }
 
-TEST(PartStreamTest, ReadsTheSameIndexAndBytesWithoutThePageCache) {
+TEST_P(PartStreamFormatTest, ReadsTheSameIndexAndBytesWithoutThePageCache) {
   PartFiles files;
-  const auto part = files.StorePart(MakeShipmentRows(2100), kTinyBlockEncoding);
+  const auto part = files.StorePart(MakeShipmentRows(2100), MakeLayout(kTinyBlockEncoding));
   const std::string bytes =
       part->ReadEncodedBytes(0, part->GetInfo().byte_count, OpenMode::kReadDirect).value();
   EXPECT_EQ(part->ReadEncodedIndex(OpenMode::kReadDirect).value(),

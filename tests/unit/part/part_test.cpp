@@ -7,9 +7,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TEST(PartTest, EncodedPartDescribesItself) {
+using PartFormatTest = FormatTest;
+INSTANTIATE_TEST_SUITE_P(Formats, PartFormatTest, ListFormatVariants());
+
+TEST_P(PartFormatTest, EncodedPartDescribesItself) {
   const RowList rows = SortRows({MakeRow("a", 5), MakeRow("a", 9), MakeRow("b", -2)});
-  const PartIdentity identity{42, {3, 4}, {1, UINT64_MAX - 1}, PartFormat::MakeForTesting(1)};
+  const PartIdentity identity{
+      42, {3, 4}, {1, UINT64_MAX - 1}, PartFormat::MakeForTesting(GetFormatVersion())};
   const std::string bytes = EncodePart(identity, GetViews(rows));
   const auto part = Part::OpenFromMemory(bytes).value();
   const PartInfo expected{.id = identity.id,
@@ -19,7 +23,7 @@ TEST(PartTest, EncodedPartDescribesItself) {
                           .byte_count = bytes.size(),
                           .checksum = LoadValue<uint64_t>(&bytes[bytes.size() - 8]),
                           .row_digest = SummarizeRowList(rows).row_digest,
-                          .format_version = 1};
+                          .format_version = GetFormatVersion()};
   EXPECT_EQ(part->GetInfo(), expected);
   EXPECT_EQ(part->GetClusterId(), 42);
   EXPECT_EQ(part->GetMemoryBytes(), bytes);
@@ -50,9 +54,9 @@ TEST(PartTest, ColumnLayoutIsStable) {
         std::string_view(description).substr(0, time_us == 1 ? 100 : 1);
     AppendRow(fields, rows);
   }
-  BlockEncoder encoder;
-  for (const RowView row : SplitRows(rows)) encoder.AddRow(row);
-  ByteReader block(encoder.FinishBlock(Compression::kLz4));
+  Format1Encoder encoder;
+  for (const RowView row : SplitRows(rows)) encoder.AddRow(row, {});
+  ByteReader block(encoder.FinishBlock(Compression::kLz4).bytes);
   const auto run_byte_count = block.ReadValue<uint32_t>();
   std::string payload(block.ReadValue<uint32_t>(), '\0');
   const auto time_width = block.ReadValue<uint8_t>();
@@ -71,9 +75,9 @@ TEST(PartTest, ColumnLayoutIsStable) {
   EXPECT_EQ(payload, expected + char{100} + description + "\1x\1x");
 }
 
-TEST(PartTest, ReadEncodedBytesStopsAtEnd) {
+TEST_P(PartFormatTest, ReadEncodedBytesStopsAtEnd) {
   PartFiles files;
-  const auto file_part = files.StorePart(MakeShipmentRows(10));
+  const auto file_part = files.StorePart(MakeShipmentRows(10), MakeLayout());
   const std::string bytes = files.GetDisk().TakeSnapshot().files.begin()->second;
   EXPECT_THAT(file_part->GetMemoryBytes(), IsEmpty());
   for (const auto& part : {file_part, Part::OpenFromMemory(bytes).value()}) {
@@ -84,25 +88,25 @@ TEST(PartTest, ReadEncodedBytesStopsAtEnd) {
   }
 }
 
-TEST(PartTest, ShipmentsWithEqualHashesStaySeparate) {
+TEST_P(PartFormatTest, ShipmentsWithEqualHashesStaySeparate) {
   const std::string first_id = MakeCollidingShipmentId(1);
   const std::string second_id = MakeCollidingShipmentId(2);
   ASSERT_EQ(HashShipmentId(first_id), HashShipmentId(second_id));
   const RowList rows = {MakeRow(first_id, 9), MakeRow(second_id, 1)};
-  const auto part = OpenMemoryPart(rows);
+  const auto part = OpenMemoryPart(rows, MakeLayout());
   EXPECT_THAT(ReadShipment(*part, first_id).value(), ElementsAre(rows[0]));
   EXPECT_THAT(ReadShipment(*part, second_id).value(), ElementsAre(rows[1]));
   EXPECT_THAT(FindRowIndexes(*part, {MakeRow(first_id, 1), rows[1]}).value(), ElementsAre(1));
 }
 
-TEST(PartTest, LargeRowsGetBlocksOfTheirOwn) {
+TEST_P(PartFormatTest, LargeRowsGetBlocksOfTheirOwn) {
   RowList rows = MakeShipmentRows(100);
   for (int index = 0; index < 8; ++index) {
     rows.push_back(MakeRow("large", index, std::string(kMiB, 'x')));
   }
   rows = SortRows(std::move(rows));
   PartFiles files;
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   const ShipmentScan scan{"large", HashShipmentId("large"), {3, 3}};
   EXPECT_TRUE(part->ScanShipment(scan, ReadMode::kBlocking, [](RowView) { return true; }).ok());
   EXPECT_THAT(files.GetStatistics().read_byte_count,
@@ -110,16 +114,16 @@ TEST(PartTest, LargeRowsGetBlocksOfTheirOwn) {
   EXPECT_TRUE(ReadAllRows(part).value() == rows);
 }
 
-TEST(PartTest, RowAboveCompressionLimitRoundTrips) {
+TEST_P(PartFormatTest, RowAboveCompressionLimitRoundTrips) {
   const RowList rows = {MakeRow("large", 1, std::string(17 * kMiB, 'x'))};
-  EXPECT_TRUE(ReadAllRows(OpenMemoryPart(rows, {Compression::kZstd})).value() == rows);
+  EXPECT_TRUE(ReadAllRows(OpenMemoryPart(rows, MakeLayout({Compression::kZstd}))).value() == rows);
 }
 
-TEST(PartTest, TimeRangeSkipsMostOfLongTimeline) {
+TEST_P(PartFormatTest, TimeRangeSkipsMostOfLongTimeline) {
   RowList rows;
   for (int64_t time_us = 0; time_us < 300'000; ++time_us) rows.push_back(MakeRow("long", time_us));
   PartFiles files;
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   std::vector<int64_t> times;
   const ShipmentScan scan{"long", HashShipmentId("long"), {.last = 200'000}, true};
   const Status status = part->ScanShipment(scan, ReadMode::kBlocking, [&](RowView row) {
@@ -128,19 +132,19 @@ TEST(PartTest, TimeRangeSkipsMostOfLongTimeline) {
   });
   EXPECT_TRUE(status.ok());
   EXPECT_THAT(times, ElementsAre(200'000, 199'999));
-  EXPECT_LE(files.GetStatistics().read_count, 6);
+  EXPECT_LE(files.GetStatistics().read_count, 6 + GetDictionaryCount());
 
   files.ResetStatistics();
   EXPECT_THAT(FindRowIndexes(*part, {rows[1234]}).value(), ElementsAre(0));
   EXPECT_LE(files.GetStatistics().read_count, 5);
 }
 
-TEST(PartTest, VisitorMayScanAnotherPart) {
+TEST_P(PartFormatTest, VisitorMayScanAnotherPart) {
   const RowList outer_rows = {MakeRow("a", 1, "outer"), MakeRow("a", 2, "outer")};
   const RowList inner_rows = {MakeRow("a", 3, "inner"), MakeRow("a", 4, "inner")};
   PartFiles files;
-  const auto outer = files.StorePart(outer_rows, {Compression::kLz4});
-  const auto inner = files.StorePart(inner_rows, {Compression::kLz4});
+  const auto outer = files.StorePart(outer_rows, MakeLayout({Compression::kLz4}));
+  const auto inner = files.StorePart(inner_rows, MakeLayout({Compression::kLz4}));
   RowList visited;
   const Status status =
       outer->ScanShipment({"a", HashShipmentId("a")}, ReadMode::kBlocking, [&](RowView row) {
@@ -152,15 +156,15 @@ TEST(PartTest, VisitorMayScanAnotherPart) {
   EXPECT_EQ(visited, outer_rows);
 }
 
-TEST(PartTest, FindRowsReadsEachPageOnce) {
+TEST_P(PartFormatTest, FindRowsReadsEachPageOnce) {
   const RowList rows = MakeShipmentRows(10'000);
   PartFiles files({.byte_count = 0});
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   EXPECT_EQ(FindRowIndexes(*part, rows).value().size(), rows.size());
   EXPECT_EQ(files.GetStatistics().read_count, files.GetStatistics().read_counts_by_offset.size());
 }
 
-TEST(PartTest, RowFilterSkipsBlocksForNewRowsOfKnownShipments) {
+TEST_P(PartFormatTest, RowFilterSkipsBlocksForNewRowsOfKnownShipments) {
   const RowList rows = MakeShipmentRows(10'000);
   RowList request;
   for (size_t index = 0; index < rows.size(); index += 50) {
@@ -168,16 +172,16 @@ TEST(PartTest, RowFilterSkipsBlocksForNewRowsOfKnownShipments) {
   }
   for (const bool has_row_filter : {false, true}) {
     PartFiles files;
-    const auto part = files.StorePart(rows, {.has_row_filter = has_row_filter});
+    const auto part = files.StorePart(rows, MakeLayout({.has_row_filter = has_row_filter}));
     EXPECT_THAT(FindRowIndexes(*part, request).value(), IsEmpty());
     EXPECT_EQ(files.GetStatistics().read_count < request.size() / 5, has_row_filter);
   }
 }
 
-TEST(PartTest, CountRowsUsesStoredCounts) {
+TEST_P(PartFormatTest, CountRowsUsesStoredCounts) {
   const RowList rows = MakeShipmentRows(50'000, 7);
   PartFiles files;
-  const auto part = files.StorePart(rows);
+  const auto part = files.StorePart(rows, MakeLayout());
   EXPECT_EQ(part->CountRows({}, {7, 7}).value(), rows.size());
   EXPECT_EQ(part->CountRows({}, {8, 9}).value(), 0);
   EXPECT_EQ(part->SummarizeRows({}).value(), SummarizeRowList(rows));
@@ -185,7 +189,7 @@ TEST(PartTest, CountRowsUsesStoredCounts) {
 
   const HashRange hash_range{GetView(rows[1000]).GetHash(), GetView(rows[40'999]).GetHash()};
   EXPECT_EQ(part->CountRows(hash_range, {}).value(), 40'000);
-  EXPECT_LE(files.GetStatistics().read_count, 6);
+  EXPECT_LE(files.GetStatistics().read_count, 6 + GetDictionaryCount());
 }
 
 TEST(BloomFilterTest, FalsePositiveRateIsLowForKeysWithCommonPrefix) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "support/formats.h"
+
 namespace waybill {
 namespace {
 
@@ -52,6 +54,61 @@ std::string GenerateText(Random& random) {
   return text;
 }
 
+// Short values, some of which repeat, end with a suffix that format 2 packs, or almost do.
+std::string GenerateIdentifier(Random& random) {
+  std::string text = random.DrawChoice<std::string>(
+      {"", "arrived", "sorted", "lane #", "C#####", "################", "######################",
+       "xxxxxxxx-xxxx-4xxx-axxx-xxxxxxxxxxxx", "urn:xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx",
+       "XXXXXXXX-XXXX-4XXX-8XXX-XXXXXXXXXXXX", "evt_" + std::string(32, 'x'),
+       std::string(70, 'x')});
+  for (char& character : text) {
+    if (character == '#') character = char('0' + random.DrawIndex(10));
+    if (character == 'x') character = "0123456789abcdef"[random.DrawIndex(16)];
+    if (character == 'X') character = "0123456789ABCDEF"[random.DrawIndex(16)];
+  }
+  if (!text.empty() && random.DrawBool(0.05)) random.DrawElement(text) = char(random.DrawBits());
+  return text;
+}
+
+double GenerateNumber(Random& random, bool is_decimal) {
+  if (!is_decimal) return std::bit_cast<double>(random.DrawBits());
+  if (random.DrawBool(0.002)) return random.DrawChoice({-0.0, 0.1 + 0.2, 1e300, 5e-324, 0x1p48});
+  return double(random.DrawInteger(-20'000, 20'000)) / random.DrawChoice({1.0, 100.0, 1e4});
+}
+
+// The optional fields of consecutive rows. Each keeps its value with a fixed probability.
+class FieldGenerator {
+ public:
+  explicit FieldGenerator(Random& random) : random_(random) {}
+
+  // The result borrows from the generator until the next call.
+  RowFields GenerateFields() {
+    if (ShouldChange()) {
+      fields_.presence_mask = random_.DrawChoice<size_t>({0, 2 * kExtraFieldsBit - 1,
+                                                          random_.DrawIndex(2 * kExtraFieldsBit),
+                                                          random_.DrawIndex(2 * kExtraFieldsBit)});
+    }
+    for (std::string& text : strings_) {
+      if (ShouldChange()) text = is_regular_ ? GenerateIdentifier(random_) : GenerateText(random_);
+    }
+    for (double& number : fields_.numbers) {
+      if (ShouldChange()) number = GenerateNumber(random_, is_regular_);
+    }
+    std::copy_n(strings_.begin(), fields_.strings.size(), fields_.strings.begin());
+    fields_.extra_fields = strings_.back();
+    return fields_;
+  }
+
+ private:
+  bool ShouldChange() { return random_.DrawBool(change_probability_); }
+
+  Random& random_;
+  bool is_regular_ = random_.DrawBool(0.5);
+  double change_probability_ = random_.DrawChoice({1.0, 1.0, 0.1, 0.005});
+  std::array<std::string, kStringFieldNames.size() + 1> strings_;
+  RowFields fields_{.presence_mask = 2 * kExtraFieldsBit - 1};
+};
+
 std::string GenerateShipmentId(Random& random, size_t shipment_count) {
   if (random.DrawBool(0.1)) return MakeCollidingShipmentId(random.DrawIndex(3));
   const size_t shipment = random.DrawIndex(shipment_count);
@@ -62,23 +119,6 @@ std::string GenerateShipmentId(Random& random, size_t shipment_count) {
 int64_t GenerateTime(Random& random, int64_t time_span_us) {
   if (random.DrawBool(0.002)) return random.DrawChoice({INT64_MIN, INT64_MAX});
   return random.DrawInteger(-time_span_us, time_span_us);
-}
-
-std::string GenerateRow(Random& random, size_t shipment_count, int64_t time_span_us) {
-  const std::string shipment_id = GenerateShipmentId(random, shipment_count);
-  RowFields fields{.shipment_id = shipment_id,
-                   .time_us = GenerateTime(random, time_span_us),
-                   .presence_mask = uint16_t(random.DrawIndex(2 * kExtraFieldsBit))};
-  if (random.DrawBool(0.2)) fields.presence_mask = 0;
-  std::array<std::string, kStringFieldNames.size()> strings;
-  std::ranges::generate(strings, [&] { return GenerateText(random); });
-  std::ranges::copy(strings, fields.strings.begin());
-  std::ranges::generate(fields.numbers, [&] { return std::bit_cast<double>(random.DrawBits()); });
-  const std::string extra_fields = GenerateText(random);
-  fields.extra_fields = extra_fields;
-  std::string row;
-  AppendRow(fields, row);
-  return row;
 }
 
 template <typename Value>
@@ -150,13 +190,23 @@ RowList GenerateRows(Random& random, size_t max_row_count) {
   const auto shipment_count = random.DrawChoice<size_t>({1, 10, 1000, 100'000});
   const auto time_span_us = random.DrawChoice<int64_t>({0, 3, 100'000, 2 * kMicrosecondsPerDay});
   RowList rows(1 + random.DrawIndex(random.DrawBool(0.3) ? 10 : max_row_count));
-  std::ranges::generate(rows, [&] { return GenerateRow(random, shipment_count, time_span_us); });
+  FieldGenerator generator(random);
+  for (std::string& row : rows) {
+    const std::string shipment_id = GenerateShipmentId(random, shipment_count);
+    RowFields fields = generator.GenerateFields();
+    fields.shipment_id = shipment_id;
+    fields.time_us = GenerateTime(random, time_span_us);
+    AppendRow(fields, row);
+  }
   return SortRows(std::move(rows));
 }
 
-PartEncoding GenerateEncoding(Random& random) {
-  return {random.DrawChoice({Compression::kNone, Compression::kLz4, Compression::kZstd}),
-          random.DrawChoice<size_t>({1, 1, 4, 32, kMaxBlockRows / 2}), random.DrawBool(0.5)};
+PartLayout GenerateLayout(Random& random) {
+  const auto format_version = random.DrawChoice<uint16_t>({1, 2, 2});
+  return {format_version,
+          {random.DrawChoice({Compression::kNone, Compression::kLz4, Compression::kZstd}),
+           random.DrawChoice<size_t>({1, 1, 4, 32, GetMaxBlockRows(format_version) / 2}),
+           random.DrawBool(0.5), random.DrawChoice<size_t>({0, 20 * kKiB, 4 * kMiB})}};
 }
 
 HashRange GenerateHashRange(Random& random, const RowList& rows) {
@@ -167,16 +217,21 @@ TimeRange GenerateTimeRange(Random& random, const RowList& rows) {
   return GenerateRange(random, rows, &RowView::GetTime);
 }
 
-std::string BuildPart(const RowList& rows, const PartEncoding& encoding,
-                      const PartIdentity& identity) {
-  PartBuilder builder(identity, encoding);
-  for (const std::string& row : rows) builder.AddRow(GetView(row));
+std::string BuildPart(const RowList& rows, const PartLayout& layout, PartId id,
+                      HashRange hash_range) {
+  PartBuilder builder(
+      {kTestClusterId, id, hash_range, PartFormat::MakeForTesting(layout.format_version)},
+      layout.encoding);
+  for (const RowView row : GetViews(rows)) {
+    const uint64_t digest = row.ComputeDigest();
+    builder.AddRow(row, {digest % 1000, digest % 50 == 0 ? digest : digest % 1000});
+  }
   builder.FinishPart();
   return std::move(builder.GetOutput());
 }
 
-std::shared_ptr<const Part> OpenMemoryPart(const RowList& rows, const PartEncoding& encoding) {
-  return Part::OpenFromMemory(BuildPart(rows, encoding)).value();
+std::shared_ptr<const Part> OpenMemoryPart(const RowList& rows, const PartLayout& layout) {
+  return Part::OpenFromMemory(BuildPart(rows, layout)).value();
 }
 
 StatusOr<RowList> ReadAllRows(const std::shared_ptr<const Part>& part) {
@@ -216,16 +271,16 @@ std::shared_ptr<const Part> PartFiles::OpenPart(const PartInfo& info) {
   return Part::OpenFromFile(*this, cache_, GetPath(info.id), kTestClusterId, info);
 }
 
-std::shared_ptr<const Part> PartFiles::StorePart(const RowList& rows, const PartEncoding& encoding,
+std::shared_ptr<const Part> PartFiles::StorePart(const RowList& rows, const PartLayout& layout,
                                                  HashRange hash_range) {
   const PartId id = GenerateId();
-  WriteFile(id, BuildPart(rows, encoding, {kTestClusterId, id, hash_range, PartFormat()}));
+  WriteFile(id, BuildPart(rows, layout, id, hash_range));
   return OpenPart(Part::DescribeFile(disk_, GetPath(id)).value().info);
 }
 
 MergeOptions PartFiles::MakeMergeOptions() {
   return {.cluster_id = kTestClusterId,
-          .format_version = PartFormat::MakeForTesting(1),
+          .format_version = kLatestFormats.part,
           .create_output = [this]() -> StatusOr<MergeOutputFile> {
             const PartId id = GenerateId();
             ASSIGN_OR_RETURN(auto file, OpenFile(GetPath(id), OpenMode::kTruncate));

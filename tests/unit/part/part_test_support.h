@@ -15,10 +15,34 @@
 namespace waybill {
 
 inline constexpr ClusterId kTestClusterId = 0xc1;
-inline constexpr PartIdentity kTestIdentity = {
-    kTestClusterId, {7, 8}, HashRange{}, PartFormat::MakeForTesting(1)};
 // One shipment per block, so that 64 shipments fill a section and 2,048 a directory.
 inline constexpr PartEncoding kTinyBlockEncoding = {.target_block_rows = 1};
+
+// A format and its writer's choices.
+struct PartLayout {
+  uint16_t format_version = 1;
+  PartEncoding encoding;
+};
+
+enum class FormatVariant : uint8_t { kFormat1, kFormat2, kFormat2WithDictionary };
+
+// The base of the tests that hold for every format.
+class FormatTest : public testing::TestWithParam<FormatVariant> {
+ protected:
+  static uint16_t GetFormatVersion() { return GetParam() == FormatVariant::kFormat1 ? 1 : 2; }
+  static size_t GetDictionaryCount() {
+    return GetParam() == FormatVariant::kFormat2WithDictionary ? 1 : 0;
+  }
+  static PartLayout MakeLayout(PartEncoding encoding = {}) {
+    encoding.dictionary_sample_bytes = GetDictionaryCount() * kKiB;
+    return {GetFormatVersion(), encoding};
+  }
+};
+
+inline auto ListFormatVariants() {
+  return testing::Values(FormatVariant::kFormat1, FormatVariant::kFormat2,
+                         FormatVariant::kFormat2WithDictionary);
+}
 
 // The reference model of a part: its distinct rows, in row order.
 using RowList = std::vector<std::string>;
@@ -37,14 +61,15 @@ std::string MakeCollidingShipmentId(uint64_t index);
 RowList MakeShipmentRows(size_t row_count, int64_t time_us = 0, std::string_view prefix = "S");
 // Arbitrary fields, with hash collisions, long timelines, equal times and extreme times.
 RowList GenerateRows(Random& random, size_t max_row_count);
-PartEncoding GenerateEncoding(Random& random);
+PartLayout GenerateLayout(Random& random);
 // The bounds are at or next to values in rows, or unbounded. The range may be empty.
 HashRange GenerateHashRange(Random& random, const RowList& rows);
 TimeRange GenerateTimeRange(Random& random, const RowList& rows);
 
-std::string BuildPart(const RowList& rows, const PartEncoding& encoding = {},
-                      const PartIdentity& identity = kTestIdentity);
-std::shared_ptr<const Part> OpenMemoryPart(const RowList& rows, const PartEncoding& encoding = {});
+// Each row's stamp is a function of its bytes.
+std::string BuildPart(const RowList& rows, const PartLayout& layout = {}, PartId id = {7, 8},
+                      HashRange hash_range = {});
+std::shared_ptr<const Part> OpenMemoryPart(const RowList& rows, const PartLayout& layout = {});
 
 StatusOr<RowList> ReadAllRows(const std::shared_ptr<const Part>& part);
 StatusOr<RowList> ReadShipment(const Part& part, std::string_view shipment_id,
@@ -70,7 +95,7 @@ class PartFiles final : public FileSystem {
   static std::string GetPath(PartId id) { return "/parts/" + FormatPartId(id); }
   void WriteFile(PartId id, std::string_view bytes);
   std::shared_ptr<const Part> OpenPart(const PartInfo& info);
-  std::shared_ptr<const Part> StorePart(const RowList& rows, const PartEncoding& encoding = {},
+  std::shared_ptr<const Part> StorePart(const RowList& rows, const PartLayout& layout = {},
                                         HashRange hash_range = {});
   MergeOptions MakeMergeOptions();
 

@@ -28,14 +28,12 @@ void ExpectStamps(const std::vector<VisiblePart>& parts, const StampMap& expecte
   StampCollector batches;
   StampCollector timelines;
   const auto add_timeline_row = [&](const StampedRow& row) { return timelines.AddRow(row); };
-  for (const auto& [part, visible_range, insert_stamp] : parts) {
-    const auto scanner = ColumnScanner::Create(*part, {visible_range}, insert_stamp);
+  for (const auto& [part, visible_range] : parts) {
+    const auto scanner = ColumnScanner::Create(*part, {visible_range});
     while (scanner->ScanNextRows(batches).value()) {
     }
     for (const auto& [row, stamp] : expected) {
-      const ShipmentScan scan{.shipment_id = GetView(row).GetShipmentId(),
-                              .hash = GetView(row).GetHash(),
-                              .insert_stamp = insert_stamp};
+      const ShipmentScan scan{GetView(row).GetShipmentId(), GetView(row).GetHash()};
       ASSERT_TRUE(part->ScanShipment(scan, ReadMode::kBlocking, add_timeline_row).ok());
     }
   }
@@ -52,25 +50,28 @@ uint64_t SumStampDigests(const std::vector<VisiblePart>& parts, int64_t cutoff_u
 class RowStampTest : public testing::Test {
  protected:
   RowStampTest() {
-    for (const std::string& row : AddInsertPart(1, {5, 105})) expected[row] = {0, 0};
-    for (const std::string& row : AddInsertPart(2, {6, 106})) expected[row] = {6, 106};
-    std::vector<uint64_t> order_versions(kRowCount, kInheritedVersion);
+    for (const std::string& row : AddInsertPart(1, 5)) expected[row] = {0, 0};
+    for (const std::string& row : AddInsertPart(2, 6)) expected[row] = {6, 6};
+    std::vector<uint64_t> order_versions(kRowCount, 9);
     order_versions[1] = 0;
     order_versions[2] = 3;
-    const RowList rows = AddInsertPart(2, {9, 109}, order_versions);
-    for (const std::string& row : rows) expected[row] = {9, 109};
+    const RowList rows = AddInsertPart(2, 9, order_versions);
+    for (const std::string& row : rows) expected[row] = {9, 9};
     expected[rows[1]].order_version = 0;
     expected[rows[2]].order_version = 3;
   }
 
   // The rows' time is the commit version.
-  RowList AddInsertPart(uint16_t format_version, RowStamp stamp,
+  RowList AddInsertPart(uint16_t format_version, uint64_t commit_version,
                         std::span<const uint64_t> order_versions = {}) {
-    RowList rows = MakeShipmentRows(kRowCount, int64_t(stamp.commit_version));
-    const PartIdentity identity{
-        kTestClusterId, {7, stamp.commit_version}, {}, PartFormat::MakeForTesting(format_version)};
+    RowList rows = MakeShipmentRows(kRowCount, int64_t(commit_version));
+    const PartIdentity identity{kTestClusterId,
+                                {7, commit_version},
+                                {},
+                                PartFormat::MakeForTesting(format_version),
+                                commit_version};
     const std::string bytes = EncodePart(identity, GetViews(rows), order_versions);
-    inserts.push_back({Part::OpenFromMemory(bytes).value(), {}, stamp});
+    inserts.push_back({Part::OpenFromMemory(bytes).value()});
     return rows;
   }
 
@@ -82,8 +83,7 @@ class RowStampTest : public testing::Test {
     PartId failed_part;
     ASSIGN_OR_RETURN(const std::vector<PartInfo> outputs,
                      MergeParts(inserts, options, failed_part));
-    // A merge output must ignore insert_stamp.
-    return std::vector<VisiblePart>{{files.OpenPart(outputs.at(0)), {}, {77, 77}}};
+    return std::vector<VisiblePart>{{files.OpenPart(outputs.at(0))}};
   }
 
   static constexpr size_t kRowCount = 300;
@@ -92,17 +92,17 @@ class RowStampTest : public testing::Test {
   StampMap expected;
 };
 
-TEST_F(RowStampTest, InsertPartsInheritVersionsThatAreNotExplicit) {
+TEST_F(RowStampTest, OnlyFormatTwoStoresTheVersionsOfAnInsertPart) {
   ExpectStamps(inserts, expected);
-  EXPECT_EQ(inserts[0].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 0}));
-  EXPECT_EQ(inserts[2].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{9, 9}));
+  EXPECT_EQ(inserts[0].part->ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 0}));
+  EXPECT_EQ(inserts[2].part->ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{9, 9}));
 }
 
-TEST_F(RowStampTest, MergeStoresResolvedStamps) {
+TEST_F(RowStampTest, MergeAndSalvagePreserveStamps) {
   const std::vector<VisiblePart> outputs = MergeInserts(2).value();
   EXPECT_TRUE(outputs[0].part->VerifyRows().ok());
   ExpectStamps(outputs, expected);
-  EXPECT_EQ(outputs[0].ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 9}));
+  EXPECT_EQ(outputs[0].part->ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 9}));
 
   const auto salvager =
       PartSalvager::Open(files, PartFiles::GetPath(outputs[0].part->GetInfo().id)).value();
@@ -114,21 +114,14 @@ TEST_F(RowStampTest, MergeStoresResolvedStamps) {
   EXPECT_EQ(salvaged.stamps, expected);
 }
 
-TEST_F(RowStampTest, SalvagedInsertPartInheritsItsProvisionalVersion) {
-  const PartIdentity identity{
-      kTestClusterId, {7, 1}, {}, PartFormat::MakeForTesting(2), /*provisional_order_version=*/40};
-  const std::vector<uint64_t> order_versions = {kInheritedVersion, 0};
-  files.WriteFile(identity.id, EncodePart(identity, GetViews(MakeShipmentRows(2)), order_versions));
-  const auto salvager = PartSalvager::Open(files, PartFiles::GetPath(identity.id)).value();
-  ASSERT_TRUE(salvager->ReadRows(kMiB).ok());
-  EXPECT_THAT(salvager->GetStamps(), testing::ElementsAre(RowStamp{40, 40}, RowStamp{40, 0}));
-}
-
 TEST_F(RowStampTest, DigestDetectsAMergeWithAnotherStamp) {
   const uint64_t output_digest = SumStampDigests(MergeInserts(2).value());
   EXPECT_EQ(SumStampDigests(inserts), output_digest);
-  for (const RowStamp stamp : {RowStamp{10, 109}, RowStamp{9, 110}}) {
-    inserts[2].insert_stamp = stamp;
+  for (const RowStamp stamp : {RowStamp{7, 6}, RowStamp{6, 7}}) {
+    const std::string bytes = EncodePart(
+        {kTestClusterId, {7, 6}, {}, PartFormat::MakeForTesting(2), stamp.commit_version},
+        GetViews(MakeShipmentRows(kRowCount, 6)), std::vector(kRowCount, stamp.order_version));
+    inserts[1].part = Part::OpenFromMemory(bytes).value();
     EXPECT_NE(SumStampDigests(inserts), output_digest);
   }
 }

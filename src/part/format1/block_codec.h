@@ -1,5 +1,4 @@
-// Converts between rows and blocks. Only the block_* files and payload_reader.h know the layout of
-// a block.
+// Converts between rows and the blocks of part format 1.
 #pragma once
 
 #include <array>
@@ -8,10 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "event/row.h"
-#include "part/compression.h"
-#include "part/part_format.h"
-#include "part/payload_reader.h"
+#include "part/block.h"
+#include "part/format1/payload_reader.h"
 #include "part/scratch.h"
 
 namespace waybill {
@@ -19,21 +16,16 @@ namespace waybill {
 // The order of the cells in a block's payload. The values are stored in blocks.
 enum class PayloadLayout : uint8_t { kColumns = 0, kRows = 1 };
 
-class BlockEncoder {
+class Format1Encoder final : public BlockEncoder {
  public:
-  // Copies row. Rows must arrive in row order.
-  void AddRow(RowView row, RowStamp stamp = {}) {
-    stamps_.push_back(stamp);
+  void AddRow(RowView row, RowStamp /*stamp*/) override {
     rows_.append(row.GetBytes());
     bounds_.IncludeRow(row.GetHash(), row.GetTime());
   }
-  const RowBounds& GetBounds() const { return bounds_; }
-  size_t GetRowByteCount() const { return rows_.size(); }
-
-  // Encodes and forgets the added rows. The result is valid until the next call. A block that is
-  // not to be compressed is short-lived and serves mostly lookups, so it gets the row layout
-  // (journal/block-layout.md).
-  std::string_view FinishBlock(Compression compression, bool has_stamps = false);
+  bool IsFull() const override { return false; }
+  // A block that is not to be compressed is short-lived and serves mostly lookups, so it gets the
+  // row layout (journal/block-layout.md).
+  EncodedBlock FinishBlock(Compression compression) override;
 
  private:
   struct PendingRow {
@@ -52,31 +44,16 @@ class BlockEncoder {
   char* StoreRowPayload(char* output) const;
 
   std::string rows_;
-  std::vector<RowStamp> stamps_;
   RowBounds bounds_;
   std::vector<PendingRow> pending_rows_;
   ScratchBuffer block_;
   ScratchBuffer payload_;
 };
 
-// Consecutive rows of one shipment, as indexes within their block.
-struct ShipmentRun {
-  std::string_view shipment_id;
-  uint32_t begin = 0;
-  uint32_t end = 0;
-};
-
-struct DecodedRows {
-  std::vector<StampedRow> rows;
-  ScratchBuffer bytes;
-};
-
-// Reads the key columns of a block without decompression, and any range of its rows. Malformed
-// input is kDataLoss.
-class BlockDecoder {
+class Format1Decoder final : public BlockDecoder {
  public:
-  // block must outlive its use. bounds is from the block's index entry.
-  Status OpenBlock(std::string_view block, const RowBounds& bounds) {
+  Status OpenBlock(std::string_view block, const RowBounds& bounds,
+                   const PartDictionary* /*dictionary*/) override {
     RETURN_IF_ERROR(OpenColumns(block, bounds));
     return LoadRuns();
   }
@@ -85,28 +62,30 @@ class BlockDecoder {
   Status LoadRuns();
 
   std::span<const ShipmentRun> GetRuns() const { return runs_; }
-  int64_t GetTime(size_t row_index) const {
-    // Loads the word that ends with the value; the block's header precedes the first value.
-    const auto word = LoadValue<uint64_t>(times_ + (row_index + 1) * time_width_ - 8);
-    const uint64_t delta = time_width_ == 0 ? 0 : word >> (64 - 8 * time_width_);
-    return int64_t(uint64_t(base_time_us_) + delta);
+  size_t GetRunCount() const override { return runs_.size(); }
+  StatusOr<ShipmentRun> ReadRun(size_t run_index) override { return runs_[run_index]; }
+  StatusOr<std::span<const int64_t>> ReadTimes(size_t begin, size_t end) override {
+    return DecodeTimes(begin, end);
   }
-
-  // output has an element for each row.
-  void DecodeTimes(std::span<int64_t> output) const;
+  // The result is valid until the next call.
+  std::span<const int64_t> DecodeTimes(size_t begin, size_t end);
 
   PayloadLayout GetLayout() const { return layout_; }
   // For a dictionary column of the column layout. Returns null if it is malformed.
   const Dictionary* LoadDictionary(size_t column);
   // The first call for a block decompresses it.
   StatusOr<std::string_view> LoadPayload();
-  // Replaces output with the rows from begin to end, exclusive.
-  Status DecodeRows(size_t begin, size_t end, DecodedRows& output);
-  Status DecodeAllRows(DecodedRows& output) { return DecodeRows(0, row_count_, output); }
+  Status DecodeRows(size_t begin, size_t end, DecodedRows& output) override;
 
   size_t GetCapacity() const { return payload_buffer_.GetCapacity(); }
 
  private:
+  int64_t GetTime(size_t row_index) const {
+    // Loads the word that ends with the value; the block's header precedes the first value.
+    const auto word = LoadValue<uint64_t>(times_ + (row_index + 1) * time_width_ - 8);
+    const uint64_t delta = time_width_ == 0 ? 0 : word >> (64 - 8 * time_width_);
+    return int64_t(uint64_t(base_time_us_) + delta);
+  }
   bool ParseRuns(std::string_view bytes);
   // Returns the size of the dictionary cells of the rows from begin to end.
   StatusOr<size_t> LoadDictionaries(size_t begin, size_t end);
@@ -118,7 +97,6 @@ class BlockDecoder {
   size_t row_count_ = 0;
   const char* block_end_ = nullptr;
   std::string_view run_bytes_;
-  std::string_view stamp_bytes_;
   std::vector<ShipmentRun> runs_;
   size_t max_shipment_id_size_ = 0;
   const char* times_ = nullptr;
@@ -131,17 +109,7 @@ class BlockDecoder {
   size_t payload_size_ = 0;
   std::string_view stored_payload_;  // Replaced by the result of decompression.
   ScratchBuffer payload_buffer_;
-};
-
-// Everything that reading one block needs, for a ScratchLease.
-struct BlockScratch {
-  ScratchBuffer read_buffer;
-  BlockDecoder decoder;
-  DecodedRows decoded;
-
-  size_t GetCapacity() const {
-    return read_buffer.GetCapacity() + decoder.GetCapacity() + decoded.bytes.GetCapacity();
-  }
+  ScratchArray<int64_t> time_buffer_;
 };
 
 }  // namespace waybill

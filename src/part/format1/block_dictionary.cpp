@@ -1,13 +1,13 @@
-#include "part/block_dictionary.h"
+#include "part/format1/block_dictionary.h"
 
 #include <algorithm>
 
 namespace waybill {
 namespace {
 
-static_assert(kMaxBlockRows <= UINT8_MAX, "a code is one byte");
+static_assert(kMaxFormat1BlockRows <= UINT8_MAX, "a code is one byte");
 
-constexpr std::array<uint8_t, kMaxBlockRows> kAbsentCodes{};
+constexpr std::array<uint8_t, kMaxFormat1BlockRows> kAbsentCodes{};
 
 // Returns false unless the sizes of the columns add up to the size of dictionaries.
 bool FindColumn(std::string_view dictionaries, size_t column, std::string_view& column_bytes) {

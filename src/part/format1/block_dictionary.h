@@ -28,8 +28,8 @@ class DictionaryEncoder {
   // The cells go to output, which needs kShortCellSize bytes of padding.
   explicit DictionaryEncoder(char* output) : output_(output) {}
 
-  // cell must have kShortCellSize readable bytes, and outlive the encoder. At most kMaxBlockRows
-  // cells may be added. Returns the cell's code.
+  // cell must have kShortCellSize readable bytes, and outlive the encoder. At most
+  // kMaxFormat1BlockRows cells may be added. Returns the cell's code.
   uint8_t AddCell(std::string_view cell);
   char* GetOutputEnd() const { return output_; }
 
@@ -47,7 +47,7 @@ class DictionaryEncoder {
   char* output_;
   uint8_t entry_count_ = 0;
   std::array<uint8_t, 1 << kSlotBits> codes_by_slot_{};
-  std::array<Entry, kMaxBlockRows + 1> entries_;  // By code.
+  std::array<Entry, kMaxFormat1BlockRows + 1> entries_;  // By code.
 };
 
 struct Dictionary {

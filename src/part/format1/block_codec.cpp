@@ -1,4 +1,4 @@
-#include "part/block_codec.h"
+#include "part/format1/block_codec.h"
 
 #include <algorithm>
 #include <bit>
@@ -9,7 +9,6 @@ namespace {
 // u32 run bytes, u32 payload size, u8 time width, u8 compression and layout.
 constexpr size_t kBlockHeaderSize = 10;
 constexpr int kLayoutShift = 7;
-constexpr uint32_t kHasStampsBit = 1U << 31;  // In the size of the runs.
 // A larger block gets the row layout, which bounds what a decoder allocates.
 constexpr size_t kMaxCompressedPayloadSize = 16 * kMiB;
 
@@ -28,7 +27,7 @@ Status MakeMalformedPayloadError(size_t payload_size) {
 
 }  // namespace
 
-std::string_view BlockEncoder::FinishBlock(Compression compression, bool has_stamps) {
+EncodedBlock Format1Encoder::FinishBlock(Compression compression) {
   // A row's header is larger than its time, offset or codes, mask and run length.
   const size_t max_size = kBlockHeaderSize + sizeof(uint32_t) + kDictionarySizesSize +
                           kColumnSizesSize + rows_.size() + kShortCellSize;
@@ -39,11 +38,9 @@ std::string_view BlockEncoder::FinishBlock(Compression compression, bool has_sta
 
   const uint64_t time_span = uint64_t(bounds_.time_range.last) - uint64_t(bounds_.time_range.first);
   const size_t time_width = (std::bit_width(time_span) + 7) / 8;
-  char* const block = block_.Reserve(max_size + GetArrayBytes(stamps_).size());
+  char* const block = block_.Reserve(max_size);
   char* const times = StoreRuns(block + kBlockHeaderSize);
   char* end = StoreTimes(times, time_width);
-  if (has_stamps) end = std::ranges::copy(GetArrayBytes(stamps_), end).out;
-  stamps_.clear();
   size_t payload_size = 0;
   if (layout == PayloadLayout::kRows) {
     payload_size = StoreRowPayload(end) - end;
@@ -62,17 +59,16 @@ std::string_view BlockEncoder::FinishBlock(Compression compression, bool has_sta
     end += stored_size == 0 ? payload_size : stored_size;
   }
 
-  char* header = StoreValue(
-      block, uint32_t(times - block - kBlockHeaderSize) | (has_stamps ? kHasStampsBit : 0));
+  char* header = StoreValue(block, uint32_t(times - block - kBlockHeaderSize));
   header = StoreValue(header, uint32_t(payload_size));
   header = StoreValue(header, uint8_t(time_width));
   StoreValue(header, uint8_t(uint8_t(compression) | uint8_t(layout) << kLayoutShift));
   rows_.clear();
   bounds_ = {};
-  return {block, end};
+  return {.bytes = {block, end}};
 }
 
-void BlockEncoder::LocateRows() {
+void Format1Encoder::LocateRows() {
   rows_.append(kShortCellSize, '\0');
   pending_rows_.resize(bounds_.row_count);
   const char* data = rows_.data();
@@ -85,7 +81,7 @@ void BlockEncoder::LocateRows() {
   }
 }
 
-char* BlockEncoder::StoreRuns(char* output) const {
+char* Format1Encoder::StoreRuns(char* output) const {
   for (size_t begin = 0, end = 0; begin < pending_rows_.size(); begin = end) {
     const RowView first_row = pending_rows_[begin].row;
     do {
@@ -100,7 +96,7 @@ char* BlockEncoder::StoreRuns(char* output) const {
   return output;
 }
 
-char* BlockEncoder::StoreTimes(char* output, size_t time_width) const {
+char* Format1Encoder::StoreTimes(char* output, size_t time_width) const {
   const auto base_time = uint64_t(bounds_.time_range.first);
   for (const PendingRow& pending : pending_rows_) {
     StoreValue(output, uint64_t(pending.row.GetTime()) - base_time);
@@ -109,7 +105,7 @@ char* BlockEncoder::StoreTimes(char* output, size_t time_width) const {
   return output;
 }
 
-char* BlockEncoder::StoreRowPayload(char* output) const {
+char* Format1Encoder::StoreRowPayload(char* output) const {
   char* end_offsets = output;
   output += pending_rows_.size() * sizeof(uint32_t);
   const char* const records = output;
@@ -124,7 +120,7 @@ char* BlockEncoder::StoreRowPayload(char* output) const {
   return output;
 }
 
-void BlockEncoder::StoreColumns(char*& dictionaries, char*& payload) {
+void Format1Encoder::StoreColumns(char*& dictionaries, char*& payload) {
   char* const size_prefix = dictionaries;
   char* dictionary_sizes = size_prefix + sizeof(uint32_t);
   dictionaries = dictionary_sizes + kDictionarySizesSize;
@@ -145,7 +141,7 @@ void BlockEncoder::StoreColumns(char*& dictionaries, char*& payload) {
   StoreValue(size_prefix, uint32_t(dictionaries - size_prefix - sizeof(uint32_t)));
 }
 
-char* BlockEncoder::StoreDictionaryColumn(size_t column, char* output) {
+char* Format1Encoder::StoreDictionaryColumn(size_t column, char* output) {
   const bool is_number = IsNumberColumn(column);
   char* code = output;
   DictionaryEncoder encoder(output + pending_rows_.size());
@@ -162,7 +158,7 @@ char* BlockEncoder::StoreDictionaryColumn(size_t column, char* output) {
   return encoder.GetOutputEnd() == code ? output : encoder.GetOutputEnd();
 }
 
-char* BlockEncoder::StorePlainColumn(size_t column, char* output) {
+char* Format1Encoder::StorePlainColumn(size_t column, char* output) {
   const bool is_number = IsNumberColumn(column);
   for (PendingRow& pending : std::span(pending_rows_)) {
     if ((pending.presence_mask >> column & 1) == 0) continue;
@@ -173,7 +169,7 @@ char* BlockEncoder::StorePlainColumn(size_t column, char* output) {
   return output;
 }
 
-Status BlockDecoder::OpenColumns(std::string_view block, const RowBounds& bounds) {
+Status Format1Decoder::OpenColumns(std::string_view block, const RowBounds& bounds) {
   block_end_ = block.data() + block.size();
   row_count_ = bounds.row_count;
   base_time_us_ = bounds.time_range.first;
@@ -184,26 +180,24 @@ Status BlockDecoder::OpenColumns(std::string_view block, const RowBounds& bounds
   const auto encoding = reader.ReadValue<uint8_t>();
   compression_ = Compression(encoding & ~(1 << kLayoutShift));
   layout_ = PayloadLayout(encoding >> kLayoutShift);
-  run_bytes_ = reader.ReadBytes(run_byte_count & ~kHasStampsBit);
+  run_bytes_ = reader.ReadBytes(run_byte_count);
   times_ = reader.ReadBytes(row_count_ * time_width_).data();
-  stamp_bytes_ =
-      reader.ReadBytes(run_byte_count & kHasStampsBit ? row_count_ * sizeof(RowStamp) : 0);
   if (layout_ == PayloadLayout::kColumns)
     dictionary_bytes_ = reader.ReadBytes(reader.ReadValue<uint32_t>());
   stored_payload_ = reader.GetRemaining();
-  if (reader.HasFailed() || row_count_ == 0 || row_count_ > kMaxBlockRows ||
+  if (reader.HasFailed() || row_count_ == 0 || row_count_ > kMaxFormat1BlockRows ||
       time_width_ > sizeof(uint64_t)) {
     return MakeCorruptionError("header of a block of {} rows is malformed", row_count_);
   }
   return OkStatus();
 }
 
-Status BlockDecoder::LoadRuns() {
+Status Format1Decoder::LoadRuns() {
   if (ParseRuns(run_bytes_)) return OkStatus();
   return MakeCorruptionError("key columns of a block of {} rows are malformed", row_count_);
 }
 
-bool BlockDecoder::ParseRuns(std::string_view bytes) {
+bool Format1Decoder::ParseRuns(std::string_view bytes) {
   runs_.resize(row_count_);
   ByteReader reader(bytes);
   ShipmentRun* run = runs_.data();
@@ -220,7 +214,7 @@ bool BlockDecoder::ParseRuns(std::string_view bytes) {
   return reader.IsAtEnd() && max_id_size <= kMaxShipmentIdSize;
 }
 
-StatusOr<std::string_view> BlockDecoder::LoadPayload() {
+StatusOr<std::string_view> Format1Decoder::LoadPayload() {
   if (compression_ == Compression::kNone && payload_size_ == stored_payload_.size()) {
     return stored_payload_;
   }
@@ -234,18 +228,19 @@ StatusOr<std::string_view> BlockDecoder::LoadPayload() {
   return stored_payload_;
 }
 
-void BlockDecoder::DecodeTimes(std::span<int64_t> output) const {
+std::span<const int64_t> Format1Decoder::DecodeTimes(size_t begin, size_t end) {
   // Without restrict, each store would force the members to be loaded again.
-  int64_t* __restrict const times = output.data();
-  for (size_t index = 0; index < output.size(); ++index) times[index] = GetTime(index);
+  int64_t* __restrict const times = time_buffer_.Reserve(end - begin);
+  for (size_t index = begin; index < end; ++index) times[index - begin] = GetTime(index);
+  return {times, end - begin};
 }
 
-const Dictionary* BlockDecoder::LoadDictionary(size_t column) {
+const Dictionary* Format1Decoder::LoadDictionary(size_t column) {
   Dictionary& dictionary = dictionaries_[column];
   return ParseDictionary(dictionary_bytes_, column, row_count_, dictionary) ? &dictionary : nullptr;
 }
 
-StatusOr<size_t> BlockDecoder::LoadDictionaries(size_t begin, size_t end) {
+StatusOr<size_t> Format1Decoder::LoadDictionaries(size_t begin, size_t end) {
   size_t byte_count = 0;
   for (size_t column = 0; column < kColumnCount; ++column) {
     if (!IsDictionaryColumn(column)) continue;
@@ -259,7 +254,7 @@ StatusOr<size_t> BlockDecoder::LoadDictionaries(size_t begin, size_t end) {
   return MakeCorruptionError("dictionaries of a block expand to {} bytes", byte_count);
 }
 
-Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
+Status Format1Decoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
   ASSIGN_OR_RETURN(const std::string_view payload, LoadPayload());
   if (layout_ == PayloadLayout::kRows) {
     return DecodePayload(RowPayloadReader(payload, row_count_), payload.size(), begin, end, output);
@@ -270,8 +265,8 @@ Status BlockDecoder::DecodeRows(size_t begin, size_t end, DecodedRows& output) {
 }
 
 template <typename PayloadReader>
-Status BlockDecoder::DecodePayload(PayloadReader reader, size_t cell_byte_count, size_t begin,
-                                   size_t end, DecodedRows& output) {
+Status Format1Decoder::DecodePayload(PayloadReader reader, size_t cell_byte_count, size_t begin,
+                                     size_t end, DecodedRows& output) {
   if (reader.HasFailed()) return MakeMalformedPayloadError(payload_size_);
   reader.SkipRows(begin);
 
@@ -292,10 +287,7 @@ Status BlockDecoder::DecodePayload(PayloadReader reader, size_t cell_byte_count,
       std::memcpy(row_end, shipment_id.data(), shipment_id.size());
       row_end = reader.CopyCells(index, presence_mask, row_end + shipment_id.size());
       StoreValue(row, uint32_t(row_end - row));
-      output.rows[index - begin] = {
-          RowView(row), stamp_bytes_.empty()
-                            ? RowStamp{}
-                            : LoadValue<RowStamp>(&stamp_bytes_[index * sizeof(RowStamp)])};
+      output.rows[index - begin] = {RowView(row), {}};
       row = row_end;
     }
   }

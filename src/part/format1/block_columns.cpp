@@ -1,18 +1,10 @@
-#include "part/block_columns.h"
+#include "part/format1/block_columns.h"
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 
 namespace waybill {
 namespace {
-
-// The codes of a column that stores a value for each row.
-constexpr auto kIdentityCodes = [] {
-  std::array<uint16_t, kMaxBlockRows> codes{};
-  std::iota(codes.begin(), codes.end(), 0);
-  return codes;
-}();
 
 // Each takes a cell whose size MeasureCell has checked.
 
@@ -26,31 +18,30 @@ constexpr auto kParseNumber = [](std::string_view cell) { return LoadValue<doubl
 
 }  // namespace
 
-Status BlockColumns::OpenBlock(std::string_view block, const RowBounds& bounds) {
+Status Format1Columns::OpenBlock(BlockBytes& bytes, const RowBounds& bounds,
+                                 const PartDictionary* /*dictionary*/) {
+  ASSIGN_OR_RETURN(const std::string_view block, bytes.LoadPrefix(kBlockPrefixCount));
   row_count_ = bounds.row_count;
   decoded_column_mask_ = 0;
   return decoder_.OpenColumns(block, bounds);
 }
 
-bool BlockColumns::MarkAsDecoded(size_t column) {
+bool Format1Columns::MarkAsDecoded(size_t column) {
   const uint32_t bit = 1U << column;
   return (std::exchange(decoded_column_mask_, decoded_column_mask_ | bit) & bit) == 0;
 }
 
-std::span<const int64_t> BlockColumns::ReadTimes() {
-  if (MarkAsDecoded(kTimeColumn)) {
-    times_.resize(row_count_);
-    decoder_.DecodeTimes(times_);
-  }
+std::span<const int64_t> Format1Columns::ReadTimes() {
+  if (MarkAsDecoded(kTimeColumn)) times_ = decoder_.DecodeTimes(0, row_count_);
   return times_;
 }
 
-bool BlockColumns::LoadRuns() {
-  if (MarkAsDecoded(kRunColumn)) status_.Update(decoder_.LoadRuns());
-  return status_.ok();
+bool Format1Columns::LoadRuns() {
+  if (MarkAsDecoded(kRunColumn)) UpdateStatus(decoder_.LoadRuns());
+  return GetStatus().ok();
 }
 
-StringColumn BlockColumns::ReadShipmentIds() {
+StringColumn Format1Columns::ReadShipmentIds() {
   if (MarkAsDecoded(kShipmentIdColumn)) {
     shipment_ids_.assign(1, {});
     run_indexes_.assign(row_count_, 0);
@@ -63,19 +54,19 @@ StringColumn BlockColumns::ReadShipmentIds() {
   return {shipment_ids_, run_indexes_};
 }
 
-void BlockColumns::ReportMalformedColumn(size_t column) {
-  status_.Update(
+void Format1Columns::ReportMalformedColumn(size_t column) {
+  UpdateStatus(
       MakeCorruptionError("column {} of a block of {} rows is malformed", column, row_count_));
 }
 
-const Dictionary* BlockColumns::LoadDictionary(size_t column) {
+const Dictionary* Format1Columns::LoadDictionary(size_t column) {
   if (decoder_.GetLayout() == PayloadLayout::kRows || !IsDictionaryColumn(column)) return nullptr;
   const Dictionary* const dictionary = decoder_.LoadDictionary(column);
   if (dictionary == nullptr) ReportMalformedColumn(column);
   return dictionary;
 }
 
-StringColumn BlockColumns::ReadCells(size_t column) {
+StringColumn Format1Columns::ReadCells(size_t column) {
   std::vector<std::string_view>& strings = strings_[column];
   std::vector<uint16_t>& codes = codes_[column];
   if (MarkAsDecoded(column)) {
@@ -90,10 +81,10 @@ StringColumn BlockColumns::ReadCells(size_t column) {
       DecodeColumn(column, std::string_view(), kParseString, strings);
     }
   }
-  return {strings, codes.empty() ? std::span(kIdentityCodes).first(row_count_) : codes};
+  return {strings, codes.empty() ? std::span(kAscendingIndexes).first(row_count_) : codes};
 }
 
-std::span<const double> BlockColumns::ReadNumbers(size_t field_index) {
+std::span<const double> Format1Columns::ReadNumbers(size_t field_index) {
   constexpr double kAbsent = std::numeric_limits<double>::quiet_NaN();
   const size_t column = kStringFieldNames.size() + field_index;
   std::vector<double>& numbers = numbers_[field_index];
@@ -111,12 +102,12 @@ std::span<const double> BlockColumns::ReadNumbers(size_t field_index) {
 }
 
 template <typename Value, typename Parser>
-void BlockColumns::DecodeColumn(size_t column, Value absent_value, Parser parse,
-                                std::vector<Value>& output) {
+void Format1Columns::DecodeColumn(size_t column, Value absent_value, Parser parse,
+                                  std::vector<Value>& output) {
   output.assign(row_count_, absent_value);
-  if (!status_.ok()) return;
+  if (!GetStatus().ok()) return;
   const StatusOr<std::string_view> payload = decoder_.LoadPayload();
-  if (!payload.ok()) return status_.Update(payload.status());
+  if (!payload.ok()) return UpdateStatus(payload.status());
   const auto store_cell = [parse, values = output.data()](size_t row_index, const char* cell,
                                                           size_t size) {
     values[row_index] = parse({cell, size});
@@ -128,13 +119,9 @@ void BlockColumns::DecodeColumn(size_t column, Value absent_value, Parser parse,
   if (!is_well_formed) ReportMalformedColumn(column);
 }
 
-void BlockColumns::VisitRows(const RowSelection& rows,
-                             absl::FunctionRef<void(const StampedRow&)> visitor) {
-  if (!LoadRuns()) return;
-  status_.Update(decoder_.DecodeRows(rows.front(), rows.back() + 1, decoded_rows_));
-  if (!status_.ok()) return;
-  for (const uint16_t row_index : rows)
-    visitor(decoded_rows_.rows[row_index - rows.front()].ResolveStamp(insert_stamp_));
+StatusOr<BlockDecoder*> Format1Columns::OpenDecoder() {
+  if (!LoadRuns()) return GetStatus();
+  return &decoder_;
 }
 
 }  // namespace waybill

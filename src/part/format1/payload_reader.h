@@ -1,4 +1,4 @@
-// Reads the two layouts of a block's payload, for BlockDecoder. Both readers have one interface:
+// Reads the two layouts of a block's payload, for Format1Decoder. Both readers have one interface:
 // after SkipRows, a call of ReadPresenceMask and one of CopyCells read each row. A failure is
 // sticky. Alternatively, VisitColumn calls visit(row_index, cell, size) for each present cell of
 // one column, and returns false if the payload is malformed.
@@ -8,7 +8,7 @@
 #include <bit>
 #include <string_view>
 
-#include "part/block_dictionary.h"
+#include "part/format1/block_dictionary.h"
 
 namespace waybill {
 

@@ -1,0 +1,208 @@
+#include "part/format2/string_column.h"
+
+#include <algorithm>
+
+#include "part/block.h"
+
+namespace waybill {
+namespace {
+
+// The bit offset of the suffix of every run with a multiple of this index is stored.
+constexpr size_t kCheckpointInterval = 64;
+// Every lookup decompresses the text, so it is compressed only if that saves a quarter of at least
+// this size.
+constexpr size_t kMinCompressedTextSize = 2 * kKiB;
+
+void AppendText(std::string_view text, Compression compression, std::string& output) {
+  if (compression != Compression::kNone && text.size() >= kMinCompressedTextSize) {
+    const ScratchLease<ScratchBuffer> buffer;
+    const size_t max_size = text.size() / 4 * 3;
+    char* const compressed = buffer->Reserve(max_size);
+    if (const size_t size = CompressBytes(compression, text, {compressed, max_size}); size > 0) {
+      AppendValue(output, compression);
+      AppendVarint(output, size);
+      output.append(compressed, size);
+      return;
+    }
+  }
+  AppendValue(output, Compression::kNone);
+  output.append(text);
+}
+
+}  // namespace
+
+inline void StringColumnEncoder::AddCode(size_t code, size_t suffix_offset) {
+  if (codes_.size() % kCheckpointInterval == 0) checkpoints_.push_back(suffix_offset);
+  codes_.push_back(code);
+  runs_.StartRun();
+}
+
+[[gnu::flatten]] void StringColumnEncoder::StartRun(std::string_view value,
+                                                    bool should_pack_suffix) {
+  const size_t suffix_offset = suffixes_.GetBitCount();
+  const HashedPattern pattern(should_pack_suffix ? suffixes_.AppendSuffix(value)
+                                                 : Pattern::FromWholeValue(value));
+  size_t shared_count = 0;
+  if (shared_patterns_ != nullptr) {
+    if (const auto code = shared_patterns_->FindPattern(pattern))
+      return AddCode(*code, suffix_offset);
+    shared_count = shared_patterns_->GetPatternCount();
+  }
+  AddCode(shared_count + local_patterns_.InsertPattern(pattern), suffix_offset);
+}
+
+bool StringColumnEncoder::TryStartSharedRun(std::string_view value) {
+  const auto code = shared_patterns_->FindPattern(HashedPattern(Pattern::FromWholeValue(value)));
+  if (code) AddCode(*code, suffixes_.GetBitCount());
+  return code.has_value();
+}
+
+void StringColumnEncoder::FinishColumn(size_t row_count, Compression compression,
+                                       std::string& output) {
+  runs_.FinishRuns(row_count, output);
+  AppendLocalPatterns(compression, output);
+  AppendPackedIntegers(codes_, output);
+  AppendPackedIntegers(checkpoints_, output);
+  output.append(suffixes_.GetBytes());
+  local_patterns_.Clear();
+  codes_.clear();
+  checkpoints_.clear();
+  suffixes_.Clear();
+}
+
+void StringColumnEncoder::AppendLocalPatterns(Compression compression, std::string& output) {
+  const PatternList patterns = local_patterns_.GetList();
+  AppendVarint(output, patterns.pattern_count);
+  if (patterns.pattern_count == 0) return;
+  const std::span integers(integers_.Reserve(patterns.pattern_count), patterns.pattern_count);
+  for (size_t index = 0; index < integers.size(); ++index)
+    integers[index] = patterns.GetPattern(index).prefix.size();
+  AppendPackedIntegers(integers, output);
+  std::copy_n(patterns.suffix_kinds, integers.size(), integers.begin());
+  AppendPackedIntegers(integers, output);
+  AppendText(local_patterns_.GetText(), compression, output);
+}
+
+bool StringColumnReader::Parse(std::string_view bytes, size_t row_count,
+                               const PatternList& shared_patterns) {
+  patterns_ = {shared_patterns, {}};
+  ByteReader reader(bytes);
+  if (!runs_.Parse(reader, row_count) || !ParseLocalPatterns(reader)) return false;
+  const size_t run_count = runs_.GetRunCount();
+  has_run_per_row_ = run_count == row_count;
+  if (!codes_.Parse(reader, run_count) ||
+      !checkpoints_.Parse(reader, (run_count - 1) / kCheckpointInterval + 1)) {
+    return false;
+  }
+  suffixes_ = reader.GetRemaining();
+  return true;
+}
+
+bool StringColumnReader::ParseLocalPatterns(ByteReader& reader) {
+  const uint64_t count = reader.ReadVarint();
+  if (count == 0) return true;
+  PackedIntegers sizes;
+  PackedIntegers kinds;
+  if (count > runs_.GetRunCount() || !sizes.Parse(reader, count) || !kinds.Parse(reader, count))
+    return false;
+  uint8_t* const suffix_kinds = kind_buffer_.Reserve(count);
+  kinds.DecodeRange(0, count, suffix_kinds);
+  uint32_t* const offsets = offset_buffer_.Reserve(count + 1);
+  offsets[0] = 0;
+  sizes.DecodeRange(0, count, offsets + 1);
+  size_t text_size = 0;
+  for (uint32_t& element : std::span(offsets + 1, count)) {
+    text_size += element;
+    element = uint32_t(text_size);
+  }
+  if (text_size > kMaxBlockBytes) return false;
+
+  patterns_[1] = {count, reinterpret_cast<const char*>(offsets), suffix_kinds};
+  const auto compression = reader.ReadValue<Compression>();
+  if (compression == Compression::kNone) {
+    patterns_[1].text = reader.ReadBytes(text_size).data();
+    return !reader.HasFailed();
+  }
+  char* const text = text_buffer_.Reserve(text_size + kPaddingSize);
+  patterns_[1].text = text;
+  return DecompressBytes(compression, reader.ReadLengthPrefixed(), {text, text_size}).ok();
+}
+
+std::span<uint16_t> StringColumnReader::DecodeCodes(IndexRange runs) {
+  const std::span codes(code_buffer_.Reserve(runs.GetSize()), runs.GetSize());
+  codes_.DecodeRange(runs.begin, runs.end, codes.data());
+  uint16_t max_code = 0;
+  for (const uint16_t code : codes) max_code = std::max(max_code, code);
+  return max_code < GetPatternCount() ? codes : std::span<uint16_t>();
+}
+
+std::optional<IndexedValues<std::string_view>> StringColumnReader::ReadRows(IndexRange rows) {
+  if (has_run_per_row_ && suffixes_.empty() && GetPatternCount() <= rows.GetSize())
+    return ReadRowsAsCodes(rows);
+  const IndexRange runs = runs_.FindRuns(rows);
+  const std::span<const std::string_view> values = ReadRuns(runs);
+  if (values.empty()) return std::nullopt;
+  return {{values, runs_.ListRunOffsets(rows, runs)}};
+}
+
+// Without suffixes the patterns are the values, and a query then handles each of them once.
+std::optional<IndexedValues<std::string_view>> StringColumnReader::ReadRowsAsCodes(
+    IndexRange rows) {
+  const std::span<const uint16_t> codes = DecodeCodes(rows);
+  if (codes.empty()) return std::nullopt;
+  const std::span values(values_.Reserve(GetPatternCount()), GetPatternCount());
+  for (size_t code = 0; code < values.size(); ++code) {
+    const Pattern pattern = GetPattern(code);
+    if (kSuffixSizes[pattern.suffix_kind].bit_count > 0 && std::ranges::count(codes, code) > 0)
+      return std::nullopt;
+    values[code] = pattern.suffix_kind == kAbsentValue ? std::string_view() : pattern.prefix;
+  }
+  return {{values, codes}};
+}
+
+std::span<const std::string_view> StringColumnReader::ReadRuns(IndexRange runs) {
+  const size_t skipped_count = suffixes_.empty() ? 0 : runs.begin % kCheckpointInterval;
+  std::span<uint16_t> codes = DecodeCodes({runs.begin - skipped_count, runs.end});
+  if (codes.empty()) return {};
+  size_t bit_offset = uint32_t(checkpoints_.GetValue(runs.begin / kCheckpointInterval));
+  for (const uint16_t code : codes.first(skipped_count)) {
+    bit_offset += kSuffixSizes[GetPattern(code).suffix_kind].bit_count;
+  }
+  codes = codes.subspan(skipped_count);
+
+  // Sets each value to its prefix, and lists those with a suffix without an unpredictable branch.
+  const std::span values(values_.Reserve(codes.size()), codes.size());
+  SuffixedValue* const suffixed = suffixed_values_.Reserve(codes.size());
+  size_t suffixed_count = 0;
+  size_t byte_count = 0;
+  for (size_t index = 0; index < codes.size(); ++index) {
+    // A read that starts at this checkpoint must give the same values.
+    const size_t run_index = runs.begin + index;
+    if (run_index % kCheckpointInterval == 0 && index > 0 &&
+        checkpoints_.GetValue(run_index / kCheckpointInterval) != bit_offset) {
+      return {};
+    }
+    const auto [prefix, kind] = GetPattern(codes[index]);
+    const SuffixSize size = kSuffixSizes[kind];
+    values[index] = kind == kAbsentValue ? std::string_view() : prefix;
+    __builtin_prefetch(prefix.data());
+    suffixed[suffixed_count] = {uint32_t(bit_offset), uint16_t(index), kind};
+    suffixed_count += size.bit_count > 0 ? 1 : 0;
+    bit_offset += size.bit_count;
+    byte_count += prefix.size() + size.character_count;
+  }
+  if (suffixed_count == 0) return values;
+  if (bit_offset > 8 * suffixes_.size() || byte_count > kMaxBlockBytes) return {};
+
+  char* output = value_bytes_.Reserve(byte_count + kPaddingSize);
+  for (const auto [offset, index, kind] : std::span(suffixed, suffixed_count)) {
+    char* const suffix = CopyPaddedText(values[index], output);
+    StoreSuffix(kind, suffixes_.data(), offset, suffix);
+    char* const end = suffix + kSuffixSizes[kind].character_count;
+    values[index] = {output, end};
+    output = end;
+  }
+  return values;
+}
+
+}  // namespace waybill

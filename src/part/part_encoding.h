@@ -1,0 +1,32 @@
+// The choices of a part's writer that readers need not know. journal/part-format.md and
+// journal/part-format-2.md have the measurements.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "part/compression.h"
+
+namespace waybill {
+
+struct PartEncoding {
+  Compression compression = Compression::kNone;
+  // A block ends at the first new shipment after this many rows. At most half of GetMaxBlockRows.
+  size_t target_block_rows = 32;
+  bool has_row_filter = true;
+  // Format 2 trains a dictionary on this many bytes of rows. Zero gives no dictionary.
+  size_t dictionary_sample_bytes = 0;
+};
+
+// Estimates for a merge output, and for the group of rows of which it is a hash slice.
+struct MergeOutputSize {
+  double row_count = 0;
+  double group_row_count = 0;
+  double group_byte_count = 0;  // In the inputs.
+  double merge_row_count = 0;   // Of all groups.
+};
+
+PartEncoding ChooseInsertEncoding(uint16_t format_version);
+PartEncoding ChooseMergeEncoding(uint16_t format_version, const MergeOutputSize& size);
+
+}  // namespace waybill
