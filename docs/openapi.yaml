@@ -473,6 +473,54 @@ paths:
               schema: {$ref: "#/components/schemas/Retention"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/parts/accept-loss:
+    post:
+      operationId: acceptLoss
+      tags: [repair]
+      summary: Remove parts that have no intact copy, and insert their readable events
+      description: Repeat a confirmed request with its `job` until `finished` is true.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard]
+              properties:
+                shard: {type: integer}
+                parts: {$ref: "#/components/schemas/Strings"}
+                confirm: {type: boolean, default: false}
+                dry_run: {type: boolean, default: false}
+                job: {type: string}
+      responses:
+        "200":
+          description: The parts that were still in the manifest, and the progress.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, parts, events, job, finished, salvaged_events, failures]
+                properties:
+                  shard: {type: integer}
+                  parts:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        events: {$ref: "#/components/schemas/Count"}
+                        first_time: {type: string}
+                        last_time: {type: string}
+                        first_hash: {type: string}
+                        last_hash: {type: string}
+                  events: {$ref: "#/components/schemas/Count"}
+                  job: {type: string}
+                  finished: {type: boolean}
+                  salvaged_events: {$ref: "#/components/schemas/Count"}
+                  failures: {$ref: "#/components/schemas/Strings"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/verify:
     post:
       operationId: verifyReplicas
@@ -1118,6 +1166,7 @@ components:
         membership: {type: string, enum: [active, seeding, leaving]}
         missing_parts: {$ref: "#/components/schemas/Count"}
         quarantined_parts: {$ref: "#/components/schemas/Count"}
+        unmergeable_parts: {$ref: "#/components/schemas/Count"}
         unavailable_parts: {$ref: "#/components/schemas/Strings"}
     Part:
       type: object

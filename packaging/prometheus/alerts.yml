@@ -45,7 +45,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lacks a part of shard {{ $labels.shard }} that no reachable replica has."
-          runbook: Start the shard's other nodes, and erase none of them. If all run, use `waybill quarantine list` and `restore`, or a backup.
+          runbook: Start the shard's other nodes, and erase none of them. If all run, copy the part from a backup, or run `waybill accept-loss`.
+
+      - alert: WaybillMergesFailing
+        expr: waybill_replica_unmergeable_parts > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot merge some parts of shard {{ $labels.shard }}."
+          runbook: Find "a merge failed" in the node's log, and run `waybill verify`. The merge is retried, and other merges continue.
 
       - alert: WaybillRequestsFailing
         expr: >

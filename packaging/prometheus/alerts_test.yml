@@ -65,6 +65,7 @@ tests:
       - {series: 'waybill_replica_lag_seconds{job="waybill", instance="b", shard="1"}', values: 0.2x4 60+60x25}
       - {series: 'waybill_replica_lag_seconds{job="waybill", instance="a", shard="1"}', values: 0.2x30}
       - {series: 'waybill_replica_has_unavailable_parts{instance="n", shard="2"}', values: 0x4 1x25}
+      - {series: 'waybill_replica_unmergeable_parts{instance="n", shard="2"}', values: 0x4 8x25}
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - expr: *firing
@@ -74,6 +75,7 @@ tests:
           - {labels: '{alertname="WaybillShardUnderReplicated", shard="2"}', value: 1}
           - {labels: '{alertname="WaybillReplicaLagging", instance="b", shard="1"}', value: 1}
           - {labels: '{alertname="WaybillPartUnavailable", instance="n", shard="2"}', value: 1}
+          - {labels: '{alertname="WaybillMergesFailing", instance="n", shard="2"}', value: 1}
 
   - name: a restart is silent, and a lost process alerts once
     interval: 1m

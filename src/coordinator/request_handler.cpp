@@ -122,6 +122,27 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   co_return response;
 }
 
+Task<StatusOr<proto::AcceptLossResponse>> RequestHandler::HandleAcceptLoss(
+    proto::AcceptLossRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  Decision<std::vector<PartId>> decision;
+  const auto command = [&](RecordBuilder& builder) {
+    decision = builder.AddAcceptedLoss(request);
+    return decision.has_value();
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                          kAcceptLossMethod, request, Urgency::kPriority, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  CO_ASSIGN_OR_RETURN(const std::vector<PartId> removed_ids, *decision);
+  for (const PartId id : removed_ids) {
+    LogWarning("accepted the loss of a part", {{"shard", request.shard_id()}, {"part", id}});
+  }
+  proto::AcceptLossResponse response;
+  FillHeader(response.mutable_header());
+  co_return response;
+}
+
 Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
   CO_RETURN_IF_ERROR(CheckSyncRequest(request));

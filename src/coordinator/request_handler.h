@@ -22,6 +22,7 @@ class RequestHandler {
   Task<StatusOr<proto::RemoveCoordinatorResponse>> HandleRemoveCoordinator(
       proto::RemoveCoordinatorRequest request);
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::CommitRequest request);
+  Task<StatusOr<proto::AcceptLossResponse>> HandleAcceptLoss(proto::AcceptLossRequest request);
   Task<StatusOr<proto::SyncResponse>> HandleSync(proto::SyncRequest request);
   Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(
       proto::ClusterStatusRequest request);

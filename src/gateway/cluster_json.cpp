@@ -125,6 +125,7 @@ Json RenderReplica(const ReplicaHealth& replica) {
           {"membership", GetMembershipName(*replica.assignment)},
           {"missing_parts", report.missing_part_count()},
           {"quarantined_parts", report.quarantined_part_count() + unowned_count},
+          {"unmergeable_parts", report.unmergeable_part_count()},
           {"unavailable_parts", std::move(unavailable_parts)}};
 }
 

@@ -23,15 +23,6 @@ StatusOr<std::string> GetRequiredValue(const EndpointCall& call, std::string_vie
   return MakeError(StatusCode::kInvalidArgument, "parameter \"{}\" is required", name);
 }
 
-StatusOr<uint64_t> GetJobId(const EndpointCall& call) {
-  const std::string* const text = call.parameters.FindValue("job");
-  if (text == nullptr) return call.runtime.random() | 1;
-  if (const uint64_t job_id = ParseHex64(*text).value_or(0); job_id != 0) return job_id;
-  return MakeError(StatusCode::kInvalidArgument,
-                   "parameter \"job\" is {}; expected 16 hexadecimal digits, not all zero",
-                   QuoteText(*text));
-}
-
 StatusOr<const proto::Process*> FindNode(const Topology& topology, const std::string& name) {
   const proto::Process* const node = topology.FindProcessByName(name);
   if (node != nullptr && node->role() == proto::ROLE_NODE) return node;
@@ -66,6 +57,15 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
 }
 
 }  // namespace
+
+StatusOr<uint64_t> GetJobId(const EndpointCall& call) {
+  const std::string* const text = call.parameters.FindValue("job");
+  if (text == nullptr) return call.runtime.random() | 1;
+  if (const uint64_t job_id = ParseHex64(*text).value_or(0); job_id != 0) return job_id;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "parameter \"job\" is {}; expected 16 hexadecimal digits, not all zero",
+                   QuoteText(*text));
+}
 
 EndpointResult VerifyReplicas(EndpointCall& call) {
   CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));

@@ -53,6 +53,9 @@ EndpointResult ReadClusterMetrics(EndpointCall& call);
 EndpointResult ListScrapeTargets(EndpointCall& call);
 EndpointResult ServeOperatorPage(EndpointCall& call);
 EndpointResult DescribeParts(EndpointCall& call);
+EndpointResult AcceptLoss(EndpointCall& call);
+// Reads the parameter "job", or draws a new id.
+StatusOr<uint64_t> GetJobId(const EndpointCall& call);
 EndpointResult VerifyReplicas(EndpointCall& call);
 EndpointResult ListQuarantine(EndpointCall& call);
 EndpointResult InspectQuarantineEntry(EndpointCall& call);

@@ -26,6 +26,7 @@ constexpr std::string_view kExportParameters[] = {"token", "consistency", "from"
 constexpr std::string_view kClusterParameters[] = {"history"};
 constexpr std::string_view kStopParameters[] = {"names", "racks"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
+constexpr std::string_view kLossParameters[] = {"shard", "parts", "confirm", "dry_run", "job"};
 constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
 constexpr std::string_view kQuarantineParameters[] = {"node"};
 constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
@@ -50,6 +51,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
     {"GET", "/v1/cluster", "", kMetrics, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
+    {"POST", "/v1/parts/accept-loss", "", kAdmin, AcceptLoss, kLossParameters, kJsonMediaTypes},
     {"POST", "/v1/verify", "", kAdmin, VerifyReplicas, kVerifyParameters, kJsonMediaTypes},
     {"GET", "/v1/quarantine", "", kAdmin, ListQuarantine, kQuarantineParameters, {}},
     {"POST", "/v1/quarantine/inspect", "", kAdmin, InspectQuarantineEntry, kInspectParameters,

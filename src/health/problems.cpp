@@ -87,6 +87,7 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   ShardGroup restoring;
   ShardGroup unwritable;
   ShardGroup incomplete;
+  ShardGroup unmergeable;
   for (const ShardHealth& shard : health.GetShards()) {
     if (!shard.message->restoring_replica_ids().empty()) {
       restoring.AddShard(shard);
@@ -97,6 +98,11 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
           return !replica.report->unavailable_parts().empty();
         })) {
       incomplete.AddShard(shard);
+    }
+    if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
+          return replica.report->unmergeable_part_count() > 0;
+        })) {
+      unmergeable.AddShard(shard);
     }
   }
   if (!restoring.ids.empty()) {
@@ -119,7 +125,17 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
         {"parts_unavailable", Severity::kOutage,
          fmt::format("parts of {} are unavailable", FormatQuantity(incomplete.ids.size(), "shard")),
          FormatShardIds(incomplete.ids) + ": no reachable replica can supply some parts.",
-         incomplete.FormatRemedy("See \"A part that no replica can supply\" in the manual.")});
+         incomplete.FormatRemedy(fmt::format("Copy them from a backup, as the manual describes, or "
+                                             "run `waybill accept-loss --shard {}`.",
+                                             incomplete.ids.front()))});
+  }
+  if (!unmergeable.ids.empty()) {
+    problems.push_back(
+        {"merges_failing", Severity::kNotice,
+         fmt::format("{} cannot merge some parts", FormatQuantity(unmergeable.ids.size(), "shard")),
+         FormatShardIds(unmergeable.ids) +
+             ": the inputs of a failing merge are excluded from the others.",
+         "Find \"a merge failed\" in the logs of the replicas, and run `waybill verify`."});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "manifest/accepted_loss.h"
 #include "manifest/log_record.h"
 
 namespace waybill {
@@ -59,6 +60,9 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
   successor.cutoff_us_ = predecessors.front()->cutoff_us_;
   const HashRange hash_range = FromProto(shard.hash_range());
   for (const Manifest* predecessor : predecessors) {
+    for (const ManifestEntry& loss : predecessor->losses_) {
+      if (loss.visible_range.Overlaps(hash_range)) AddLoss(loss, successor.losses_);
+    }
     for (auto [id, entry] : predecessor->entries_) {
       if (!entry.visible_range.Overlaps(hash_range)) continue;
       entry.visible_range = entry.visible_range.Intersect(hash_range);
@@ -88,6 +92,12 @@ void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   head_ = FromProto(snapshot.head());
   head_version_ = snapshot.head_version();
   cutoff_us_ = ReadCutoff(snapshot);
+  SetLosses(snapshot.losses());
+}
+
+void Manifest::SetLosses(const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& losses) {
+  losses_.clear();
+  for (const proto::ManifestEntry& loss : losses) losses_.push_back(FromProto(loss));
 }
 
 void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
@@ -95,6 +105,7 @@ void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
   ToProto(head_, snapshot.mutable_head());
   snapshot.set_head_version(head_version_);
   WriteCutoff(cutoff_us_, snapshot);
+  for (const ManifestEntry& loss : losses_) ToProto(loss, snapshot.add_losses());
 }
 
 Status Manifest::CheckEdit(const proto::ShardEdit& edit) const {
@@ -130,6 +141,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   for (const proto::PartId& id : edit.removed()) entries_.erase(FromProto(id));
   for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
   if (edit.has_cutoff_us()) SetCutoff(edit.cutoff_us());
+  if (!edit.losses().empty()) SetLosses(edit.losses());
   version_ = edit.version();
   if (edit.has_head()) {
     head_ = FromProto(edit.head());

@@ -55,7 +55,7 @@ class Manifest {
   Status CheckEdit(const proto::ShardEdit& edit) const;
   // Sets and deletes by key, without checks: the manifest may already reflect edit or later edits.
   void ReplayEdit(const proto::ShardEdit& edit);
-  // Takes the version, the head and the cutoff of snapshot.
+  // Takes the version, the head, the cutoff and the losses of snapshot.
   void SetHeader(const proto::ManifestSnapshot& snapshot);
   // entries may be in any order. Skips those whose id is present.
   void AddEntries(std::span<const ManifestEntry> entries);
@@ -70,6 +70,8 @@ class Manifest {
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
   const ManifestEntry* FindEntry(PartId id) const;
+  // See accepted_loss.h.
+  const std::vector<ManifestEntry>& GetLosses() const { return losses_; }
 
   int64_t GetCutoff() const { return cutoff_us_; }
   // If false, an edit to cutoff_us takes constant time. Otherwise it visits every entry.
@@ -100,6 +102,7 @@ class Manifest {
   void SetEntry(const ManifestEntry& entry);
   // Fastest if entry has the highest id. Has no effect if its id is present.
   void AppendEntry(const ManifestEntry& entry);
+  void SetLosses(const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& losses);
   void SetCutoff(int64_t cutoff_us);
 
   LogIndex version_ = 0;
@@ -109,6 +112,7 @@ class Manifest {
   // At most the last event time of each entry. A day's parts all end near its end, so the entries
   // are rarely scanned, and need no index by time.
   int64_t min_last_time_us_ = TimeRange().last;
+  std::vector<ManifestEntry> losses_;
   EntryMap entries_;
   IdGap gap_;  // Cleared by any other change of entries_.
 };

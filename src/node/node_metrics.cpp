@@ -101,6 +101,9 @@ void AddReplicaMetrics(Replica& replica, TimePoint now, MetricSet& metrics) {
   metrics.AddGauge("waybill_replica_has_unavailable_parts",
                    "1 if no reachable replica can supply a missing part.",
                    !report.unavailable_parts().empty(), labels);
+  metrics.AddGauge("waybill_replica_unmergeable_parts",
+                   "Parts that are excluded from merges, because those fail repeatedly.",
+                   report.unmergeable_part_count(), labels);
   const PartIndex& index = state.GetIndex();
   metrics.AddGauge("waybill_replica_parts", "Parts in the replica's manifest.",
                    index.GetParts().size(), labels);

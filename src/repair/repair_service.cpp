@@ -160,6 +160,7 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
   const RestoreOptions options{
       .cluster_id = context_->topology->GetClusterId(),
+      .hash_range = request.has_hash_range() ? FromProto(request.hash_range()) : HashRange(),
       .allows_foreign = request.allows_foreign() || !request.should_insert(),
       .get_cutoff =
           [this, is_inspection = !request.should_insert()] {

@@ -113,17 +113,21 @@ uint64_t SumPartBytes(const PartIndex::PartList& parts) {
 }
 
 PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIndex& index,
-                                            const std::set<PartId>& busy_parts, TimePoint now) {
-  if (merge_class == MergeClass::kInsert) return PlanInsertMerge(index, busy_parts, now);
+                                            const std::set<PartId>& busy_parts, TimePoint now,
+                                            std::set<PartId> excluded_parts) {
+  if (merge_class == MergeClass::kInsert) {
+    return PlanInsertMerge(index, busy_parts, excluded_parts, now);
+  }
+  excluded_parts.insert(busy_parts.begin(), busy_parts.end());
   PartIndex::PartList best_inputs;
   uint64_t best_byte_count = std::numeric_limits<uint64_t>::max();
   for (const auto& [day_key, day] : index.GetDays()) {
     const DayStamp stamp{day.revision, IsIdle(day, policy_, now)};
     if (settled_days_[day_key] == stamp) continue;
-    const auto merges = ListTierMerges(day, stamp.is_idle, busy_parts);
+    const auto merges = ListTierMerges(day, stamp.is_idle, excluded_parts);
     // A missing or busy part can become eligible without a new revision.
     if (merges.empty() && std::ranges::all_of(day.parts, [&](const LivePart* part) {
-          return part->stored && !busy_parts.contains(part->entry.part.id);
+          return part->stored && !excluded_parts.contains(part->entry.part.id);
         })) {
       settled_days_[day_key] = stamp;
     }
@@ -135,7 +139,7 @@ PartIndex::PartList MergePlanner::PlanMerge(MergeClass merge_class, const PartIn
       }
     }
   }
-  return best_inputs.empty() ? PlanExpiryRewrite(merge_class, index, busy_parts) : best_inputs;
+  return best_inputs.empty() ? PlanExpiryRewrite(merge_class, index, excluded_parts) : best_inputs;
 }
 
 MergeClass MergePlanner::GetMergeClass(uint64_t byte_count) const {
@@ -186,6 +190,7 @@ uint64_t MergePlanner::ComputeBacklogBytes(const PartIndex& index, TimePoint now
 
 PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index,
                                                   const std::set<PartId>& busy_parts,
+                                                  const std::set<PartId>& excluded_parts,
                                                   TimePoint now) const {
   PartIndex::PartList inputs;
   uint64_t byte_count = 0;
@@ -193,7 +198,7 @@ PartIndex::PartList MergePlanner::PlanInsertMerge(const PartIndex& index,
   const bool is_below_limits = index.GetInsertParts().size() < policy_.max_insert_merge_parts &&
                                index.GetInsertPartBytes() < policy_.max_insert_merge_bytes;
   for (const auto& [version, part] : index.GetInsertParts()) {
-    if (!part->stored) continue;
+    if (!part->stored || excluded_parts.contains(part->entry.part.id)) continue;
     // A second merge runs only for a backlog.
     if (busy_parts.contains(part->entry.part.id)) {
       if (is_below_limits) return {};

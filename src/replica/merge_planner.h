@@ -24,10 +24,12 @@ class MergePlanner {
  public:
   MergePlanner(const MergePolicy& policy, ShardId shard_id);
 
-  // Returns the inputs of the most useful merge of merge_class, or nothing. Missing parts and
-  // busy_parts are never chosen. Skips the days that are unchanged since they last had no merge.
+  // Returns the inputs of the most useful merge of merge_class, or nothing. Missing parts,
+  // busy_parts and excluded_parts are never chosen. Skips the days that are unchanged since they
+  // last had no merge.
   PartIndex::PartList PlanMerge(MergeClass merge_class, const PartIndex& index,
-                                const std::set<PartId>& busy_parts, TimePoint now);
+                                const std::set<PartId>& busy_parts, TimePoint now,
+                                std::set<PartId> excluded_parts = {});
   // A part is rewritten once it has a row that expired cleanup_delay ago, if no merge is due.
   void SetCutoff(int64_t cutoff_us, Duration cleanup_delay, TimePoint now);
   // The age of the oldest insert part at which they are all merged.
@@ -48,7 +50,7 @@ class MergePlanner {
   };
 
   PartIndex::PartList PlanInsertMerge(const PartIndex& index, const std::set<PartId>& busy_parts,
-                                      TimePoint now) const;
+                                      const std::set<PartId>& excluded_parts, TimePoint now) const;
   PartIndex::PartList PlanExpiryRewrite(MergeClass merge_class, const PartIndex& index,
                                         const std::set<PartId>& busy_parts) const;
   MergeClass GetMergeClass(uint64_t byte_count) const;

@@ -50,10 +50,12 @@ std::pair<proto::Health, bool> Merger::GetRank(NodeId node_id, NodeId writer) co
   return {peers_.GetHealth(node_id), node_id == writer};
 }
 
-bool Merger::ShouldMerge(MergeClass merge_class) {
+bool Merger::ShouldMerge(MergeClass merge_class, const std::set<PartId>& excluded_parts) {
   const auto& insert_parts = state_.GetIndex().GetInsertParts();
-  const auto oldest = std::ranges::find_if(
-      insert_parts, [](const auto& element) { return element.second->stored != nullptr; });
+  const auto oldest = std::ranges::find_if(insert_parts, [&](const auto& element) {
+    return element.second->stored != nullptr &&
+           !excluded_parts.contains(element.second->entry.part.id);
+  });
   const PartId oldest_id = oldest == insert_parts.end() ? PartId() : oldest->second->entry.part.id;
   if (std::exchange(oldest_insert_part_, oldest_id) != oldest_id || insert_parts.size() < 2) {
     oldest_insert_change_time_ = context_.GetTime();
@@ -70,11 +72,12 @@ bool Merger::ShouldMerge(MergeClass merge_class) {
                            planner_.GetInsertMergeDelay(state_.GetIndex()) + rank * kTakeoverDelay);
 }
 
-PartIndex::PartList Merger::PlanMerge(MergeClass merge_class) {
+PartIndex::PartList Merger::PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts) {
   const TimePoint now = context_.GetTime();
   planner_.SetCutoff(state_.GetCutoff(),
                      ComputeCleanupDelay(context_.topology->GetMessage().retention()), now);
-  return planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, now);
+  return planner_.PlanMerge(merge_class, state_.GetIndex(), busy_parts_, now,
+                            std::move(excluded_parts));
 }
 
 Task<> Merger::RunMerges(MergeClass merge_class) {
@@ -82,8 +85,11 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
   Backoff backoff(kPlanInterval, kMaxRetryDelay);
   while (true) {
     PartIndex::PartList inputs;
-    const bool should_merge = ShouldMerge(merge_class);
-    if (should_merge) inputs = PlanMerge(merge_class);
+    failures_.RemoveOutdatedParts(state_.GetIndex(), clock.GetTime());
+    state_.SetUnmergeablePartCount(failures_.CountUnmergeableParts());
+    std::set<PartId> excluded_parts = failures_.ListExcludedParts(clock.GetTime());
+    const bool should_merge = ShouldMerge(merge_class, excluded_parts);
+    if (should_merge) inputs = PlanMerge(merge_class, std::move(excluded_parts));
     if (inputs.empty()) {
       // Aligned, so that the loops share one wake-up.
       const TimePoint now = clock.GetTime();
@@ -130,6 +136,9 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
     if (!status.ok()) state_.AbandonMerge(merge.outputs);
   }
   for (const ManifestEntry& input : merge.inputs) busy_parts_.erase(input.part.id);
+  if (!status.ok() && !IsRetryable(status)) {
+    failures_.RecordFailure(merge.inputs, context_.GetTime(), context_.runtime.random);
+  }
   co_return status;
 }
 
@@ -204,7 +213,12 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
     const Peer* next_checker = index + 1 < checkers.size() ? checkers[index + 1] : nullptr;
     has_quorum = co_await WaitForChecker(poll, *checkers[index], next_checker, timeout);
   }
-  if (!has_quorum) co_return MakeError(StatusCode::kUnavailable, "no peer confirmed the outputs");
+  if (!has_quorum) {
+    const bool is_refused =
+        std::ranges::any_of(checkers, [this](const Peer* peer) { return peers_.IsUsable(*peer); });
+    co_return MakeError(is_refused ? StatusCode::kAborted : StatusCode::kUnavailable,
+                        "no peer confirmed the outputs");
+  }
   // A replica that lacks a committed output cannot answer reads until it has fetched it.
   co_await copies.WaitForAllVotes(context_.GetTime() +
                                   ComputeTransferTimeout(200ms, byte_count, 50));

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "replica/merge_failures.h"
 #include "replica/merge_planner.h"
 #include "replica/reconciler.h"
 
@@ -33,9 +34,10 @@ class Merger {
 
   // A lower rank is preferred, for merging and for checking rows.
   std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
-  bool ShouldMerge(MergeClass merge_class);
-  PartIndex::PartList PlanMerge(MergeClass merge_class);
+  bool ShouldMerge(MergeClass merge_class, const std::set<PartId>& excluded_parts);
+  PartIndex::PartList PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts);
   Task<> RunMerges(MergeClass merge_class);
+  // A retryable error says nothing about the inputs.
   Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
   Task<StatusOr<std::vector<PartInfo>>> WriteOutputs(MergeClass merge_class,
                                                      std::vector<VisiblePart> inputs,
@@ -61,6 +63,7 @@ class Merger {
   Reconciler& reconciler_;
 
   MergePlanner planner_;
+  MergeFailures failures_;
   std::set<PartId> busy_parts_;
   PartId oldest_insert_part_;
   TimePoint oldest_insert_change_time_;

@@ -267,6 +267,7 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_is_seeded(is_seeded_ && IsSeeding() && !is_seeded_report_blocked_);
   report->set_complete_version(ComputeCompleteVersion());
   report->set_unrestored_entry_count(unrestored_entry_count_);
+  report->set_unmergeable_part_count(unmergeable_part_count_);
   report->set_restored_row_count(restored_row_count_);
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));

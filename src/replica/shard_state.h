@@ -163,6 +163,7 @@ class ShardState {
   void MarkQuarantineRestored() { has_restored_quarantine_ = true; }
   // The node that last merged insert parts, or 0 if this process has seen no recent one.
   NodeId GetLastMerger() const;
+  void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
   void FillReport(proto::ReplicaReport* report) const;
 
  private:
@@ -210,6 +211,7 @@ class ShardState {
   TimePoint agreement_time_ = TimePoint::min();
   NodeId last_merger_ = 0;
   TimePoint last_merge_time_ = TimePoint::min();
+  uint64_t unmergeable_part_count_ = 0;
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/accepted_loss.h"
 #include "manifest/log_record.h"
 #include "replica/shard_state.h"
 
@@ -216,7 +217,13 @@ void DisposeOfPart(NodeContext& context, const ManifestEntry& entry) {
       state->AddRetiredPart(entry);
     }
   }
-  if (!IsKnownPart(context, info.id)) context.store.DeletePart(info.id);
+  if (IsKnownPart(context, info.id)) return;
+  for (ShardState* state : context.shard_states) {
+    if (!MayHoldLostRows(state->GetManifest(), entry)) continue;
+    state->QuarantinePart(info.id, QuarantineReason::kUnknown, std::string(kLostRowsDetail));
+    return;
+  }
+  context.store.DeletePart(info.id);
 }
 
 void ShardState::QuarantinePart(PartId id, QuarantineReason reason, std::string detail) {

@@ -215,6 +215,7 @@ def call_repair_routes(client, cluster):
     [entry] = wait_until(lambda: client.call("GET /v1/quarantine")["entries"], "an entry")
     selection = {"node": entry["node"], "id": entry["id"]}
     assert client.call("POST /v1/quarantine/inspect", selection)["footer"]
+    client.call("POST /v1/parts/accept-loss", {"shard": 1, "dry_run": True})
     client.call("POST /v1/quarantine/restore", selection)
     client.call("POST /v1/quarantine/purge", selection)
 

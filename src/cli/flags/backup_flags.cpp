@@ -1,4 +1,5 @@
-// The flags of backup and restore.
+// The flags of backup, restore and accept-loss.
+#include "cli/client/accept_loss.h"
 #include "cli/client/backup_commands.h"
 #include "cli/flags/client_command.h"
 
@@ -46,6 +47,16 @@ void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
   }
 }
 
+void AddAcceptLossCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<AcceptLossOptions>();
+  CLI::App& command = AddClientCommand(
+      commands, "accept-loss", "Remove parts that have no intact copy", options, RunAcceptLoss);
+  command.add_option("--shard", options.shard_id, "Shard id")->required();
+  command.add_option("part", options.part_ids, "Parts; by default, all without an intact copy");
+  command.add_flag("-y,--yes", options.is_confirmed, "Remove them without asking");
+  command.add_flag("--dry-run", options.is_dry_run, "List them, and change nothing");
+}
+
 }  // namespace
 
 void AddBackupCommands(CommandSet& commands) {
@@ -66,6 +77,7 @@ void AddBackupCommands(CommandSet& commands) {
       AddOperationCommand(commands, options, "restore", "Insert the events of a backup");
   restore.get_option("directory")->required();
   restore.add_option("name", options.backup_name, "Backup; by default, the latest");
+  AddAcceptLossCommand(commands);
 }
 
 }  // namespace waybill

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "replica/merge_failures.h"
+
 namespace waybill {
 namespace {
 
@@ -70,6 +72,35 @@ TEST_F(MergePlannerTest, RewritesAPartlyExpiredPartWhenTheCutoffHasStopped) {
   EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
   planner_.SetCutoff(1, 24h, now_ + 24h);
   EXPECT_THAT(PlanMerge(MergeClass::kSmall), ElementsAre(part));
+}
+
+TEST_F(MergePlannerTest, IsolatesAnInsertPartWhoseMergesAlwaysFail) {
+  const LivePart* const failing_part = AddParts(50, {.level = 0})[20];
+  MergeFailures failures;
+  std::mt19937_64 random(1);
+  for (int second = 0; second < 300; ++second, now_ += 1s) {
+    AddParts(10, {.level = 0});
+    const auto inputs =
+        planner_.PlanMerge(MergeClass::kInsert, index_, {}, now_, failures.ListExcludedParts(now_));
+    std::vector<ManifestEntry> entries;
+    for (const LivePart* input : inputs) entries.push_back(input->entry);
+    if (std::ranges::count(inputs, failing_part) > 0) {
+      failures.RecordFailure(entries, now_, random);
+    } else {
+      for (const ManifestEntry& entry : entries) index_.ErasePart(entry.part.id);
+    }
+    failures.RemoveOutdatedParts(index_, now_);
+    ASSERT_LT(index_.GetInsertParts().size(), 250);
+  }
+  EXPECT_EQ(failures.CountUnmergeableParts(), 1);
+}
+
+TEST_F(MergePlannerTest, MergesATierWithoutItsExcludedParts) {
+  std::set<PartId> excluded_ids;
+  for (const LivePart* part : AddParts(8, {})) excluded_ids.insert(part->entry.part.id);
+  const auto parts = AddParts(8, {});
+  EXPECT_THAT(planner_.PlanMerge(MergeClass::kSmall, index_, {}, now_, excluded_ids),
+              testing::UnorderedElementsAreArray(parts));
 }
 
 TEST_F(MergePlannerTest, MergesInsertPartsAfterTheDelay) {

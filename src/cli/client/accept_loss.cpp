@@ -1,0 +1,85 @@
+#include "cli/client/accept_loss.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/client/confirmation.h"
+#include "cli/client/job_polling.h"
+#include "cli/client/json_members.h"
+#include "cli/run_task.h"
+
+namespace waybill {
+namespace {
+
+constexpr const char* kLossTarget = "/v1/parts/accept-loss";
+
+std::string FormatLostParts(const Json& report) {
+  std::vector<TableRow> rows = {
+      {"PART", "EVENTS", "FIRST_TIME", "LAST_TIME", "FIRST_HASH", "LAST_HASH"}};
+  for (const Json& part : GetArray(report, "parts")) {
+    TableRow& row = rows.emplace_back();
+    for (const char* key : {"id", "events", "first_time", "last_time", "first_hash", "last_hash"}) {
+      row.push_back(FormatCell(part, key));
+    }
+  }
+  return FormatTable(rows);
+}
+
+// Removes exactly the parts of plan, which the operator has confirmed.
+Task<StatusOr<Json>> RemoveAndSalvageParts(Runtime& runtime, const AcceptLossOptions& options,
+                                           const Json& plan) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
+  Json body = {{"shard", options.shard_id}, {"confirm", true}, {"job", GenerateJobId(runtime)}};
+  for (const Json& part : GetArray(plan, "parts")) body["parts"].push_back(FormatCell(part, "id"));
+  co_return co_await PollJob(
+      runtime, *client, kLossTarget, body,
+      [](const Json& progress) { return IsTrue(progress, "finished"); },
+      [](const Json& progress) {
+        return "salvaged " + FormatCount(GetCount(progress, "salvaged_events"), "event");
+      });
+}
+
+}  // namespace
+
+Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
+  const Json body = {{"shard", options.shard_id}, {"parts", options.part_ids}, {"dry_run", true}};
+  ASSIGN_OR_RETURN(const Json plan,
+                   FetchJsonObject(options.connection, MakeJsonRequest(kLossTarget, body)));
+  const Json& parts = GetArray(plan, "parts");
+  if (parts.empty()) {
+    return MakeError(StatusCode::kNotFound,
+                     "some replica holds each part of shard {}; `waybill verify` checks whether "
+                     "the copies are intact",
+                     options.shard_id);
+  }
+  if (format == OutputFormat::kText) PrintText(FormatLostParts(plan));
+  if (options.is_dry_run) {
+    if (format == OutputFormat::kJson) PrintJson(plan);
+    return OkStatus();
+  }
+  const uint64_t event_count = GetCount(plan, "events");
+  const std::string summary =
+      fmt::format("{} with {} from shard {}", FormatCount(parts.size(), "part"),
+                  FormatCount(event_count, "event"), options.shard_id);
+  RETURN_IF_ERROR(FlushOutput());
+  RETURN_IF_ERROR(ConfirmChange("this permanently removes " + summary, options.is_confirmed));
+  StatusOr<Json> report = RunTask(RemoveAndSalvageParts, options, plan);
+  RETURN_IF_ERROR(AddContext(report.status(),
+                             "repeat the command, or if the parts were removed already, run "
+                             "`waybill quarantine restore`"));
+  const uint64_t salvaged_count = GetCount(*report, "salvaged_events");
+  const uint64_t lost_count = event_count - std::min(event_count, salvaged_count);
+  report->update({{"parts", parts}, {"events", event_count}, {"lost_events", lost_count}});
+  format == OutputFormat::kJson
+      ? PrintJson(*report)
+      : PrintText(fmt::format("Removed {}: {} salvaged, up to {} lost. Restore a backup, or send "
+                              "the events of these times again.\n",
+                              summary, salvaged_count, lost_count));
+  const Json& failures = GetArray(*report, "failures");
+  if (failures.empty()) return OkStatus();
+  return MakeError(StatusCode::kUnavailable,
+                   "some copies were not salvaged; run `waybill quarantine restore`: {}",
+                   failures.dump());
+}
+
+}  // namespace waybill

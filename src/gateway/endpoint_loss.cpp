@@ -1,0 +1,177 @@
+// The endpoint that accepts the loss of parts of which no replica has an intact copy. The gateway
+// keeps no state: a request that repeats the job and the parts continues where the last one ended.
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "event/json_text.h"
+#include "event/timestamp.h"
+#include "gateway/read_request.h"
+#include "gateway/shard_lookup.h"
+#include "manifest/accepted_loss.h"
+
+namespace waybill {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Below the default attempt timeout of the command line.
+constexpr Duration kCallTimeout = 8s;
+
+// Moves "parts" to the result, and the other members of the JSON body to call.parameters.
+StatusOr<std::set<PartId>> ReadLossBody(EndpointCall& call) {
+  JsonReader reader;
+  std::set<PartId> ids;
+  const auto add_part_id = [&](JsonValue& element) {
+    std::string_view text;
+    RETURN_IF_ERROR(ReadParameterText(reader, element, text));
+    const std::optional<PartId> id = ParsePartId(text);
+    if (!id) return MakeError(StatusCode::kInvalidArgument, "{} is not a part id", QuoteText(text));
+    ids.insert(*id);
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(ReadJsonBody(call, reader, {"parts", "confirm", "dry_run"},
+                               [&](std::string_view key, JsonValue& value) {
+                                 return key == "parts" ? reader.ReadElements(value, add_part_id)
+                                                       : AddBooleanParameter(call, key, value);
+                               }));
+  if (ids.size() <= kMaxAcceptedPartCount && call.parameters.FindValue("parts") == nullptr) {
+    return ids;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   R"("parts" must be an array of at most {} ids in the body)",
+                   kMaxAcceptedPartCount);
+}
+
+// Asks every replica, including those that are seeding or leaving. Fails if one does not answer, or
+// holds one of named_ids. Without named_ids, it returns the live parts that all of them lack.
+Task<StatusOr<std::vector<ManifestEntry>>> FindLostParts(Router& router, const Topology& topology,
+                                                         const proto::Shard& shard,
+                                                         const std::set<PartId>& named_ids) {
+  proto::ListPartsRequest request;
+  request.set_shard_id(shard.id());
+  std::map<PartId, int> missing_counts;
+  std::vector<ManifestEntry> lost_entries;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    const proto::Process& node = *topology.FindProcess(replica.node_id());
+    const auto list = co_await router.CallNode(kListPartsMethod, node, request, kCallTimeout);
+    if (!list.ok()) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "node {} may hold a copy, and did not answer ({}); start it, with an "
+                          "empty data directory if its disk is lost",
+                          QuoteText(node.name()), list.status());
+    }
+    for (const proto::ListedPart& part : list->parts()) {
+      const PartId id = FromProto(part.entry().id());
+      if (named_ids.empty() ? !part.is_missing() : !named_ids.contains(id)) continue;
+      if (!part.is_missing()) {
+        co_return MakeError(StatusCode::kInvalidArgument,
+                            "node {} holds part {}; `waybill verify` checks whether it is intact",
+                            QuoteText(node.name()), id);
+      }
+      if (++missing_counts[id] == shard.replicas_size() &&
+          lost_entries.size() < kMaxAcceptedPartCount) {
+        lost_entries.push_back(FromProto(part.entry()));
+      }
+    }
+  }
+  if (named_ids.empty() || lost_entries.size() == missing_counts.size()) co_return lost_entries;
+  co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is catching up", shard.id());
+}
+
+// Inserts the readable rows of the quarantined copies, which the duplicate check refuses for as
+// long as the lost parts are live. Sets "finished", "salvaged_events" and "failures" in document.
+Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto::Shard& shard,
+                           const std::set<PartId>& lost_ids, uint64_t job_id, Json& document) {
+  proto::SalvageRequest request;
+  request.set_job_id(job_id);
+  request.set_should_insert(true);
+  *request.mutable_hash_range() = shard.hash_range();
+  uint64_t inserted_count = 0;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    const proto::Process& node = *topology.FindProcess(replica.node_id());
+    CO_ASSIGN_OR_RETURN(const auto list,
+                        co_await router.CallNode(kListQuarantineMethod, node, {}, kCallTimeout));
+    for (const proto::ListedQuarantineEntry& entry : list.entries()) {
+      if (!lost_ids.contains(FromProto(entry.record().part_id())) &&
+          entry.record().detail() != kLostRowsDetail) {
+        continue;
+      }
+      request.set_entry_id(entry.id());
+      CO_ASSIGN_OR_RETURN(const auto progress,
+                          co_await router.CallNode(kSalvageMethod, node, request, kCallTimeout));
+      inserted_count += progress.inserted_count();
+      document["salvaged_events"] = inserted_count;
+      if (!progress.is_finished()) co_return OkStatus();
+      if (progress.error().empty()) continue;
+      document["failures"].push_back(
+          fmt::format("entry {} of {}: {}", entry.id(), node.name(), progress.error()));
+    }
+  }
+  document["finished"] = true;
+  co_return OkStatus();
+}
+
+Json RenderLoss(ShardId shard_id, uint64_t job_id, const std::vector<ManifestEntry>& entries) {
+  Json parts = Json::array();
+  uint64_t row_count = 0;
+  for (const ManifestEntry& entry : entries) {
+    row_count += entry.part.row_count;
+    parts.push_back({{"id", FormatPartId(entry.part.id)},
+                     {"events", entry.part.row_count},
+                     {"first_time", FormatTimestamp(entry.part.time_range.first)},
+                     {"last_time", FormatTimestamp(entry.part.time_range.last)},
+                     {"first_hash", fmt::format("{:016x}", entry.visible_range.first)},
+                     {"last_hash", fmt::format("{:016x}", entry.visible_range.last)}});
+  }
+  return {{"shard", shard_id},        {"parts", std::move(parts)},
+          {"events", row_count},      {"job", fmt::format("{:016x}", job_id)},
+          {"finished", false},        {"salvaged_events", 0},
+          {"failures", Json::array()}};
+}
+
+}  // namespace
+
+EndpointResult AcceptLoss(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const std::set<PartId> named_ids, ReadLossBody(call));
+  const Parameters& parameters = call.parameters;
+  CO_ASSIGN_OR_RETURN(const bool is_confirmed, parameters.GetChoice("confirm", {"false", "true"}));
+  CO_ASSIGN_OR_RETURN(const bool is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
+  CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
+  CO_ASSIGN_OR_RETURN(const auto shard_id, parameters.GetInteger("shard", 0, UINT32_MAX));
+  if (!shard_id || (named_ids.empty() && is_confirmed && !is_dry_run)) {
+    co_return absl::InvalidArgumentError(R"("shard" is required, and with "confirm" also "parts")");
+  }
+  CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
+  const SharedTopology topology = call.router.GetTopology();
+  CO_RETURN_IF_ERROR(topology->CheckFeature(kAcceptedLossFeature));
+  const proto::Shard& shard = *topology->FindShard(*shard_id);
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await FindLostParts(call.router, *topology, shard, named_ids));
+  if (entries.size() < named_ids.size() && parameters.FindValue("job") == nullptr) {
+    co_return MakeError(StatusCode::kNotFound,
+                        "{} of the parts are not in the manifest of shard {}",
+                        named_ids.size() - entries.size(), shard.id());
+  }
+  Json document = RenderLoss(shard.id(), job_id, entries);
+  if (is_dry_run) co_return MakeJsonResponse(document);
+  if (!is_confirmed) {
+    co_return MakeErrorResponse(
+        409, R"(nothing was changed; to remove these parts for good, add "confirm": true)",
+        document);
+  }
+  if (entries.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await SalvageCopies(call.router, *topology, shard, named_ids, job_id, document));
+    co_return MakeJsonResponse(document);
+  }
+  proto::AcceptLossRequest request;
+  request.set_shard_id(shard.id());
+  request.set_membership_version(shard.membership_version());
+  for (const ManifestEntry& entry : entries) ToProto(entry.part.id, request.add_parts());
+  CO_RETURN_IF_ERROR((co_await call.router.CallCoordinator(kAcceptLossMethod, request)).status());
+  co_return MakeJsonResponse(document);
+}
+
+}  // namespace waybill

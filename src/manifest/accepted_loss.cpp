@@ -1,0 +1,68 @@
+#include "manifest/accepted_loss.h"
+
+#include <algorithm>
+
+#include "manifest/record_builder.h"
+
+namespace waybill {
+
+void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses) {
+  if (losses.size() < kMaxLossCount) {
+    losses.push_back(entry);
+    return;
+  }
+  ManifestEntry& last = losses.back();
+  last.part.hash_range.Include(entry.part.hash_range);
+  last.part.time_range.Include(entry.part.time_range);
+  last.visible_range.Include(entry.visible_range);
+  last.insert_versions.Include(entry.insert_versions);
+  last.level = std::max(last.level, entry.level);
+}
+
+bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry) {
+  if (entry.part.IsExpired(manifest.GetCutoff())) return false;
+  return std::ranges::any_of(manifest.GetLosses(), [&](const ManifestEntry& loss) {
+    return entry.part.id == loss.part.id ||
+           (entry.level <= loss.level && entry.insert_versions.Overlaps(loss.insert_versions) &&
+            entry.part.hash_range.Overlaps(loss.visible_range) &&
+            entry.part.time_range.Overlaps(loss.part.time_range));
+  });
+}
+
+Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
+    const proto::AcceptLossRequest& request) {
+  const Topology& topology = *state_.GetTopology();
+  RETURN_IF_ERROR(topology.CheckFeature(kAcceptedLossFeature));
+  if (size_t(request.parts_size()) > kMaxAcceptedPartCount) {
+    return MakeError(StatusCode::kInvalidArgument, "the request has {} parts, expected at most {}",
+                     request.parts_size(), kMaxAcceptedPartCount);
+  }
+  const ShardId shard_id = request.shard_id();
+  if (edits_.contains(shard_id) || std::ranges::count(changed_shard_ids_, shard_id) > 0) {
+    return std::nullopt;
+  }
+  const proto::Shard* const shard = topology.FindShard(shard_id);
+  if (shard == nullptr || shard->membership_version() != request.membership_version()) {
+    return MakeError(StatusCode::kUnavailable, "the replicas of shard {} have changed", shard_id);
+  }
+  // Exceeds the encoded size of the ids and the losses.
+  if (!ReserveBytes(kMaxEffectsSize / 4)) return std::nullopt;
+
+  const Manifest& manifest = state_.FindShard(shard_id)->GetManifest();
+  std::vector<ManifestEntry> losses = manifest.GetLosses();
+  std::vector<PartId> removed_ids;
+  Commit removal;
+  for (const proto::PartId& id : request.parts()) {
+    const ManifestEntry* const entry = manifest.FindEntry(FromProto(id));
+    if (entry == nullptr || std::ranges::count(removed_ids, entry->part.id) > 0) continue;
+    removed_ids.push_back(entry->part.id);
+    removal.inputs.push_back(*entry);
+    AddLoss(*entry, losses);
+  }
+  if (removed_ids.empty()) return removed_ids;
+  AddEffects(shard_id, manifest, removal);
+  for (const ManifestEntry& loss : losses) ToProto(loss, edits_.at(shard_id)->add_losses());
+  return removed_ids;
+}
+
+}  // namespace waybill
