@@ -57,11 +57,26 @@ Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirecto
   return files.empty() ? OkStatus() : file_system.SyncDirectory(directory.GetPath(subdirectory));
 }
 
-// PublishStagedFile depends on this order.
-Status RemoveLocksAndStagedFiles(const BackupDirectory& directory,
-                                 absl::FunctionRef<bool(std::string_view)> is_selected) {
+// Removes the selected locks and then the selected staged files, the order on which
+// PublishStagedFile depends. A backup that loses its lock unpublished also loses its manifests,
+// with which it would look like one whose descriptor is lost.
+Status ReleaseLocks(const BackupDirectory& directory,
+                    absl::FunctionRef<bool(std::string_view)> is_selected) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
+  ASSIGN_OR_RETURN(const auto manifests, directory.ListFiles(BackupDirectory::kManifestsName));
   RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, is_selected));
-  return RemoveFiles(directory, kStagingName, is_selected);
+  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, is_selected));
+  for (const std::string& lock_name : lock_names) {
+    const std::string name(GetOwnerName(lock_name));
+    if (!is_selected(lock_name) || !absl::IsNotFound(directory.ReadDescriptor(name).status())) {
+      continue;
+    }
+    for (const DirectoryEntry& file : manifests) {
+      if (GetOwnerName(file.name) != name) continue;
+      RETURN_IF_ERROR(RemoveEntry(directory, BackupDirectory::kManifestsName, file));
+    }
+  }
+  return OkStatus();
 }
 
 Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view own_name) {
@@ -111,7 +126,7 @@ StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
 
 Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
   RETURN_IF_ERROR(CheckIsLatest(directory, name));
-  RETURN_IF_ERROR(RemoveLocksAndStagedFiles(directory, [&](std::string_view file_name) {
+  RETURN_IF_ERROR(ReleaseLocks(directory, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) < name;
   }));
   FileSystem& file_system = directory.GetFileSystem();
@@ -171,7 +186,7 @@ Status PublishDescriptor(const BackupDirectory& directory, const std::string& na
 }
 
 Status EndBackup(const BackupDirectory& directory, std::string_view name) {
-  return RemoveLocksAndStagedFiles(directory, [&](std::string_view file_name) {
+  return ReleaseLocks(directory, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
   });
 }
@@ -182,8 +197,8 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   RETURN_IF_ERROR(
       directory.GetFileSystem().CreateDirectories(directory.GetPath(kLocksName, lock_name)));
   if (should_break_locks) {
-    RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, [&](std::string_view file_name) {
-      return file_name != lock_name && IsLockName(file_name);
+    RETURN_IF_ERROR(ReleaseLocks(directory, [&](std::string_view file_name) {
+      return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
     }));
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));

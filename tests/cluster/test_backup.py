@@ -214,6 +214,7 @@ def test_restore_needs_neither_descriptor_nor_identity(source, target, directory
     path = max(directory.glob(pattern))
     for damage in (lambda: flip_bit(path, path.stat().st_size - 1), path.unlink):
         damage()
+        run_waybill("backup", "list", directory, expected_exit_code=int(path.suffix == ".backup"))
         assert path.name in run_waybill("backup", "verify", directory, expected_exit_code=1).stdout
         operation = target.run_json_command("restore", directory, "--wait", expected_exit_code=1)
         restore = operation["restore"]

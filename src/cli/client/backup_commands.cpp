@@ -131,7 +131,12 @@ Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format
                {"locks", lock_names}};
   for (const std::string& name : names) list["backups"].push_back(DescribeBackup(directory, name));
   format == OutputFormat::kJson ? PrintJson(list) : PrintText(FormatBackupList(list));
-  return OkStatus();
+  const auto is_unreadable = [](const Json& backup) { return HasString(backup, "error"); };
+  const auto unreadable_count =
+      std::count_if(list["backups"].begin(), list["backups"].end(), is_unreadable);
+  if (unreadable_count == 0) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "{} descriptor(s) are missing or unreadable",
+                   unreadable_count);
 }
 
 Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format) {

@@ -48,6 +48,16 @@ TEST_F(BackupDirectoryTest, FindsTheLatestOrTheNamedBackup) {
   EXPECT_THAT(BeginBackup(directory_, kFirstName), IsError(kFailedPrecondition, "clocks"));
 }
 
+TEST_F(BackupDirectoryTest, TellsALostDescriptorFromAnAbortedBackup) {
+  WriteBackup(kFirstName, {});
+  WriteBackup(kSecondName, {});
+  disk_.EraseFile(directory_.GetDescriptorPath(kSecondName));
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  WriteManifests(kThirdName, {});
+  ASSERT_EQ(EndBackup(directory_, kThirdName), OkStatus());
+  EXPECT_EQ(FindBackup(directory_, "").value(), kSecondName);
+}
+
 TEST_F(BackupDirectoryTest, PublishedBackupSurvivesAPowerLoss) {
   ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
   const auto descriptor = WriteManifests(kFirstName, {StorePart(MakeRows("a", 100))});

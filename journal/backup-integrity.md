@@ -1,0 +1,66 @@
+# Backups that restore
+
+Trials of release 1 found that a paused node could destroy a finished backup (K1), and that a backup
+reused a damaged file, after which its restore stopped early with wrong counts (K2).
+
+## Publishing only verified bytes
+
+A direct write cannot end within a disk block, so a download reopened its file by path for the tail,
+with `O_CREAT`. The end of a backup empties `staging/`. A node that resumed afterwards created the file
+again, wrote the tail, and renamed zeros over the part.
+
+| option | outcome |
+|---|---|
+| Compare the size after reopening | A resumed partial file may be longer than its verified prefix, so the size proves little. |
+| Open both handles at the start | Only shortens the window. |
+| Read the file back before the rename | Doubles the I/O of seeding too. |
+| An open mode that never creates | Chosen. Journals, segments and the stored topology reopened in the same way. |
+
+That leaves a superseded task publishing intact but unneeded files. Parts and manifests now follow the
+descriptor's order: stage, check the lock, rename.
+
+A deletion had the same kind of gap, between checking its lock and `unlink`: paused there, with its lock
+broken by `--force`, it could remove a part of a later backup. `flock` is not dependable on a network
+file system. The lock is now a directory, and a file is removed by renaming it into that directory, which
+fails once the lock is gone. The command line's `ReplaceFile` shared one temporary name among concurrent
+writers, and now draws one.
+
+## Why the tests missed it
+
+- Neither `waybill_simulator` nor the random faults on real processes ever ran a backup.
+- The backup tests crashed and killed nodes, but paused none. A dead node never resumes its task.
+- The simulated one read the backup as soon as it had finished. The damage comes after that.
+
+The simulator now checks each rename into `parts/`. A staged file lives only for a few jobs, so both
+injectors wait for one and then pause its node, instead of hoping for a random pause to hit it. In the
+first 200 seeds, 88 backups were checked, and 35 operations ended during such a pause. On real processes
+the aimed pause damaged release 1's backup at the first try.
+
+## Reuse
+
+A backup reads all that it reuses. Sampling, or trusting a recent verification, would let a successful
+backup be unrestorable. The cost, a paced read of the whole backup, was not measured at full size.
+
+## Restoring a damaged backup
+
+After the first bad block the reader switches to the quarantine's salvager, and skips the rows that it has
+returned. Manifests carry the backup's name, so they can replace a lost descriptor. Without that, a restore
+of "the latest" would silently take an older backup, and `prune` would delete the newer one's parts. To keep
+the two cases apart, whoever removes the lock of an unpublished backup removes its manifests.
+
+## Counts
+
+Release 1 reset a failed task's counts to its checkpoint, and counted the rows that a moved task repeated
+as duplicates: 64 of 165,865 in one restore into an empty cluster.
+
+| option | outcome |
+|---|---|
+| Keep the last reported counts | Misses what the task wrote after its last report, and is lost with the coordinator. |
+| Checkpoint each batch | The same window, and many more log records. |
+| Bound the duplicates by the parts that predate the restore | Chosen. It is exact wherever the shard had no events of those times, whatever failed. Elsewhere the sum is exact, and the split is not. |
+
+## Confirmation
+
+The 1% threshold of `retention set` (K8) is gone. A repeated `set` must still succeed for configuration
+tools, so without confirmation it leaves a regular step to the driver, and deletes nothing itself.
+`prune --keep` resolves its names before it asks, and deletes exactly those.
