@@ -50,3 +50,8 @@ waybill_add_mutation(no_read_cutoff replica replica.cpp
   "time_range.first = std::max(time_range.first, state_.GetCutoff());" "")
 waybill_add_mutation(no_write_cutoff replica writer.cpp
   "CheckNotExpired(batch.GetMinTime(), cutoff_us)" "OkStatus()")
+# With both, a paused node renames a file of zeros over a part of a backup that has finished.
+waybill_add_mutation(recreated_download storage staged_download.cpp
+  "OpenMode::kUpdate" "OpenMode::kWrite")
+waybill_add_mutation(no_publish_lock backup part_upload.cpp
+  "PublishStagedFile(directory_, backup_name_," "file_system.RenameFile(")

@@ -29,10 +29,12 @@ add_test(NAME simulator_replay_across_processes
   COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:waybill_simulator>
           -P ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.cmake)
 
-# Passes only if one of the seeds makes the named safety check fail.
+# Passes only if one of the seeds makes the named safety check fail. Any further arguments are
+# mutations of a second safeguard.
 function(waybill_add_mutation_test mutation check)
   add_executable(waybill_simulator_${mutation})
-  target_link_libraries(waybill_simulator_${mutation} PRIVATE mutation_${mutation} simulator_main)
+  target_link_libraries(waybill_simulator_${mutation} PRIVATE
+    mutation_${mutation} ${ARGN} simulator_main)
   set(pattern "safety violation .${check}.:")
   add_test(NAME simulator_detects_${mutation}
     COMMAND waybill_simulator_${mutation} ${seed_arguments} --stop-at ${pattern})
@@ -50,3 +52,4 @@ waybill_add_mutation_test(no_part_census "log loss")
 waybill_add_mutation_test(early_release "release")
 waybill_add_mutation_test(no_read_cutoff "expired read")
 waybill_add_mutation_test(no_write_cutoff "expired write")
+waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)

@@ -36,4 +36,8 @@ void CheckExpiryOnFullDisks(SimulationRun& run);
 // Each sampled entry can be restored, twice, and a purge removes every entry of its node.
 void CheckQuarantineCommands(SimulationRun& run);
 
+// In some seeds: every successful backup has the earlier events, and a restore counts all that are
+// readable.
+void CheckBackups(SimulationRun& run);
+
 }  // namespace waybill

@@ -68,7 +68,12 @@ void AddOperationPatterns(bool is_long_run, std::vector<std::string>& patterns) 
 }  // namespace
 
 std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint64_t seed_count) {
-  std::vector<std::string> names = {"damage.all_parts_damaged",
+  std::vector<std::string> names = {"backup.checked",
+                                    "backup.damaged_file",
+                                    "backup.finished_during_pause",
+                                    "backup.restored",
+                                    "backup.restored_in_part",
+                                    "damage.all_parts_damaged",
                                     "damage.all_parts_missing",
                                     "damage.directory_removal",
                                     "damage.emptying",

@@ -83,6 +83,7 @@ NodeOptions SimulatedCluster::MakeNodeOptions(const Server& node) const {
   options.name = node.GetName();
   options.rack = node.rack;
   options.data_directory = kDataDirectory;
+  options.backup.root = kBackupRoot;
   options.rpc_listen_address = options.rpc_advertised_address = node.GetAddress();
   options.coordinator_addresses = GetCoordinatorAddresses();
   return options;

@@ -10,6 +10,8 @@
 
 namespace waybill {
 
+inline constexpr const char* kBackupRoot = "/mount";
+
 bool IsSupersededError(const Status& error);
 
 struct Server {

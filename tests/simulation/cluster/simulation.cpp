@@ -68,6 +68,7 @@ std::vector<void (*)(SimulationRun&)> ListSteps(const FaultOptions& faults) {
     steps.insert(steps.end(), {kPhaseFunctions.at(size_t(phase)), ConvergeReplicas});
   }
   if (faults.has_operator) steps.push_back(CheckQuarantineCommands);
+  steps.push_back(CheckBackups);
   steps.push_back(CheckFinalContents);
   return steps;
 }

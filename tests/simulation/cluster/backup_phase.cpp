@@ -1,0 +1,200 @@
+// Backups and restores under the seed's faults, with paused copiers and damaged backup files.
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "backup/backup_catalog.h"
+#include "backup/backup_deletion.h"
+#include "backup/backup_reader.h"
+#include "simulation/cluster/phases.h"
+
+namespace waybill {
+namespace {
+
+constexpr const char* kBackupPath = "/mount/backups";
+constexpr int kBackupCount = 3;
+// Below the lease of a task, so that the task continues when its node is resumed.
+constexpr Duration kMaxPauseDuration = 8s;
+constexpr DurationRange kFaultDuration = {200ms, 2s};
+constexpr Duration kOperationTimeout = 120s;
+
+class BackupPhase {
+ public:
+  explicit BackupPhase(SimulationRun& run)
+      : run_(run), disk_(run.world.AddProcess("file server").GetDisk()) {
+    WAYBILL_CHECK(disk_.CreateDirectories(kBackupRoot).ok());
+    for (Server* node : run.cluster.GetNodes()) node->process.GetDisk().Mount(kBackupRoot, &disk_);
+    disk_.SetMoveObserver([&run](const std::string& /*source_path*/, const std::string& target_path,
+                                 std::string_view bytes) {
+      if (IsPartPath(target_path) && !Part::OpenFromMemory(std::string(bytes)).ok()) {
+        run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published",
+                                          target_path);
+      }
+    });
+  }
+
+  void Run() {
+    for (int index = 0; index < kBackupCount && !run_.HasFailed(); ++index) {
+      if (run_.random.DrawBool(0.5)) DamagePartFile();
+      RunBackup();
+    }
+    if (!is_latest_intact_ || run_.HasFailed()) return;
+    if (run_.scenario.HasFaults() && run_.random.DrawBool(0.3)) DamagePartFile();
+    RunRestore();
+  }
+
+ private:
+  struct Contents {
+    std::set<const ModelEvent*> events;
+    Status error;
+  };
+
+  static bool IsPartPath(const std::string& path) {
+    return path.starts_with(std::string(kBackupPath) + "/parts/");
+  }
+
+  void DamagePartFile() {
+    std::vector<std::string> paths;
+    for (const auto& [path, bytes] : disk_.GetDurableFiles()) {
+      if (IsPartPath(path)) paths.push_back(path);
+    }
+    if (paths.empty()) return;
+    const std::string path = run_.random.DrawElement(paths);
+    run_.random.DrawBool(0.2)
+        ? disk_.EraseFile(path)
+        : disk_.CorruptByte(path, run_.random.DrawIndex(disk_.GetCachedContents(path).size()));
+    is_latest_intact_ = false;
+    run_.world.IncrementCounter("backup.damaged_file");
+  }
+
+  bool HasStagedPart() {
+    const auto files = disk_.ListDirectory(std::string(kBackupPath) + "/staging");
+    return files.ok() && std::ranges::any_of(*files, [](const DirectoryEntry& file) {
+             return file.name.ends_with(".partial");
+           });
+  }
+
+  // Pauses the replica that a shard's range goes to first, while the others finish the backup.
+  void PauseCopier(const std::function<bool()>& has_finished) {
+    uint64_t mutation_count = 0;
+    const auto is_due = [&] {
+      const uint64_t count = disk_.GetMutationCount();
+      return has_finished() || (std::exchange(mutation_count, count) != count && HasStagedPart());
+    };
+    if (!run_.world.RunUntil(is_due, kMaxPauseDuration) || has_finished()) return;
+    std::vector<Server*> copiers;
+    for (const auto& [id, shard] : run_.manifest_checker.GetShards()) {
+      copiers.push_back(&run_.cluster.GetNode(shard.replicas.back().node->GetName()));
+    }
+    SimulatedProcess& process = run_.random.DrawElement(copiers)->process;
+    spdlog::info("fault: a pause of the copier {}", process.GetName());
+    process.Pause();
+    if (run_.world.RunUntil(has_finished, kMaxPauseDuration)) {
+      run_.world.IncrementCounter("backup.finished_during_pause");
+    }
+    process.Resume();
+  }
+
+  // Returns the finished operation, or null if its request or the run has failed.
+  const proto::Operation* RunOperation(proto::OperationKind kind) {
+    proto::OperationSpec spec;
+    spec.set_kind(kind);
+    spec.set_directory(kBackupPath);
+    run_.random.DrawBool(0.7) ? run_.fault_injector.StartFaults()
+                              : run_.fault_injector.StartAimedFaults();
+    run_.workload.StartClients();
+    std::optional<StatusOr<uint64_t>> id;
+    TaskScope request;
+    request.Spawn(World::StoreResult(run_.operation_client.SubmitOperation(spec), id));
+    const auto has_finished = [&] {
+      return id.has_value() && run_.operation_checker.ListUnfinishedIds().empty();
+    };
+    if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() &&
+        run_.random.DrawBool(0.5)) {
+      PauseCopier(has_finished);
+    }
+    run_.RunFor(run_.random.DrawDuration(kFaultDuration));
+    run_.StopClients();
+    run_.Require("backup", has_finished, kOperationTimeout, "the operation has not finished");
+    return !run_.HasFailed() && id->ok() ? run_.operation_checker.FindOperation(**id) : nullptr;
+  }
+
+  Contents ReadBackup(const std::string& name) {
+    const BackupDirectory directory = BackupDirectory::Open(disk_, kBackupPath).value();
+    const auto descriptor = directory.ReadDescriptor(name);
+    Contents contents{.error = descriptor.status()};
+    if (!descriptor.ok()) return contents;
+    BackupReader reader(directory, name, *descriptor, {}, {});
+    for (RestoreBatch batch; !batch.is_last;) {
+      batch = reader.ReadBatch({.byte_count = kMiB}).value();
+      for (const Status& error : batch.file_errors) contents.error.Update(error);
+      for (const RowView row : SplitRows(batch.rows)) {
+        const ModelEvent* const event = run_.model.FindEvent(row);
+        if (event != nullptr && contents.events.insert(event).second) continue;
+        run_.verdict.ReportSafetyViolation("backup", "{} has the unsent or repeated event {}", name,
+                                           DescribeRow(row));
+      }
+    }
+    return contents;
+  }
+
+  void RunBackup() {
+    std::vector<const ModelEvent*> expected_events;
+    for (const ModelEvent& event : run_.model.GetEvents()) {
+      if (!event.acknowledgements.empty()) expected_events.push_back(&event);
+    }
+    const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_BACKUP);
+    if (operation == nullptr || operation->state() != proto::OPERATION_STATE_DONE) return;
+    if (run_.random.DrawBool(0.3)) {
+      const BackupDirectory directory = BackupDirectory::Open(disk_, kBackupPath).value();
+      // It is refused if a superseded task has left a lock.
+      DeleteBackups(directory, {.names = ListSurplusBackups(directory, 1).value()}).IgnoreError();
+    }
+    const std::string& name = operation->backup().name();
+    const Contents contents = ReadBackup(name);
+    if (!contents.error.ok()) {
+      run_.verdict.ReportSafetyViolation("backup", "{} has succeeded, but {}", name,
+                                         contents.error);
+    }
+    for (const ModelEvent* event : expected_events) {
+      if (contents.events.contains(event) || run_.model.HasExpired(*event)) continue;
+      run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
+    }
+    is_latest_intact_ = true;
+    run_.world.IncrementCounter("backup.checked");
+  }
+
+  void RunRestore() {
+    const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_RESTORE);
+    if (operation == nullptr) return;
+    const Contents contents = ReadBackup(operation->backup().name());
+    const proto::BackupCounts& counts = operation->backup().counts();
+    const uint64_t event_count =
+        counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
+    if (event_count != contents.events.size() ||
+        contents.error.ok() != (operation->state() == proto::OPERATION_STATE_DONE)) {
+      run_.verdict.ReportSafetyViolation(
+          "backup", "{} events are readable ({}), but the restore is {{{}}}",
+          contents.events.size(), contents.error, operation->ShortDebugString());
+    }
+    run_.world.IncrementCounter(contents.error.ok() ? "backup.restored"
+                                                    : "backup.restored_in_part");
+  }
+
+  SimulationRun& run_;
+  SimulatedDisk& disk_;
+  bool is_latest_intact_ = false;
+};
+
+}  // namespace
+
+void CheckBackups(SimulationRun& run) {
+  constexpr double kProbability = 0.15;
+  if (!run.random.DrawBool(kProbability)) return;
+  BackupPhase(run).Run();
+  if (run.HasFailed()) return;
+  run.CheckFinalWrites();
+  run.CheckConvergence();
+}
+
+}  // namespace waybill
