@@ -83,6 +83,22 @@ void AddNodeCreationCommand(CommandSet& commands, CLI::App& local) {
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0, "Seconds to wait for readiness");
 }
 
+void AddUpgradeCommand(CommandSet& commands, CLI::App& local) {
+  auto& options = commands.CreateOptions<RollingRestartOptions>();
+  CLI::App& command = commands.AddCommand(
+      local, "upgrade", "Upgrade or roll back: restart each process when it is safe to stop",
+      [&](OutputFormat format) { return RunLocalUpgrade(options, format); });
+  AddDirectoryFlag(command, options.directory);
+  command.add_option("--binary", options.binary_path, "waybill executable for every process")
+      ->required();
+  command
+      .add_option("--batch-size", options.batch_size,
+                  "Most nodes of one rack that restart together; by default, one in 16 of all")
+      ->check(MakeRangeValidator(1, kMaxCount));
+  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0,
+                  "Seconds to wait until a process is safe to stop, or healthy again");
+}
+
 void AddDemoCommand(CommandSet& commands) {
   auto& options = commands.CreateOptions<DemoOptions>();
   CLI::App& command = commands.AddCommand(
@@ -101,6 +117,7 @@ void AddLocalCommands(CommandSet& commands) {
   AddUpCommand(commands, local);
   AddProcessCommands(commands, local);
   AddNodeCreationCommand(commands, local);
+  AddUpgradeCommand(commands, local);
 }
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 #include "cli/local/local_cluster.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -48,14 +49,6 @@ StatusOr<std::string> GetAbsolutePath(const std::string& path) {
   return (absolute_path.has_filename() ? absolute_path : absolute_path.parent_path()).string();
 }
 
-// An empty binary_path names the current executable.
-StatusOr<std::string> FindWaybill(const std::string& binary_path) {
-  ASSIGN_OR_RETURN(std::string path,
-                   GetAbsolutePath(binary_path.empty() ? "/proc/self/exe" : binary_path));
-  if (FindExecutable(path)) return path;
-  return MakeError(StatusCode::kNotFound, "the binary {} is not an executable file", path);
-}
-
 std::vector<std::string> ListRpcAddresses(const LocalCluster::ProcessList& processes) {
   std::vector<std::string> addresses;
   std::ranges::transform(processes, std::back_inserter(addresses), &LocalProcess::GetRpcAddress);
@@ -82,6 +75,13 @@ std::string FormatLogTail(const std::string& path) {
 }
 
 }  // namespace
+
+StatusOr<std::string> FindWaybill(const std::string& binary_path) {
+  ASSIGN_OR_RETURN(std::string path,
+                   GetAbsolutePath(binary_path.empty() ? "/proc/self/exe" : binary_path));
+  if (FindExecutable(path)) return path;
+  return MakeError(StatusCode::kNotFound, "the binary {} is not an executable file", path);
+}
 
 StatusOr<LocalCluster> LocalCluster::Open(const std::string& directory, Access access) {
   ASSIGN_OR_RETURN(std::string absolute_directory, GetAbsolutePath(directory));
@@ -157,6 +157,29 @@ ProcessHandle LocalCluster::GetHandle(const LocalProcess& process) const {
   return ReadPidFile(GetPidPath(process));
 }
 
+bool LocalCluster::IsRunning(const LocalProcess& process) const {
+  return GetHandle(process).GetState() == ProcessState::kRunning;
+}
+
+bool LocalCluster::IsRunningBinary(const LocalProcess& process, const std::string& path) const {
+  // Unlike the modification time, no copy or package preserves it.
+  const auto get_change_time = [](const std::string& file_path) {
+    struct stat attributes = {};
+    stat(file_path.c_str(), &attributes);
+    return std::pair(attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+  };
+  return IsRunning(process) && process.binary_path == path &&
+         get_change_time(path) <= get_change_time(GetPidPath(process));
+}
+
+std::string LocalCluster::FindCurrentBinary(const LocalProcess& process) const {
+  if (!process.binary_path.empty()) return process.binary_path;
+  // The pid of an etcd member is etcd's own.
+  const bool is_waybill = process.role != ProcessRole::kEtcd && IsRunning(process);
+  return FindWaybill(is_waybill ? fmt::format("/proc/{}/exe", GetHandle(process).pid) : "")
+      .value_or("");
+}
+
 std::string LocalCluster::GetCaPath() const {
   return layout_.is_secure ? waybill::GetCaPath(GetLocalAuthorityDirectory(directory_)) : "";
 }
@@ -173,9 +196,7 @@ LocalCluster::ProcessList LocalCluster::SelectByRole(ProcessRole role) const {
 
 LocalCluster::ProcessList LocalCluster::SelectRunningNodes() const {
   ProcessList nodes = SelectByRole(ProcessRole::kNode);
-  std::erase_if(nodes, [this](const LocalProcess& node) {
-    return GetHandle(node).GetState() != ProcessState::kRunning;
-  });
+  std::erase_if(nodes, [this](const LocalProcess& node) { return !IsRunning(node); });
   return nodes;
 }
 
@@ -213,7 +234,7 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOpt
     const ProcessHandle handle = GetHandle(process);
     if (handle.GetState() == ProcessState::kExiting) WaitUntilStopped({&handle, 1}, kExitTimeout);
     if (!handle.IsStopped()) continue;
-    if (!binary_path.empty() && process.role != ProcessRole::kEtcd) {
+    if (!binary_path.empty()) {
       ASSIGN_OR_RETURN(process.binary_path, FindWaybill(binary_path));
     }
     RETURN_IF_ERROR(CheckPortsAreFree({&process, 1}));

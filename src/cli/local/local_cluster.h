@@ -28,6 +28,9 @@ struct StartOptions {
   bool should_force_etcd_start = false;
 };
 
+// Returns the absolute path of an executable. An empty binary_path names the current one.
+StatusOr<std::string> FindWaybill(const std::string& binary_path);
+
 class LocalCluster {
  public:
   using ProcessList = std::vector<LocalProcess>;
@@ -49,6 +52,12 @@ class LocalCluster {
   std::string GetDataDirectory(const LocalProcess& process) const;
   std::string GetLogPath(const LocalProcess& process) const;
   ProcessHandle GetHandle(const LocalProcess& process) const;
+  // False if it is paused.
+  bool IsRunning(const LocalProcess& process) const;
+  // Whether it is running, and was started from the file that the absolute path names now.
+  bool IsRunningBinary(const LocalProcess& process, const std::string& path) const;
+  // The executable of its last start, as far as that is known. Empty if the file is gone.
+  std::string FindCurrentBinary(const LocalProcess& process) const;
   // Each is empty unless the cluster is secured.
   std::string GetCaPath() const;
   std::string GetAdminTlsDirectory() const;

@@ -2,9 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/client/upgrade_commands.h"
 #include "cli/local/readiness.h"
 #include "cli/session.h"
 #include "cli/tls/tls_files.h"
+#include "gateway/upgrade_json.h"
 
 namespace waybill {
 namespace {
@@ -116,6 +118,16 @@ Status RunLocalStop(const std::string& directory, const std::vector<std::string>
   ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
   RETURN_IF_ERROR(cluster.StopProcesses(processes));
   return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
+}
+
+Status RunLocalUpgrade(const RollingRestartOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(ContinueInNewSession());
+  ASSIGN_OR_RETURN(const proto::Topology topology, RunRollingRestart(options));
+  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.directory, Access::kRead));
+  return PrintResult(cluster, format,
+                     fmt::format("Every process runs {}. The cluster version is {}.\n{}",
+                                 EscapeText(options.binary_path), topology.cluster_version(),
+                                 FormatUpgradeProgress(RenderUpgradeSummary(topology))));
 }
 
 Status RunLocalList(const std::string& directory, OutputFormat format) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/local/local_cluster.h"
+#include "cli/local/rolling_restart.h"
 #include "cli/output.h"
 
 namespace waybill {
@@ -24,6 +25,7 @@ Status RunLocalStart(const std::string& directory, const std::vector<std::string
                      const StartOptions& options, OutputFormat format);
 Status RunLocalStop(const std::string& directory, const std::vector<std::string>& names,
                     OutputFormat format);
+Status RunLocalUpgrade(const RollingRestartOptions& options, OutputFormat format);
 Status RunLocalList(const std::string& directory, OutputFormat format);
 
 }  // namespace waybill

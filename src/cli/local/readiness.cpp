@@ -25,7 +25,9 @@ Status CheckVoterCount(const std::string& member_list) {
   return MakeError(StatusCode::kUnavailable, "etcd has {} voters", CountVoters(members));
 }
 
-Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const Json& status) {
+Status CheckNodesAreUp(std::span<const LocalProcess> nodes,
+                       const proto::ClusterStatusResponse& response) {
+  const Json status = RenderClusterStatus(response);
   const Json& entries = GetArray(status, "nodes");
   for (const LocalProcess& node : nodes) {
     if (std::none_of(entries.begin(), entries.end(), [&](const Json& entry) {
@@ -37,8 +39,18 @@ Status CheckNodesAreUp(std::span<const LocalProcess> nodes, const Json& status) 
   return OkStatus();
 }
 
+Status CheckRegistration(const std::string& name, LogIndex topology_version,
+                         const proto::ClusterStatusResponse& status) {
+  for (const proto::Process& process : status.topology().processes()) {
+    if (process.name() == name && process.incarnation() > topology_version) return OkStatus();
+  }
+  return MakeError(StatusCode::kUnavailable, "{} has not registered", name);
+}
+
 // An operation may take hours, and a full disk needs an operator, so neither is awaited.
-Status CheckShardsAreReady(const ClusterLayout& layout, const Json& status) {
+Status CheckShardsAreReady(const ClusterLayout& layout,
+                           const proto::ClusterStatusResponse& response) {
+  const Json status = RenderClusterStatus(response);
   for (const Json& problem : GetArray(status, "problems")) {
     const std::string severity = FormatCell(problem, "severity");
     if (severity == "changing" || severity == "notice" || problem.at("kind") == "disk_full")
@@ -68,7 +80,7 @@ Task<Status> CheckLogExists(Runtime& runtime, std::vector<std::string> endpoints
 class Poller {
  public:
   using BodyCheck = std::function<Status(const std::string&)>;
-  using StatusCheck = std::function<Status(const Json&)>;
+  using StatusCheck = std::function<Status(const proto::ClusterStatusResponse&)>;
 
   Poller(Runtime& runtime, const ReadinessOptions& options)
       : runtime_(runtime),
@@ -91,15 +103,14 @@ class Poller {
     }
   }
 
-  Task<StatusOr<proto::Topology>> PollStatus(const ClusterLayout& layout,
-                                             StatusCheck check_status = nullptr) {
+  Task<StatusOr<proto::ClusterStatusResponse>> PollStatus(const ClusterLayout& layout,
+                                                          StatusCheck check_status = nullptr) {
     RpcClient rpc(runtime_);
     CoordinatorClient coordinators(runtime_, rpc, layout.ListCoordinatorAddresses());
     while (true) {
       const auto reply = co_await coordinators.Call(kClusterStatusMethod, {});
-      const Status status =
-          reply.ok() && check_status ? check_status(RenderClusterStatus(*reply)) : reply.status();
-      if (status.ok()) co_return reply->topology();
+      const Status status = reply.ok() && check_status ? check_status(*reply) : reply.status();
+      if (status.ok()) co_return reply;
       CO_RETURN_IF_ERROR(co_await WaitBeforeRetry(status));
     }
   }
@@ -120,8 +131,9 @@ class Poller {
   TimePoint deadline_;
 };
 
-Task<StatusOr<proto::Topology>> PollCoordinators(Runtime& runtime, const ClusterLayout& layout,
-                                                 const ReadinessOptions& options) {
+Task<StatusOr<proto::ClusterStatusResponse>> PollCoordinators(Runtime& runtime,
+                                                              const ClusterLayout& layout,
+                                                              const ReadinessOptions& options) {
   Poller poller(runtime, options);
   std::vector<std::string> etcd_urls;
   for (const LocalProcess& process : layout.processes) {
@@ -146,6 +158,30 @@ Task<Status> PollNodes(Runtime& runtime, const ClusterLayout& layout,
   co_return (co_await poller.PollStatus(layout, std::bind_front(CheckNodesAreUp, nodes))).status();
 }
 
+Task<StatusOr<proto::ClusterStatusResponse>> PollAnyStatus(Runtime& runtime,
+                                                           const ClusterLayout& layout,
+                                                           const ReadinessOptions& options) {
+  Poller poller(runtime, options);
+  co_return co_await poller.PollStatus(layout);
+}
+
+Task<Status> PollRestart(Runtime& runtime, const ClusterLayout& layout,
+                         std::span<const LocalProcess> processes, LogIndex topology_version,
+                         const ReadinessOptions& options) {
+  Poller poller(runtime, options);
+  for (const LocalProcess& process : processes) {
+    const bool is_etcd = process.role == ProcessRole::kEtcd;
+    if (process.role != ProcessRole::kCoordinator) {
+      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, process.GetHttpUrl(),
+                                                 is_etcd ? "/health" : "/readyz"));
+      continue;
+    }
+    const auto check_status = std::bind_front(CheckRegistration, process.name, topology_version);
+    CO_RETURN_IF_ERROR((co_await poller.PollStatus(layout, check_status)).status());
+  }
+  co_return options.check_progress();
+}
+
 Task<Status> PollShards(Runtime& runtime, const ClusterLayout& layout,
                         const ReadinessOptions& options) {
   Poller poller(runtime, options);
@@ -158,9 +194,9 @@ Task<Status> PollShards(Runtime& runtime, const ClusterLayout& layout,
 
 StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& layout,
                                                         const ReadinessOptions& options) {
-  ASSIGN_OR_RETURN(proto::Topology message,
+  ASSIGN_OR_RETURN(const auto status,
                    RunTaskWithTls(options.tls, PollCoordinators, layout, options));
-  const Topology topology(std::move(message));
+  const Topology topology(status.topology());
   std::vector<LocalProcess> forgotten_nodes;
   for (const LocalProcess& process : layout.processes) {
     const proto::Process* const logged = topology.FindProcessByName(process.name);
@@ -170,6 +206,16 @@ StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& lay
     }
   }
   return forgotten_nodes;
+}
+
+StatusOr<proto::ClusterStatusResponse> WaitForStatus(const ClusterLayout& layout,
+                                                     const ReadinessOptions& options) {
+  return RunTaskWithTls(options.tls, PollAnyStatus, layout, options);
+}
+
+Status WaitForRestart(const ClusterLayout& layout, std::span<const LocalProcess> processes,
+                      LogIndex topology_version, const ReadinessOptions& options) {
+  return RunTaskWithTls(options.tls, PollRestart, layout, processes, topology_version, options);
 }
 
 Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,

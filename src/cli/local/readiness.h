@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "cli/local/layout.h"
+#include "proto/coordinator.pb.h"
 #include "runtime/clock.h"
 #include "runtime/tls_context.h"
 
@@ -21,6 +22,14 @@ struct ReadinessOptions {
 // layout that the cluster has forgotten. Fails at once if etcd has lost the log.
 StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& layout,
                                                         const ReadinessOptions& options);
+
+// Waits until a coordinator answers.
+StatusOr<proto::ClusterStatusResponse> WaitForStatus(const ClusterLayout& layout,
+                                                     const ReadinessOptions& options);
+
+// Waits until each of processes serves in a run that began after topology_version.
+Status WaitForRestart(const ClusterLayout& layout, std::span<const LocalProcess> processes,
+                      LogIndex topology_version, const ReadinessOptions& options);
 
 // Waits until each of nodes is ready, and the coordinators have its heartbeat.
 Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,
