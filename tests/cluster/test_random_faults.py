@@ -1,7 +1,11 @@
 """Random faults of nodes, coordinators and etcd members. See --fault-seeds and --fault-duration."""
 
+from harness.mixed_version_faults import MixedVersionFaultInjector
+from harness.network import start_isolated_cluster
 from harness.random_faults import FaultInjector, OperationFaultInjector
 from harness.recorded_load import record_load
+from harness.releases import get_release_binary
+from harness.upgrades import finalize_upgrade, list_part_formats
 
 
 def test_random_faults(isolated_cluster, seed, pytestconfig):
@@ -18,3 +22,19 @@ def test_random_faults_during_operations(isolated_cluster_with_spares, seed, pyt
     with record_load(isolated_cluster_with_spares, seed) as load:
         injector = OperationFaultInjector(load, seed, snapshot_directory)
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
+
+
+def test_random_faults_with_mixed_versions(tmp_path, seed, pytestconfig):
+    flags = ("--spare-nodes=3", "--binary", get_release_binary(1))
+    with (
+        start_isolated_cluster(tmp_path / "cluster", 2, *flags) as cluster,
+        record_load(cluster, seed) as load,
+    ):
+        snapshot_directory = cluster.directory / "snapshots"
+        snapshot_directory.mkdir()
+        injector = MixedVersionFaultInjector(load, seed, snapshot_directory)
+        injector.upgrade_processes(sorted(injector.roles)[::2])
+        injector.inject_faults(pytestconfig.getoption("--fault-duration"))
+        assert list_part_formats(cluster) == {1}
+        injector.upgrade_processes(injector.roles)
+        finalize_upgrade(cluster)

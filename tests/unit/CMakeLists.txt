@@ -21,3 +21,4 @@ foreach(layer common runtime metrics event part manifest health storage rpc coor
   endif()
 endforeach()
 target_link_libraries(repair_test PRIVATE waybill_simulated_cluster)
+target_compile_definitions(recovery_test PRIVATE WAYBILL_GOLDEN_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/golden")

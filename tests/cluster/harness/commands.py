@@ -37,14 +37,21 @@ def run_tool(*arguments, input_text=None, **options):
     return result.stdout
 
 
-def run_waybill(*arguments, expected_exit_code=0, input_text="", environment=None, group_id=None):
+def run_waybill(
+    *arguments,
+    expected_exit_code=0,
+    input_text="",
+    environment=None,
+    group_id=None,
+    timeout_seconds=COMMAND_TIMEOUT_SECONDS,
+):
     result = subprocess.run(
         [BINARY_PATH, *map(str, arguments)],
         input=input_text,
         capture_output=True,
         encoding="utf-8",
         env=build_environment(environment),
-        timeout=COMMAND_TIMEOUT_SECONDS,
+        timeout=timeout_seconds,
         group=group_id,
     )
     assert expected_exit_code in (None, result.returncode), (

@@ -20,10 +20,13 @@ XXHASH_LIBRARY.XXH3_64bits.argtypes = (ctypes.c_char_p, ctypes.c_size_t)
 XXHASH_LIBRARY.XXH3_64bits.restype = ctypes.c_uint64
 
 
+def compute_checksum(data):
+    return XXHASH_LIBRARY.XXH3_64bits(data, len(data))
+
+
 def hash_shipment_id(shipment_id):
     """Return the shard key."""
-    encoded_id = shipment_id.encode()
-    return XXHASH_LIBRARY.XXH3_64bits(encoded_id, len(encoded_id))
+    return compute_checksum(shipment_id.encode())
 
 
 def format_event_time(offset_seconds):

@@ -1,0 +1,247 @@
+"""The version gate, with the real release 1 on its other side."""
+
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import struct
+import time
+
+import pytest
+
+from harness import disk_faults
+from harness.cluster import reserve_cluster
+from harness.commands import BINARY_PATH, start_waybill
+from harness.etcd import erase_etcd
+from harness.events import make_batch, sort_events
+from harness.operations import forget_node
+from harness.recorded_load import record_load
+from harness.releases import get_release_binary
+from harness.retention import save_merged_events
+from harness.upgrades import (
+    finalize_upgrade,
+    list_outdated_processes,
+    list_part_formats,
+    replace_binary,
+    restart_processes,
+    start_release_1_cluster,
+    wait_for_registration,
+)
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.workload import compute_checksum
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """A cluster at version 1 whose processes all run the new binary. node-3 has no replica."""
+    start_release_1_cluster(new_cluster, "--shards", 1, "--spare-nodes", 1)
+    replace_binary(new_cluster)
+    wait_until(lambda: not list_outdated_processes(new_cluster), "every registration")
+    return new_cluster
+
+
+def get_blocking_names(cluster):
+    error = cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
+    assert cluster.get_status()["cluster_version"] == 1
+    return {name for name in cluster.list_processes() if name in error}
+
+
+def start_finalize(cluster, output_prefix):
+    return start_waybill(output_prefix, "upgrade", "finalize", "--dir", cluster.directory)
+
+
+def start_release_1(cluster, name):
+    cluster.run_command("local", "start", name, "--binary", get_release_binary(1))
+
+
+def wait_for_refusal(cluster, name):
+    """Wait for the exit of a process, and return its last log line."""
+    wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
+    return cluster.read_log(name).splitlines()[-1]
+
+
+def read_metadata_formats(path):
+    """Return the format of each metadata record in a file."""
+    data, formats = path.read_bytes(), []
+    while len(data) >= 16 and (format_version := int.from_bytes(data[4:8], "little")):
+        formats.append(format_version)
+        data = data[24 + int.from_bytes(data[8:16], "little") :]
+    return formats
+
+
+def test_finalize_of_a_release_1_cluster_names_every_process(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    names = new_cluster.list_processes().keys() - new_cluster.list_processes("etcd").keys()
+    wait_until(lambda: list_outdated_processes(new_cluster) == names, "every registration")
+    assert get_blocking_names(new_cluster) == names
+
+
+def test_finalize_names_outdated_processes_that_are_up_or_down(cluster):
+    old_names = {"coordinator-1", "node-3"}
+    restart_processes(cluster, get_release_binary(1), *old_names)
+    api = cluster.get_api()
+    assert get_blocking_names(cluster) == old_names
+    assert "node-3" in api.run_query("/v1/upgrade/finalize", {}).parse_error(409)["message"]
+    assert b"waybill_cluster_outdated_processes 2" in api.get_response("/metrics/cluster").body
+    assert "a newer binary for 2 of" in cluster.run_command("upgrade", "status").stdout
+
+    cluster.run_command("local", "stop", *old_names)
+    assert get_blocking_names(cluster) == old_names
+    restart_processes(cluster, BINARY_PATH, "coordinator-1")
+    assert get_blocking_names(cluster) == {"node-3"}
+    forget_node(cluster, "node-3")
+    assert "waybill upgrade finalize" in cluster.run_command("status").stdout
+    assert b"waybill_cluster_finalize_pending 1" in api.get_response("/metrics/cluster").body
+    for _ in range(2):
+        assert finalize_upgrade(cluster)["cluster_version"] == 2
+    assert "finalize" not in cluster.run_command("status").stdout
+
+
+def test_release_1_refuses_to_start_after_finalize_and_changes_nothing(cluster):
+    with record_load(cluster) as load:
+        cluster.run_command("local", "stop", "node-2")
+        finalize_upgrade(cluster)
+        pids = cluster.get_pids()
+        arguments = ("local", "upgrade", "--binary", get_release_binary(1))
+        assert "cannot roll back" in cluster.run_command(*arguments, expected_exit_code=1).stderr
+        assert cluster.get_pids() == pids
+        topology_path = cluster.get_data_directory("node-1") / "TOPOLOGY"
+        wait_until(lambda: read_metadata_formats(topology_path) == [2], "a stored finalize")
+
+        for name, expected_message in [
+            ("node-2", "supports cluster versions 1 to 1, but the cluster has version 2"),
+            ("node-1", "has format 2; this binary reads up to 1"),
+            ("coordinator-0", "format version 2, but this binary reads versions up to 1"),
+        ]:
+            cluster.run_command("local", "stop", name)
+            files = disk_faults.describe_directory(cluster.get_data_directory(name))
+            start_release_1(cluster, name)
+            assert expected_message in wait_for_refusal(cluster, name)
+            assert disk_faults.describe_directory(cluster.get_data_directory(name)) == files
+            assert list_outdated_processes(cluster) == set()
+            cluster.bring_up("--binary", BINARY_PATH)
+            load.wait_for_service()
+
+
+def test_running_node_adopts_the_new_metadata_format(cluster):
+    directory = cluster.get_data_directory("node-0")
+    finalize_upgrade(cluster)
+    cluster.get_api().save_events(make_batch(10))
+    (directory / "parts/stray").write_text("stray")
+    cluster.run_command("verify", expected_exit_code=None)
+    for pattern in ("TOPOLOGY", "manifests/*[0-9]", "quarantine/*.record"):
+        wait_until(
+            lambda pattern=pattern: any(
+                2 in read_metadata_formats(path) for path in directory.glob(pattern)
+            ),
+            f"format 2 in {pattern}",
+        )
+
+
+@pytest.mark.parametrize("name", ["node-1", "coordinator-1"])
+def test_either_finalize_or_a_rollback_wins(cluster, tmp_path, name):
+    """Each round that the rollback wins gives the next finalize a longer lead."""
+    with record_load(cluster):
+        lead_seconds = 0.002
+        while True:
+            cluster.run_command("local", "stop", name)
+            with start_finalize(cluster, tmp_path / "finalize") as finalize:
+                time.sleep(lead_seconds)
+                start_release_1(cluster, name)
+                has_finalized = finalize.process.wait() == 0
+            assert cluster.get_status()["cluster_version"] == (2 if has_finalized else 1)
+            if has_finalized:
+                break
+            assert name in finalize.read_stderr()
+            wait_for_registration(cluster, name, is_outdated=True)
+            cluster.wait_until_healthy()
+            restart_processes(cluster, BINARY_PATH, name)
+            lead_seconds *= 2
+        assert "version 2" in wait_for_refusal(cluster, name)
+        cluster.bring_up("--binary", BINARY_PATH)
+
+
+def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, seed):
+    """Each round crashes later than the one before, until the finalize has committed."""
+    with record_load(cluster) as load:
+        delay_seconds = random.Random(seed).uniform(0.02, 0.04)
+        versions = {1}
+        while versions == {1}:
+            assert list_part_formats(cluster) == {1}
+            pids = cluster.get_pids()
+            with start_finalize(cluster, tmp_path / "finalize"):
+                time.sleep(delay_seconds)
+                for pid in pids.values():
+                    os.kill(pid, signal.SIGKILL)
+            cluster.bring_up()
+            load.wait_for_service()
+            versions = {get_node_version(cluster, name) for name in load.nodes}
+            load.add_note(f"cluster versions {versions} after a crash at {delay_seconds:.3f} s")
+            delay_seconds *= 2
+        assert versions == {2}
+        wait_until(lambda: 2 in list_part_formats(cluster), "a part of format 2")
+
+
+def get_node_version(cluster, name):
+    metrics = cluster.get_api(name).get_response("/metrics").body.decode()
+    return int(re.search(r"^waybill_cluster_version (\d+)", metrics, re.MULTILINE)[1])
+
+
+def test_recover_keeps_the_cluster_version(cluster):
+    with record_load(cluster) as load:
+        erase_etcd(cluster)
+        cluster.run_command("recover")
+        assert cluster.get_status()["cluster_version"] == 1
+        replace_binary(cluster, get_release_binary(1))
+        load.wait_for_service()
+
+        replace_binary(cluster)
+        cluster.run_command("local", "stop", "node-2")  # It misses the finalize.
+        finalize_upgrade(cluster)
+        load.wait_for_service()
+        erase_etcd(cluster)
+        cluster.start_processes("node-2")
+        cluster.run_command("recover")
+        assert cluster.get_status()["cluster_version"] == 2
+
+
+def test_release_1_does_not_call_a_format_2_part_corrupt(new_cluster, tmp_path):
+    with reserve_cluster(tmp_path / "source") as source:
+        source.bring_up("--shards", 1)
+        save_merged_events(source, make_batch(10))
+        assert list_part_formats(source) == {2}
+        directory = source.get_data_directory("node-0")
+        [path] = wait_until(lambda: disk_faults.list_part_files(directory), "a part file")
+        shutil.copy(path, tmp_path)
+    cluster, events = new_cluster, make_batch(10)
+    start_release_1_cluster(cluster, "--shards", 1)
+    cluster.get_api().save_events(events)
+    pids = cluster.get_pids()
+    shutil.copy(tmp_path / path.name, cluster.get_data_directory("node-0") / "parts")
+    cluster.run_command("verify", expected_exit_code=None)
+    entries = cluster.run_json_command("quarantine", "list")["entries"]
+    assert "corrupt" not in [entry["reason"] for entry in entries]
+    assert sort_events(cluster.get_api().export_events()) == sort_events(events)
+    assert cluster.get_pids() == pids
+
+
+def test_release_1_answers_an_unknown_message_with_an_error(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    for name in ("node-0", "coordinator-0"):
+        host, port = new_cluster.list_processes()[name]["rpc_address"].split(":")
+        with socket.create_connection((host, port), TIMEOUT_SECONDS) as connection:
+            assert "message version 2 is not supported" in call_method(connection, 2, 100)
+            assert "does not serve method 470" in call_method(connection, 1, 470)
+    new_cluster.wait_until_healthy()
+
+
+def call_method(connection, message_version, method_id):
+    """Send an empty request, and return the payload of the reply. See docs/formats/messages.md."""
+    fields = (b"WBRC", message_version, 1, method_id, 1, compute_checksum(b""))
+    header = struct.pack("<4sHBxH6xQ8xQ4x", *fields)
+    connection.sendall(header + struct.pack("<Q", compute_checksum(header))[:4])
+    with connection.makefile("rb") as reader:
+        [payload_size] = struct.unpack("<40xI4x", reader.read(48))
+        return reader.read(payload_size).decode()
