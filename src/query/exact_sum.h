@@ -26,7 +26,7 @@ class ExactSum {
     const int64_t significand = int64_t(bits) < 0 ? -magnitude : magnitude;
     __int128 sum = 0;
     if (shift > kMaxShift ||
-        __builtin_add_overflow(fixed_sum_, ShiftLeft(significand, shift), &sum)) [[unlikely]] {
+        __builtin_add_overflow(fixed_sum_, __int128{significand} << shift, &sum)) [[unlikely]] {
       return number == 0 ? 0 : AddWideNumber(number);
     }
     fixed_sum_ = sum;
@@ -51,13 +51,6 @@ class ExactSum {
   static constexpr int kFixedExponent = -72;
   static constexpr unsigned kMinFixedExponentField = 1023 + kFractionBits + kFixedExponent;
   static constexpr unsigned kMaxShift = 73;
-
-  // One multiplication is faster than a variable shift of two words.
-  static __int128 ShiftLeft(int64_t value, unsigned shift) {
-    if (shift < 63) [[likely]]
-      return __int128{value} * (int64_t{1} << shift);
-    return __int128{value} << shift;
-  }
 
   size_t AddWideNumber(double number);
   size_t AddWideSum(const WideSum& addend);

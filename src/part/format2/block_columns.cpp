@@ -63,8 +63,11 @@ StringColumn Format2Columns::ReadColumn(ColumnId column) {
 }
 
 IndexedValues<Location> Format2Columns::ReadLocations() {
-  if (decoded_.locations.indexes.empty())
-    decoded_.locations = UnwrapValues(reader_.ReadLocations(GetAllRows()));
+  if (decoded_.locations.indexes.empty()) {
+    const Status status = LoadColumn(kLocationColumn);
+    decoded_.locations =
+        UnwrapValues<Location>(status.ok() ? reader_.ReadLocations(GetAllRows()) : status);
+  }
   return decoded_.locations;
 }
 

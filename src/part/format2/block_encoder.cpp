@@ -1,6 +1,7 @@
 #include "part/format2/block_encoder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "part/format2/block_header.h"
 #include "part/format2/delta_column.h"
@@ -10,20 +11,12 @@ namespace {
 
 // Limits what a lookup reads and decompresses. A byte of text counts twice, for its decompression.
 constexpr size_t kMaxBlockCost = 24 * kKiB;
+constexpr size_t kMaxPendingBytes = 8 * kKiB;
 
 }  // namespace
 
-inline bool Format2Encoder::PreviousValue::UpdateValue(std::string_view value) {
-  if (IsAbsent(value)) return !IsAbsent(std::exchange(value_, value));
-  if (!IsAbsent(value_) && AreTextsEqual(value, value_)) return false;
-  char* const copy = buffer_.Reserve(kLeadingPaddingSize + value.size()) + kLeadingPaddingSize;
-  std::memcpy(copy, value.data(), value.size());
-  value_ = {copy, value.size()};
-  return true;
-}
-
 void Format2Encoder::StartPart(const TrainedDictionary* dictionary) {
-  if (!times_.empty()) FinishBlock(Compression::kNone);
+  if (!times_.empty()) *this = {};
   dictionary_ = dictionary;
   for (size_t column = 0; column < kStringColumnCount; ++column) {
     strings_[column].SetSharedPatterns(dictionary == nullptr ? nullptr
@@ -32,41 +25,106 @@ void Format2Encoder::StartPart(const TrainedDictionary* dictionary) {
 }
 
 void Format2Encoder::AddRow(RowView row, RowStamp stamp) {
-  const ColumnValues values(row);
-#pragma unroll
-  for (size_t column = 0; column < kStringColumnCount; ++column) {
-    if (column == kLocationColumn) continue;
-    const StringColumnTraits traits = kStringColumnTraits[column];
-    const std::string_view value = values.strings[column];
-    if (!traits.has_runs || previous_values_[column].UpdateValue(value) || times_.empty()) {
-      strings_[column].StartRun(value, traits.has_suffixes);
-    } else {
-      strings_[column].ExtendRun();
-    }
-  }
-  AddLocation(values);
-#pragma unroll
-  for (size_t index = 0; index < kNumberFieldNames.size(); ++index) {
-    const bool is_in_location = index < Location::kCoordinateCount && location_has_coordinates_;
-    numbers_[index].AddRow(is_in_location ? std::nullopt : values.number_bits[index]);
-  }
+  rows_.append(row.GetBytes());
   times_.push_back(row.GetTime());
   commit_versions_.push_back(int64_t(stamp.commit_version));
   order_differences_.push_back(stamp.commit_version - stamp.order_version);
+  if (++pending_row_count_ == RunBatch::kMaxRowCount || rows_.size() >= kMaxPendingBytes)
+    EncodePendingRows();
 }
 
-// Only a shared location includes coordinates: otherwise the number columns need fewer bytes.
-void Format2Encoder::AddLocation(const ColumnValues& values) {
-  StringColumnEncoder& column = strings_[kLocationColumn];
-  const bool includes_coordinates = dictionary_ != nullptr && dictionary_->has_coordinates;
-  std::string_view location = values.EncodeLocation(includes_coordinates, location_buffer_);
-  if (!previous_values_[kLocationColumn].UpdateValue(location) && !times_.empty())
-    return column.ExtendRun();
-  location_has_coordinates_ = includes_coordinates && column.TryStartSharedRun(location);
-  if (location_has_coordinates_) return;
-  if (includes_coordinates)
-    location = values.EncodeLocation(/*includes_coordinates=*/false, location_buffer_);
-  column.StartRun(location, /*should_pack_suffix=*/false);
+void Format2Encoder::EncodePendingRows() {
+  batch_.clear();
+  size_t last_row_offset = 0;
+  for (size_t offset = 0; offset < rows_.size();) {
+    const RowView row(rows_.data() + offset);
+    batch_.emplace_back(row);
+    last_row_offset = std::exchange(offset, offset + row.GetBytes().size());
+  }
+  for (size_t column = 0; column < kStringColumnCount; ++column) {
+    if (column != kLocationColumn) EncodeStrings(ColumnId(column));
+  }
+  EncodeLocations();
+  for (size_t index = 0; index < numbers_.size(); ++index) EncodeNumbers(index);
+  rows_.erase(0, last_row_offset);
+  pending_row_count_ = 0;
+}
+
+template <typename Comparison>
+RunBatch Format2Encoder::FindRuns(Comparison is_equal) const {
+  const ColumnValues* const rows = &GetPendingRow(0);
+  uint64_t start_mask = rows != batch_.data() && is_equal(batch_.front(), rows[0]) ? 0 : 1;
+  for (size_t index = 1; index < pending_row_count_; ++index) {
+    start_mask |= uint64_t{!is_equal(rows[index - 1], rows[index])} << index;
+  }
+  return {pending_row_count_, start_mask};
+}
+
+[[gnu::flatten]] void Format2Encoder::EncodeStrings(ColumnId column) {
+  const auto is_equal = [column](const ColumnValues& left, const ColumnValues& right) {
+    return IsAbsent(left.strings[column]) == IsAbsent(right.strings[column]) &&
+           AreTextsEqual(left.strings[column], right.strings[column]);
+  };
+  const StringColumnTraits traits = kStringColumnTraits[column];
+  const RunBatch runs = traits.has_runs
+                            ? FindRuns(is_equal)
+                            : RunBatch{pending_row_count_, MakeBitMask(pending_row_count_)};
+  std::array<std::string_view, RunBatch::kMaxRowCount> values;
+  size_t count = 0;
+  runs.VisitRunStarts(
+      [&](size_t index) { values[count++] = GetPendingRow(index).strings[column]; });
+  strings_[column].AddBatch(runs, {values.data(), count}, traits.has_suffixes);
+}
+
+// Only a shared location includes coordinates, since otherwise the number columns need fewer bytes.
+// Removes the included coordinates from batch_.
+[[gnu::flatten]] void Format2Encoder::EncodeLocations() {
+  const bool may_include_coordinates = dictionary_ != nullptr && dictionary_->has_coordinates;
+  const RunBatch runs = FindRuns([=](const ColumnValues& left, const ColumnValues& right) {
+    return AreTextsEqual(left.strings[kLocationColumn], right.strings[kLocationColumn]) &&
+           ((left.presence_mask ^ right.presence_mask) & Location::kStringBits) == 0 &&
+           (!may_include_coordinates || (left.number_bits[0] == right.number_bits[0] &&
+                                         left.number_bits[1] == right.number_bits[1]));
+  });
+
+  char* output = location_buffer_.Reserve(kLeadingPaddingSize + rows_.size()) + kLeadingPaddingSize;
+  std::array<std::string_view, RunBatch::kMaxRowCount> values;
+  size_t count = 0;
+  uint64_t shared_mask = 0;
+  runs.VisitRunStarts([&](size_t index) {
+    const ColumnValues& row = GetPendingRow(index);
+    Pattern pattern = MakeWholePattern(row.EncodeLocation(may_include_coordinates, output));
+    if (may_include_coordinates) {
+      if (dictionary_->columns[kLocationColumn].FindPattern(pattern, HashPattern(pattern))) {
+        shared_mask |= uint64_t{1} << index;
+      } else {
+        pattern.prefix = row.EncodeLocation(/*includes_coordinates=*/false, output);
+      }
+    }
+    values[count++] = pattern.prefix;
+    output += pattern.prefix.size();
+  });
+  strings_[kLocationColumn].AddBatch(runs, {values.data(), count}, /*should_pack_suffixes=*/false);
+
+  const size_t first_pending_index = batch_.size() - pending_row_count_;
+  for (size_t index = 0; index < batch_.size(); ++index) {
+    const uint64_t bit =
+        index < first_pending_index ? 0 : uint64_t{1} << (index - first_pending_index);
+    if (runs.start_mask & bit) location_has_coordinates_ = (shared_mask & bit) != 0;
+    if (location_has_coordinates_)
+      std::fill_n(batch_[index].number_bits.begin(), Location::kCoordinateCount, std::nullopt);
+  }
+}
+
+void Format2Encoder::EncodeNumbers(size_t field_index) {
+  const RunBatch runs = FindRuns([=](const ColumnValues& left, const ColumnValues& right) {
+    return left.number_bits[field_index] == right.number_bits[field_index];
+  });
+  std::array<std::optional<uint64_t>, RunBatch::kMaxRowCount> values;
+  size_t count = 0;
+  runs.VisitRunStarts(
+      [&](size_t index) { values[count++] = GetPendingRow(index).number_bits[field_index]; });
+  numbers_[field_index].AddBatch(runs, {values.data(), count});
 }
 
 size_t Format2Encoder::GetTextSize() const {
@@ -76,14 +134,16 @@ size_t Format2Encoder::GetTextSize() const {
 }
 
 bool Format2Encoder::IsFull() const {
+  if (pending_row_count_ > 0) return false;
   size_t cost = 2 * GetTextSize();
   for (const StringColumnEncoder& column : strings_) cost += column.GetSuffixByteCount();
   return cost >= kMaxBlockCost;
 }
 
 EncodedBlock Format2Encoder::FinishBlock(Compression compression) {
-  max_text_size_ = std::max(max_text_size_, GetTextSize());
-  const std::span<const uint64_t> lengths = strings_[kShipmentIdColumn].GetRunLengths();
+  if (pending_row_count_ > 0) EncodePendingRows();
+  rows_.clear();
+  const std::span<const uint64_t> lengths = strings_[kShipmentIdColumn].ListRunLengths();
   shipment_lengths_.assign(lengths.begin(), lengths.end());
 
   block_.clear();
@@ -102,10 +162,10 @@ void Format2Encoder::AppendColumns(Compression compression) {
     column_.clear();
     if (column < kStringColumnCount) {
       // A duplicate check mostly reads only the shipment ids and the times.
-      strings_[column].FinishColumn(
-          times_.size(), column == kShipmentIdColumn ? Compression::kNone : compression, column_);
+      strings_[column].FinishColumn(column == kShipmentIdColumn ? Compression::kNone : compression,
+                                    column_);
     } else if (column <= kWeightColumn) {
-      numbers_[column - kLatitudeColumn].FinishColumn(times_.size(), column_);
+      numbers_[column - kLatitudeColumn].FinishColumn(column_);
     } else if (column == kOrderVersionColumn) {
       AppendPackedIntegers(order_differences_, column_);
     } else {

@@ -11,7 +11,8 @@
 
 namespace waybill {
 
-// Encodes each row as it arrives, so that it knows when the block has become large.
+// Encodes a few dozen rows at a time, column by column. It thus has short loops without dependent
+// stores, and still learns in time that the block has become large.
 class Format2Encoder final : public BlockEncoder {
  public:
   // Forgets any added rows. dictionary is null, or outlives its use.
@@ -21,39 +22,40 @@ class Format2Encoder final : public BlockEncoder {
   bool IsFull() const override;
   EncodedBlock FinishBlock(Compression compression) override;
 
-  // For a ScratchLease. The buffers grow with the largest block.
-  size_t GetCapacity() const { return max_text_size_; }
+  // For a ScratchLease. The other buffers grow in proportion.
+  size_t GetCapacity() const { return rows_.capacity() + block_.capacity(); }
 
  private:
-  // The value of a column in the previous row.
-  class PreviousValue {
-   public:
-    // Stores value, and returns true if it differs from the stored one.
-    bool UpdateValue(std::string_view value);
-
-   private:
-    std::string_view value_;
-    ScratchBuffer buffer_;
-  };
-
-  void AddLocation(const ColumnValues& values);
+  void EncodePendingRows();
+  // is_equal compares two elements of batch_.
+  template <typename Comparison>
+  RunBatch FindRuns(Comparison is_equal) const;
+  const ColumnValues& GetPendingRow(size_t index) const {
+    return batch_[batch_.size() - pending_row_count_ + index];
+  }
+  void EncodeStrings(ColumnId column);
+  void EncodeLocations();
+  void EncodeNumbers(size_t field_index);
   size_t GetTextSize() const;
   void AppendColumns(Compression compression);
 
   const TrainedDictionary* dictionary_ = nullptr;
   std::array<StringColumnEncoder, kStringColumnCount> strings_;
-  std::array<PreviousValue, kStringColumnCount> previous_values_;
   std::array<NumberColumnEncoder, kNumberFieldNames.size()> numbers_;
-  bool location_has_coordinates_ = false;  // Of the current run.
   std::vector<int64_t> times_;
   std::vector<int64_t> commit_versions_;
   std::vector<uint64_t> order_differences_;
+
+  // The last encoded row of the block, if any, and then the pending rows.
+  std::string rows_;
+  std::vector<ColumnValues> batch_;
+  size_t pending_row_count_ = 0;
+  bool location_has_coordinates_ = false;  // In the last run.
 
   std::vector<uint64_t> shipment_lengths_;
   ScratchBuffer location_buffer_;
   std::string column_;
   std::string block_;
-  size_t max_text_size_ = 0;
 };
 
 }  // namespace waybill

@@ -20,6 +20,7 @@ Status ColumnReader::OpenBlock(std::string_view bytes, size_t prefix_index, size
   row_count_ = row_count;
   next_offset_ = sizeof header;
   parsed_columns_.reset();
+  column_bytes_ = {};
   located_column_count_ = 0;
   return ExtendPrefix(bytes, prefix_index);
 }

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "part/cell.h"
-#include "part/format2/text_words.h"
 
 namespace waybill {
 namespace {
@@ -63,19 +62,15 @@ ColumnValues::ColumnValues(RowView row)
   if (presence_mask & kExtraFieldsBit) strings[kExtraFieldsColumn] = ConsumeString(field);
 }
 
-std::string_view ColumnValues::EncodeLocation(bool includes_coordinates,
-                                              ScratchBuffer& buffer) const {
+std::string_view ColumnValues::EncodeLocation(bool includes_coordinates, char* output) const {
   const std::string_view string_bytes = strings[kLocationColumn];
   const uint16_t mask = presence_mask & (Location::kStringBits |
                                          (includes_coordinates ? Location::kCoordinateBits : 0));
-  char* const begin =
-      kLeadingPaddingSize + buffer.Reserve(kLeadingPaddingSize + sizeof mask + string_bytes.size() +
-                                           Location::kCoordinateCount * sizeof(double));
-  char* end = std::copy_n(string_bytes.data(), string_bytes.size(), StoreValue(begin, mask));
+  char* end = std::copy_n(string_bytes.data(), string_bytes.size(), StoreValue(output, mask));
   for (size_t index = 0; index < Location::kCoordinateCount; ++index) {
     if (includes_coordinates && number_bits[index]) end = StoreValue(end, *number_bits[index]);
   }
-  return {begin, end};
+  return {output, end};
 }
 
 }  // namespace waybill

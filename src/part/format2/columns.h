@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "event/row.h"
-#include "part/scratch.h"
 
 namespace waybill {
 
@@ -88,8 +87,8 @@ struct ColumnValues {
   // Borrows from row. The value of kLocationColumn is only Location::string_bytes.
   explicit ColumnValues(RowView row);
 
-  // Returns the value of kLocationColumn, in buffer.
-  std::string_view EncodeLocation(bool includes_coordinates, ScratchBuffer& buffer) const;
+  // Writes the value of kLocationColumn, which is shorter than the row, to output.
+  std::string_view EncodeLocation(bool includes_coordinates, char* output) const;
 
   uint16_t presence_mask;
   std::array<std::string_view, kStringColumnCount> strings;

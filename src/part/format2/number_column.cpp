@@ -34,20 +34,33 @@ bool ScaleDecimals(std::span<const uint64_t> value_bits, size_t exponent, uint64
 
 }  // namespace
 
-void NumberColumnEncoder::FinishColumn(size_t row_count, std::string& output) {
-  runs_.FinishRuns(row_count, output);
-  AppendVarint(output, present_bits_.size());
-  if (present_bits_.size() < presence_flags_.size()) AppendPackedIntegers(presence_flags_, output);
+void NumberColumnEncoder::AddBatch(RunBatch batch,
+                                   std::span<const std::optional<uint64_t>> values) {
+  runs_.AddBatch(batch);
+  values_.insert(values_.end(), values.begin(), values.end());
+}
 
-  const std::span integers(integers_.Reserve(present_bits_.size()), present_bits_.size());
+void NumberColumnEncoder::FinishColumn(std::string& output) {
+  runs_.FinishRuns(output);
+  uint64_t* const integers = integers_.Reserve(2 * values_.size());
+  uint64_t* const bits = integers + values_.size();
+  size_t present_count = 0;
+  for (const std::optional<uint64_t>& value : values_) {
+    if (value) bits[present_count++] = *value;
+  }
+  AppendVarint(output, present_count);
+  if (present_count < values_.size()) {
+    std::ranges::transform(values_, integers, [](const auto& value) { return value ? 1 : 0; });
+    AppendPackedIntegers({integers, values_.size()}, output);
+  }
+
   size_t exponent = 0;
-  while (exponent < kPowersOfTen.size() && !ScaleDecimals(present_bits_, exponent, integers.data()))
+  while (exponent < kPowersOfTen.size() &&
+         !ScaleDecimals({bits, present_count}, exponent, integers))
     ++exponent;
   AppendValue(output, uint8_t(exponent));
-  AppendPackedIntegers(exponent < kPowersOfTen.size() ? integers : std::span(present_bits_),
-                       output);
-  presence_flags_.clear();
-  present_bits_.clear();
+  AppendPackedIntegers({exponent < kPowersOfTen.size() ? integers : bits, present_count}, output);
+  values_.clear();
 }
 
 std::optional<IndexedValues<std::optional<double>>> NumberColumnReader::ReadRows(

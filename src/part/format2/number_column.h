@@ -11,23 +11,15 @@ namespace waybill {
 
 class NumberColumnEncoder {
  public:
-  // bits are those of the double, so that every value, -0.0 too, is restored exactly.
-  void AddRow(std::optional<uint64_t> bits) {
-    if (!runs_.IsEmpty() && bits == previous_bits_) return runs_.ExtendRun();
-    previous_bits_ = bits;
-    runs_.StartRun();
-    presence_flags_.push_back(bits ? 1 : 0);
-    if (bits) present_bits_.push_back(*bits);
-  }
-
-  // Appends and forgets the row_count added rows.
-  void FinishColumn(size_t row_count, std::string& output);
+  // values has an element for each run that starts in batch: the bits of the double, so that every
+  // value, -0.0 too, is restored exactly.
+  void AddBatch(RunBatch batch, std::span<const std::optional<uint64_t>> values);
+  // Appends and forgets the added rows.
+  void FinishColumn(std::string& output);
 
  private:
   RunEncoder runs_;
-  std::optional<uint64_t> previous_bits_;
-  std::vector<uint64_t> presence_flags_;
-  std::vector<uint64_t> present_bits_;
+  std::vector<std::optional<uint64_t>> values_;
   ScratchArray<uint64_t> integers_;
 };
 

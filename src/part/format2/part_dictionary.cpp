@@ -21,7 +21,7 @@ uint32_t MakeDictionaryId(uint64_t checksum) { return uint32_t(checksum) | 1; }
 class PatternCounter {
  public:
   void AddPattern(const Pattern& pattern, uint64_t shipment_hash) {
-    const size_t index = patterns_.InsertPattern(HashedPattern(pattern));
+    const size_t index = patterns_.InsertPattern(pattern, HashPattern(pattern));
     if (index == counts_.size()) counts_.push_back({.last_shipment_hash = ~shipment_hash});
     Count& count = counts_[index];
     count.shipment_count +=
@@ -43,7 +43,7 @@ class PatternCounter {
       const size_t size = kBytesPerPattern + pattern.prefix.size();
       if (byte_count + size > kMaxColumnBytes) continue;
       byte_count += size;
-      output.InsertPattern(HashedPattern(pattern));
+      output.InsertPattern(pattern, HashPattern(pattern));
     }
   }
 
@@ -97,22 +97,24 @@ TrainedDictionary::TrainedDictionary(std::span<const RowView> sample, bool is_wh
   std::array<PatternCounter, kStringColumnCount> counters;
   PatternCounter locations_with_coordinates;
   ScratchBuffer buffer;
-  SuffixWriter suffixes;
+  PackedSuffix suffix{};
   for (const RowView row : sample) {
     ColumnValues values(row);
+    char* const location =
+        buffer.Reserve(kLeadingPaddingSize + row.GetBytes().size()) + kLeadingPaddingSize;
     locations_with_coordinates.AddPattern(
-        Pattern::FromWholeValue(values.EncodeLocation(/*includes_coordinates=*/true, buffer)),
+        MakeWholePattern(values.EncodeLocation(/*includes_coordinates=*/true, location)),
         row.GetHash());
-    values.strings[kLocationColumn] = values.EncodeLocation(/*includes_coordinates=*/false, buffer);
+    values.strings[kLocationColumn] =
+        values.EncodeLocation(/*includes_coordinates=*/false, location);
 #pragma unroll
     for (size_t column = 0; column < kStringColumnCount; ++column) {
       const std::string_view value = values.strings[column];
       counters[column].AddPattern(kStringColumnTraits[column].has_suffixes
-                                      ? suffixes.AppendSuffix(value)
-                                      : Pattern::FromWholeValue(value),
+                                      ? SplitSuffix(value, suffix)
+                                      : MakeWholePattern(value),
                                   row.GetHash());
     }
-    suffixes.Clear();
   }
   // Coordinates that are measured for each event would make every location distinct.
   has_coordinates = 2 * locations_with_coordinates.GetPatternCount() <=

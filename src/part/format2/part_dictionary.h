@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "part/format2/columns.h"
 #include "part/format2/pattern_table.h"
+#include "part/scratch.h"
 
 namespace waybill {
 

@@ -19,9 +19,9 @@ void PatternTable::Clear() {
   text_.assign(kLeadingPaddingSize, '\0');
 }
 
-size_t PatternTable::FillSlot(const HashedPattern& pattern, Slot& slot) {
+size_t PatternTable::FillSlot(const Pattern& pattern, uint32_t hash, Slot& slot) {
   const size_t index = GetPatternCount();
-  slot = {pattern.hash, uint32_t(index)};
+  slot = {hash, uint32_t(index)};
   text_.append(pattern.prefix);
   offsets_.push_back(uint32_t(GetText().size()));
   suffix_kinds_.push_back(pattern.suffix_kind);

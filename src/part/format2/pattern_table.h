@@ -29,26 +29,23 @@ struct PatternList {
 
 // One hash serves the lookups in the part's table and in the block's. The prefix must have
 // leading padding.
-struct HashedPattern : Pattern {
-  explicit HashedPattern(const Pattern& pattern)
-      : Pattern(pattern), hash(uint32_t(HashText(prefix)) + suffix_kind) {}
-
-  uint32_t hash;
-};
+inline uint32_t HashPattern(const Pattern& pattern) {
+  return uint32_t(HashText(pattern.prefix)) + pattern.suffix_kind;
+}
 
 // Numbers distinct patterns from 0, in the order of their insertion. It copies them.
 class PatternTable {
  public:
   PatternTable() { Clear(); }
 
-  std::optional<size_t> FindPattern(const HashedPattern& pattern) const {
-    const Slot& slot = slots_[FindSlot(pattern)];
+  std::optional<size_t> FindPattern(const Pattern& pattern, uint32_t hash) const {
+    const Slot& slot = slots_[FindSlot(pattern, hash)];
     return slot.IsEmpty() ? std::nullopt : std::optional<size_t>(slot.index);
   }
   // Returns the index of pattern, after inserting it if it is new.
-  size_t InsertPattern(const HashedPattern& pattern) {
-    Slot& slot = slots_[FindSlot(pattern)];
-    return slot.IsEmpty() ? FillSlot(pattern, slot) : slot.index;
+  size_t InsertPattern(const Pattern& pattern, uint32_t hash) {
+    Slot& slot = slots_[FindSlot(pattern, hash)];
+    return slot.IsEmpty() ? FillSlot(pattern, hash, slot) : slot.index;
   }
   void Clear();
 
@@ -75,16 +72,16 @@ class PatternTable {
     return stored.suffix_kind == pattern.suffix_kind &&
            AreTextsEqual(stored.prefix, pattern.prefix);
   }
-  size_t FindSlot(const HashedPattern& pattern) const {
+  size_t FindSlot(const Pattern& pattern, uint32_t hash) const {
     const size_t mask = slots_.size() - 1;
-    for (size_t slot_index = pattern.hash & mask;; slot_index = (slot_index + 1) & mask) {
+    for (size_t slot_index = hash & mask;; slot_index = (slot_index + 1) & mask) {
       const Slot& slot = slots_[slot_index];
-      if (slot.IsEmpty() || (slot.hash == pattern.hash && HasPattern(slot.index, pattern))) {
+      if (slot.IsEmpty() || (slot.hash == hash && HasPattern(slot.index, pattern))) {
         return slot_index;
       }
     }
   }
-  size_t FillSlot(const HashedPattern& pattern, Slot& slot);
+  size_t FillSlot(const Pattern& pattern, uint32_t hash, Slot& slot);
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> offsets_;

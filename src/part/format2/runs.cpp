@@ -7,10 +7,33 @@
 
 namespace waybill {
 
-void RunEncoder::FinishRuns(size_t row_count, std::string& output) {
-  AppendVarint(output, lengths_.size());
-  if (lengths_.size() < row_count) AppendPackedIntegers(lengths_, output);
-  lengths_.clear();
+std::span<const uint64_t> RunEncoder::ListLengths() {
+  // The first element is the length of an empty run before row 0.
+  uint64_t* const lengths = lengths_.Reserve(batches_.size() * RunBatch::kMaxRowCount + 1);
+  size_t run_count = 0;
+  size_t row_count = 0;
+  size_t run_start = 0;
+  for (const RunBatch batch : batches_) {
+    batch.VisitRunStarts([&](size_t index) {
+      lengths[run_count++] = row_count + index - run_start;
+      run_start = row_count + index;
+    });
+    row_count += batch.row_count;
+  }
+  lengths[run_count] = row_count - run_start;
+  return {lengths + 1, run_count};
+}
+
+void RunEncoder::FinishRuns(std::string& output) {
+  size_t run_count = 0;
+  size_t row_count = 0;
+  for (const RunBatch batch : batches_) {
+    run_count += std::popcount(batch.start_mask);
+    row_count += batch.row_count;
+  }
+  AppendVarint(output, run_count);
+  if (run_count < row_count) AppendPackedIntegers(ListLengths(), output);
+  batches_.clear();
 }
 
 bool RunReader::Parse(ByteReader& reader, size_t row_count) {

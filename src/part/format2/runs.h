@@ -1,6 +1,7 @@
 // The division of a block's rows into runs of consecutive rows that share a value.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -28,18 +29,33 @@ struct IndexedValues {
   const Value& GetValue(size_t offset) const { return values[indexes[offset]]; }
 };
 
+// Consecutive rows that an encoder receives together.
+struct RunBatch {
+  static constexpr size_t kMaxRowCount = 64;
+
+  // Calls visit with the index of each row that starts a run.
+  template <typename Visitor>
+  void VisitRunStarts(Visitor visit) const {
+    for (uint64_t mask = start_mask; mask != 0; mask &= mask - 1)
+      visit(size_t(std::countr_zero(mask)));
+  }
+
+  size_t row_count = 0;
+  uint64_t start_mask = 0;
+};
+
 class RunEncoder {
  public:
-  void StartRun() { lengths_.push_back(1); }
-  void ExtendRun() { ++lengths_.back(); }
-  std::span<const uint64_t> GetLengths() const { return lengths_; }
-  bool IsEmpty() const { return lengths_.empty(); }
+  void AddBatch(RunBatch batch) { batches_.push_back(batch); }
+  // The result is valid until the next call of any method.
+  std::span<const uint64_t> ListLengths();
 
-  // Appends and forgets the runs, which have row_count rows in all.
-  void FinishRuns(size_t row_count, std::string& output);
+  // Appends and forgets the runs.
+  void FinishRuns(std::string& output);
 
  private:
-  std::vector<uint64_t> lengths_;
+  std::vector<RunBatch> batches_;
+  ScratchArray<uint64_t> lengths_;
 };
 
 class RunReader {

@@ -13,6 +13,8 @@ constexpr size_t kCheckpointInterval = 64;
 // this size.
 constexpr size_t kMinCompressedTextSize = 2 * kKiB;
 
+size_t CountCheckpoints(size_t run_count) { return (run_count - 1) / kCheckpointInterval + 1; }
+
 void AppendText(std::string_view text, Compression compression, std::string& output) {
   if (compression != Compression::kNone && text.size() >= kMinCompressedTextSize) {
     const ScratchLease<ScratchBuffer> buffer;
@@ -31,43 +33,61 @@ void AppendText(std::string_view text, Compression compression, std::string& out
 
 }  // namespace
 
-inline void StringColumnEncoder::AddCode(size_t code, size_t suffix_offset) {
-  if (codes_.size() % kCheckpointInterval == 0) checkpoints_.push_back(suffix_offset);
-  codes_.push_back(code);
-  runs_.StartRun();
-}
-
-[[gnu::flatten]] void StringColumnEncoder::StartRun(std::string_view value,
-                                                    bool should_pack_suffix) {
-  const size_t suffix_offset = suffixes_.GetBitCount();
-  const HashedPattern pattern(should_pack_suffix ? suffixes_.AppendSuffix(value)
-                                                 : Pattern::FromWholeValue(value));
-  size_t shared_count = 0;
-  if (shared_patterns_ != nullptr) {
-    if (const auto code = shared_patterns_->FindPattern(pattern))
-      return AddCode(*code, suffix_offset);
-    shared_count = shared_patterns_->GetPatternCount();
+void StringColumnEncoder::AddBatch(RunBatch batch, std::span<const std::string_view> values,
+                                   bool should_pack_suffixes) {
+  runs_.AddBatch(batch);
+  std::array<Pattern, RunBatch::kMaxRowCount> pattern_buffer;
+  std::array<PackedSuffix, RunBatch::kMaxRowCount> suffixes;
+  const std::span patterns = std::span(pattern_buffer).first(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    patterns[index] = should_pack_suffixes ? SplitSuffix(values[index], suffixes[index])
+                                           : MakeWholePattern(values[index]);
   }
-  AddCode(shared_count + local_patterns_.InsertPattern(pattern), suffix_offset);
+  if (should_pack_suffixes) AddSuffixes(patterns, suffixes.data());
+  AddCodes(patterns);
 }
 
-bool StringColumnEncoder::TryStartSharedRun(std::string_view value) {
-  const auto code = shared_patterns_->FindPattern(HashedPattern(Pattern::FromWholeValue(value)));
-  if (code) AddCode(*code, suffixes_.GetBitCount());
-  return code.has_value();
+void StringColumnEncoder::AddSuffixes(std::span<const Pattern> patterns,
+                                      const PackedSuffix* suffixes) {
+  const size_t max_size =
+      suffix_writer_.GetByteCount() + (patterns.size() + 1) * sizeof(PackedSuffix);
+  if (suffix_buffer_.size() < max_size) suffix_buffer_.resize(2 * max_size);
+  for (size_t index = 0; index < patterns.size();) {
+    const size_t phase = (codes_.size() + index) % kCheckpointInterval;
+    if (phase == 0) checkpoints_.push_back(suffix_writer_.GetBitCount());
+    const size_t count = std::min(patterns.size() - index, kCheckpointInterval - phase);
+    StoreSuffixBits(patterns.subspan(index, count), suffixes + index, suffix_writer_,
+                    suffix_buffer_.data());
+    index += count;
+  }
 }
 
-void StringColumnEncoder::FinishColumn(size_t row_count, Compression compression,
-                                       std::string& output) {
-  runs_.FinishRuns(row_count, output);
+[[gnu::flatten]] void StringColumnEncoder::AddCodes(std::span<const Pattern> patterns) {
+  std::array<uint32_t, RunBatch::kMaxRowCount> hashes;
+  std::ranges::transform(patterns, hashes.begin(), HashPattern);
+  codes_.resize(codes_.size() + patterns.size());
+  const std::span codes = std::span(codes_).last(patterns.size());
+  const size_t shared_count = shared_patterns_ == nullptr ? 0 : shared_patterns_->GetPatternCount();
+  for (size_t index = 0; index < patterns.size(); ++index) {
+    const auto code = shared_count == 0
+                          ? std::nullopt
+                          : shared_patterns_->FindPattern(patterns[index], hashes[index]);
+    codes[index] =
+        code ? *code : shared_count + local_patterns_.InsertPattern(patterns[index], hashes[index]);
+  }
+}
+
+void StringColumnEncoder::FinishColumn(Compression compression, std::string& output) {
+  runs_.FinishRuns(output);
+  checkpoints_.resize(CountCheckpoints(codes_.size()));  // All are zero without suffixes.
   AppendLocalPatterns(compression, output);
   AppendPackedIntegers(codes_, output);
   AppendPackedIntegers(checkpoints_, output);
-  output.append(suffixes_.GetBytes());
+  output.append(suffix_buffer_.data(), suffix_writer_.GetByteCount());
   local_patterns_.Clear();
   codes_.clear();
   checkpoints_.clear();
-  suffixes_.Clear();
+  suffix_writer_ = {};
 }
 
 void StringColumnEncoder::AppendLocalPatterns(Compression compression, std::string& output) {
@@ -91,7 +111,7 @@ bool StringColumnReader::Parse(std::string_view bytes, size_t row_count,
   const size_t run_count = runs_.GetRunCount();
   has_run_per_row_ = run_count == row_count;
   if (!codes_.Parse(reader, run_count) ||
-      !checkpoints_.Parse(reader, (run_count - 1) / kCheckpointInterval + 1)) {
+      !checkpoints_.Parse(reader, CountCheckpoints(run_count))) {
     return false;
   }
   suffixes_ = reader.GetRemaining();

@@ -30,21 +30,21 @@ class StringColumnEncoder {
     shared_patterns_ = shared_patterns;
   }
 
-  // Each of these adds one row. A null data pointer is an absent value.
-  void StartRun(std::string_view value, bool should_pack_suffix);
-  // Returns false, and adds no row, unless the whole value is a shared pattern.
-  bool TryStartSharedRun(std::string_view value);
-  void ExtendRun() { runs_.ExtendRun(); }
+  // values has an element for each run that starts in batch. Each has leading padding, or a null
+  // data pointer if it is absent.
+  void AddBatch(RunBatch batch, std::span<const std::string_view> values,
+                bool should_pack_suffixes);
 
-  std::span<const uint64_t> GetRunLengths() const { return runs_.GetLengths(); }
+  std::span<const uint64_t> ListRunLengths() { return runs_.ListLengths(); }
   size_t GetTextSize() const { return local_patterns_.GetText().size(); }
-  size_t GetSuffixByteCount() const { return suffixes_.GetBytes().size(); }
+  size_t GetSuffixByteCount() const { return suffix_writer_.GetByteCount(); }
 
-  // Appends and forgets the row_count added rows. compression applies to the local patterns.
-  void FinishColumn(size_t row_count, Compression compression, std::string& output);
+  // Appends and forgets the added rows. compression applies to the local patterns.
+  void FinishColumn(Compression compression, std::string& output);
 
  private:
-  void AddCode(size_t code, size_t suffix_offset);
+  void AddSuffixes(std::span<const Pattern> patterns, const PackedSuffix* suffixes);
+  void AddCodes(std::span<const Pattern> patterns);
   void AppendLocalPatterns(Compression compression, std::string& output);
 
   const PatternTable* shared_patterns_ = nullptr;
@@ -52,7 +52,8 @@ class StringColumnEncoder {
   RunEncoder runs_;
   std::vector<uint64_t> codes_;
   std::vector<uint64_t> checkpoints_;
-  SuffixWriter suffixes_;
+  BitWriter suffix_writer_;
+  std::string suffix_buffer_;
   ScratchArray<uint64_t> integers_;
 };
 

@@ -107,27 +107,8 @@ void StoreDecimal(uint64_t number, size_t digit_count, char* output) {
   StoreValue(output + digit_count - kDigitsPerWord, FormatDigits(number % kWordRadix));
 }
 
-}  // namespace
-
-[[gnu::flatten]] Pattern SuffixWriter::AppendSuffix(std::string_view value) {
-  if (value.empty()) return Pattern::FromWholeValue(value);
-  const size_t needed_size = writer_.GetByteCount() + (kMaxHexGroups + 1) * sizeof(uint64_t);
-  if (buffer_.size() < needed_size) buffer_.resize(2 * needed_size);
-  SuffixKind kind = AppendUuid(value);
-  if (kind == kNoSuffix) kind = AppendHexOrDecimal(value);
-  value.remove_suffix(kSuffixSizes[kind].character_count);
-  return {value, kind};
-}
-
-inline void SuffixWriter::AppendWord(uint64_t word, size_t width) {
-  char* const buffer = buffer_.data();
-  BitWriter writer = writer_;  // A local copy stays in registers across the stores.
-  writer.StoreBits(buffer, uint32_t(word), kHalfWordWidth);
-  writer.StoreBits(buffer, (word & MakeBitMask(width)) >> kHalfWordWidth, width - kHalfWordWidth);
-  writer_ = writer;
-}
-
-SuffixKind SuffixWriter::AppendUuid(std::string_view value) {
+// This and PackHexOrDecimal return kNoSuffix unless value ends with such a suffix.
+SuffixKind PackUuid(std::string_view value, PackedSuffix& suffix) {
   if (value.size() < kUuidSize) return kNoSuffix;
   const char* const text = value.data() + value.size() - kUuidSize;
   if (text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-') return kNoSuffix;
@@ -140,49 +121,71 @@ SuffixKind SuffixWriter::AppendUuid(std::string_view value) {
   const bool is_lower_case = has_case('a');
   if (!is_lower_case && !has_case('A')) return kNoSuffix;
 
-  const uint64_t first_word = std::rotr(PackHex(left), kVersionRotation);
-  const uint64_t second_word = std::rotr(PackHex(right), kVariantRotation);
-  const bool is_random = is_lower_case &&
-                         first_word >> kRandomUuidWidths[0] == kRandomUuidMarkers[0] &&
-                         second_word >> kRandomUuidWidths[1] == kRandomUuidMarkers[1];
-  AppendWord(first_word, is_random ? kRandomUuidWidths[0] : 64);
-  AppendWord(second_word, is_random ? kRandomUuidWidths[1] : 64);
-  if (is_random) return kRandomUuidSuffix;
-  return is_lower_case ? kLowerCaseUuidSuffix : kUpperCaseUuidSuffix;
+  suffix.words[0] = std::rotr(PackHex(left), kVersionRotation);
+  suffix.words[1] = std::rotr(PackHex(right), kVariantRotation);
+  if (!is_lower_case) return kUpperCaseUuidSuffix;
+  const bool is_random = suffix.words[0] >> kRandomUuidWidths[0] == kRandomUuidMarkers[0] &&
+                         suffix.words[1] >> kRandomUuidWidths[1] == kRandomUuidMarkers[1];
+  return is_random ? kRandomUuidSuffix : kLowerCaseUuidSuffix;
 }
 
-SuffixKind SuffixWriter::AppendHexOrDecimal(std::string_view value) {
+SuffixKind PackHexOrDecimal(std::string_view value, PackedSuffix& suffix) {
   const char* const end = value.data() + value.size();
   const auto load_group = [end](size_t number) {
     return LoadValue<HexText>(end - number * kHexGroupSize);
   };
   size_t group_count = 0;
+  uint64_t letter_bits = 0;
   for (; group_count < std::min(kMaxHexGroups, value.size() / kHexGroupSize); ++group_count) {
     const HexText text = load_group(group_count + 1);
     if (FormatHex(PackHex(text)) != text) break;
+    letter_bits |= (text.first | text.second) & 0x40 * kEachByte;
   }
+  if (letter_bits != 0) {
+    for (size_t index = 0; index < group_count; ++index)
+      suffix.words[index] = PackHex(load_group(group_count - index));
+    return SuffixKind(kFirstHexSuffix + group_count - 1);
+  }
+
   const auto [high_word, low_word] = load_group(1);
   const size_t low_count = std::min(CountTrailingDigits(low_word), value.size());
   const size_t high_count = std::min(CountTrailingDigits(high_word), value.size() - low_count) *
                             (low_count / kDigitsPerWord);
-  const size_t digit_count = low_count + high_count;
-
-  // A long decimal number also consists of hexadecimal digits.
-  const auto has_letters = [&] {
-    return std::any_of(end - group_count * kHexGroupSize, end,
-                       [](char digit) { return digit > '9'; });
-  };
-  if (digit_count < group_count * kHexGroupSize && has_letters()) {
-    for (size_t number = group_count; number > 0; --number)
-      AppendWord(PackHex(load_group(number)), 64);
-    return SuffixKind(kFirstHexSuffix + group_count - 1);
-  }
-  const uint64_t number =
+  suffix.words[0] =
       ParseDigits(high_word, high_count) * kWordRadix + ParseDigits(low_word, low_count);
   static_assert(kFirstDecimalSuffix - 1 == kNoSuffix, "zero digits need no branch");
-  const auto kind = SuffixKind(kFirstDecimalSuffix + digit_count - 1);
-  writer_.StoreBits(buffer_.data(), number, kSuffixSizes[kind].bit_count);
-  return kind;
+  return SuffixKind(kFirstDecimalSuffix + low_count + high_count - 1);
+}
+
+}  // namespace
+
+[[gnu::flatten]] Pattern SplitSuffix(std::string_view value, PackedSuffix& suffix) {
+  suffix.words[0] = 0;
+  if (value.empty()) return MakeWholePattern(value);
+  SuffixKind kind = PackUuid(value, suffix);
+  if (kind == kNoSuffix) kind = PackHexOrDecimal(value, suffix);
+  value.remove_suffix(kSuffixSizes[kind].character_count);
+  return {value, kind};
+}
+
+void StoreSuffixBits(std::span<const Pattern> patterns, const PackedSuffix* suffixes,
+                     BitWriter& writer, char* buffer) {
+  BitWriter local_writer = writer;  // Stays in registers across the stores.
+  for (size_t index = 0; index < patterns.size(); ++index) {
+    const SuffixKind kind = patterns[index].suffix_kind;
+    const size_t bit_count = kSuffixSizes[kind].bit_count;
+    if (kind < kRandomUuidSuffix) {
+      local_writer.StoreBits(buffer, suffixes[index].words[0], bit_count);
+      continue;
+    }
+    for (size_t word_index = 0; 64 * word_index < bit_count; ++word_index) {
+      const size_t width = kind == kRandomUuidSuffix ? kRandomUuidWidths[word_index] : 64;
+      const uint64_t word = suffixes[index].words[word_index] & MakeBitMask(width);
+      local_writer.StoreBits(buffer, uint32_t(word), kHalfWordWidth);
+      local_writer.StoreBits(buffer, word >> kHalfWordWidth, width - kHalfWordWidth);
+    }
+  }
+  writer = local_writer;
 }
 
 void StoreSuffix(SuffixKind kind, const char* bits, size_t bit_offset, char* output) {

@@ -5,7 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <string>
+#include <span>
 #include <string_view>
 
 #include "part/format2/packed_integers.h"
@@ -52,32 +52,23 @@ inline constexpr auto kSuffixSizes = [] {
 struct Pattern {
   std::string_view prefix;
   SuffixKind suffix_kind = kAbsentValue;
-
-  // The pattern that holds all of value. A null data pointer is an absent value.
-  static Pattern FromWholeValue(std::string_view value) {
-    return {value, value.data() == nullptr ? kAbsentValue : kNoSuffix};
-  }
 };
 
-class SuffixWriter {
- public:
-  // Appends the bits of the suffix of value, if it has one. The result borrows from value, which
-  // must have leading padding (text_words.h).
-  Pattern AppendSuffix(std::string_view value);
-
-  size_t GetBitCount() const { return writer_.GetBitCount(); }
-  std::string_view GetBytes() const { return {buffer_.data(), writer_.GetByteCount()}; }
-  void Clear() { writer_ = {}; }
-
- private:
-  // Each returns kNoSuffix, and appends nothing, unless value ends with such a suffix.
-  SuffixKind AppendUuid(std::string_view value);
-  SuffixKind AppendHexOrDecimal(std::string_view value);
-  void AppendWord(uint64_t word, size_t width);
-
-  std::string buffer_;
-  BitWriter writer_;
+struct PackedSuffix {
+  std::array<uint64_t, kMaxHexGroups> words;
 };
+
+// Returns the pattern that holds all of value. A null data pointer is an absent value.
+inline Pattern MakeWholePattern(std::string_view value) {
+  return {value, value.data() == nullptr ? kAbsentValue : kNoSuffix};
+}
+
+// The result borrows from value, which must have leading padding (text_words.h).
+Pattern SplitSuffix(std::string_view value, PackedSuffix& suffix);
+
+// Appends each pattern's suffix to the bits in buffer, which must have space for all of suffixes.
+void StoreSuffixBits(std::span<const Pattern> patterns, const PackedSuffix* suffixes,
+                     BitWriter& writer, char* buffer);
 
 // Writes the characters of the suffix at bit_offset in bits. Both buffers are padded.
 void StoreSuffix(SuffixKind kind, const char* bits, size_t bit_offset, char* output);

@@ -1,5 +1,5 @@
 // Compares and hashes short text without a branch on its size. The sizes of a column's values are
-// unpredictable, and the branches of memcmp and XXH3 were a quarter of the encoder's time.
+// unpredictable, and so are the branches of memcmp and XXH3.
 #pragma once
 
 #include <algorithm>
@@ -59,9 +59,8 @@ class TextWords {
 // The arguments of both functions are as for TextWords.
 
 inline bool AreTextsEqual(std::string_view left, std::string_view right) {
-  if (left.size() != right.size()) return false;
-  return left.size() <= TextWords::kMaxCoveredSize ? TextWords(left) == TextWords(right)
-                                                   : left == right;
+  const bool may_be_equal = (TextWords(left) == TextWords(right)) && left.size() == right.size();
+  return may_be_equal && (left.size() <= TextWords::kMaxCoveredSize || left == right);
 }
 
 inline uint64_t HashText(std::string_view text) {
