@@ -18,7 +18,7 @@ class QueryService {
   // Queued and running worker jobs. Further requests that need one get kResourceExhausted.
   static constexpr size_t kMaxLookupJobCount = 256;
   static constexpr size_t kMaxScanJobCount = 16;
-  // Half of the read lane, so that duplicate checks and live transfers always find a thread.
+  // Below the read lane's thread count, so that a live transfer always finds a thread.
   static constexpr size_t kLookupSlotCount = 8;
 
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);

@@ -10,8 +10,7 @@ namespace {
 // A new writer may lack the last part of the old one for the duration of a fetch.
 constexpr Duration kMissingPartTimeout = 150ms;
 constexpr Duration kMaxEventLoopTime = 500us;
-// Of each queue. It leaves the other threads of the read lane to lookups, and bounds a backfill's
-// share of the disk and the processors.
+// Of each queue. It bounds a shard's share of the disk and the processors.
 constexpr size_t kMaxJobs = 2;
 // Repeated checks get more slots, and so precede first checks. At the end of the queue they would
 // be outdated again by each commit, and an overloaded writer would do little but repeat them.

@@ -56,7 +56,7 @@ class DuplicateChecker {
   PeerGroup& peers_;
   Reconciler& reconciler_;
   // Checks of a few late events, and checks that may read the disk for much of their batch.
-  JobQueue live_jobs_{Lane::kRead};
+  JobQueue live_jobs_{Lane::kDuplicateCheck};
   JobQueue backfill_jobs_{Lane::kBackfill};
   TaskScope tasks_;
 };

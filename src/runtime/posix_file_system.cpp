@@ -18,6 +18,7 @@
 
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/read_priority.h"
 
 namespace waybill {
 namespace {
@@ -120,6 +121,7 @@ class BufferedFile : public File {
  protected:
   // May read less than output holds.
   StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
+    if (mode == ReadMode::kBlocking) internal::ReadPriority::WaitForUrgentJobs();
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
     const ssize_t size =

@@ -14,20 +14,30 @@
 namespace waybill::internal {
 namespace {
 
+enum class ReadClass : uint8_t { kUrgent, kNormal, kYielding };
+
 struct LaneSettings {
   const char* thread_name;
   size_t max_thread_count;
   int nice_increment = 0;
+  ReadClass read_class = ReadClass::kNormal;
 };
 
 // In the order of Lane.
 constexpr std::array kLaneSettings = {
-    LaneSettings{"wb-sync", 4},         LaneSettings{"wb-compute", 4},
-    LaneSettings{"wb-parse", 2},        LaneSettings{"wb-read", 16},
-    LaneSettings{"wb-backfill", 8},     LaneSettings{"wb-handshake", 2},
-    LaneSettings{"wb-metadata", 2},     LaneSettings{"wb-scan", 4, 10},
-    LaneSettings{"wb-query", 2, 10},    LaneSettings{"wb-background", 4, 10},
-    LaneSettings{"wb-transfer", 4, 10}, LaneSettings{"wb-backup", 8, 10},
+    LaneSettings{"wb-sync", 4},
+    LaneSettings{"wb-compute", 4},
+    LaneSettings{"wb-parse", 2},
+    LaneSettings{"wb-duplicates", 8, 0, ReadClass::kUrgent},
+    LaneSettings{"wb-read", 12, 0, ReadClass::kYielding},
+    LaneSettings{"wb-backfill", 8, 0, ReadClass::kYielding},
+    LaneSettings{"wb-handshake", 2},
+    LaneSettings{"wb-metadata", 2},
+    LaneSettings{"wb-scan", 4, 10, ReadClass::kYielding},
+    LaneSettings{"wb-query", 2, 10, ReadClass::kYielding},
+    LaneSettings{"wb-background", 4, 10},
+    LaneSettings{"wb-transfer", 4, 10, ReadClass::kYielding},
+    LaneSettings{"wb-backup", 8, 10},
 };
 static_assert(kLaneSettings.size() == size_t(Lane::kBackup) + 1);
 
@@ -64,8 +74,13 @@ class ThreadPool::LaneThreads {
   void RunJobs() {
     pthread_setname_np(pthread_self(), settings_.thread_name);
     std::ignore = nice(settings_.nice_increment);  // On Linux it affects only this thread.
+    ReadPriority& priority = pool_.read_priority_;
+    if (settings_.read_class == ReadClass::kYielding) priority.MakeThreadYield();
+    const bool is_urgent = settings_.read_class == ReadClass::kUrgent;
     while (std::unique_ptr<Job> job = TakeJob()) {
+      if (is_urgent) priority.BeginUrgentJob();
       job->work();
+      if (is_urgent) priority.EndUrgentJob();
       --unfinished_job_count_;
       pool_.QueueCompletion(std::move(job));
     }

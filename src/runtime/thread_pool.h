@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/reactor.h"
+#include "runtime/read_priority.h"
 #include "runtime/worker_pool.h"
 
 namespace waybill::internal {
@@ -36,6 +37,7 @@ class ThreadPool final : public WorkerPool {
   void RunCompletions();
 
   Reactor& reactor_;
+  ReadPriority read_priority_;
   std::unique_ptr<UringWriter> uring_writer_;  // Created on first use.
   Notifier completion_notifier_;
   std::mutex completion_mutex_;

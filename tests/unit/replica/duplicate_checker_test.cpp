@@ -137,7 +137,7 @@ TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
   const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
   EXPECT_EQ(live_check.result, OkStatus());
   EXPECT_THAT(live_check.batch->GetRows(), SizeIs(20));
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kBackfill, Lane::kBackfill, Lane::kRead));
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kBackfill, Lane::kBackfill, Lane::kDuplicateCheck));
 
   ReleaseBackfillJobs();
   for (size_t index = 0; index < 10; ++index) {

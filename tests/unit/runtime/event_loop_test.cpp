@@ -10,6 +10,8 @@
 #include <set>
 #include <thread>
 
+#include "runtime/read_priority.h"
+
 namespace waybill {
 namespace {
 
@@ -134,6 +136,26 @@ TEST_F(EventLoopTest, BlockedJobsDelayNeitherOtherLanesNorTheirOwn) {
   for (int count = 0; count < 3; ++count) block_thread(Lane::kBackground);
   EXPECT_EQ(loop_.RunTask(RunOnWorker(workers_, Lane::kSync, [] { return 1; })), 1);
   EXPECT_EQ(loop_.RunTask(RunOnWorker(workers_, Lane::kBackground, [] { return 2; })), 2);
+  release->count_down();
+}
+
+TEST_F(EventLoopTest, ReadWaitsForADuplicateCheckButDoesNotStarve) {
+  const auto start = std::make_shared<std::latch>(1);
+  const auto release = std::make_shared<std::latch>(1);
+  workers_.SubmitJob(
+      Lane::kDuplicateCheck,
+      [start, release] {
+        start->count_down();
+        release->wait();
+      },
+      [] {});
+  start->wait();
+  const auto measure_wait = [] {
+    const auto start_time = std::chrono::steady_clock::now();
+    internal::ReadPriority::WaitForUrgentJobs();
+    return std::chrono::steady_clock::now() - start_time;
+  };
+  EXPECT_GE(loop_.RunTask(RunOnWorker(workers_, Lane::kRead, measure_wait)), 100ms);
   release->count_down();
 }
 
