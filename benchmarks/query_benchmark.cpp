@@ -61,7 +61,8 @@ BENCHMARK(BenchmarkShortTimeline)->Arg(4)->Arg(128)->Arg(1024);
 void BenchmarkLongTimelinePage(benchmark::State& state) {
   constexpr int64_t kRowCount = 1'000'000;
   constexpr int64_t kRowsPerPart = 100'000;
-  ShipmentLookup lookup{.after = TimelineKey{kRowCount / 2 * state.range(0), {UINT64_MAX / 2}}};
+  ShipmentLookup lookup{.after =
+                            TimelinePosition{kRowCount / 2 * state.range(0), 0, {UINT64_MAX / 2}}};
   for (int64_t first = 0; first < kRowCount; first += kRowsPerPart) {
     std::string rows;
     for (int64_t index = first; index < first + kRowsPerPart; ++index) {

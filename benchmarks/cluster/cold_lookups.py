@@ -105,7 +105,7 @@ def run_scenario() -> None:
     parser.add_argument("--days", type=int, default=37, help="of generated data")
     parser.add_argument("--rows-per-day", type=int, default=150_000, help="of generated data")
     parser.add_argument("--iops", type=int, default=1000, help="of each node")
-    parser.add_argument("--rates", type=int, nargs=2, default=[40, 625], help="low and high")
+    parser.add_argument("--rates", type=int, nargs=2, default=[25, 625], help="low and high")
     parser.set_defaults(verify=False)
     arguments = parser.parse_args()
     with open_scenario(arguments) as scenario:

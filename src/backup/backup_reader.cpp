@@ -19,7 +19,7 @@ BackupReader::BackupReader(BackupDirectory directory, std::string name,
 
 StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits) {
   RestoreBatch batch;
-  batch.rows.reserve(limits.byte_count + limits.byte_count / 8);
+  batch.rows.bytes.reserve(limits.byte_count + limits.byte_count / 8);
   for (size_t read_byte_count = 0, part_count = 0; read_byte_count < limits.byte_count;) {
     if (!part_) RETURN_IF_ERROR(OpenNextPart(batch.file_errors));
     if (!part_) {
@@ -28,9 +28,9 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
       break;
     }
     ASSIGN_OR_RETURN(const auto rows, part_->ReadNextRows());
-    for (const RowView row : rows) {
+    for (const StampedRow& row : rows) {
       read_byte_count += row.GetBytes().size();
-      if (row.GetTime() >= manifest_->cutoff_us()) batch.rows += row.GetBytes();
+      if (row.GetTime() >= manifest_->cutoff_us()) batch.rows.AddRow(row, row.stamp.order_version);
     }
     if (!rows.empty()) continue;
     if (!part_->GetFileError().ok()) batch.file_errors.push_back(part_->GetFileError());

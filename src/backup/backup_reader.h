@@ -4,11 +4,12 @@
 
 #include "backup/backup_directory.h"
 #include "backup/backup_part_reader.h"
+#include "repair/reinserted_rows.h"
 
 namespace waybill {
 
 struct RestoreBatch {
-  std::string rows;
+  ReinsertedRows rows;
   // Set if the batch ends with a part: a reader that starts here continues after it.
   std::optional<proto::RestorePosition> position;
   bool is_last = false;

@@ -42,6 +42,8 @@ class RangeRestore {
 
   Task<Status> Run(LoadedBackup backup) {
     ReportFileErrors(backup.file_errors);
+    const bool is_foreign =
+        backup.descriptor.cluster_id() != context_.node.topology->GetClusterId();
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
@@ -54,7 +56,10 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      if (!batch.rows.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
+      if (is_foreign) {
+        for (uint64_t& version : batch.rows.order_versions) version = ImportOrderVersion(version);
+      }
+      if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
       *checkpoint.mutable_position() = *batch.position;
@@ -103,9 +108,9 @@ class RangeRestore {
         rows, [&](RowView row) { return earlier_times.Contains(row.GetTime()); });
   }
 
-  Task<Status> StartWrite(std::string rows) {
+  Task<Status> StartWrite(ReinsertedRows rows) {
     if (!should_yield_) context_.node.transfers->GetPacer().IgnoreSyncs();
-    co_await context_.AcquireBytes(rows.size());
+    co_await context_.AcquireBytes(rows.bytes.size());
     while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
     CO_RETURN_IF_ERROR(co_await WaitForWrites(GetLimits().batch_count - 1));
     writes_.Spawn(WriteBatch(std::move(rows)));
@@ -125,15 +130,16 @@ class RangeRestore {
     co_return error_;
   }
 
-  Task<WriteResult> WriteRows(std::string rows) {
+  Task<WriteResult> WriteRows(ReinsertedRows rows) {
     const TimePoint start_time = clock_.GetTime();
-    WriteResult result = co_await router_.WriteRows(std::move(rows));
+    WriteResult result =
+        co_await router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
     should_yield_ = result.has_client_writes || !result.error.ok() ||
                     clock_.GetTime() - start_time > kMaxWriteLatency;
     co_return result;
   }
 
-  Task<> WriteBatch(std::string rows) {
+  Task<> WriteBatch(ReinsertedRows rows) {
     ++write_count_;
     RestoreCounts counts;
     const RowWriter write_rows = std::bind_front(&RangeRestore::WriteRows, this);
@@ -143,7 +149,7 @@ class RangeRestore {
     if (start_version_ != 0 && counts.duplicate_count > 0) {
       // These were inserted by an attempt whose result was lost, on this node or on another.
       const uint64_t repeated_count =
-          counts.duplicate_count - std::min(counts.duplicate_count, CountEarlierRows(rows));
+          counts.duplicate_count - std::min(counts.duplicate_count, CountEarlierRows(rows.bytes));
       counts.inserted_count += repeated_count;
       counts.duplicate_count -= repeated_count;
     }

@@ -1,6 +1,5 @@
 #include "event/expiry.h"
 
-#include "event/row.h"
 #include "event/timestamp.h"
 
 namespace waybill {
@@ -24,20 +23,6 @@ Status MakeOutdatedCutoffError(const Status& expiry_error) {
 
 bool IsOutdatedCutoffError(const Status& status) {
   return absl::IsUnavailable(status) && GetMessage(status).starts_with(kOutdatedCutoffMessage);
-}
-
-uint64_t RemoveExpiredRows(std::string& rows, int64_t cutoff_us) {
-  std::string kept_rows;
-  uint64_t expired_count = 0;
-  for (const RowView row : SplitRows(rows)) {
-    if (row.GetTime() < cutoff_us) {
-      ++expired_count;
-    } else {
-      kept_rows += row.GetBytes();
-    }
-  }
-  rows = std::move(kept_rows);
-  return expired_count;
 }
 
 }  // namespace waybill

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "common/status.h"
 
@@ -15,8 +14,5 @@ Status CheckNotExpired(int64_t time_us, int64_t cutoff_us);
 // because other shards may have saved their rows, and because a retry tells which rows are invalid.
 Status MakeOutdatedCutoffError(const Status& expiry_error);
 bool IsOutdatedCutoffError(const Status& status);
-
-// Removes from the concatenated rows those below cutoff_us, and returns their number.
-uint64_t RemoveExpiredRows(std::string& rows, int64_t cutoff_us);
 
 }  // namespace waybill

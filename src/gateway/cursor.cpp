@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "event/event_parser.h"
+#include "query/timeline_position.h"
 
 namespace waybill {
 namespace {
@@ -33,6 +34,15 @@ std::optional<std::array<uint64_t, kCount>> ConsumeHexWords(std::string_view& te
     text.remove_prefix(kHexWordSize);
   }
   return words;
+}
+
+// A cursor ends with its order version, unless that is 0.
+std::string FormatOrderVersion(uint64_t version) {
+  return version == 0 ? "" : fmt::format("{:016x}", version);
+}
+
+std::optional<uint64_t> ParseOrderVersion(std::string_view text) {
+  return text.empty() ? 0 : ParseHex64(text);
 }
 
 std::string FormatTimeAndTieBreaker(RowView row) {
@@ -64,43 +74,45 @@ StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id) {
   return index;
 }
 
-std::string FormatTimelineCursor(RowView last_row, bool is_descending) {
-  return fmt::format("{}{:016x}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
-                     FormatTimeAndTieBreaker(last_row));
+std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {
+  return fmt::format("{}{:016x}{}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
+                     FormatTimeAndTieBreaker(last_row), FormatOrderVersion(order_version));
 }
 
 StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
                                                  std::string_view shipment_id, bool is_descending) {
   std::string_view remaining = cursor;
   const auto words = ConsumeHexWords<4>(remaining, GetTimelinePrefix(is_descending));
-  if (!words || !remaining.empty() || (*words)[0] != HashShipmentId(shipment_id)) {
+  const auto order_version = ParseOrderVersion(remaining);
+  if (!words || !order_version || (*words)[0] != HashShipmentId(shipment_id)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "cursor {} is not a next_cursor of shipment {} with order={}",
                      QuoteText(cursor), QuoteText(shipment_id), is_descending ? "desc" : "asc");
   }
   proto::TimelineKey key;
-  key.set_time_us(int64_t((*words)[1]));
-  key.set_tie_breaker_high((*words)[2]);
-  key.set_tie_breaker_low((*words)[3]);
+  ToProto({int64_t((*words)[1]), *order_version, {(*words)[2], (*words)[3]}}, &key);
   return key;
 }
 
 std::string FormatScanCursor(const ScanKey& last_key, bool is_descending) {
-  return fmt::format("{}{:016x}{:016x}{:016x}{:016x}", GetScanPrefix(is_descending),
+  return fmt::format("{}{:016x}{:016x}{:016x}{:016x}{}", GetScanPrefix(is_descending),
                      uint64_t(last_key.position.time), last_key.position.hash,
-                     last_key.tie_breaker.high, last_key.tie_breaker.low);
+                     last_key.tie_breaker.high, last_key.tie_breaker.low,
+                     FormatOrderVersion(uint64_t(last_key.order_version)));
 }
 
 StatusOr<ScanKey> ParseScanCursor(std::string_view cursor, bool is_descending) {
   std::string_view remaining = cursor;
   const auto words = ConsumeHexWords<4>(remaining, GetScanPrefix(is_descending));
-  if (!words || !remaining.empty()) {
+  const auto order_version = ParseOrderVersion(remaining);
+  if (!words || !order_version) {
     return MakeError(StatusCode::kInvalidArgument,
                      "cursor {} is not a next_cursor of a query with order={}", QuoteText(cursor),
                      is_descending ? "desc" : "asc");
   }
   const auto [time, hash, tie_breaker_high, tie_breaker_low] = *words;
-  return ScanKey{{int64_t(time), hash}, {tie_breaker_high, tie_breaker_low}};
+  return ScanKey{
+      {int64_t(time), hash}, int64_t(*order_version), {tie_breaker_high, tie_breaker_low}};
 }
 
 bool ExportPosition::Precedes(RowView row) const {

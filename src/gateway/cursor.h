@@ -17,7 +17,7 @@ std::string FormatToken(ClusterId cluster_id, LogIndex index);
 StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id);
 
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
-std::string FormatTimelineCursor(RowView last_row, bool is_descending);
+std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);
 // Fails if cursor belongs to another shipment or order.
 StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
                                                  std::string_view shipment_id, bool is_descending);

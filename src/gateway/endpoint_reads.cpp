@@ -45,7 +45,9 @@ StatusOr<ServerResponse> RenderTimeline(const proto::TimelineResponse& page, boo
   }
   body += ']';
   if (page.has_more()) {
-    body += fmt::format(R"(,"next_cursor":"{}")", FormatTimelineCursor(rows.back(), is_descending));
+    body +=
+        fmt::format(R"(,"next_cursor":"{}")",
+                    FormatTimelineCursor(rows.back(), page.last_order_version(), is_descending));
   }
   body += "}\n";
   return ServerResponse{.body = std::move(body)};

@@ -26,10 +26,13 @@ size_t EstimateRowShare(size_t page_row_count, size_t shard_count) {
 // Returns the key from which the shard has to continue, if it has more rows.
 StatusOr<std::optional<ScanKey>> MergeRows(const proto::ScanResponse& response, RowPage& page) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(response.rows()));
-  for (const RowView row : rows) page.OfferRow(row);
+  std::vector<uint64_t> versions(response.order_versions().begin(),
+                                 response.order_versions().end());
+  versions.resize(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) page.OfferRow(rows[index], versions[index]);
   if (!response.has_more()) return std::nullopt;
   if (rows.empty()) return absl::InternalError("a replica returned has_more without any row");
-  return page.GetOrder().ComputeKey(rows.back());
+  return page.GetOrder().ComputeKey(rows.back(), versions.back());
 }
 
 }  // namespace

@@ -63,7 +63,9 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
   if (!topology.shards().empty()) stored_topology_ = std::make_shared<const Topology>(topology);
 }
 
-Task<WriteResult> Router::WriteRows(std::string rows) { return writer_.WriteRows(std::move(rows)); }
+Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions));
+}
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {
   const uint64_t hash = HashShipmentId(request.shipment_id());

@@ -30,7 +30,7 @@ class Router {
   void SetStoredTopology(const proto::Topology& topology);
 
   // rows is a concatenation of well-formed rows, for any shards.
-  Task<WriteResult> WriteRows(std::string rows);
+  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);

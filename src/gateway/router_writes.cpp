@@ -40,10 +40,13 @@ WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
 }
 
 Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::string rows,
+                                                      std::vector<uint64_t> order_versions,
                                                       SharedTopology topology) {
   const bool is_large = rows.size() > kMaxBytesPerEvent;
-  auto partition = [rows = std::move(rows), topology = std::move(topology)]() mutable {
-    return std::make_unique<PartitionedBatch>(std::move(rows), *topology);
+  auto partition = [rows = std::move(rows), order_versions = std::move(order_versions),
+                    topology = std::move(topology)]() mutable {
+    return std::make_unique<PartitionedBatch>(std::move(rows), *topology,
+                                              std::move(order_versions));
   };
   if (!is_large) co_return partition();
   co_return co_await RunOnWorker(workers, Lane::kCompute, std::move(partition));
@@ -82,7 +85,7 @@ struct WriteRouter::BatchWrite {
 WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology)
     : runtime_(runtime), rpc_(rpc), topology_(topology) {}
 
-Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
+Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   if (const Status status = CheckTopology(topology); !status.ok()) {
@@ -91,7 +94,9 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows) {
 
   last_write_time_ = runtime_.clock.GetTime();
   BatchWrite batch(runtime_.clock);
-  batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), topology);
+  if (!topology->HasFeature(kCommitOrderFeature)) order_versions.clear();
+  batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
+                                      topology);
   if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
     WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
     result.was_refused = true;
@@ -229,8 +234,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
                         FindShardForRange(*topology, rows.hash_range));
     const RecipientList replicas = OrderReplicas(*topology, *assignment);
     for (const Recipient recipient : replicas) {
-      ToProto(rows.hash_range, request_.mutable_hash_range());
-      batch.CopyRows(rows.piece, rows.hash_range, *request_.mutable_rows());
+      batch.FillRequest(rows.piece, rows.hash_range, request_);
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);

@@ -34,7 +34,8 @@ class WriteRouter {
 
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology);
 
-  Task<WriteResult> WriteRows(std::string rows);
+  // order_versions is as in proto::WriteRequest.
+  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {});
   // Whether WriteRows may refuse a batch now.
   bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count

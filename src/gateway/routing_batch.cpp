@@ -4,9 +4,11 @@
 
 namespace waybill {
 
-PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology)
+PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology,
+                                   std::vector<uint64_t> order_versions)
     : bytes_(std::move(rows)),
       rows_(SplitRows(bytes_)),
+      order_versions_(std::move(order_versions)),
       next_row_indexes_(rows_.size()),
       pieces_(topology.GetMessage().shards_size()) {
   for (uint32_t index = 0; index < rows_.size(); ++index) {
@@ -48,11 +50,17 @@ bool PartitionedBatch::HasRows(const Piece& piece, HashRange hash_range) const {
   return has_rows;
 }
 
-void PartitionedBatch::CopyRows(const Piece& piece, HashRange hash_range,
-                                std::string& output) const {
+void PartitionedBatch::FillRequest(const Piece& piece, HashRange hash_range,
+                                   proto::WriteRequest& request) const {
+  ToProto(hash_range, request.mutable_hash_range());
+  request.clear_order_versions();
+  std::string& output = *request.mutable_rows();
   output.clear();
   output.reserve(piece.byte_count);
-  VisitRowIndexes(piece, hash_range, [&](uint32_t index) { output += rows_[index].GetBytes(); });
+  VisitRowIndexes(piece, hash_range, [&](uint32_t index) {
+    output += rows_[index].GetBytes();
+    if (!order_versions_.empty()) request.add_order_versions(order_versions_[index]);
+  });
 }
 
 void PartitionedBatch::AppendRowIndexes(const Piece& piece, HashRange hash_range,

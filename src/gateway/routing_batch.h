@@ -8,6 +8,7 @@
 
 #include "event/row.h"
 #include "manifest/topology.h"
+#include "proto/node.pb.h"
 
 namespace waybill {
 
@@ -25,8 +26,9 @@ class PartitionedBatch {
     uint32_t byte_count = 0;
   };
 
-  // rows is a concatenation of well-formed rows.
-  PartitionedBatch(std::string rows, const Topology& topology);
+  // rows is a concatenation of well-formed rows. order_versions is as in proto::WriteRequest.
+  PartitionedBatch(std::string rows, const Topology& topology,
+                   std::vector<uint64_t> order_versions = {});
   PartitionedBatch(const PartitionedBatch&) = delete;
   PartitionedBatch& operator=(const PartitionedBatch&) = delete;
   ~PartitionedBatch();
@@ -40,8 +42,8 @@ class PartitionedBatch {
 
   // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
   bool HasRows(const Piece& piece, HashRange hash_range) const;
-  // Replaces output with the rows.
-  void CopyRows(const Piece& piece, HashRange hash_range, std::string& output) const;
+  // Replaces the range, the rows and the order versions of request.
+  void FillRequest(const Piece& piece, HashRange hash_range, proto::WriteRequest& request) const;
   // Appends the rows' indexes within the batch.
   void AppendRowIndexes(const Piece& piece, HashRange hash_range,
                         std::vector<uint32_t>& indexes) const;
@@ -52,6 +54,7 @@ class PartitionedBatch {
 
   std::string bytes_;
   std::vector<RowView> rows_;
+  std::vector<uint64_t> order_versions_;
   std::vector<uint32_t> next_row_indexes_;  // For each row, the next one of its piece.
   std::vector<absl::InlinedVector<Piece, 1>> pieces_;
 };

@@ -281,7 +281,9 @@ class Node::Implementation {
   }
 
   RowWriter MakeRestoreWriter() {
-    return [this](std::string rows) { return restore_writer_.WriteRows(std::move(rows)); };
+    return [this](ReinsertedRows rows) {
+      return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
+    };
   }
 
   // Returns a topology in which this run is the registered one.

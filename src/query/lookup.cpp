@@ -26,11 +26,12 @@ class TimelineCollector {
   // Whether the size limit excluded a row.
   bool IsTruncated() const { return is_truncated_; }
 
-  // Returns false if no row that follows this one can be kept.
-  bool OfferRow(RowView row) {
-    const TimelineKey key = TimelineKey::FromRow(row);
+  // Returns false if no row that follows this one in its part can be kept. A part does not sort
+  // equal times by their order version.
+  bool OfferRow(const StampedRow& row) {
+    const TimelinePosition key = TimelinePosition::FromRow(row, row.stamp.order_version);
     if (after_ && !order_(*after_, key)) return true;
-    if (bound_ && !order_(key, *bound_)) return false;
+    if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
 
     if (bytes_.size() > 2 * byte_count_ + kMinCompactionBytes) CompactBytes();
     heap_.push_back({key, bytes_.size()});
@@ -44,11 +45,13 @@ class TimelineCollector {
       RemoveLastRow();
     }
     if (heap_.size() == max_row_count_) SetBound(heap_.front().key);
-    return !bound_ || order_(key, *bound_);
+    return true;
   }
 
   size_t GetRowCount() const { return heap_.size(); }
   size_t GetByteCount() const { return byte_count_; }
+
+  uint64_t GetLastOrderVersion() const { return heap_.front().key.order_version; }
 
   void RemoveLastRow() {
     std::ranges::pop_heap(heap_, order_, &Entry::key);
@@ -66,12 +69,12 @@ class TimelineCollector {
  private:
   struct Order {
     bool is_descending;
-    bool operator()(const TimelineKey& left, const TimelineKey& right) const {
+    bool operator()(const TimelinePosition& left, const TimelinePosition& right) const {
       return is_descending ? right < left : left < right;
     }
   };
   struct Entry {
-    TimelineKey key;
+    TimelinePosition key;
     size_t offset;  // In bytes_.
   };
   struct Storage {
@@ -99,20 +102,20 @@ class TimelineCollector {
     bytes_ = std::move(kept_bytes);
   }
 
-  void SetBound(const TimelineKey& key) {
+  void SetBound(const TimelinePosition& key) {
     bound_ = key;
     (order_.is_descending ? time_range_.first : time_range_.last) = key.time_us;
   }
 
   Order order_;
-  std::optional<TimelineKey> after_;
+  std::optional<TimelinePosition> after_;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;
   std::vector<Entry>& heap_ = storage_->heap;  // Its top is the last kept row.
   std::string& bytes_ = storage_->bytes;
-  size_t byte_count_ = 0;             // Of the kept rows.
-  std::optional<TimelineKey> bound_;  // Rows from this key onward cannot be added.
+  size_t byte_count_ = 0;                  // Of the kept rows.
+  std::optional<TimelinePosition> bound_;  // Rows from this key onward cannot be added.
   bool is_truncated_ = false;
 };
 
@@ -126,12 +129,12 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
   });
   for (const auto& [part, visible_range] : lookup.parts) {
     const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
-                            lookup.is_descending, lookup.after};
+                            lookup.is_descending};
     if (!visible_range.Contains(lookup.hash)) continue;
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();
 
-    Status status = part->ScanShipment(scan, context.GetMode(), [&](RowView row) {
+    Status status = part->ScanShipment(scan, context.GetMode(), [&](const StampedRow& row) {
       return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row);
     });
     if (!status.ok()) {
@@ -155,6 +158,7 @@ StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t 
 
   proto::TimelineResponse response;
   response.set_has_more(has_extra_row || collector.IsTruncated());
+  if (response.has_more()) response.set_last_order_version(collector.GetLastOrderVersion());
   collector.AppendRows(*response.mutable_rows());
   return response;
 }

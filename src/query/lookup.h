@@ -8,6 +8,7 @@
 #include "part/part.h"
 #include "proto/node.pb.h"
 #include "query/read_context.h"
+#include "query/timeline_position.h"
 
 namespace waybill {
 
@@ -19,8 +20,8 @@ struct ShipmentLookup {
   uint64_t hash = 0;
   TimeRange time_range;
   bool is_descending = false;
-  std::optional<TimelineKey> after;  // Exclusive, in the direction of the lookup.
-  std::vector<VisiblePart> parts;    // Execution reorders them.
+  std::optional<TimelinePosition> after;  // Exclusive, in the direction of the lookup.
+  std::vector<VisiblePart> parts;         // Execution reorders them.
 };
 
 // Returns the first rows of the lookup, at most limit of them.

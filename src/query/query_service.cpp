@@ -134,10 +134,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
   CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
                                                         time_range, request.is_descending()));
-  if (request.has_after()) {
-    const proto::TimelineKey& after = request.after();
-    lookup.after = {after.time_us(), {after.tie_breaker_high(), after.tie_breaker_low()}};
-  }
+  if (request.has_after()) lookup.after = FromProto(request.after());
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));

@@ -178,9 +178,9 @@ void ScanExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
   GetInput().filter.FilterRows(batch, rows);
   if (rows.empty()) return;
   if (phase_ == Phase::kReadingRows) {
-    batch.VisitRows(rows, [this](RowView row) {
+    batch.VisitRows(rows, [this](const StampedRow& row) {
       if (order_.GetPosition(row.GetTime(), row.GetHash()) <= page_positions_.GetLast()) {
-        page_.OfferRow(row);
+        page_.OfferRow(row, row.stamp.order_version);
       }
     });
     return;
@@ -195,7 +195,10 @@ void ScanExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
 
 void ScanExecution::FillResponse() {
   response_.mutable_rows()->reserve(page_.GetByteCount());
-  for (const auto& [key, row] : page_.GetRows()) response_.mutable_rows()->append(row);
+  for (const auto& [key, row] : page_.GetRows()) {
+    response_.mutable_rows()->append(row);
+    response_.add_order_versions(std::abs(key.order_version));
+  }
   response_.set_has_more(page_.IsTruncated() ||
                          page_positions_.GetLast() < requested_last_position_);
 }

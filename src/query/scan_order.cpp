@@ -3,19 +3,23 @@
 namespace waybill {
 
 ScanKey FromProto(const proto::ScanKey& key) {
-  return {{key.time(), key.hash()}, {key.tie_breaker_high(), key.tie_breaker_low()}};
+  return {{key.time(), key.hash()},
+          key.order_version(),
+          {key.tie_breaker_high(), key.tie_breaker_low()}};
 }
 
 void ToProto(const ScanKey& key, proto::ScanKey* output) {
   output->set_time(key.position.time);
   output->set_hash(key.position.hash);
+  output->set_order_version(key.order_version);
   output->set_tie_breaker_high(key.tie_breaker.high);
   output->set_tie_breaker_low(key.tie_breaker.low);
 }
 
-ScanKey ScanOrder::ComputeKey(RowView row) const {
+ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version) const {
   const Fingerprint tie_breaker = row.ComputeTieBreaker();
   return {GetPosition(row.GetTime(), row.GetHash()),
+          (is_descending ? -1 : 1) * int64_t(order_version),
           {OrientWord(tie_breaker.high), OrientWord(tie_breaker.low)}};
 }
 
@@ -27,8 +31,8 @@ RowPage::RowPage(const proto::ScanRequest& request)
   if (request.has_before()) end_key_ = FromProto(request.before());
 }
 
-void RowPage::OfferRow(RowView row) {
-  const ScanKey key = order_.ComputeKey(row);
+void RowPage::OfferRow(RowView row, uint64_t order_version) {
+  const ScanKey key = order_.ComputeKey(row, order_version);
   if ((after_key_ && key <= *after_key_) || (end_key_ && key >= *end_key_)) return;
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();

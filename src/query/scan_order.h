@@ -1,5 +1,5 @@
-// The order of a filtered scan: event time, shipment hash, tie breaker. It depends only on the
-// rows, so a cursor stays valid whichever parts, replicas and shards hold them.
+// The order of a filtered scan: event time, shipment hash, order version, tie breaker. No merge
+// changes it, so a cursor stays valid whichever parts, replicas and shards hold them.
 #pragma once
 
 #include <map>
@@ -7,7 +7,7 @@
 #include <string>
 
 #include "common/range.h"
-#include "event/row.h"
+#include "part/row_stamp.h"
 #include "proto/query.pb.h"
 
 namespace waybill {
@@ -21,6 +21,7 @@ struct ScanPosition {
 
 struct ScanKey {
   ScanPosition position;
+  int64_t order_version = 0;  // Negated, not inverted, so that a key without one stays valid.
   Fingerprint tie_breaker;
   auto operator<=>(const ScanKey&) const = default;
 };
@@ -42,7 +43,7 @@ struct ScanOrder {
   ScanPosition GetPosition(int64_t time_us, uint64_t hash) const {
     return {OrientWord(time_us), OrientWord(hash)};
   }
-  ScanKey ComputeKey(RowView row) const;
+  ScanKey ComputeKey(RowView row, uint64_t order_version) const;
 };
 
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
@@ -51,7 +52,7 @@ class RowPage {
   // Takes the order, the bounds and the limits from request.
   explicit RowPage(const proto::ScanRequest& request);
 
-  void OfferRow(RowView row);
+  void OfferRow(RowView row, uint64_t order_version);
 
   const std::map<ScanKey, std::string>& GetRows() const { return rows_; }
   size_t GetByteCount() const { return byte_count_; }

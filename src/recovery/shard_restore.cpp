@@ -82,7 +82,7 @@ class QuarantineRestore {
     if (scope_.reporting_shard) scope_.reporting_shard->SetUnrestoredEntryCount(entries_.size());
   }
 
-  Task<WriteResult> WriteRows(std::string rows, Status& write_error) {
+  Task<WriteResult> WriteRows(ReinsertedRows rows, Status& write_error) {
     WriteResult result = co_await write_rows_(std::move(rows));
     write_error = result.error;
     inserted_count_ += result.inserted_count;
@@ -102,7 +102,7 @@ class QuarantineRestore {
           {.cluster_id = context_.topology->GetClusterId(),
            .hash_range = scope_.hash_range,
            .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
-          [&](std::string rows) { return WriteRows(std::move(rows), write_error); });
+          [&](ReinsertedRows rows) { return WriteRows(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
       const bool is_write_error = !write_error.ok() && status == write_error;
       // kFailedPrecondition: nothing proves that the rows are this cluster's.

@@ -1,6 +1,7 @@
 #include "repair/quarantine_restore.h"
 
-#include "event/expiry.h"
+#include <algorithm>
+
 #include "part/part_salvager.h"
 
 namespace waybill {
@@ -26,31 +27,36 @@ Status CheckOrigin(const QuarantineEntry& entry, const std::optional<PartDescrip
                    entry.id);
 }
 
-std::string SelectRows(std::string_view rows, HashRange hash_range) {
-  std::string selected_rows;
-  for (const RowView row : SplitRows(rows)) {
-    if (hash_range.Contains(row.GetHash())) selected_rows += row.GetBytes();
+StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager, ClusterId cluster_id) {
+  ReinsertedRows rows;
+  ASSIGN_OR_RETURN(rows.bytes, salvager.ReadRows(kBatchBytes));
+  const std::optional<PartDescription>& description = salvager.GetDescription();
+  const bool is_foreign = description && description->cluster_id != cluster_id;
+  for (const RowStamp stamp : salvager.GetStamps()) {
+    rows.order_versions.push_back(is_foreign ? ImportOrderVersion(stamp.order_version)
+                                             : stamp.order_version);
   }
-  return selected_rows;
+  return rows;
 }
 
 }  // namespace
 
-Task<Status> WriteRowsWithRetries(Clock& clock, std::string rows, const RestoreOptions& options,
+Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts) {
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;
   while (true) {
-    counts.expired_count += RemoveExpiredRows(rows, options.get_cutoff());
-    if (rows.empty()) co_return OkStatus();
+    counts.expired_count += rows.KeepRows([cutoff_us = options.get_cutoff()](size_t, RowView row) {
+      return row.GetTime() >= cutoff_us;
+    });
+    if (rows.bytes.empty()) co_return OkStatus();
     const WriteResult result = co_await write_rows(rows);
     counts.inserted_count += result.inserted_count;
     counts.duplicate_count += result.duplicate_count;
     counts.token_index = std::max(counts.token_index, result.token_index);
     if (!IsRetryable(result.error) || clock.GetTime() >= deadline) co_return result.error;
-    const std::vector<RowView> sent_rows = SplitRows(rows);
-    std::string unsaved_rows;
-    for (const uint32_t index : result.unsaved_indexes) unsaved_rows += sent_rows[index].GetBytes();
-    rows = std::move(unsaved_rows);
+    rows.KeepRows([&](size_t index, RowView) {
+      return std::ranges::binary_search(result.unsaved_indexes, index);
+    });
     co_await SleepFor(clock, kRetryDelay);
   }
 }
@@ -67,19 +73,20 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
     co_return counts;
   }
   while (true) {
-    CO_ASSIGN_OR_RETURN(std::string rows,
-                        co_await RunOnWorker(runtime.workers, Lane::kBackground, [salvager] {
-                          return salvager->ReadRows(kBatchBytes);
-                        }));
-    if (rows.empty()) break;
+    CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
+                        co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                             [salvager, cluster_id = options.cluster_id] {
+                                               return ReadRows(*salvager, cluster_id);
+                                             }));
+    if (rows.bytes.empty()) break;
     if (!options.allows_foreign) {
       if (!counts.description && entry.record.cause.shard_id == 0) {
         CO_RETURN_IF_ERROR(salvager->GetIoError());
       }
       CO_RETURN_IF_ERROR(CheckOrigin(entry, counts.description, options.cluster_id));
     }
-    rows = SelectRows(rows, options.hash_range);
-    if (rows.empty()) continue;
+    rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
+    if (rows.bytes.empty()) continue;
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
     if (options.on_progress) options.on_progress(counts);

@@ -6,12 +6,13 @@
 
 #include "gateway/router_writes.h"
 #include "part/part_info.h"
+#include "repair/reinserted_rows.h"
 #include "storage/quarantine.h"
 
 namespace waybill {
 
-// Inserts a concatenation of rows, as Router::WriteRows does.
-using RowWriter = std::function<Task<WriteResult>(std::string rows)>;
+// Inserts rows, as Router::WriteRows does.
+using RowWriter = std::function<Task<WriteResult>(ReinsertedRows rows)>;
 
 struct RestoreCounts {
   uint64_t inserted_count = 0;
@@ -39,7 +40,7 @@ struct RestoreOptions {
 
 // Sends the unsaved rows again after each retryable error, and skips the expired ones. Adds to
 // counts.
-Task<Status> WriteRowsWithRetries(Clock& clock, std::string rows, const RestoreOptions& options,
+Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts);
 
 // Inserts the rows of entry that still verify, in bounded batches, and leaves the entry unchanged.

@@ -61,7 +61,7 @@ Task<Status> RedundancyChecker::CheckEntry(QuarantineEntry entry) {
       co_await RestoreQuarantineEntry(
           context_.runtime, entry,
           {.allows_foreign = true, .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
-          [this](std::string rows) { return RequireStoredRows(std::move(rows)); }));
+          [this](ReinsertedRows rows) { return RequireStoredRows(std::move(rows.bytes)); }));
   co_return counts.io_error;
 }
 

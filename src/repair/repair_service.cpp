@@ -35,8 +35,8 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   ToProto(ManifestEntry{.part = info, .visible_range = info.hash_range}, progress.mutable_part());
 }
 
-Task<WriteResult> CountRows(std::string rows) {
-  co_return WriteResult{.inserted_count = SplitRows(rows).size()};
+Task<WriteResult> CountRows(ReinsertedRows rows) {
+  co_return WriteResult{.inserted_count = rows.GetRowCount()};
 }
 
 }  // namespace
@@ -167,7 +167,9 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
             return is_inspection ? kNoCutoff : context_->topology->GetCutoff();
           },
       .on_progress = [&job](const RestoreCounts& counts) { FillProgress(counts, job.progress); }};
-  const RowWriter write_rows = std::bind_front(&Router::WriteRows, &router_);
+  const RowWriter write_rows = [this](ReinsertedRows rows) {
+    return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
+  };
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(context_->runtime, entry, options,

@@ -147,9 +147,9 @@ Task<> GroupCommitter::CommitGroup() {
   // Read before the first suspension: this is the head that TakeGroup checked against.
   const PartId head = state_.GetManifest().GetHead();
   const LogIndex head_version = state_.GetManifest().GetHeadVersion();
-  const PartIdentity identity{context_.topology->GetClusterId(),
-                              context_.part_ids.GenerateId(PartOrigin::kInsert),
-                              state_.GetHashRange(), context_.topology->GetFormats().part};
+  const PartIdentity identity{
+      context_.topology->GetClusterId(), context_.part_ids.GenerateId(PartOrigin::kInsert),
+      state_.GetHashRange(), context_.topology->GetFormats().part, state_.GetKnownIndex() + 1};
   std::vector<std::shared_ptr<RowBatch>> batches;
   size_t row_count = 0;
   for (const auto& submission : group_) {

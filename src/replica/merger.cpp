@@ -24,6 +24,25 @@ Duration ComputeTransferTimeout(Duration fixed_time, uint64_t byte_count, uint64
   return fixed_time + 1ms * (byte_count * 1000 / (mib_per_second * kMiB));
 }
 
+std::optional<uint64_t> SumStampDigests(std::span<const VisiblePart> parts, int64_t cutoff_us) {
+  uint64_t sum = 0;
+  for (const VisiblePart& visible : parts) {
+    if (!visible.part) return std::nullopt;
+    const StatusOr<uint64_t> digest = visible.ComputeStampDigest(cutoff_us);
+    if (!digest.ok()) return std::nullopt;
+    sum += *digest;
+  }
+  return sum;
+}
+
+// No manifest entry has the digest, so an input that is unreadable here leaves nothing to compare.
+Status CheckStamps(std::span<const VisiblePart> inputs, std::span<const VisiblePart> outputs,
+                   int64_t cutoff_us) {
+  const std::optional<uint64_t> expected = SumStampDigests(inputs, cutoff_us);
+  if (!expected || SumStampDigests(outputs, kNoCutoff) == expected) return OkStatus();
+  return absl::FailedPreconditionError("the outputs do not have the row versions of the inputs");
+}
+
 }  // namespace
 
 Merger::Merger(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -338,12 +357,15 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   // The entry's summary describes an input that keeps all rows, and its checksum covers that.
   RowSummary expected;
   std::vector<VisiblePart> narrowed_inputs;
-  std::vector<std::shared_ptr<const Part>> outputs;
+  std::vector<VisiblePart> inputs;
+  std::vector<VisiblePart> outputs;
   for (const ManifestEntry& input : merge.inputs) {
+    const auto stored = state_.FindStoredPart(input.part.id);
+    inputs.push_back({stored ? stored->part : nullptr, input.visible_range});
     if (input.KeepsAllRows(merge.cutoff_us)) {
       expected += {input.part.row_count, input.part.row_digest};
-    } else if (const auto stored = state_.FindStoredPart(input.part.id)) {
-      narrowed_inputs.push_back({stored->part, input.visible_range});
+    } else if (stored) {
+      narrowed_inputs.push_back(inputs.back());
     } else {
       co_return MakeError(StatusCode::kUnavailable, "input {} is missing", input.part.id);
     }
@@ -351,7 +373,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   CO_RETURN_IF_ERROR(co_await CheckOutputsStored(merge.outputs));
   outputs.reserve(merge.outputs.size());
   for (const PartInfo& output : merge.outputs) {
-    outputs.push_back(state_.FindStoredPart(output.id)->part);
+    outputs.push_back({state_.FindStoredPart(output.id)->part, output.hash_range});
   }
   co_return co_await RunOnWorker(
       context_.runtime.workers, Lane::kBackground,
@@ -363,10 +385,10 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
         }
         RowSummary actual;
         for (const auto& output : outputs) {
-          RETURN_IF_ERROR(output->VerifyRows());
-          actual += {output->GetInfo().row_count, output->GetInfo().row_digest};
+          RETURN_IF_ERROR(output.part->VerifyRows());
+          actual += {output.part->GetInfo().row_count, output.part->GetInfo().row_digest};
         }
-        if (actual == expected) return OkStatus();
+        if (actual == expected) return CheckStamps(inputs, outputs, cutoff_us);
         return MakeError(StatusCode::kDataLoss,
                          "the outputs have {} rows with digest {:#x}, expected {} with {:#x}",
                          actual.row_count, actual.row_digest, expected.row_count,

@@ -22,11 +22,20 @@ struct SortKey {
 
 }  // namespace
 
-StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range) {
+StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range,
+                                                    std::span<const uint64_t> order_versions) {
   auto batch = std::make_shared<RowBatch>();
   batch->bytes_ = std::move(bytes);
   ASSIGN_OR_RETURN(batch->rows_, ParseRows(batch->bytes_));
   batch->input_row_count_ = batch->rows_.size();
+  if (!order_versions.empty() && order_versions.size() != batch->rows_.size()) {
+    return MakeError(StatusCode::kInvalidArgument, "{} rows have {} order_versions",
+                     batch->rows_.size(), order_versions.size());
+  }
+  for (size_t index = 0; index < order_versions.size(); ++index) {
+    batch->order_versions_.emplace_back(batch->rows_[index].GetBytes().data(),
+                                        order_versions[index]);
+  }
 
   std::vector<SortKey> keys;
   keys.reserve(batch->rows_.size());
@@ -50,6 +59,12 @@ StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange
   }
   std::ranges::sort(batch->keys_, {}, &RowKey::time_us);
   return batch;
+}
+
+std::optional<uint64_t> RowBatch::FindOrderVersion(RowView row) const {
+  if (order_versions_.empty()) return std::nullopt;
+  return std::ranges::lower_bound(order_versions_, std::pair(row.GetBytes().data(), uint64_t{0}))
+      ->second;
 }
 
 bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
@@ -125,11 +140,15 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
   GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
   std::vector<RowView> rows;
   rows.reserve(keys.size());
+  std::vector<uint64_t> order_versions;
+  order_versions.reserve(keys.size());
   for (const SortKey& key : keys) {
     rows.push_back(key.row);
+    order_versions.push_back(
+        batches[key.batch_index]->FindOrderVersion(key.row).value_or(identity.commit_version));
     ++group.inserted_counts[key.batch_index];
   }
-  ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(identity, rows)));
+  ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(identity, rows, order_versions)));
   return group;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,12 +20,16 @@ struct CandidateParts {
 class RowBatch {
  public:
   // Checks, sorts and deduplicates the concatenated rows, which must lie within hash_range.
-  static StatusOr<std::shared_ptr<RowBatch>> Parse(std::string bytes, HashRange hash_range);
+  // order_versions is as in proto::WriteRequest.
+  static StatusOr<std::shared_ptr<RowBatch>> Parse(std::string bytes, HashRange hash_range,
+                                                   std::span<const uint64_t> order_versions = {});
 
   // Includes the rows that have been removed.
   size_t GetInputRowCount() const { return input_row_count_; }
   size_t GetByteCount() const { return bytes_.size(); }
   std::span<const RowView> GetRows() const { return rows_; }
+  // Empty for a new row. row is one of GetRows().
+  std::optional<uint64_t> FindOrderVersion(RowView row) const;
   // Of all input rows.
   int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }
   // Hulls of the rows that were found in stored parts. Empty if there are none.
@@ -46,6 +51,7 @@ class RowBatch {
   size_t input_row_count_ = 0;
   std::vector<RowView> rows_;
   std::vector<uint64_t> digests_;
+  std::vector<std::pair<const char*, uint64_t>> order_versions_;  // By the address of the row.
   std::vector<RowKey> keys_;  // Sorted by time. It keeps the keys of removed rows.
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();

@@ -50,7 +50,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   const bool has_backlog = GetQueuedBytes() >= kMinBacklogBytes;
   const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
   if (!request.is_background()) client_write_time_ = *admission;
-  auto response = co_await WriteRows(std::move(*request.mutable_rows()));
+  auto response = co_await WriteRows(request);
   if (response.ok() && request.is_background()) {
     response->set_has_client_writes(client_write_time_ > *admission - kClientIdleDelay);
   }
@@ -94,11 +94,12 @@ Status Writer::CheckCapacity(size_t byte_count) const {
   return OkStatus();
 }
 
-Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(std::string rows) {
+Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request) {
   const TimePoint arrival_time = context_.GetTime();
-  const bool is_small = rows.size() <= kMaxInlineBytes;
-  auto parse = [rows = std::move(rows), hash_range = state_.GetHashRange()]() mutable {
-    return RowBatch::Parse(std::move(rows), hash_range);
+  const bool is_small = request.rows().size() <= kMaxInlineBytes;
+  auto parse = [rows = std::move(*request.mutable_rows()), versions = request.order_versions(),
+                hash_range = state_.GetHashRange()]() mutable {
+    return RowBatch::Parse(std::move(rows), hash_range, {versions.data(), size_t(versions.size())});
   };
   CO_ASSIGN_OR_RETURN(
       const std::shared_ptr<RowBatch> batch,

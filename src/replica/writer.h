@@ -25,7 +25,7 @@ class Writer {
  private:
   size_t GetQueuedBytes() const;
   Status CheckCapacity(size_t byte_count) const;
-  Task<StatusOr<proto::WriteResponse>> WriteRows(std::string rows);
+  Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
   Status CheckCutoff(const RowBatch& batch) const;
   Task<Status> ConfirmDuplicates(const RowBatch& batch, LogIndex version);
 

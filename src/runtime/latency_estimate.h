@@ -26,7 +26,9 @@ class LatencyEstimate {
   }
   // For an operation that was abandoned, and so would have taken longer.
   void AddLowerBound(TimePoint start_time, TimePoint now) {
-    if (!IsKnown(now) || now - start_time > mean_) AddSample(start_time, now);
+    if (IsKnown(now) && now - start_time <= mean_) return;
+    AddSample(start_time, now);
+    mean_ = now - start_time;
   }
 
   std::optional<Duration> GetMean(TimePoint now) const {

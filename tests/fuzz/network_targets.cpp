@@ -123,7 +123,7 @@ bool FuzzHttpParser(std::string_view input) {
 std::vector<std::string> MakeCursorSeeds() {
   const std::string row = MakeSampleRows(1);
   return {FormatToken(kFuzzClusterId, kFirstLogIndex),
-          FormatTimelineCursor(RowView(row.data()), false),
+          FormatTimelineCursor(RowView(row.data()), 7, false),
           ComputeExportCursor(MakeSampleLines(1)).value()};
 }
 

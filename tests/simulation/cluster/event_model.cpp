@@ -23,6 +23,21 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   return event;
 }
 
+std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events) {
+  std::vector<const ModelEvent*> list;
+  list.reserve(events.size());
+  for (const auto& [row, event] : events) list.push_back(event);
+  return list;
+}
+
+std::vector<const ModelEvent*> EventModel::ListTimeline(std::string_view shipment_id) {
+  std::vector<const ModelEvent*> events = ListEvents(GetShipmentEvents(shipment_id));
+  std::ranges::stable_sort(events, {}, [](const ModelEvent* event) {
+    return std::pair(event->GetRow().GetTime(), event->stamp.order_version);
+  });
+  return events;
+}
+
 ModelEvent* EventModel::FindEvent(RowView row) const {
   const auto event = events_by_bytes_.find(row.GetBytes());
   return event == events_by_bytes_.end() ? nullptr : event->second;

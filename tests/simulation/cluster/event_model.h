@@ -9,7 +9,7 @@
 
 #include "common/ids.h"
 #include "common/range.h"
-#include "event/row.h"
+#include "part/row_stamp.h"
 #include "runtime/clock.h"
 
 namespace waybill {
@@ -28,6 +28,7 @@ struct ModelEvent {
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
+  RowStamp stamp;                // In its last insert part.
   int visible_entry_count = 0;   // Meaningless once the event has expired.
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };
@@ -43,6 +44,8 @@ struct Expiry {
 using EventList = std::vector<ModelEvent*>;
 using OrderedEvents = std::map<RowView, const ModelEvent*>;
 
+std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events);
+
 class EventModel {
  public:
   ModelEvent& AddEvent(const RowFields& fields);
@@ -55,6 +58,7 @@ class EventModel {
   const OrderedEvents& GetShipmentEvents(std::string_view shipment_id) {
     return shipment_events_[std::string(shipment_id)];
   }
+  std::vector<const ModelEvent*> ListTimeline(std::string_view shipment_id);
 
   // The highest cutoff that any topology has had. A write of an earlier event may be refused.
   int64_t GetIngestCutoff() const { return ingest_cutoff_us_; }

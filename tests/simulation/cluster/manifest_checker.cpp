@@ -230,6 +230,25 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   if (edit.added_size() > 1) world_.IncrementCounter("merge.several_outputs");
 }
 
+void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
+  bool is_valid = stamp == event.stamp;
+  if (entry.level == 0 && entry.part.format_version > 1) {
+    const auto is_earlier = [&](const auto& element) {
+      const ModelEvent& other = *element.second;
+      return other.stamp.commit_version < stamp.commit_version ||
+             (!other.part_ids.empty() && other.part_ids.back() == entry.part.id);
+    };
+    is_valid =
+        stamp.commit_version <= log_index_ && stamp.order_version <= stamp.commit_version &&
+        std::ranges::all_of(model_.GetShipmentEvents(event.GetRow().GetShipmentId()), is_earlier);
+    event.stamp = stamp;
+  }
+  if (is_valid) return;
+  verdict_.ReportSafetyViolation("commit order", "part {} has versions {:#x} and {:#x} for {}",
+                                 entry.part.id, stamp.commit_version, stamp.order_version,
+                                 event.Describe());
+}
+
 const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const ManifestEntry& entry,
                                                const ReplicaDisks& disks) {
   const PartId id = entry.part.id;
@@ -253,7 +272,7 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
 
   CommittedPart committed{entry, log_index_, std::string(part->GetMemoryBytes())};
   const VisiblePart visible_part{part, HashRange{}};
-  const auto add_row = [&](RowView row) {
+  const auto add_row = [&](const StampedRow& row) {
     ModelEvent* const event = model_.FindEvent(row);
     if (event == nullptr || !entry.part.hash_range.Contains(row.GetHash()) ||
         !entry.part.time_range.Contains(row.GetTime())) {
@@ -261,6 +280,7 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
                                      id, DescribeRow(row));
       return false;
     }
+    CheckStamp(entry, row.stamp, *event);
     event->part_ids.push_back(id);
     committed.events.push_back(event);
     return true;

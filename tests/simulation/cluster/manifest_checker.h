@@ -120,6 +120,8 @@ class ManifestChecker {
   void RelistParts(ShardModel& shard, const proto::ShardEdit& edit);
   void FinishRestore(ReplicaId replica_id);
   void ApplyProcess(const proto::Process& process);
+  // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
+  void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
   const CommittedPart* LoadPart(const ShardModel& shard, const ManifestEntry& entry,
                                 const ReplicaDisks& disks);

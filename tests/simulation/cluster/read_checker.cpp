@@ -23,8 +23,8 @@ ReadChecker::ReadChecker(EventModel& model, Verdict& verdict, const proto::ReadO
           proto::Consistency_Name(options.consistency()), options.token_index(), start_time / 1us)),
       has_faults_(has_faults) {}
 
-void ReadChecker::CheckPage(const OrderedEvents& scope, bool is_descending, std::string_view rows,
-                            bool is_last_page) {
+void ReadChecker::CheckPage(std::vector<const ModelEvent*> scope, bool is_descending,
+                            std::string_view rows, bool is_last_page) {
   const std::vector<const ModelEvent*> page = ResolveRows(rows);
   LogIndex page_version = 0;
   for (const ModelEvent* event : page) page_version = std::max(page_version, event->commit_version);
@@ -35,11 +35,10 @@ void ReadChecker::CheckPage(const OrderedEvents& scope, bool is_descending, std:
                                    description_, page_version, event->Describe());
   }
 
-  std::vector<const ModelEvent*> candidates;
-  candidates.reserve(scope.size());
-  for (const auto& [row, event] : scope) {
-    if (time_range_.Contains(row.GetTime())) candidates.push_back(event);
-  }
+  std::vector<const ModelEvent*> candidates = std::move(scope);
+  std::erase_if(candidates, [this](const ModelEvent* event) {
+    return !time_range_.Contains(event->GetRow().GetTime());
+  });
   if (is_descending) std::ranges::reverse(candidates);
   auto position = previous_event_ == nullptr ? candidates.begin()
                                              : std::ranges::find(candidates, previous_event_) + 1;
@@ -71,7 +70,8 @@ void ReadChecker::CheckLatestRows(const std::vector<std::string>& shipment_ids,
                                   std::string_view rows) {
   std::vector<const ModelEvent*> events = ResolveRows(rows);
   for (const std::string& shipment_id : shipment_ids) {
-    for (const auto& [row, event] : std::views::reverse(model_.GetShipmentEvents(shipment_id))) {
+    const std::vector<const ModelEvent*> timeline = model_.ListTimeline(shipment_id);
+    for (const ModelEvent* event : std::views::reverse(timeline)) {
       if (const auto match = std::ranges::find(events, event); match != events.end()) {
         events.erase(match);
         break;

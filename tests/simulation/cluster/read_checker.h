@@ -16,7 +16,7 @@ class ReadChecker {
 
   // The next page of a timeline or an export of scope. After the last page, nothing that is
   // required may remain.
-  void CheckPage(const OrderedEvents& scope, bool is_descending, std::string_view rows,
+  void CheckPage(std::vector<const ModelEvent*> scope, bool is_descending, std::string_view rows,
                  bool is_last_page);
   void CheckLatestRows(const std::vector<std::string>& shipment_ids, std::string_view rows);
   void CheckCount(uint64_t row_count);

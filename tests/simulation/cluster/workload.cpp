@@ -3,6 +3,7 @@
 #include "support/event_count.h"
 
 #include "event/expiry.h"
+#include "query/timeline_position.h"
 
 namespace waybill {
 namespace {
@@ -75,7 +76,8 @@ Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
     const auto page = co_await SendRead<proto::ExportResponse>(
         "export", node, [request](Router& router) { return router.ReadExportPage(request); });
     if (!page) break;
-    checker.CheckPage(model_.GetOrderedEvents(), false, page->rows(), !page->has_next());
+    checker.CheckPage(ListEvents(model_.GetOrderedEvents()), false, page->rows(),
+                      !page->has_next());
     if (!page->has_next()) co_return true;
     request = page->next();
   }
@@ -159,7 +161,8 @@ Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::Read
     const auto page = co_await SendRead<proto::TimelineResponse>(
         "timeline", node, [request](Router& router) { return router.ReadTimeline(request); });
     if (!page) co_return;
-    checker.CheckPage(scope, request.is_descending(), page->rows(), !page->has_more());
+    checker.CheckPage(model_.ListTimeline(shipment_id), request.is_descending(), page->rows(),
+                      !page->has_more());
     if (verdict_.GetViolation()) co_return;
     const std::vector<RowView> rows = SplitRows(page->rows());
     if (rows.size() > request.limit() || (rows.empty() && page->has_more())) {
@@ -169,10 +172,8 @@ Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::Read
     }
     if (!page->has_more()) co_return;
     world_.IncrementCounter("timeline.next_page");
-    const Fingerprint tie_breaker = rows.back().ComputeTieBreaker();
-    request.mutable_after()->set_time_us(rows.back().GetTime());
-    request.mutable_after()->set_tie_breaker_high(tie_breaker.high);
-    request.mutable_after()->set_tie_breaker_low(tie_breaker.low);
+    ToProto(TimelinePosition::FromRow(rows.back(), page->last_order_version()),
+            request.mutable_after());
   }
 }
 

@@ -73,7 +73,7 @@ class BackupTest : public OperationFixture {
     RowSet rows;
     for (RestoreBatch batch; !batch.is_last;) {
       batch = reader.ReadBatch({.byte_count = kMiB}).value();
-      for (const RowView row : SplitRows(batch.rows)) {
+      for (const RowView row : SplitRows(batch.rows.bytes)) {
         EXPECT_TRUE(rows.emplace(row.GetBytes()).second) << "a duplicate event";
       }
     }

@@ -22,7 +22,8 @@ class BackupReaderTest : public BackupFixture {
     BackupReader reader(directory_, kFirstName, descriptor_, hash_range, position);
     for (Result result;;) {
       ASSIGN_OR_RETURN(const RestoreBatch batch, reader.ReadBatch(limits));
-      for (const RowView row : SplitRows(batch.rows)) result.rows.emplace_back(row.GetBytes());
+      for (const RowView row : SplitRows(batch.rows.bytes))
+        result.rows.emplace_back(row.GetBytes());
       for (const Status& error : batch.file_errors) result.file_errors.push_back(error);
       if (batch.position) result.positions.emplace_back(*batch.position, result.rows.size());
       if (batch.is_last) return result;

@@ -32,7 +32,7 @@ TEST(TokenTest, RefusesMalformedAndForeignTokens) {
 TEST(CursorTest, BindsATimelineCursorToItsShipmentAndOrder) {
   std::string row;
   AppendRow({.shipment_id = "a", .time_us = -5}, row);
-  const std::string cursor = FormatTimelineCursor(RowView(row.data()), true);
+  const std::string cursor = FormatTimelineCursor(RowView(row.data()), 0, true);
   EXPECT_EQ(ParseTimelineCursor(cursor, "a", true).value().time_us(), -5);
   EXPECT_FALSE(ParseTimelineCursor(cursor, "b", true).ok());
   EXPECT_FALSE(ParseTimelineCursor(cursor, "a", false).ok());

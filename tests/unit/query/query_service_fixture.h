@@ -75,10 +75,8 @@ class QueryServiceTest : public testing::Test, private WorkerPool {
       EXPECT_LE(row_count, request.limit());
       EXPECT_TRUE(row_count > 0 || !request.has_after()) << "has_more preceded an empty page";
       if (!response.has_more()) return rows;
-      const RowView last_row = ViewRow(rows.back());
-      request.mutable_after()->set_time_us(last_row.GetTime());
-      request.mutable_after()->set_tie_breaker_high(last_row.ComputeTieBreaker().high);
-      request.mutable_after()->set_tie_breaker_low(last_row.ComputeTieBreaker().low);
+      ToProto(TimelinePosition::FromRow(ViewRow(rows.back()), response.last_order_version()),
+              request.mutable_after());
     }
   }
 

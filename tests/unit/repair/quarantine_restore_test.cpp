@@ -36,7 +36,8 @@ class QuarantineRestoreTest : public testing::Test {
   }
 
   // Saves at most max_saved_count_ rows.
-  Task<WriteResult> WriteRows(std::string bytes) {
+  Task<WriteResult> WriteRows(ReinsertedRows batch) {
+    const std::string& bytes = batch.bytes;
     max_batch_bytes_ = std::max(max_batch_bytes_, bytes.size());
     WriteResult result;
     const std::vector<RowView> rows = SplitRows(bytes);
