@@ -249,7 +249,7 @@ bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
   if (!manifest_checker_.CanWipeDisk(node)) return false;
   spdlog::info("replacing the disk of {} with {} files", node.GetName(), contents.files.size());
   world_.IncrementCounter(contents.files.empty() ? "disk.wiped" : "disk.rolled_back");
-  if (!has_random_faults_ || !node.IsRunning() || random_.DrawBool(0.6)) {
+  if (!has_random_faults_ || !node.IsRunning() || node.runs_release_1 || random_.DrawBool(0.6)) {
     node.process.LosePower();
   } else {
     world_.IncrementCounter("disk.mounted_over");

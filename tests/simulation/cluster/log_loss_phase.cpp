@@ -69,9 +69,9 @@ void ForkLog(SimulationRun& run, LogContents old_contents) {
 }
 
 Task<Status> WaitForFreeze(SimulationRun& run) {
-  const auto status = co_await SimulatedCluster::CallRouter<StatusOr<proto::ClusterStatusResponse>>(
+  const auto status = co_await SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
       *run.random.DrawElement(run.cluster.GetNodes()),
-      [](Router& router) { return router.GetClusterStatus(); });
+      [](NodeProgram& program) { return program.GetClusterStatus(); });
   const bool is_frozen = status && status->ok() && !(*status)->freeze_reason().empty();
   co_return is_frozen ? OkStatus() : absl::UnavailableError("the status has no freeze_reason");
 }
@@ -194,8 +194,10 @@ void CheckLogLoss(SimulationRun& run) {
       run.random.DrawElement(run.manifest_checker.GetShards()).second.ListNodes();
   std::ranges::rotate(replicas, replicas.begin() + int64_t(run.random.DrawIndex(replicas.size())));
   using enum ReplicaFault;
-  const ReplicaFault fault =
-      run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage, kLateDamage, kLostHolders});
+  const ReplicaFault fault = replicas[0]->may_run_release_1
+                                 ? run.random.DrawChoice({kNone, kLostNode})
+                                 : run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage,
+                                                          kLateDamage, kLostHolders});
   const bool has_lag = fault == kLostHolders || run.random.DrawBool(0.5);
   LoseLog(run, has_lag ? replicas[0] : nullptr);
   if (fault == kEarlyDamage) DamageNode(run, *run.random.DrawElement(replicas));

@@ -28,6 +28,8 @@ class ManifestChecker {
                   EventModel& model, Verdict& verdict);
 
   void SetObservers(Observers observers) { observers_ = std::move(observers); }
+  // The constructor makes it the observer of the log store.
+  void ApplyRecord(const LogAppend& append);
 
   // Empty before Init. A split, a merge or a recovery invalidates references to the shards.
   const ShardModelMap& GetShards() const { return shards_; }
@@ -115,7 +117,6 @@ class ManifestChecker {
   };
   using ReplicaDisks = std::vector<ReplicaDisk>;
 
-  void ApplyRecord(const LogAppend& append);
   void StartEpoch();
   void RelistParts(ShardModel& shard, const proto::ShardEdit& edit);
   void FinishRestore(ReplicaId replica_id);

@@ -79,7 +79,8 @@ Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
   CO_RETURN_IF_ERROR(
       (co_await rpc_.Call(kPurgeQuarantineMethod, {node.GetAddress()}, request, kRequestTimeout))
           .status());
-  if (node.process.GetDisk().GetRestoreCount() != restore_count) co_return OkStatus();
+  if (node.process.GetDisk().GetRestoreCount() != restore_count || node.may_run_release_1)
+    co_return OkStatus();
   for (const RowView row : SplitRows(purged_rows)) {
     const ModelEvent* const event = model_.FindEvent(row);
     if (row.GetTime() < model_.GetIngestCutoff() || (event != nullptr && event->IsCommitted()))

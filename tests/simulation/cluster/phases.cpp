@@ -42,9 +42,9 @@ uint64_t CountCrashes(const SimulatedCluster& cluster) {
 }
 
 Task<Status> FindPartInStatus(SimulationRun& run, PartId id) {
-  const auto status = co_await SimulatedCluster::CallRouter<StatusOr<proto::ClusterStatusResponse>>(
+  const auto status = co_await SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
       *run.random.DrawElement(run.cluster.GetNodes()),
-      [](Router& router) { return router.GetClusterStatus(); });
+      [](NodeProgram& program) { return program.GetClusterStatus(); });
   if (!status || !status->ok()) co_return absl::UnavailableError("the status request failed");
   for (const proto::NodeStatus& node : (*status)->nodes()) {
     for (const proto::ReplicaReport& report : node.reports()) {

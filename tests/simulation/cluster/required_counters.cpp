@@ -180,6 +180,11 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
     names.push_back(fmt::format("fault.{}", GetFaultName(FaultKind(index))));
   }
   AddOperationPatterns(seed_count >= kLongRunSeedCount, names);
+  return ListUnmatchedPatterns(counters, std::move(names));
+}
+
+std::vector<std::string> ListUnmatchedPatterns(const CounterMap& counters,
+                                               std::vector<std::string> names) {
   std::erase_if(names, [&](const std::string& pattern) {
     return std::ranges::any_of(counters, [&](const auto& counter) {
       return counter.second > 0 && fnmatch(pattern.c_str(), counter.first.c_str(), 0) == 0;

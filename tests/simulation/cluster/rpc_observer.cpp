@@ -1,6 +1,5 @@
 #include "simulation/cluster/rpc_observer.h"
 
-#include "rpc/frame.h"
 #include "rpc/methods.h"
 
 namespace waybill {
@@ -15,11 +14,16 @@ Message Parse(std::string_view payload) {
 
 class ConnectionObserver {
  public:
-  ConnectionObserver(World& world, const ManifestChecker& manifest_checker, Verdict& verdict)
-      : world_(world), manifest_checker_(manifest_checker), verdict_(verdict) {}
+  ConnectionObserver(World& world, const ManifestChecker& manifest_checker, Verdict& verdict,
+                     const FrameObserver& on_frame)
+      : world_(world),
+        manifest_checker_(manifest_checker),
+        verdict_(verdict),
+        on_frame_(on_frame) {}
 
   void HandleBytes(bool is_from_client, std::string_view bytes) {
     const auto handle_frame = [this](const FrameHeader& header, std::string_view payload) {
+      if (on_frame_) on_frame_(header, payload);
       if (header.kind == FrameKind::kRequest) {
         HandleRequest(header, payload);
       } else if (auto call = calls_.extract(header.call_id);
@@ -104,6 +108,7 @@ class ConnectionObserver {
   World& world_;
   const ManifestChecker& manifest_checker_;
   Verdict& verdict_;
+  const FrameObserver& on_frame_;
   FrameDecoder request_decoder_;
   FrameDecoder response_decoder_;
   std::map<uint64_t, std::function<void(std::string_view response)>> calls_;  // By call id.
@@ -111,10 +116,12 @@ class ConnectionObserver {
 
 }  // namespace
 
-void ObserveRpcs(World& world, const ManifestChecker& manifest_checker, Verdict& verdict) {
+void ObserveRpcs(World& world, const ManifestChecker& manifest_checker, Verdict& verdict,
+                 const FrameObserver& on_frame) {
   world.SetStreamObserverFactory([&]() -> StreamObserver {
-    return std::bind_front(&ConnectionObserver::HandleBytes,
-                           std::make_unique<ConnectionObserver>(world, manifest_checker, verdict));
+    return std::bind_front(
+        &ConnectionObserver::HandleBytes,
+        std::make_unique<ConnectionObserver>(world, manifest_checker, verdict, on_frame));
   });
 }
 

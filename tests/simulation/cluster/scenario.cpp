@@ -206,6 +206,10 @@ Scenario AddRetention(Random& random, Scenario scenario) {
   return scenario;
 }
 
+Scenario DrawCompleteScenario(Random& random) {
+  return AddRetention(random, AddOperations(random, DrawScenario(random)));
+}
+
 std::string DescribeScenario(const Scenario& scenario) {
   std::vector<std::string_view> fault_names;
   fault_names.reserve(scenario.faults.kinds.size());

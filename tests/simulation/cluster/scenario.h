@@ -132,6 +132,7 @@ struct Scenario {
   size_t rack_count = 3;
   int64_t max_clock_drift_ppm = 0;
   Duration min_clock_step{};
+  Duration disk_check_interval = 250ms;
   // Without names and addresses.
   NodeOptions node;
   CoordinatorOptions coordinator;
@@ -150,6 +151,8 @@ Scenario DrawScenario(Random& random);
 // Gives most scenarios spare nodes, further racks, operations and faults that are aimed at them.
 Scenario AddOperations(Random& random, Scenario scenario);
 Scenario AddRetention(Random& random, Scenario scenario);
+// Applies the three functions above.
+Scenario DrawCompleteScenario(Random& random);
 std::string DescribeScenario(const Scenario& scenario);
 
 }  // namespace waybill

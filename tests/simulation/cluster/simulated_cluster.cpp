@@ -13,7 +13,7 @@ bool IsInjectedDiskError(const Status& error) {
          GetMessage(error).find(SimulatedDisk::kFullMessage) != std::string_view::npos;
 }
 
-Task<bool> StopNode(Node& node) {
+Task<bool> StopNode(NodeProgram& node) {
   co_await node.Stop();
   co_return true;
 }
@@ -58,13 +58,12 @@ Server& SimulatedCluster::GetNode(std::string_view name) {
 void SimulatedCluster::StartServer(Server& server) {
   if (server.IsRunning() || server.is_held_down) return;
   spdlog::info("starting {}", server.GetName());
-  Runtime& runtime = server.process.GetRuntime();
   const auto on_fatal_error = [this, &server](const Status& error) {
     HandleFatalError(server, error);
   };
   Status status;
   if (server.IsNode()) {
-    server.node = std::make_unique<Node>(runtime, MakeNodeOptions(server), on_fatal_error);
+    server.node = program_factory_->CreateNode(server, MakeNodeOptions(server), on_fatal_error);
     status = server.node->Start();
   } else {
     CoordinatorOptions options = scenario_.coordinator;
@@ -72,7 +71,7 @@ void SimulatedCluster::StartServer(Server& server) {
     options.rack = server.rack;
     options.listen_address = options.advertised_address = server.GetAddress();
     server.coordinator =
-        std::make_unique<Coordinator>(runtime, *server.log, std::move(options), on_fatal_error);
+        program_factory_->CreateCoordinator(server, std::move(options), on_fatal_error);
     status = server.coordinator->Start();
   }
   if (!status.ok()) HandleFatalError(server, status);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "simulation/cluster/scenario.h"
+#include "simulation/cluster/server_program.h"
 #include "simulation/cluster/verdict.h"
 
 namespace waybill {
@@ -23,13 +24,16 @@ struct Server {
   SimulatedProcess& process;
   std::string rack;
   std::unique_ptr<SimulatedLog> log;  // Only for a coordinator.
-  std::unique_ptr<Coordinator> coordinator;
-  std::unique_ptr<Node> node;
+  std::unique_ptr<ServerProgram> coordinator;
+  std::unique_ptr<NodeProgram> node;
   std::unique_ptr<TaskScope> client_requests = std::make_unique<TaskScope>();
   bool has_duplicate = false;      // Another process may register with its name.
   bool is_held_down = false;       // StartServer has no effect.
   bool is_forgotten = false;       // The log has its tombstone.
   bool is_out_of_service = false;  // The operator is about to stop or forget it.
+  // Release 1 is exempt from some faults and checks; docs/simulator.md lists them.
+  bool runs_release_1 = false;
+  bool may_run_release_1 = false;
 };
 
 class SimulatedCluster {
@@ -50,6 +54,8 @@ class SimulatedCluster {
   std::vector<std::string> GetCoordinatorAddresses() const;
   NodeOptions MakeNodeOptions(const Server& node) const;
 
+  // It must outlive the servers that it has started.
+  void SetProgramFactory(ProgramFactory& factory) { program_factory_ = &factory; }
   // Has no effect on a running server.
   void StartServer(Server& server);
   // Called during each crash, after the server's objects are destroyed.
@@ -65,18 +71,11 @@ class SimulatedCluster {
   // Returns whether node has finished its graceful stop, after which the caller must crash it.
   static Task<bool> StopGracefully(Server& node);
 
-  template <typename Result>
-  static Task<std::optional<Result>> CallRouter(Server& server,
-                                                std::function<Task<Result>(Router&)> request) {
-    return CallNode<Result>(
-        server, [request = std::move(request)](Node& node) { return request(node.GetRouter()); });
-  }
-
   // Runs request(node) in the process of server. The result is empty if the server is down or
   // crashes first.
   template <typename Result>
   static Task<std::optional<Result>> CallNode(Server& server,
-                                              std::function<Task<Result>(Node&)> request) {
+                                              std::function<Task<Result>(NodeProgram&)> request) {
     const Future<std::optional<Result>> result;
     auto reply = std::make_unique<PendingReply<Result>>(result);
     if (server.IsRunning()) {
@@ -112,6 +111,8 @@ class SimulatedCluster {
   SimulatedProcess& client_process_;
   SimulatedLogStore log_store_;
   std::function<void(Server&)> crash_observer_;
+  ProgramFactory default_program_factory_;
+  ProgramFactory* program_factory_ = &default_program_factory_;
   std::deque<Server> servers_;
   std::vector<Server*> nodes_;
   std::vector<Server*> coordinators_;

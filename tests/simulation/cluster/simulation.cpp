@@ -13,6 +13,8 @@ constexpr std::array<void (*)(SimulationRun&), kPhaseCount> kPhaseFunctions = {
     CheckCoordinatorOutage, CheckFullDisks, CheckReplicaLoss, CheckUnavailablePart,
     CheckDuplicateProcess,  CheckLogLoss,   CheckNodeLoss,    CheckExpiryOnFullDisks};
 
+}  // namespace
+
 void StartCluster(SimulationRun& run) {
   for (Server& server : run.cluster.GetServers()) {
     run.world.ScheduleAfter(run.random.DrawDuration({0ms, 50ms}),
@@ -60,25 +62,46 @@ void CheckFinalContents(SimulationRun& run) {
   if (!has_faults) run.workload.CheckInsertedCount();
 }
 
-std::vector<void (*)(SimulationRun&)> ListSteps(const FaultOptions& faults) {
-  std::vector<void (*)(SimulationRun&)> steps = {StartCluster, RunWorkload, FinishOperations};
+std::vector<SimulationStep> ListPhaseSteps(const FaultOptions& faults) {
+  std::vector<SimulationStep> steps = {FinishOperations};
   if (faults.has_quorum_loss_phase) steps.push_back(CheckQuorumLoss);
   steps.push_back(ConvergeReplicas);
   for (const Phase phase : faults.phases) {
     steps.insert(steps.end(), {kPhaseFunctions.at(size_t(phase)), ConvergeReplicas});
   }
+  return steps;
+}
+
+std::vector<SimulationStep> ListSteps(const FaultOptions& faults) {
+  std::vector<SimulationStep> steps = ListPhaseSteps(faults);
+  steps.insert(steps.begin(), RunWorkload);
   if (faults.has_operator) steps.push_back(CheckQuarantineCommands);
   steps.push_back(CheckBackups);
   steps.push_back(CheckFinalContents);
   return steps;
 }
 
-}  // namespace
+void RunSteps(SimulationRun& run, const std::vector<SimulationStep>& steps) {
+  for (const SimulationStep run_step : steps) {
+    if (run.HasFailed()) break;
+    spdlog::info("starting the next step");
+    run_step(run);
+  }
+}
 
 SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
+  return RunScenario(seed, is_verbose, DrawCompleteScenario, [](SimulationRun& run) {
+    StartCluster(run);
+    RunSteps(run, ListSteps(run.scenario.faults));
+  });
+}
+
+SimulationResult RunScenario(uint64_t seed, bool is_verbose,
+                             const std::function<Scenario(Random&)>& draw_scenario,
+                             const std::function<void(SimulationRun&)>& run_steps) {
   World world(seed);
   const SimulationLogger logger(world, is_verbose);
-  SimulationRun run(world);
+  SimulationRun run(world, draw_scenario(world.GetRandom()));
   const Scenario& scenario = run.scenario;
   spdlog::info("{}", DescribeScenario(scenario));
   world.IncrementCounter(scenario.HasFaults() ? "run.with_faults" : "run.without_faults");
@@ -88,11 +111,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
   }
   if (scenario.max_clock_drift_ppm != 0) world.IncrementCounter("run.with_clock_drift");
   if (scenario.min_clock_step != 0ns) world.IncrementCounter("run.with_clock_steps");
-  for (const auto run_step : ListSteps(scenario.faults)) {
-    if (run.HasFailed()) break;
-    spdlog::info("starting the next step");
-    run_step(run);
-  }
+  run_steps(run);
   world.IncrementCounter("run.simulated_ms", world.GetElapsedTime() / 1ms);
   world.IncrementCounter("run.scheduler_event", world.GetEventCount());
   return {run.verdict.GetViolation(), world.GetTraceHash(), world.GetCounters()};

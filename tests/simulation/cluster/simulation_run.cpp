@@ -1,14 +1,11 @@
 #include "simulation/cluster/simulation_run.h"
 
-#include "simulation/cluster/rpc_observer.h"
-
 namespace waybill {
 namespace {
 
 constexpr Duration kConvergenceTimeout = 120s;
 // With a longer pass, only a verification finds unread damage within kConvergenceTimeout.
 constexpr Duration kMaxAwaitedScrubPass = 10s;
-constexpr Duration kDiskCheckInterval = 250ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kFinalBatchSize = 200;
 
@@ -43,10 +40,10 @@ void VerifyNode(SimulationRun& run, Server& node) {
 
 }  // namespace
 
-SimulationRun::SimulationRun(World& world)
+SimulationRun::SimulationRun(World& world, Scenario drawn_scenario)
     : world(world),
       random(world.GetRandom()),
-      scenario(AddRetention(random, AddOperations(random, DrawScenario(random)))),
+      scenario(std::move(drawn_scenario)),
       cluster(world, scenario, verdict),
       manifest_checker(world, scenario, cluster, model, verdict),
       replica_checker(cluster, manifest_checker, model, verdict),
@@ -68,15 +65,15 @@ SimulationRun::SimulationRun(World& world)
        .on_record = std::bind_front(&OperationChecker::ApplyRecord, &operation_checker)});
   operation_checker.SetStepObserver(
       std::bind_front(&StepFaultInjector::HandleStep, &step_fault_injector));
-  ObserveRpcs(world, manifest_checker, verdict);
+  ObserveRpcs(world, manifest_checker, verdict, on_frame);
 }
 
 void SimulationRun::RunFor(Duration duration) {
   const Duration end_time = world.GetElapsedTime() + duration;
   while (world.GetElapsedTime() < end_time && !HasFailed()) {
-    const Duration step = std::min(kDiskCheckInterval, end_time - world.GetElapsedTime());
+    const Duration step = std::min(scenario.disk_check_interval, end_time - world.GetElapsedTime());
     std::ignore = world.RunUntil([this] { return HasFailed(); }, step);
-    if (step == kDiskCheckInterval) CheckDisks();
+    if (step == scenario.disk_check_interval) CheckDisks();
   }
 }
 
@@ -170,7 +167,7 @@ void SimulationRun::WaitUntilNoNodeHas(
         verdict.ReportLivenessViolation("convergence", "{} {}", node->GetName(), *defect);
       }
       if (HasFailed()) return;
-      RunFor(kDiskCheckInterval);
+      RunFor(scenario.disk_check_interval);
     }
   }
 }

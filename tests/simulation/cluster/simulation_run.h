@@ -3,6 +3,7 @@
 #include "simulation/cluster/operation_client.h"
 #include "simulation/cluster/operator_client.h"
 #include "simulation/cluster/retention_client.h"
+#include "simulation/cluster/rpc_observer.h"
 #include "simulation/cluster/step_fault_injector.h"
 #include "simulation/cluster/workload.h"
 
@@ -14,7 +15,7 @@ inline constexpr Duration kRecoveryTimeout = 30s;
 // The cluster of one seed, with its clients, injectors and checkers, and the steps that the phases
 // share. Each step returns early at a violation.
 struct SimulationRun {
-  explicit SimulationRun(World& world);
+  SimulationRun(World& world, Scenario drawn_scenario);
 
   bool HasFailed() const { return verdict.GetViolation().has_value(); }
   // Also checks the disks at intervals.
@@ -46,6 +47,7 @@ struct SimulationRun {
   Random& random;
   const Scenario scenario;
   Verdict verdict;
+  FrameObserver on_frame;  // May be null.
   EventModel model;
   SimulatedCluster cluster;
   ManifestChecker manifest_checker;

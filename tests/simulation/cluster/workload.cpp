@@ -1,7 +1,5 @@
 #include "simulation/cluster/workload.h"
 
-#include "support/event_count.h"
-
 #include "event/expiry.h"
 #include "query/timeline_position.h"
 
@@ -38,17 +36,16 @@ Task<EventList> Workload::WriteBatch(Server& node, EventList batch) {
   // The HTTP endpoint's parser makes this check. Without it, the gateway seems to lack the cutoff.
   if (model_.GetIngestCutoff() != kNoCutoff && node.IsRunning() &&
       !random_.DrawBool(kUncheckedBatchProbability)) {
-    const SharedTopology& topology = node.node->GetRouter().GetTopology();
-    std::erase_if(batch, [&](const ModelEvent* event) {
-      return topology != nullptr && event->GetRow().GetTime() < topology->GetCutoff();
-    });
+    const int64_t cutoff_us = node.node->GetCutoff();
+    std::erase_if(batch,
+                  [&](const ModelEvent* event) { return event->GetRow().GetTime() < cutoff_us; });
   }
   std::string rows;
   for (const ModelEvent* event : batch) rows += event->bytes;
   const Duration start_time = world_.GetElapsedTime();
   spdlog::debug("client: writing {} events through {}", batch.size(), node.GetName());
-  const std::optional<WriteResult> result = co_await SimulatedCluster::CallRouter<WriteResult>(
-      node, [rows = std::move(rows)](Router& router) { return router.WriteRows(rows); });
+  const std::optional<WriteResult> result = co_await SimulatedCluster::CallNode<WriteResult>(
+      node, [rows = std::move(rows)](NodeProgram& program) { return program.WriteRows(rows); });
   if (!result) {
     world_.IncrementCounter("write.outcome_lost");
     co_return batch;
@@ -74,7 +71,8 @@ Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
   *request.mutable_options() = options;
   while (!verdict_.GetViolation()) {
     const auto page = co_await SendRead<proto::ExportResponse>(
-        "export", node, [request](Router& router) { return router.ReadExportPage(request); });
+        "export", node,
+        [request](NodeProgram& program) { return program.ReadExportPage(request); });
     if (!page) break;
     checker.CheckPage(ListEvents(model_.GetOrderedEvents()), false, page->rows(),
                       !page->has_next());
@@ -159,7 +157,8 @@ Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::Read
   request.set_limit(random_.DrawBool(0.7) ? 1000 : 1 + scope.size() / random_.DrawInteger(1, 4));
   while (true) {
     const auto page = co_await SendRead<proto::TimelineResponse>(
-        "timeline", node, [request](Router& router) { return router.ReadTimeline(request); });
+        "timeline", node,
+        [request](NodeProgram& program) { return program.ReadTimeline(request); });
     if (!page) co_return;
     checker.CheckPage(model_.ListTimeline(shipment_id), request.is_descending(), page->rows(),
                       !page->has_more());
@@ -187,24 +186,25 @@ Task<> Workload::ReadLatestRows(proto::ReadOptions options) {
   *request.mutable_options() = options;
   request.mutable_shipment_ids()->Add(unique_ids.begin(), unique_ids.end());
   const auto rows = co_await SendRead<std::string>(
-      "latest", nullptr, [request](Router& router) { return router.ReadLatestRows(request); });
+      "latest", nullptr,
+      [request](NodeProgram& program) { return program.ReadLatestRows(request); });
   if (rows) checker.CheckLatestRows({unique_ids.begin(), unique_ids.end()}, *rows);
 }
 
 Task<> Workload::CountRows(proto::ReadOptions options) {
   ReadChecker checker = MakeReadChecker(options, "count");
   const auto row_count = co_await SendRead<uint64_t>(
-      "count", nullptr, [options](Router& router) { return CountEvents(router, options); });
+      "count", nullptr, [options](NodeProgram& program) { return program.CountEvents(options); });
   if (row_count) checker.CheckCount(*row_count);
 }
 
 template <typename Response>
 Task<std::optional<Response>> Workload::SendRead(
-    std::string name, Server* node, std::function<Task<StatusOr<Response>>(Router&)> request) {
+    std::string name, Server* node, std::function<Task<StatusOr<Response>>(NodeProgram&)> request) {
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     Server& selected_node = SelectNode(node);
     const Duration start_time = world_.GetElapsedTime();
-    auto response = co_await SimulatedCluster::CallRouter(selected_node, request);
+    auto response = co_await SimulatedCluster::CallNode(selected_node, request);
     if (!response) continue;
     CheckOutcome(name, selected_node, response->status(), start_time);
     if (response->ok()) co_return *std::move(*response);

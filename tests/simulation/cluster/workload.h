@@ -47,8 +47,9 @@ class Workload {
 
   // Sends request with a few retries. The result is empty if they all fail.
   template <typename Response>
-  Task<std::optional<Response>> SendRead(std::string name, Server* node,
-                                         std::function<Task<StatusOr<Response>>(Router&)> request);
+  Task<std::optional<Response>> SendRead(
+      std::string name, Server* node,
+      std::function<Task<StatusOr<Response>>(NodeProgram&)> request);
   EventList RecordWriteResult(const EventList& batch, const WriteResult& result,
                               Duration start_time);
   ReadChecker MakeReadChecker(const proto::ReadOptions& options, std::string description);

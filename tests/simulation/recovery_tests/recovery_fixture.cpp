@@ -2,8 +2,6 @@
 
 #include "event/row.h"
 
-#include "support/event_count.h"
-
 namespace waybill {
 namespace {
 
@@ -124,8 +122,8 @@ Task<bool> RecoveryFixture::WriteEvents(Server& gateway) {
     rows += row;
     sent_rows_.insert(std::move(row));
   }
-  const std::optional<WriteResult> result = co_await SimulatedCluster::CallRouter<WriteResult>(
-      gateway, [rows](Router& router) { return router.WriteRows(rows); });
+  const std::optional<WriteResult> result = co_await SimulatedCluster::CallNode<WriteResult>(
+      gateway, [rows](NodeProgram& program) { return program.WriteRows(rows); });
   if (!result) co_return false;
   const std::vector<RowView> views = SplitRows(rows);
   for (uint32_t index = 0; index < views.size(); ++index) {
@@ -152,8 +150,8 @@ Task<StatusOr<uint64_t>> RecoveryFixture::StartCount(Server& gateway,
   options.set_token_index(token_index_);
   const size_t acknowledged_count = acknowledged_rows_.size();
   const StatusOr<uint64_t> count =
-      UnwrapReply(co_await SimulatedCluster::CallRouter<StatusOr<uint64_t>>(
-          gateway, [options](Router& router) { return waybill::CountEvents(router, options); }));
+      UnwrapReply(co_await SimulatedCluster::CallNode<StatusOr<uint64_t>>(
+          gateway, [options](NodeProgram& program) { return program.CountEvents(options); }));
   if (count.ok()) {
     EXPECT_GE(*count, acknowledged_count);
     EXPECT_LE(*count, sent_rows_.size());
@@ -175,9 +173,9 @@ StatusOr<uint64_t> RecoveryFixture::CountEvents(Server& gateway, proto::Consiste
 }
 
 proto::ClusterStatusResponse RecoveryFixture::GetStatus(Server& gateway) {
-  const auto status = UnwrapReply(
-      world_.RunTask(SimulatedCluster::CallRouter<StatusOr<proto::ClusterStatusResponse>>(
-          gateway, [](Router& router) { return router.GetClusterStatus(); })));
+  const auto status =
+      UnwrapReply(world_.RunTask(SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
+          gateway, [](NodeProgram& program) { return program.GetClusterStatus(); })));
   EXPECT_EQ(status.status(), OkStatus());
   return status.value_or(proto::ClusterStatusResponse());
 }
@@ -194,9 +192,9 @@ void RecoveryFixture::ExpectAllEvents() {
   request.mutable_options()->set_token_index(token_index_);
   for (bool has_more = true; has_more;) {
     const auto page =
-        UnwrapReply(world_.RunTask(SimulatedCluster::CallRouter<StatusOr<proto::ExportResponse>>(
+        UnwrapReply(world_.RunTask(SimulatedCluster::CallNode<StatusOr<proto::ExportResponse>>(
             DrawRunningNode(),
-            [request](Router& router) { return router.ReadExportPage(request); })));
+            [request](NodeProgram& program) { return program.ReadExportPage(request); })));
     ASSERT_EQ(page.status(), OkStatus());
     for (const RowView row : SplitRows(page->rows())) {
       EXPECT_TRUE(stored_rows.emplace(row.GetBytes()).second) << "a duplicate event";
