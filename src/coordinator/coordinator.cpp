@@ -1,7 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "common/log.h"
-#include "coordinator/coordinator_client.h"
+#include "coordinator/handover.h"
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/process_probe.h"
 #include "coordinator/recovery_handler.h"
@@ -12,13 +12,11 @@
 #include "coordinator/zone_handler.h"
 #include "manifest/registration.h"
 #include "rpc/rpc_server.h"
-#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kRegistrationRetryDelay = 100ms;
-constexpr Duration kHandoverTimeout = 1s;
 
 }  // namespace
 
@@ -35,6 +33,7 @@ class Coordinator::Implementation {
                    .on_fatal_error = std::move(on_fatal_error)}),
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
+        handover_(runtime, follower_, appender_, rpc_),
         topology_changer_(follower_.GetState(), appender_, rpc_),
         node_tracker_(runtime.clock),
         traffic_tracker_(runtime.clock),
@@ -93,31 +92,9 @@ class Coordinator::Implementation {
     return OkStatus();
   }
 
-  Task<> Stop() {
-    Clock& clock = runtime_.clock;
-    if (appender_.CanChangeCluster()) co_await dispatcher_.WaitUntilReplaceable();
-    TaskGroup steps;
-    steps.Spawn(server_.Drain());
-    if (appender_.CanChangeCluster()) steps.Spawn(HandOverAppending());
-    if (!co_await steps.WaitForAll(clock, clock.GetTime() + kHandoverTimeout)) {
-      LogWarning("stopping before the requests or the handover have finished");
-    }
-  }
+  Task<> Stop() { return handover_.StopServing(server_); }
 
  private:
-  // The recipient of a request that needs a write forwards it here, is refused by the draining
-  // server, and takes over. So the successor needs no method for this, and may be of any release.
-  Task<> HandOverAppending() {
-    CoordinatorClient coordinators(runtime_, rpc_, {options_.advertised_address});
-    coordinators.UpdateAddresses(GetTopology()->GetMessage());
-    proto::SyncRequest request;
-    request.set_mode(proto::SYNC_MODE_IMMEDIATE);
-    request.set_topology_version(GetTopology()->GetVersion());
-    const auto response = co_await coordinators.Call(kSyncMethod, request);
-    response.ok() ? LogInfo("handed over appending", {{"peer", response->header().rpc_address()}})
-                  : LogInfo("no other coordinator took over", {{"error", response.status()}});
-  }
-
   template <typename Request, typename Response>
   void AddMethod(Method<Request, Response> method,
                  Task<StatusOr<Response>> (RequestHandler::*handle)(Request)) {
@@ -191,6 +168,7 @@ class Coordinator::Implementation {
     const proto::Topology& topology = GetTopology()->GetMessage();
     server_.SetIdentity(topology.cluster_id(), 0);
     rpc_.SetCluster(topology.cluster_id(), topology.cluster_version());
+    handover_.ObserveTopology(topology);
     retention_driver_.ObserveCutoff();
     topology_changed_.NotifyAll();
   }
@@ -252,6 +230,7 @@ class Coordinator::Implementation {
   LogFollower follower_;
   Appender appender_;
   Dispatcher dispatcher_;
+  Handover handover_;
   TopologyChanger topology_changer_;
   NodeTracker node_tracker_;
   TrafficTracker traffic_tracker_;

@@ -1,5 +1,7 @@
 #include "coordinator/dispatcher.h"
 
+#include "coordinator/handover.h"
+
 namespace waybill {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kPingInterval = 25ms;
 // callers get an immediate error, which sends them on to the appender.
 constexpr Duration kMinRunDuration = 1s;
 constexpr Duration kSilenceTimeout = 250ms;
+static_assert(kMinRunDuration < kTakeoverReadinessDelay);
 
 }  // namespace
 
@@ -47,14 +50,6 @@ Status Dispatcher::CheckTakeover(const Status& forward_error) const {
     return AddContext(forward_error, "cannot forward to the appending coordinator");
   }
   return OkStatus();
-}
-
-Task<> Dispatcher::WaitUntilReplaceable() {
-  // The others count from the poll at which they saw the run.
-  constexpr Duration kPollMargin = 100ms;
-  const Duration run_duration = runtime_.clock.GetTime() - follower_.GetRunStartTime();
-  co_await SleepFor(runtime_.clock,
-                    std::max(kMinRunDuration + kPollMargin - run_duration, Duration()));
 }
 
 Status Dispatcher::MakeUnreachableAppenderError() const {

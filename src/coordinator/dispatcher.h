@@ -16,8 +16,6 @@ class Dispatcher {
 
   void Start() { tasks_.Spawn(MonitorAppender()); }
   bool HasRemoteAppender() const;
-  // Returns once the other coordinators would take over from the current run without a delay.
-  Task<> WaitUntilReplaceable();
 
   // Returns the response of the coordinator that request was forwarded to, or nullopt after this
   // coordinator has appended a record with command.

@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/run_task.h"
 #include "cli/tls/tls_files.h"
+#include "coordinator/handover.h"
 #include "coordinator/stop_survey.h"
 #include "manifest/topology.h"
 
@@ -193,7 +194,13 @@ class RollingRestart {
       return status;
     }
     restarted_names_.insert(names.begin(), names.end());
-    has_restarted_node_ |= batch.front().role == ProcessRole::kNode;
+    if (batch.front().role == ProcessRole::kNode) {
+      has_restarted_node_ = true;
+    } else {
+      // An appender of release 1 does not wait for its standbys. This also outlasts the backoff of
+      // the coordinators' connections to an etcd member.
+      std::this_thread::sleep_for(kTakeoverReadinessDelay);
+    }
     return OkStatus();
   }
 
