@@ -32,9 +32,11 @@ writers, and now draws one.
 - The simulated one read the backup as soon as it had finished. The damage comes after that.
 
 The simulator now checks each rename into `parts/`. A staged file lives only for a few jobs, so both
-injectors wait for one and then pause its node, instead of hoping for a random pause to hit it. In the
-first 200 seeds, 88 backups were checked, and 35 operations ended during such a pause. On real processes
-the aimed pause damaged release 1's backup at the first try.
+injectors wait for one and then pause its node, instead of hoping for a random pause to hit it. On real
+processes that damaged release 1's backup at the first try. In the simulator, my first version paused a
+random shard's copier at the first staged file, and missed the planted bug in 300 seeds. A part below one
+disk block is all tail, and is written correctly. Waiting for a staged file that has bytes, and pausing
+its shard's copier, caught it at seed 18.
 
 ## Reuse
 

@@ -1,4 +1,6 @@
 // Backups and restores under the seed's faults, with paused copiers and damaged backup files.
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <functional>
 #include <set>
@@ -7,6 +9,7 @@
 #include "backup/backup_deletion.h"
 #include "backup/backup_reader.h"
 #include "simulation/cluster/phases.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -24,6 +27,7 @@ class BackupPhase {
       : run_(run), disk_(run.world.AddProcess("file server").GetDisk()) {
     WAYBILL_CHECK(disk_.CreateDirectories(kBackupRoot).ok());
     for (Server* node : run.cluster.GetNodes()) node->process.GetDisk().Mount(kBackupRoot, &disk_);
+    run.duplicate_process.GetDisk().Mount(kBackupRoot, &disk_);
     disk_.SetMoveObserver([&run](const std::string& /*source_path*/, const std::string& target_path,
                                  std::string_view bytes) {
       if (IsPartPath(target_path) && !Part::OpenFromMemory(std::string(bytes)).ok()) {
@@ -67,26 +71,32 @@ class BackupPhase {
     run_.world.IncrementCounter("backup.damaged_file");
   }
 
-  bool HasStagedPart() {
+  // Finds a part whose staged file has bytes, and returns the replica that its shard's range goes
+  // to first, or null.
+  Server* FindCopier() {
     const auto files = disk_.ListDirectory(std::string(kBackupPath) + "/staging");
-    return files.ok() && std::ranges::any_of(*files, [](const DirectoryEntry& file) {
-             return file.name.ends_with(".partial");
-           });
+    for (const DirectoryEntry& file : files.value_or(std::vector<DirectoryEntry>())) {
+      if (file.size == 0 || !file.name.ends_with(kPartialSuffix)) continue;
+      for (const auto& [shard_id, shard] : run_.manifest_checker.GetShards()) {
+        for (const auto& [id, part] : shard.live_parts) {
+          if (absl::StrContains(file.name, FormatPartFileName(id))) return shard.ListNodes().back();
+        }
+      }
+    }
+    return nullptr;
   }
 
-  // Pauses the replica that a shard's range goes to first, while the others finish the backup.
+  // The other replicas finish the backup meanwhile.
   void PauseCopier(const std::function<bool()>& has_finished) {
     uint64_t mutation_count = 0;
+    Server* copier = nullptr;
     const auto is_due = [&] {
       const uint64_t count = disk_.GetMutationCount();
-      return has_finished() || (std::exchange(mutation_count, count) != count && HasStagedPart());
+      if (std::exchange(mutation_count, count) != count) copier = FindCopier();
+      return copier != nullptr || has_finished();
     };
-    if (!run_.world.RunUntil(is_due, kMaxPauseDuration) || has_finished()) return;
-    std::vector<Server*> copiers;
-    for (const auto& [id, shard] : run_.manifest_checker.GetShards()) {
-      copiers.push_back(&run_.cluster.GetNode(shard.replicas.back().node->GetName()));
-    }
-    SimulatedProcess& process = run_.random.DrawElement(copiers)->process;
+    if (!run_.world.RunUntil(is_due, kMaxPauseDuration) || copier == nullptr) return;
+    SimulatedProcess& process = copier->process;
     spdlog::info("fault: a pause of the copier {}", process.GetName());
     process.Pause();
     if (run_.world.RunUntil(has_finished, kMaxPauseDuration)) {

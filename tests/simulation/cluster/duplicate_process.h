@@ -21,6 +21,7 @@ class DuplicateProcess {
   bool IsRunning() const { return node_ != nullptr; }
   // Ends a process that StartAsDuplicate started, and crashes the original.
   void StopDuplicate();
+  SimulatedDisk& GetDisk() { return process_.GetDisk(); }
 
  private:
   void StartProcess(const Server& original);
