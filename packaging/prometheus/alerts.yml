@@ -47,7 +47,7 @@ groups:
           summary: "{{ $labels.instance }} lacks a part of shard {{ $labels.shard }} that no reachable replica has."
           runbook: Start the shard's other nodes, and erase none of them. If all run, copy the part from a backup, or run `waybill accept-loss`.
 
-      - alert: WaybillMergesFailing
+      - alert: WaybillPartsUnmergeable
         expr: waybill_replica_unmergeable_parts > 0
         for: 10m
         labels: {severity: warning}

@@ -75,7 +75,7 @@ tests:
           - {labels: '{alertname="WaybillShardUnderReplicated", shard="2"}', value: 1}
           - {labels: '{alertname="WaybillReplicaLagging", instance="b", shard="1"}', value: 1}
           - {labels: '{alertname="WaybillPartUnavailable", instance="n", shard="2"}', value: 1}
-          - {labels: '{alertname="WaybillMergesFailing", instance="n", shard="2"}', value: 1}
+          - {labels: '{alertname="WaybillPartsUnmergeable", instance="n", shard="2"}', value: 1}
 
   - name: a restart is silent, and a lost process alerts once
     interval: 1m
