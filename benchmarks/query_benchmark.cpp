@@ -96,6 +96,7 @@ void RunAggregates(benchmark::State& state, const proto::Filter& filter,
                    const std::vector<std::string>& aggregates) {
   const VisiblePart& part = GetLargePart(state);
   proto::Grouping grouping;
+  grouping.set_matching(proto::FIELD_MATCHING_FLEXIBLE);
   for (const std::string& key : keys) grouping.add_keys(key);
   for (const std::string& name : aggregates) {
     *grouping.add_aggregates() = ParseAggregateName(name).value();
@@ -117,6 +118,7 @@ BENCHMARK(BenchmarkAverageByStatusAndHour)->DenseRange(0, 2)->Unit(benchmark::kM
 
 void BenchmarkCountOfOneCustomer(benchmark::State& state) {
   proto::Filter filter;
+  filter.set_matching(proto::FIELD_MATCHING_FLEXIBLE);
   filter.add_conditions()->set_field("customer_id");
   filter.mutable_conditions(0)->add_cells("C01234");
   RunAggregates(state, filter, {}, {"count"});

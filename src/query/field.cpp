@@ -42,7 +42,7 @@ StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matc
     return MakeError(StatusCode::kInvalidArgument, "a field name has 1 to {} bytes, but {} has {}",
                      kMaxFieldNameSize, QuoteText(name), name.size());
   }
-  Field field;
+  Field field{.is_flexible = matching == proto::FIELD_MATCHING_FLEXIBLE};
   AppendJsonString(name, field.quoted_name);
   if (name == "shipment_id") {
     field.kind = FieldKind::kShipmentId;
@@ -54,8 +54,7 @@ StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matc
   } else if (FindName(kNumberFieldNames, name) < kNumberFieldNames.size()) {
     field.kind = FieldKind::kNumber;
     field.index = FindName(kNumberFieldNames, name);
-  } else if (matching == proto::FIELD_MATCHING_FLEXIBLE) {
-    field.is_flexible = true;
+  } else if (field.is_flexible) {
     const size_t known_index = FindEventFieldInAnySpelling(name);
     if (known_index != kExtraFieldIndex) field.known_name = kFieldNames[known_index];
   }
@@ -150,14 +149,16 @@ StringColumn FieldReader::ReadCells(ColumnBatch& batch, const RowSelection& rows
   switch (field_.kind) {
     case FieldKind::kShipmentId:
       return batch.ReadShipmentIds();
-    case FieldKind::kString:
-      return batch.ReadStrings(field_.index);
+    case FieldKind::kString: {
+      const StringColumn column = batch.ReadStrings(field_.index);
+      return field_.is_flexible ? fallback_.FillStrings(batch, rows, column) : column;
+    }
     case FieldKind::kTime:
       return MakeColumn(rows, [this, times = batch.ReadTimes()](size_t row_index) {
         return GetValueBytes(words_[row_index] = EncodeTime(times[row_index]));
       });
     case FieldKind::kNumber:
-      return MakeColumn(rows, [this, numbers = batch.ReadNumbers(field_.index)](size_t row_index) {
+      return MakeColumn(rows, [this, numbers = ReadNumbers(batch, rows)](size_t row_index) {
         if (std::isnan(numbers[row_index])) return std::string_view();
         return GetValueBytes(words_[row_index] = EncodeNumber(numbers[row_index]));
       });
@@ -178,7 +179,10 @@ StringColumn FieldReader::ReadCells(ColumnBatch& batch, const RowSelection& rows
 }
 
 std::span<const double> FieldReader::ReadNumbers(ColumnBatch& batch, const RowSelection& rows) {
-  if (field_.kind == FieldKind::kNumber) return batch.ReadNumbers(field_.index);
+  if (field_.kind == FieldKind::kNumber) {
+    const std::span<const double> numbers = batch.ReadNumbers(field_.index);
+    return field_.is_flexible ? fallback_.FillNumbers(batch, rows, numbers) : numbers;
+  }
   const StringColumn column = ReadCells(batch, rows);
   numbers_.resize(rows.back() + 1);
   for (const size_t row_index : rows) {

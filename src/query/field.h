@@ -16,6 +16,7 @@
 #include "part/column_batch.h"
 #include "proto/query.pb.h"
 #include "query/field_path.h"
+#include "query/known_field_fallback.h"
 
 namespace waybill {
 
@@ -28,7 +29,7 @@ struct Field {
   FieldKind kind = FieldKind::kExtra;
   size_t index = 0;          // In kStringFieldNames or kNumberFieldNames.
   std::string quoted_name;   // As a canonical JSON string.
-  bool is_flexible = false;  // An extra field with FIELD_MATCHING_FLEXIBLE.
+  bool is_flexible = false;  // With FIELD_MATCHING_FLEXIBLE.
   // The known field whose name differs only in spelling, as "status" does from "Status".
   std::optional<std::string_view> known_name;
 };
@@ -48,7 +49,8 @@ class FieldReader {
   explicit FieldReader(Field field);
 
   FieldKind GetKind() const { return field_.kind; }
-  bool IsFlexible() const { return field_.is_flexible; }
+  // Whether it is an extra field with FIELD_MATCHING_FLEXIBLE.
+  bool IsFlexible() const { return field_.is_flexible && field_.kind == FieldKind::kExtra; }
   // The values of a path through an array are one cell, an array.
   StringColumn ReadCells(ColumnBatch& batch, const RowSelection& rows);
   // For a number or an extra field. Any value but a number is NaN.
@@ -69,6 +71,7 @@ class FieldReader {
   std::vector<uint16_t> codes_;
   std::vector<double> numbers_;
 
+  KnownFieldFallback fallback_{field_.quoted_name};
   std::unique_ptr<FieldReader> known_reader_;  // Of Field::known_name.
   StringColumn known_column_;
   StringColumn extra_column_;

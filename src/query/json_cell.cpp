@@ -49,15 +49,6 @@ std::strong_ordering CompareNumbers(std::string_view left, std::string_view righ
   return first.is_negative ? 0 <=> order : order;
 }
 
-// The result refers to cell or to buffer.
-std::string_view UnquoteString(std::string_view cell, std::string& buffer) {
-  const std::string_view text = GetJsonContents(cell);
-  // Every escape of canonical JSON is also one of C.
-  const bool is_unescaped = text.find('\\') != std::string_view::npos &&
-                            absl::CUnescape({text.data(), text.size()}, &buffer);
-  return is_unescaped ? buffer : text;
-}
-
 }  // namespace
 
 JsonType GetJsonType(std::string_view cell) {
@@ -80,6 +71,14 @@ std::string_view ConsumeJsonToken(std::string_view& text) {
   const std::string_view token = text.substr(0, MeasureToken(text));
   text.remove_prefix(std::min(token.size() + 1, text.size()));
   return token;
+}
+
+std::string_view UnquoteString(std::string_view cell, std::string& buffer) {
+  const std::string_view text = GetJsonContents(cell);
+  // Every escape of canonical JSON is also one of C.
+  const bool is_unescaped = text.find('\\') != std::string_view::npos &&
+                            absl::CUnescape({text.data(), text.size()}, &buffer);
+  return is_unescaped ? buffer : text;
 }
 
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell) {

@@ -26,6 +26,9 @@ constexpr std::string_view GetJsonContents(std::string_view cell) {
   return cell.size() < 2 ? std::string_view() : cell.substr(1, cell.size() - 2);
 }
 
+// cell is a string. The result refers to it or to buffer.
+std::string_view UnquoteString(std::string_view cell, std::string& buffer);
+
 // Returns the number that cell is, or that its string spells exactly.
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
 // Returns the number's cell, in buffer, for a string that spells one, and otherwise cell.

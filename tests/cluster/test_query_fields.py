@@ -109,6 +109,22 @@ def test_a_missing_name_matches_in_any_letter_case(events):
     assert events.get_rows(group_by=["Status"]) == [[None, 1], ["lost", 1], ["own", 1]]
 
 
+def test_a_missing_known_field_matches_an_extra_field_in_another_case(events):
+    events.save_fields(
+        {"status": 'a"b', "weight_kg": 1},
+        {"Status": 'a"b', "Weight_KG": "2.5"},
+        {"status": "lost", "STATUS": 'a"b'},
+        {"note": "status"},
+    )
+    assert events.count_matches({"status": 'a"b'}) == 2
+    assert events.count_matches({"weight_kg": {"gt": 2}}) == 1
+    assert events.get_rows(group_by=["status"], aggregates=["sum:weight_kg"]) == [
+        [None, None],
+        ['a"b', 3.5],
+        ["lost", None],
+    ]
+
+
 @pytest.mark.parametrize(
     ("unit", "expected_rows"),
     [
