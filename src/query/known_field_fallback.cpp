@@ -24,7 +24,8 @@ bool KnownFieldFallback::FindCells(ColumnBatch& batch, const RowSelection& rows,
 
 StringColumn KnownFieldFallback::FillStrings(ColumnBatch& batch, const RowSelection& rows,
                                              StringColumn column) {
-  if (!FindCells(batch, rows, [&](size_t index) { return IsAbsent(column.GetValue(index)); })) {
+  if (std::ranges::none_of(column.dictionary, [](auto value) { return IsAbsent(value); }) ||
+      !FindCells(batch, rows, [&](size_t index) { return IsAbsent(column.GetValue(index)); })) {
     return column;
   }
   strings_.assign(rows.back() + 1, {});
@@ -47,7 +48,9 @@ StringColumn KnownFieldFallback::FillStrings(ColumnBatch& batch, const RowSelect
 std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
                                                         const RowSelection& rows,
                                                         std::span<const double> numbers) {
-  if (!FindCells(batch, rows, [&](size_t index) { return std::isnan(numbers[index]); })) {
+  // Unlike a search, the count is vectorized.
+  if (std::ranges::count_if(numbers, [](double number) { return std::isnan(number); }) == 0 ||
+      !FindCells(batch, rows, [&](size_t index) { return std::isnan(numbers[index]); })) {
     return numbers;
   }
   numbers_.assign(numbers.begin(), numbers.end());
