@@ -830,7 +830,7 @@ paths:
     get:
       operationId: checkReadiness
       tags: [monitoring]
-      summary: Check that the node has registered and caught up, and is not stopping
+      summary: Check that the node has registered and caught up, and is neither stopping nor isolated
       security: []
       responses:
         "200": {$ref: "#/components/responses/Probe"}

@@ -77,8 +77,9 @@ class Coordinator::Implementation {
                       [this](const proto::MetricsRequest&) { return CollectMetrics(); });
     server_.AddMethod(kCheckSafeToStopMethod,
                       std::bind_front(&Implementation::CheckSafeToStop, this));
-    AddIdentifyMethod(server_, process.registration_nonce());
     server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
+    identity_.set_registration_nonce(process.registration_nonce());
+    AddIdentifyMethod(server_, identity_);
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     standby_monitor_.AddMethods(server_);
@@ -92,7 +93,10 @@ class Coordinator::Implementation {
     return OkStatus();
   }
 
-  Task<> Stop() { return handover_.StopServing(server_); }
+  Task<> Stop() {
+    identity_.set_is_stopping(true);
+    return handover_.StopServing(server_);
+  }
 
  private:
   template <typename Request, typename Response>
@@ -225,6 +229,7 @@ class Coordinator::Implementation {
 
   Runtime& runtime_;
   const CoordinatorOptions options_;
+  proto::IdentifyProcessResponse identity_;
   Signal topology_changed_;
   RpcClient rpc_;
   LogFollower follower_;

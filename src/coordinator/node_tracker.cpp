@@ -52,6 +52,11 @@ const NodeTracker::Heartbeat* NodeTracker::FindRecentHeartbeat(
   return &found->second;
 }
 
+bool NodeTracker::IsKnownDown(const proto::Process& process, TimePoint run_start_time) const {
+  return FindRecentHeartbeat(process) == nullptr &&
+         clock_.GetTime() > run_start_time + kHeartbeatTimeout;
+}
+
 bool NodeTracker::AreAllNodesUp(const Topology& topology) const {
   return std::ranges::all_of(topology.GetMessage().processes(), [&](const proto::Process& process) {
     return process.role() != proto::ROLE_NODE || process.incarnation() == 0 ||

@@ -33,6 +33,8 @@ class NodeTracker {
 
   // Null unless the current incarnation has sent a recent heartbeat.
   const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
+  // Whether the appender that began at run_start_time has had no heartbeat for the whole timeout.
+  bool IsKnownDown(const proto::Process& process, TimePoint run_start_time) const;
   // Returns once every running node has reported to the appender that began at run_start_time.
   Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
   // The names of the registered nodes that have not recently reported version or a later one.

@@ -3,19 +3,17 @@
 namespace waybill {
 namespace {
 
-Task<StatusOr<proto::IdentifyProcessResponse>> MakeIdentity(uint64_t registration_nonce) {
-  proto::IdentifyProcessResponse response;
-  response.set_registration_nonce(registration_nonce);
-  co_return response;
+Task<StatusOr<proto::IdentifyProcessResponse>> ReturnIdentity(
+    proto::IdentifyProcessResponse identity) {
+  co_return identity;
 }
 
 }  // namespace
 
-void AddIdentifyMethod(RpcServer& server, uint64_t registration_nonce) {
-  server.AddMethod(kIdentifyProcessMethod,
-                   [registration_nonce](const proto::IdentifyProcessRequest&) {
-                     return MakeIdentity(registration_nonce);
-                   });
+void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& identity) {
+  server.AddMethod(kIdentifyProcessMethod, [&identity](const proto::IdentifyProcessRequest&) {
+    return ReturnIdentity(identity);
+  });
 }
 
 Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout) {

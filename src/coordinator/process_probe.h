@@ -8,7 +8,8 @@
 
 namespace waybill {
 
-void AddIdentifyMethod(RpcServer& server, uint64_t registration_nonce);
+// identity must outlive server, and may change.
+void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& identity);
 
 // Fails with kUnimplemented if a process of release 1 answers, which cannot name its run.
 Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout);

@@ -25,7 +25,8 @@ RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatch
       traffic_tracker_(traffic_tracker),
       operation_driver_(operation_driver),
       add_host_status_(std::move(add_host_status)),
-      update_pacer_(runtime.clock) {}
+      update_pacer_(runtime.clock),
+      name_guard_(runtime, follower, node_tracker) {}
 
 Task<StatusOr<proto::InitResponse>> RequestHandler::HandleInit(proto::InitRequest request) {
   CO_RETURN_IF_ERROR(CheckLoaded());
@@ -57,6 +58,9 @@ Task<StatusOr<proto::InitResponse>> RequestHandler::HandleInit(proto::InitReques
 Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
     proto::RegisterRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
+  if (!dispatcher_.HasRemoteAppender()) {
+    CO_RETURN_IF_ERROR(co_await name_guard_.CheckNameIsFree(request));
+  }
   Decision<bool> decision;
   const auto command = [&](RecordBuilder& builder) {
     decision = builder.AddRegistration(request);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/dispatcher.h"
+#include "coordinator/name_guard.h"
 #include "coordinator/node_tracker.h"
 #include "coordinator/operations/operation_driver.h"
 #include "coordinator/traffic_tracker.h"
@@ -50,6 +51,7 @@ class RequestHandler {
   const OperationDriver& operation_driver_;
   const StatusSource add_host_status_;
   UpdatePacer update_pacer_;
+  NameGuard name_guard_;
 };
 
 }  // namespace waybill

@@ -3,15 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "coordinator/reconnecting_call.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 2s;
-// A process that has just restarted, or has missed one probe, counts as unreachable for a moment.
-constexpr Duration kRetryWindow = 750ms;
-constexpr Duration kRetryDelay = 50ms;
 
 // Replaces the entries of a status with the present answers of the processes.
 class StatusUpdater {
@@ -34,15 +32,21 @@ class StatusUpdater {
   }
 
  private:
+  // Fails unless the run that the status describes answers, and is not stopping.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallProcess(Method<Request, Response> method,
                                        const proto::Process& process) {
-    for (const TimePoint deadline = clock_.GetTime() + kRetryWindow;;) {
-      StatusOr<Response> response = co_await rpc_.Call(
-          method, {process.rpc_address(), process.id()}, Request(), kCallTimeout);
-      if (response.ok() || clock_.GetTime() >= deadline) co_return response;
-      co_await SleepFor(clock_, kRetryDelay);
+    const auto identity =
+        co_await CallWithReconnect(clock_, rpc_, kIdentifyProcessMethod, process, {}, kCallTimeout);
+    // Release 1 lacks the method.
+    if (!absl::IsUnimplemented(identity.status())) {
+      CO_RETURN_IF_ERROR(identity.status());
+      if (identity->is_stopping() ||
+          identity->registration_nonce() != process.registration_nonce()) {
+        co_return absl::UnavailableError("the registered run is stopping or has ended");
+      }
     }
+    co_return co_await CallWithReconnect(clock_, rpc_, method, process, Request(), kCallTimeout);
   }
 
   Task<> UpdateNode(const proto::Process& process) {

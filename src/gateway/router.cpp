@@ -49,6 +49,7 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
     : clock_(runtime.clock),
       rpc_(rpc),
       coordinators_(coordinators),
+      watcher_(topology),
       topology_(topology.GetTopology()),
       writer_(runtime, rpc, topology),
       reader_(runtime, rpc, topology),

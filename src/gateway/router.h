@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/coordinator_client.h"
+#include "coordinator/reconnecting_call.h"
 #include "gateway/query_router.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
@@ -49,6 +50,7 @@ class Router {
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
+  const Status& GetIsolationError() const { return watcher_.GetIsolationError(); }
   const SharedTopology& GetTopology() const { return topology_; }
   // Before the node has registered it is the stored topology, or null if there is none.
   const Topology* GetLastKnownTopology() const {
@@ -59,7 +61,7 @@ class Router {
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
                                     const Request& request, Duration timeout) {
     if (node.rpc_address().empty()) return FailUnregistered<Response>(node.name());
-    return rpc_.Call(method, {node.rpc_address(), node.id()}, request, timeout);
+    return CallWithReconnect(clock_, rpc_, method, node, request, timeout);
   }
   // Calls whichever coordinator can serve request.
   template <typename Request, typename Response>
@@ -88,6 +90,7 @@ class Router {
   Clock& clock_;
   RpcClient& rpc_;
   CoordinatorClient& coordinators_;
+  const TopologyWatcher& watcher_;
   const SharedTopology& topology_;
   SharedTopology stored_topology_;
   WriteRouter writer_;

@@ -88,8 +88,8 @@ WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topo
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
-  if (const Status status = CheckTopology(topology); !status.ok()) {
-    co_return MakeUnsavedResult(SplitRows(rows).size(), status);
+  for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
+    if (!status.ok()) co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
 
   last_write_time_ = runtime_.clock.GetTime();

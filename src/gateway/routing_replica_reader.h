@@ -123,6 +123,11 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   Status last_error;
 
   for (Backoff backoff = kRoundBackoff;;) {
+    if constexpr (requires { request.options(); }) {
+      if (request.options().consistency() != proto::CONSISTENCY_STALE) {
+        CO_RETURN_IF_ERROR(topology_.GetIsolationError());
+      }
+    }
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
     const RecipientList replicas = OrderReplicas(*topology, *shard, policy);

@@ -29,6 +29,11 @@ void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topol
   }
   for (const proto::Process& process : old_topology.GetMessage().processes()) {
     if (!addresses.contains(process.rpc_address())) rpc.ForgetPeer(process.rpc_address());
+    // Probes of an unreachable address name its last owner, so the new one would refuse them.
+    const proto::Process* const successor = new_topology.FindProcess(process.id());
+    if (successor != nullptr && successor->rpc_address() != process.rpc_address()) {
+      rpc.ForgetPeer(successor->rpc_address());
+    }
   }
 }
 

@@ -31,17 +31,24 @@ class TopologyWatcher {
   // Returns true as soon as used_topology is not the current one, or false at deadline.
   Task<bool> WaitForChange(const Topology& used_topology, TimePoint deadline);
 
+  // Why this node cannot reach the cluster, or OK. The routers then refuse requests without
+  // waiting.
+  const Status& GetIsolationError() const { return isolation_error_; }
+  void SetIsolationError(Status error) { isolation_error_ = std::move(error); }
+
  private:
   Clock& clock_;
   const SharedTopology& topology_;
   Signal& changed_;
   std::function<void()> request_topology_;
+  Status isolation_error_;
   LogIndex reported_version_ = 0;
   Backoff request_backoff_{2ms, 100ms};
   TimePoint next_request_time_ = TimePoint::min();
 };
 
-// Makes rpc forget each address that old_topology has and new_topology lacks.
+// Makes rpc forget each address that old_topology has and new_topology lacks, or gives to another
+// process.
 void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topology,
                          RpcClient& rpc);
 

@@ -15,8 +15,6 @@ namespace {
 
 using ProblemList = std::vector<Problem>;
 
-// With fewer, one failure stops all writes.
-constexpr int kMinEtcdVoterCount = 3;
 constexpr char kNetworkRemedy[] = "Check the network and the firewalls between them.";
 
 std::string FormatShardIds(const NameList& ids) {
@@ -146,14 +144,19 @@ void AddDownNodeProblems(const ClusterHealth& health, ProblemList& problems) {
   };
   std::map<std::string, Rack> racks;  // Of the nodes with replicas.
   NameList spare_names;
+  std::map<std::string, uint64_t> down_seconds;
   for (const auto& [id, node] : health.GetNodes()) {
     Rack& rack = racks[node.process->rack()];
     rack.node_count += node.replica_count > 0;
     if (node.state != HealthState::kDown) continue;
+    down_seconds[node.process->name()] = node.status->down_duration_ms() / 1000;
     (node.replica_count > 0 ? rack.down_names : spare_names).push_back(node.process->name());
   }
   const auto add_problem = [&](std::string summary, const NameList& names) {
-    problems.push_back({"node_down", Severity::kDegraded, std::move(summary), "",
+    uint64_t seconds = UINT64_MAX;
+    for (const std::string& name : names) seconds = std::min(seconds, down_seconds[name]);
+    problems.push_back({"node_down", Severity::kDegraded, std::move(summary),
+                        seconds == 0 ? "" : fmt::format("No heartbeat for at least {} s.", seconds),
                         fmt::format("Start {}. If a machine is lost, run `waybill node replace`.",
                                     FormatNames(names))});
   };
@@ -278,10 +281,21 @@ void AddEtcdProblems(const ClusterHealth& health, ProblemList& problems) {
          fmt::format("the state of the etcd member {} is unknown", FormatNames(unknown_names)), "",
          "Wait a few seconds."});
   }
-  if (!members.empty() && members.size() < kMinEtcdVoterCount && health.CanAppend()) {
-    problems.push_back({"etcd_voter_missing", Severity::kDegraded,
-                        "etcd has only " + FormatQuantity(members.size(), "voter"), "",
+}
+
+// The status lists neither a coordinator that has never registered nor an etcd learner.
+void AddMissingHostProblems(const ClusterHealth& health, ProblemList& problems) {
+  if (!health.CanAppend()) return;
+  const size_t voter_count = health.GetStatus().etcd_members_size();
+  if (voter_count == 2) {
+    problems.push_back({"etcd_voter_missing", Severity::kDegraded, "etcd has only 2 voters", "",
                         "Start the member that is rejoining, and stop no other until it votes."});
+  }
+  const size_t coordinator_count = health.GetCoordinators().size();
+  if (coordinator_count < voter_count) {
+    problems.push_back({"coordinator_missing", Severity::kNotice,
+                        "the cluster has only " + FormatQuantity(coordinator_count, "coordinator"),
+                        "", "Start one beside each etcd member."});
   }
 }
 
@@ -369,9 +383,9 @@ std::string_view GetSeverityName(Severity severity) {
 
 std::vector<Problem> ListProblems(const ClusterHealth& health) {
   ProblemList problems;
-  for (const auto add_problems :
-       {AddLogProblems, AddShardProblems, AddDownNodeProblems, AddNodeFaults,
-        AddCoordinatorProblems, AddEtcdProblems, AddLinkProblems, AddReplicaProblems}) {
+  for (const auto add_problems : {AddLogProblems, AddShardProblems, AddDownNodeProblems,
+                                  AddNodeFaults, AddCoordinatorProblems, AddEtcdProblems,
+                                  AddMissingHostProblems, AddLinkProblems, AddReplicaProblems}) {
     add_problems(health, problems);
   }
   std::ranges::stable_sort(problems, {}, &Problem::severity);

@@ -8,6 +8,7 @@
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
 #include "node/disk_probe.h"
+#include "node/isolation_monitor.h"
 #include "node/link_monitor.h"
 #include "node/log_witness.h"
 #include "node/missing_data.h"
@@ -108,7 +109,8 @@ class Node::Implementation {
         server_(runtime) {}
 
   Status Start() {
-    AddIdentifyMethod(server_, registration_nonce_);
+    run_identity_.set_registration_nonce(runtime_.random() | 1);
+    AddIdentifyMethod(server_, run_identity_);
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -135,6 +137,7 @@ class Node::Implementation {
 
   // The gateway calls the local replicas by RPC too, so the RPC server drains after it.
   Task<> Stop() {
+    run_identity_.set_is_stopping(true);
     Clock& clock = runtime_.clock;
     if (gateway_) co_await gateway_->LeaveLoadBalancers(options_.drain_delay);
     TaskGroup http_drain_and_handover;
@@ -189,7 +192,7 @@ class Node::Implementation {
     survey_.SetDirectory(*directory_, recovered.journals);
     witness_.SetJournals(&recovered.journals);
     StatusOr<proto::Topology> registered = co_await RegisterProcess(MakeRegisterRequest(
-        options_, recovered, keeper_.GetStored().topology(), registration_nonce_));
+        options_, recovered, keeper_.GetStored().topology(), run_identity_.registration_nonce()));
     survey_.MarkRegistered();
     witness_.SetJournals(nullptr);
     CO_ASSIGN_OR_RETURN(proto::Topology message, std::move(registered));
@@ -244,6 +247,8 @@ class Node::Implementation {
       tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
     tasks_.Spawn(RestoreEarlierEpochs(
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
+    tasks_.Spawn(MonitorIsolation(runtime_.clock, rpc_, topology_watcher_, node_id_,
+                                  [this] { return replicas_.GetCurrentTime(); }));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }
@@ -353,7 +358,7 @@ class Node::Implementation {
   Runtime& runtime_;
   const NodeOptions options_;
   std::function<void(Status)> on_fatal_error_;
-  const uint64_t registration_nonce_ = runtime_.random() | 1;
+  proto::IdentifyProcessResponse run_identity_;
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
   bool has_run_before_ = false;

@@ -297,8 +297,14 @@ Task<Status> Scrubber::CheckAndHeal(Verification& job) {
         absl::UnavailableError("the replica cannot confirm that its manifest is current"));
   }
   status.Update(co_await WaitUntilHealed(state_.GetVersion(), job.progress));
-  if (!co_await context_.store.WaitForQuarantineMoves(clock.GetTime() + kQuarantineMoveTimeout)) {
+  // A backlog may take any time, as long as it shrinks.
+  PartStore& store = context_.store;
+  uint64_t entry_count = store.CountAllQuarantinedParts();
+  while (!co_await store.WaitForQuarantineMoves(clock.GetTime() + kQuarantineMoveTimeout)) {
+    const uint64_t previous_count = std::exchange(entry_count, store.CountAllQuarantinedParts());
+    if (entry_count != previous_count) continue;
     status.Update(absl::UnavailableError("a file has not reached the quarantine; see the log"));
+    break;
   }
   co_return status;
 }

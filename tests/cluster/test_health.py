@@ -1,6 +1,7 @@
 """`healthy`, `writable` and `safe-to-stop` follow the ability to commit, not only heartbeats."""
 
 import contextlib
+import signal
 
 import pytest
 
@@ -53,6 +54,15 @@ def test_safe_to_stop_checks_the_processes_together(shared_cluster, api):
     assert 'rack "rack-9"' in get_stop_refusal(shared_cluster, "--rack=rack-9")
     assert '"node-9"' in get_stop_refusal(shared_cluster, "node-0", "node-9")
     assert "at least one" in api.get_response("/v1/safe-to-stop").parse_error(400)["message"]
+
+
+def test_safe_to_stop_does_not_rely_on_a_stopping_node(cluster):
+    api = cluster.get_api("node-1")
+    # A load balancer's poll makes the node serve for some seconds after the signal.
+    assert api.send_request("GET", "/readyz").status_code == 200
+    cluster.send_signal(signal.SIGTERM, "node-1")
+    wait_until(lambda: not api.is_ready(), "the start of the stop")
+    assert "node-1 is down" in get_stop_refusal(cluster, "node-2")
 
 
 def test_node_that_advertises_a_closed_port(cluster, base_port, tmp_path):

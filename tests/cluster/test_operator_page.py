@@ -294,7 +294,7 @@ def test_traffic_adds_up_across_a_node_restart_and_a_takeover(cluster, browser, 
         wait_until(lambda: browser.get_text("#charts .figures").count(" ms") == 4, "latencies")
         status_text = cluster.run_command("status").stdout
     assert status_text.count(", p99 ") == 2 and "events/s" in status_text
-    assert f"The coordinator {appender['name']} is down." in status_text
+    assert f"degraded: {appender['name']} is down" in status_text
     assert (
         browser.evaluate_for_each("#charts path.primary", "element.hasAttribute('d')") == [True] * 4
     )

@@ -26,6 +26,16 @@ def status(api):
     return status
 
 
+def make_problem(severity, summary, remedy="Wait."):
+    return {
+        "kind": "any",
+        "severity": severity,
+        "summary": summary,
+        "detail": None,
+        "remedy": remedy,
+    }
+
+
 def scale_status(status, shard_count, rack_count):
     """Return a status with three nodes for each shard, in which rack-1 is down."""
     nodes, shards = [], []
@@ -39,7 +49,9 @@ def scale_status(status, shard_count, rack_count):
             if rack == "rack-1":
                 replica["state"] = nodes[-1]["state"] = "down"
         shards.append(shard)
-    return status | {"nodes": nodes, "shards": shards, "healthy": False}
+    down_count = sum(node["state"] == "down" for node in nodes)
+    problems = [make_problem("degraded", f"rack-1 is down ({down_count} nodes)")]
+    return status | {"nodes": nodes, "shards": shards, "healthy": False, "problems": problems}
 
 
 def count_cells(browser):
@@ -77,6 +89,7 @@ def test_hostile_text_in_every_member_on_a_phone(browser, status):
         **{"shards": [], "steps": [], "remaining_seconds": 1, "finish_time": status["time"]},
     }
     status["operations"] = [operation]
+    status["problems"] = [make_problem("outage", MARKUP, MARKUP)]
     status["finished_operations"] = [operation | {"state": "failed"}]
     for name in ("cluster_id", "freeze_reason", "coordinator_error", "rebuild_suspension_reason"):
         status[name] = MARKUP
@@ -107,25 +120,18 @@ def test_hostile_text_in_every_member_on_a_phone(browser, status):
 
 
 def test_every_condition_has_its_own_letter_in_both_color_schemes(browser, status):
-    status = scale_status(status, 8, 3)
+    status = scale_status(status, 9, 3)
     replicas = [shard["replicas"][0] for shard in status["shards"]]
     for replica, state in zip(
         replicas, ["halted", "catching_up", "seeding", "leaving"], strict=False
     ):
         replica["state"] = state
     replicas[4]["missing_parts"] = 2
-    status["traffic"] = None
+    replicas[6]["state"], replicas[7]["state"] = "unreachable", "disk_failed"
     status["nodes"][3 * 5]["disk_full"] = True
     browser.replace_status(status)
     letters = browser.evaluate_for_each("#map .cell", "element.textContent")
-    assert letters[:9] == ["H", "C", "S", "L", "M", "F", "", "", "✕"]
-    for text in (
-        "A coordinator has just taken over",
-        "node-15 has a full disk",
-        "1 replica is catching up",
-        "1 replica is missing parts",
-    ):
-        assert text in browser.get_text("#verdict")
+    assert letters[:10] == ["H", "C", "S", "L", "M", "F", "U", "D", "", "✕"]
 
     backgrounds = set()
     for scheme in ("light", "dark"):

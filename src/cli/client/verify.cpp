@@ -1,9 +1,12 @@
 #include "cli/client/verify.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/client/job_polling.h"
 #include "cli/client/json_members.h"
+#include "cli/client/json_requests.h"
 #include "cli/run_task.h"
 
 namespace waybill {
@@ -11,6 +14,9 @@ namespace {
 
 // Lets a replica that is restarting rejoin the job.
 constexpr Duration kUnreachableTimeout = 3s;
+// For a node that is up but still starting. It counts from the node's last progress.
+constexpr Duration kStartUpTimeout = 60s;
+constexpr Duration kRetryDelay = 250ms;
 
 uint64_t SumCounts(const Json& report, const std::string& key) {
   uint64_t sum = 0;
@@ -72,20 +78,46 @@ std::string FormatReport(const Json& report) {
          (IsTrue(report, "ok") ? "Every replica agrees with the manifest.\n" : "");
 }
 
+// The quarantine entry counts of the nodes that are up, but have not answered the job. They serve
+// no call until they have moved what they cannot explain.
+Task<std::vector<uint64_t>> FetchStartUpProgress(HttpClient& client, const Json& report) {
+  std::set<std::string> names;
+  for (const Json& replica : GetArray(report, "replicas")) {
+    if (FormatCell(replica, "state") == "unreachable") names.insert(FormatCell(replica, "node"));
+  }
+  std::vector<uint64_t> entry_counts;
+  const StatusOr<Json> status = co_await FetchJson(client, {.target = "/v1/cluster"});
+  if (!status.ok() || HasString(*status, "coordinator_error")) co_return entry_counts;
+  for (const Json& node : GetArray(*status, "nodes")) {
+    if (names.contains(FormatCell(node, "name")) && FormatCell(node, "state") == "up") {
+      entry_counts.push_back(GetCount(node, "quarantined_parts"));
+    }
+  }
+  co_return entry_counts;
+}
+
 Task<StatusOr<Json>> FollowVerification(Runtime& runtime, const VerifyOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   Json body = {{"job", options.job_id.empty() ? GenerateJobId(runtime) : options.job_id}};
   if (options.shard_id) body["shard"] = *options.shard_id;
   Clock& clock = runtime.clock;
-  auto is_done = [&clock, running_time = clock.GetTime()](const Json& report) mutable {
-    if (!IsTrue(report, "finished")) {
-      running_time = clock.GetTime();
-      return false;
-    }
-    return CountReplicas(report, "unreachable") == 0 ||
-           clock.GetTime() - running_time >= kUnreachableTimeout;
+  TimePoint progress_time = clock.GetTime();
+  const auto is_finished = [&](const Json& report) {
+    if (!IsTrue(report, "finished")) progress_time = clock.GetTime();
+    return IsTrue(report, "finished");
   };
-  co_return co_await PollJob(runtime, *client, "/v1/verify", body, is_done, FormatProgress);
+  for (std::vector<uint64_t> progress;; co_await SleepFor(clock, kRetryDelay)) {
+    CO_ASSIGN_OR_RETURN(Json report, co_await PollJob(runtime, *client, "/v1/verify", body,
+                                                      is_finished, FormatProgress));
+    if (CountReplicas(report, "unreachable") == 0) co_return report;
+    if (auto current = co_await FetchStartUpProgress(*client, report); current != progress) {
+      progress = std::move(current);
+      progress_time = clock.GetTime();
+      PrintDiagnostic(EscapeText(FormatProgress(report)));
+    }
+    const Duration timeout = progress.empty() ? kUnreachableTimeout : kStartUpTimeout;
+    if (clock.GetTime() - progress_time >= timeout) co_return report;
+  }
 }
 
 }  // namespace

@@ -7,6 +7,8 @@ export const CONDITIONS = new Map([
   ["ready", { letter: "", label: "ready" }],
   ["down", { letter: "✕", label: "down" }],
   ["halted", { letter: "H", label: "halted" }],
+  ["unreachable", { letter: "U", label: "unreachable" }],
+  ["disk_failed", { letter: "D", label: "disk failed" }],
   ["disk_full", { letter: "F", label: "disk full" }],
   ["missing_parts", { letter: "M", label: "missing parts" }],
   ["catching_up", { letter: "C", label: "catching up" }],
@@ -60,8 +62,14 @@ function sortByName(processes) {
   return processes.toSorted((left, right) => compareNames(left.name, right.name));
 }
 
+// The time since which the page has seen no outage, or Infinity during one.
+function findOutageEndTimeMs(status, previousCluster) {
+  if (status.problems.some((problem) => problem.severity === "outage")) return Infinity;
+  return Math.min(previousCluster?.outageEndTimeMs ?? Infinity, Date.parse(status.time));
+}
+
 // Links each replica to its node and shard. A key identifies a cell of the map across refreshes.
-export function buildCluster(status) {
+export function buildCluster(status, previousCluster) {
   const nodes = sortByName(status.nodes).map((node) => ({ ...node, replicaCount: 0 }));
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const shards = status.shards.map((entry) => {
@@ -77,5 +85,7 @@ export function buildCluster(status) {
     return shard;
   });
   const replicas = shards.flatMap((shard) => shard.replicas);
-  return { ...status, nodes, shards, replicas, coordinators: sortByName(status.coordinators) };
+  const coordinators = sortByName(status.coordinators);
+  const outageEndTimeMs = findOutageEndTimeMs(status, previousCluster);
+  return { ...status, nodes, shards, replicas, coordinators, outageEndTimeMs };
 }

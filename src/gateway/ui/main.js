@@ -25,8 +25,12 @@ let failure = null;
 // Of the polling loop. Null while the page waits for a key.
 let abortController = null;
 
+function isCurrent(ageMs) {
+  return failure === null && cluster !== null && ageMs < STALE_AGE_MS;
+}
+
 function findVerdict(ageMs) {
-  if (failure === null && cluster !== null && ageMs < STALE_AGE_MS) return judgeCluster(cluster);
+  if (isCurrent(ageMs)) return judgeCluster(cluster);
   const reason = failure ?? { summary: `waiting for an answer from ${location.host}` };
   return judgeFailure(reason, cluster, ageMs / 1000);
 }
@@ -36,7 +40,7 @@ function redrawVerdict() {
   if (abortController === null) return;
   const ageMs = Date.now() - updateTimeMs;
   const verdict = findVerdict(ageMs);
-  const isStale = verdict.level === "unknown";
+  const isStale = !isCurrent(ageMs);
   patchChildren(getElement("verdict"), renderVerdict(verdict));
   document.body.classList.toggle("stale", isStale);
   const liveText = document.hidden ? "Paused" : "Live";
@@ -48,7 +52,7 @@ function redrawVerdict() {
 }
 
 function showStatus(status) {
-  const newCluster = buildCluster(status);
+  const newCluster = buildCluster(status, isCurrent(Date.now() - updateTimeMs) ? cluster : null);
   getElement("data").hidden = false;
   patchChildren(getElement("summary"), formatSummary(newCluster));
   updateMap(newCluster);

@@ -100,13 +100,18 @@ function renderRacks({ nodes }) {
 }
 
 function renderCoordinators({ coordinators, etcd_members }) {
+  const getStateClass = (state) => !["up", "unknown"].includes(state) && "bad";
   const rows = coordinators.map(({ name, rack, state, active }) => {
     const role = active ? "up, active" : "up, standby";
     const label = [name, " ", element("span.muted", {}, rack)];
-    return renderRow(label, state === "up" ? role : state, state !== "up" && "bad");
+    return renderRow(label, state === "up" ? role : state, getStateClass(state));
   });
-  const memberRows = etcd_members.map(({ name, state }) =>
-    renderRow(["etcd ", element("span.muted", {}, name)], state, state !== "up" && "bad"),
+  const memberRows = etcd_members.map(({ name, member_name, state }) =>
+    renderRow(
+      [member_name, " ", element("span.muted", {}, `etcd ${name}`)],
+      state,
+      getStateClass(state),
+    ),
   );
   return renderPanel("coordinators", "Coordinators", rows, memberRows);
 }

@@ -12,11 +12,13 @@ const LEVELS = {
   healthy: { symbol: "✓", label: "Healthy" },
   unknown: { symbol: "?", label: "Unknown" },
 };
+// A leaving replica becomes active again if another fails.
+const USABLE_STATES = ["ready", "leaving"];
 const MAX_HEADLINE_CAUSE_COUNT = 3;
 const MAX_ALTERNATIVE_NODE_COUNT = 4;
 
 function describeRedundancy({ shards }) {
-  const isUsable = (replica) => replica.state === "ready" && !replica.node.disk_full;
+  const isUsable = (replica) => USABLE_STATES.includes(replica.state) && !replica.node.disk_full;
   const count = shards.filter((shard) => shard.replicas.filter(isUsable).length < 3).length;
   if (count === 0) return "Every shard accepts writes.";
   const subject = formatCount(count, "shard has", "shards have");
@@ -46,7 +48,9 @@ function findPageUrl({ http_url }) {
 
 // One node of each rack, because this node's whole rack may be down.
 function renderAlternativeNodes(cluster) {
-  const candidates = cluster.nodes.filter((node) => node.state === "up" && findPageUrl(node));
+  const candidates = cluster.nodes.filter(
+    (node) => node.state === "up" && node.name !== cluster.served_by && findPageUrl(node),
+  );
   const racks = [...groupByName(candidates, (node) => node.rack).values()];
   const links = racks.slice(0, MAX_ALTERNATIVE_NODE_COUNT).map(([node]) => {
     const label = `${shortenName(node.name)} (${shortenName(node.rack)})`;

@@ -198,20 +198,29 @@ void CheckDuplicateProcess(SimulationRun& run) {
   run.RunFor(run.random.DrawDuration(kLoadDuration));
   const uint64_t crash_count = node.process.GetCrashCount();
   run.duplicate_process.StartAsDuplicate(node);
-  // Cut off from the coordinators, the original keeps serving while the duplicate does.
+  // Cut off from the coordinators, the original loses its name, and serves while the duplicate
+  // does.
   if (run.random.DrawBool(0.5)) {
     for (Server* server : run.cluster.GetCoordinators())
       World::CutLink(node.process, server->process);
     run.RunFor(kOutageDuration + run.random.DrawDuration(kLoadDuration));
     run.world.HealAllLinks();
+    run.Require(
+        "duplicate", [&] { return node.process.GetCrashCount() != crash_count; }, kRecoveryTimeout,
+        "the superseded node has not exited");
+    // The original restarts at once, and is refused.
+    run.RunFor(run.random.DrawDuration(kLoadDuration));
+    run.Require(
+        "duplicate", [&] { return run.duplicate_process.IsRunning(); }, kRecoveryTimeout,
+        "the restarted node has displaced its running successor");
+  } else {
+    run.Require(
+        "duplicate",
+        [&] {
+          return !run.duplicate_process.IsRunning() && node.process.GetCrashCount() == crash_count;
+        },
+        kRecoveryTimeout, "the duplicate has displaced the running node");
   }
-  run.Require(
-      "duplicate", [&] { return node.process.GetCrashCount() != crash_count; }, kRecoveryTimeout,
-      "the superseded node has not exited");
-  // The original restarts at once, and supersedes the duplicate in turn.
-  run.Require(
-      "duplicate", [&] { return !run.duplicate_process.IsRunning(); }, kRecoveryTimeout,
-      "the superseded duplicate has not exited");
   run.StopClients();
 }
 

@@ -22,7 +22,8 @@ Task<bool> StopNode(NodeProgram& node) {
 
 bool IsSupersededError(const Status& error) {
   return absl::IsFailedPrecondition(error) &&
-         GetMessage(error).find("superseded") != std::string_view::npos;
+         (GetMessage(error).find("superseded") != std::string_view::npos ||
+          GetMessage(error).find("in use by the running process") != std::string_view::npos);
 }
 
 SimulatedCluster::SimulatedCluster(World& world, const Scenario& scenario, Verdict& verdict)

@@ -189,7 +189,11 @@ TEST_F(CoordinatorTest, SupersededCoordinatorExits) {
   for (const char* name : {"third", "first"}) {
     Host& original = *std::ranges::find(hosts_, std::string(name) + ":1", &Host::address);
     Host& replacement = hosts_.emplace_back(store_, world_.AddProcess(std::string(name) + "-new"));
+    // A coordinator that answers keeps its name.
+    original.process.Pause();
     StartCoordinator(replacement, name);
+    world_.RunFor(3s);
+    original.process.Resume();
     world_.RunFor(2s);
     EXPECT_THAT(original.fatal_error.ToString(), HasSubstr("superseded"));
     EXPECT_EQ(replacement.fatal_error, OkStatus());

@@ -97,6 +97,13 @@ TEST_F(ClusterHealthTest, NodeThatOnlyReachesItselfIsUnreachable) {
   EXPECT_EQ(ListSummaries().front(), "outage: writes fail on 1 of 1 shard");
 }
 
+TEST_F(ClusterHealthTest, NamesAFullDiskAndMissingParts) {
+  GetNode(1).mutable_disk()->set_is_full(true);
+  GetNode(2).mutable_reports(0)->set_missing_part_count(2);
+  EXPECT_THAT(ListSummaries(), ElementsAre("degraded: node-1 has a full disk",
+                                           "degraded: 1 replica is missing parts"));
+}
+
 TEST_F(ClusterHealthTest, PromotedReplicaIsSeedingUntilItHasCaughtUp) {
   GetAssignment(1).set_state_version(9);
   GetNode(1).mutable_reports(0)->set_is_caught_up(false);

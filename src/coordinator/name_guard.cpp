@@ -1,0 +1,46 @@
+#include "coordinator/name_guard.h"
+
+#include "coordinator/process_probe.h"
+
+namespace waybill {
+namespace {
+
+// Only a silent address takes this long. It covers several heartbeats of a node.
+constexpr Duration kProbeTimeout = 750ms;
+
+}  // namespace
+
+Task<Status> NameGuard::CheckNameIsFree(const proto::RegisterRequest& request) {
+  const proto::Process& process = request.process();
+  const SharedTopology topology = follower_.GetState().GetTopology();
+  const proto::Process* const holder = topology->FindProcessByName(process.name());
+  if (holder == nullptr || holder->incarnation() != process.incarnation() ||
+      holder->role() != process.role() ||
+      holder->registration_nonce() == process.registration_nonce() ||
+      (holder->role() == proto::ROLE_NODE &&
+       node_tracker_.IsKnownDown(*holder, follower_.GetRunStartTime()))) {
+    co_return OkStatus();
+  }
+
+  const TimePoint start_time = runtime_.clock.GetTime();
+  // A new client, because a shared one may remember the address as unreachable.
+  RpcClient rpc(runtime_, {.probe_timeout = kProbeTimeout});
+  const Status answer = co_await ProbeProcess(rpc, *holder, kProbeTimeout);
+  // A process of release 1 cannot name its run, and a firewall may block the probe. Then a
+  // heartbeat is the proof, unless it is so early that it may have been in transit when its sender
+  // exited.
+  if (absl::IsUnimplemented(answer) && holder->rpc_address() != process.rpc_address()) {
+    co_await SleepUntil(runtime_.clock, start_time + kProbeTimeout);
+  }
+  const NodeTracker::Heartbeat* const heartbeat = node_tracker_.FindRecentHeartbeat(*holder);
+  if (!answer.ok() && (heartbeat == nullptr || heartbeat->time < start_time + kProbeTimeout / 2)) {
+    co_return OkStatus();
+  }
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "the name {:?} is in use by the running process at {}; stop that process "
+                      "first, or give this one another name{}",
+                      process.name(), holder->rpc_address(),
+                      process.id() != 0 ? " and an empty data directory" : "");
+}
+
+}  // namespace waybill

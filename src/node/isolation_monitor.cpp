@@ -1,0 +1,75 @@
+#include "node/isolation_monitor.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "common/log.h"
+#include "node/link_monitor.h"
+#include "runtime/task_group.h"
+
+namespace waybill {
+namespace {
+
+// Two sync intervals. With two rounds of probes, a partition is detected within a second.
+constexpr Duration kMaxAnswerAge = 400ms;
+constexpr Duration kCheckInterval = 100ms;
+// The sample keeps a failover of the coordinator from making every node call every other.
+constexpr size_t kSampleShardCount = 3;
+
+Task<> AddIfReached(RpcClient& rpc, const proto::Process& node, std::set<NodeId>& reached_ids) {
+  if ((co_await CheckLink(rpc, node)).ok()) reached_ids.insert(node.id());
+}
+
+// Whether most nodes of up to shard_count shards answer, or all replicas of one of them.
+Task<bool> ReachesShards(RpcClient& rpc, SharedTopology topology, size_t first_index,
+                         size_t shard_count) {
+  const auto& all_shards = topology->GetMessage().shards();
+  std::vector<std::set<NodeId>> shard_node_ids(std::min<size_t>(shard_count, all_shards.size()));
+  std::set<NodeId> called_ids;
+  std::set<NodeId> reached_ids;
+  TaskGroup calls;
+  for (size_t offset = 0; offset < shard_node_ids.size(); ++offset) {
+    const proto::Shard& shard = all_shards[int((first_index + offset) % all_shards.size())];
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      if (!IsActive(replica)) continue;
+      const NodeId id = replica.node_id();
+      shard_node_ids[offset].insert(id);
+      if (!called_ids.insert(id).second) continue;
+      calls.Spawn(AddIfReached(rpc, *topology->FindProcess(id), reached_ids));
+    }
+  }
+  co_await calls.WaitForAll();
+  co_return 2 * reached_ids.size() > called_ids.size() ||
+      std::ranges::any_of(shard_node_ids,
+                          [&](const auto& ids) { return std::ranges::includes(reached_ids, ids); });
+}
+
+}  // namespace
+
+Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, NodeId node_id,
+                        std::function<TimePoint()> get_current_time) {
+  const TimePoint registration_time = clock.GetTime();
+  const auto get_deadline = [&] {
+    return std::max(get_current_time(), registration_time) + kMaxAnswerAge;
+  };
+  const Status error = absl::UnavailableError(
+      "this node reaches neither a coordinator nor most other nodes; use another node");
+  while (true) {
+    bool is_isolated = clock.GetTime() >= get_deadline();
+    for (const size_t shard_count : {kSampleShardCount, SIZE_MAX}) {
+      if (!is_isolated) break;
+      const bool is_connected =
+          co_await ReachesShards(rpc, watcher.GetTopology(), node_id, shard_count);
+      is_isolated = !is_connected && clock.GetTime() >= get_deadline();
+    }
+    if (is_isolated == watcher.GetIsolationError().ok()) {
+      is_isolated ? LogWarning("the node is isolated", {{"error", error}})
+                  : LogInfo("the node is no longer isolated");
+      watcher.SetIsolationError(is_isolated ? error : OkStatus());
+    }
+    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetTime() + kCheckInterval));
+  }
+}
+
+}  // namespace waybill

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "gateway/topology_watcher.h"
+
+namespace waybill {
+
+// Keeps the isolation error of watcher up to date. A node is isolated while no coordinator answers
+// it, and it reaches neither most nodes nor all replicas of any shard. The second condition tells a
+// partition from an outage of the coordinators, in which reads continue. Never returns.
+//
+// get_current_time returns when the last request that a current coordinator answered was sent.
+Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, NodeId node_id,
+                        std::function<TimePoint()> get_current_time);
+
+}  // namespace waybill
