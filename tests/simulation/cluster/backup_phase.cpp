@@ -138,7 +138,7 @@ class BackupPhase {
     for (RestoreBatch batch; !batch.is_last;) {
       batch = reader.ReadBatch({.byte_count = kMiB}).value();
       for (const Status& error : batch.file_errors) contents.error.Update(error);
-      for (const RowView row : SplitRows(batch.rows)) {
+      for (const RowView row : SplitRows(batch.rows.bytes)) {
         const ModelEvent* const event = run_.model.FindEvent(row);
         if (event != nullptr && contents.events.insert(event).second) continue;
         run_.verdict.ReportSafetyViolation("backup", "{} has the unsent or repeated event {}", name,
