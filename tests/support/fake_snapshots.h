@@ -36,7 +36,7 @@ class FakeSnapshots : public SnapshotProvider {
     if (views.empty()) return;
     std::ranges::sort(views);
     const PartId id = GetPartId(parts_.size());
-    const std::string bytes = EncodePart({kClusterId, id, options.hash_range, 1}, views);
+    const std::string bytes = EncodePart({kClusterId, id, options.hash_range, PartFormat()}, views);
     std::shared_ptr<const Part> part = Part::OpenFromMemory(bytes).value();
     if (options.is_file) {
       const std::string path = GetPath(parts_.size());
