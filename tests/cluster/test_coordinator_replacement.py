@@ -95,6 +95,8 @@ def test_old_configurations_find_the_new_hosts(cluster, members, tmp_path):
         member.process.kill()
         cluster.kill_processes("coordinator-4", "coordinator-5")
         load.wait_for_service()
+        stack.enter_context(start_waybill(tmp_path / "restarted-member", *member_arguments))
+        cluster.start_processes("coordinator-4", "coordinator-5")
 
 
 @pytest.mark.parametrize(
@@ -158,6 +160,7 @@ def test_replacement_on_separate_machines(cluster, members, tmp_path):
         assert members.list_members("etcd-1").keys() == {"new", "etcd-1", "etcd-2"}
         cluster.kill_processes("coordinator-1", "coordinator-2", "etcd-1")
         load.wait_for_service()
+        cluster.start_processes("coordinator-1", "coordinator-2", "etcd-1")
 
 
 def test_replacement_that_risks_the_quorum_is_refused(cluster, members):
