@@ -14,8 +14,9 @@ reads the timeout only at its start. Only the chosen option was built.
 | Keep `exec`, and let a child kill etcd. | Needs an outside supervisor, which a local cluster lacks, and a file for the next timeout. |
 | **The launcher stays as the parent.** | Chosen. It also turns a panic's status 2 into 1, and serves a running member's log tail. |
 
-A failure is "a quorum of voters answers on its peer ports, and none is the leader". So a partition, a
-pause and one slow member restart nothing. Slowness is not measured on the way up, because the cause
+A failure is "a quorum of voters answers on its peer ports, and this member has no leader", so isolation and
+a pause restart nothing. The first version also required that no member was the leader. With 500 ms syncs from
+the bootstrap on, one stayed the leader while its followers kept losing it, and nothing grew. Slowness is not measured on the way up, because the cause
 does not matter. On the way down it is: each member must commit within 50 ms for about 10 s, or the
 short timeout would cause the next outage. The restarts take turns by the wall clock; with skewed
 clocks two may overlap, which costs a restart's time and no data. The heartbeat stays at 10 ms, so

@@ -16,7 +16,7 @@ class ElectionTimeout {
 
   // Each of these reports the state at the end of an interval that lasted for elapsed.
 
-  // A quorum of members runs, and none is the leader.
+  // A quorum of members runs, and this one has no leader.
   void RecordFailedElections(Duration elapsed);
   // Every voter has committed an entry within half of kMinimum.
   void RecordFastCommits(Duration elapsed);

@@ -156,8 +156,9 @@ LaunchPlan PlanElection(const LaunchInput& input, const EtcdMembers& members,
   size_t running_count = 0;
   size_t more_advanced_count = 0;
   for (const etcd::Member& member : members) {
-    if (member.is_learner()) continue;
-    if (GetPeer(input, GetPeerUrl(member)).members) {
+    const EtcdPeer& peer = GetPeer(input, GetPeerUrl(member));
+    if (member.is_learner() || !peer.IsPresent()) continue;
+    if (peer.members) {
       ++running_count;
     } else if (get_rank(member) > get_rank(self)) {
       ++more_advanced_count;

@@ -133,7 +133,7 @@ class Launcher {
   }
 
   Task<LaunchPlan> PlanWithoutLeader() {
-    const LaunchPlan plan = PlanLaunchWithoutQuorum(input_);
+    LaunchPlan plan = PlanLaunchWithoutQuorum(input_);
     if (!plan.needs_proof || runtime_.clock.GetTime() < next_proof_time_) co_return plan;
     std::vector<etcd::LogTail> tails = {own_tail_};
     if (runtime_.clock.GetTime() < peer_tail_expiry_time_) tails.push_back(peer_tail_);
@@ -144,7 +144,9 @@ class Launcher {
     co_await UpdatePeers();  // The absent member may have returned meanwhile.
     LaunchInput input = input_;
     input.has_proof = true;
-    co_return PlanLaunchWithoutQuorum(input);
+    plan = PlanLaunchWithoutQuorum(input);
+    if (plan.action == LaunchAction::kWait) proof_status_ = absl::UnavailableError(plan.reason);
+    co_return plan;
   }
 
   Task<StatusOr<LaunchPlan>> PlanWithLeader() {

@@ -119,8 +119,10 @@ class Supervisor {
   // Returns whether this member can restart now without interrupting the others.
   Task<bool> ObserveMembers(TimePoint start_time) {
     const auto get_elapsed = [&] { return runtime_.clock.GetTime() - start_time; };
-    if (!(co_await admin_.GetStatus(endpoint_, kPollInterval)).ok()) {
-      if (co_await ObserveWithoutLeader()) {
+    const Status status = (co_await admin_.GetStatus(endpoint_, kPollInterval)).status();
+    if (!status.ok()) {
+      const bool has_lost_leader = GetMessage(status).ends_with("etcdserver: no leader");
+      if (co_await ObserveWithoutLeader(has_lost_leader)) {
         election_timeout_.RecordFailedElections(get_elapsed());
         co_return false;
       }
@@ -134,14 +136,15 @@ class Supervisor {
     co_return false;
   }
 
-  // Returns whether elections fail although a quorum takes part.
-  Task<bool> ObserveWithoutLeader() {
+  // Returns whether elections fail although a quorum takes part. A member that has lost its leader
+  // holds elections even if that leader remains; one that is still starting does not.
+  Task<bool> ObserveWithoutLeader(bool has_lost_leader) {
     const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls_);
     for (const etcd::Member& member : MergeMemberships(peers))
       peer_urls_.insert(GetPeerUrl(member));
     if (!peers.at(config_.GetPeerUrl()).members) co_return false;
     if (HasRunningQuorum(peers)) {
-      co_return (co_await FindLeader(admin_, peers)).leader_endpoint.empty();
+      co_return has_lost_leader || (co_await FindLeader(admin_, peers)).leader_endpoint.empty();
     }
     for (const auto& [url, peer] : peers) {
       if (peer.directory) co_await SendLogTail(url);

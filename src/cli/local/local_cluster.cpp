@@ -400,11 +400,13 @@ std::function<Status()> LocalCluster::MakeProgressCheck(const ProcessList& proce
   std::vector<ProcessHandle> handles;
   handles.reserve(processes.size());
   for (const LocalProcess& process : processes) handles.push_back(GetHandle(process));
-  return [this, processes, handles, stop_flag] {
+  return [this, processes, handles, stop_flag]() mutable {
     if (stop_flag != nullptr && *stop_flag) return MakeError(StatusCode::kAborted, "interrupted");
     const auto stopped = std::ranges::find_if(handles, &ProcessHandle::IsStopped);
     if (stopped == handles.end()) return OkStatus();
     const LocalProcess& process = processes[stopped - handles.begin()];
+    *stopped = GetHandle(process);  // A launcher may have restarted its etcd.
+    if (!stopped->IsStopped()) return OkStatus();
     Status error =
         MakeError(StatusCode::kAborted, "{} exited during start-up; the end of {}:", process.name,
                   GetLogPath(process));

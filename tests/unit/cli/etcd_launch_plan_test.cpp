@@ -140,6 +140,8 @@ TEST_F(LaunchPlanTest, ProofReplacesAnAbsentVoterOnlyForAQuorumWithCurrentVoters
   EXPECT_TRUE(PlanWithoutQuorum(2).needs_proof);
   input_.has_proof = true;
   EXPECT_EQ(PlanWithoutQuorum(2).action, kResume);
+  SetWithoutLog(2);  // The absent member has a higher id, and must not outrank it.
+  EXPECT_EQ(PlanWithoutQuorum(2).action, kJoin);
   SetWaiting(2, 2, 4, MakeMembers({2}));
   EXPECT_EQ(PlanWithoutQuorum(2).action, kWait);
 }
