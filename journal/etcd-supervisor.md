@@ -24,9 +24,19 @@ members with different timeouts, release 1's included, work together.
 
 In a local cluster the pid file names etcd itself, so that pausing or measuring that pid still works.
 
-The other timeouts between a coordinator and etcd adapt already, and the checked load is served with
-200 ms added to each sync by `strace`. The launcher's commit and membership calls had a fixed 1 s, and
-now adapt up to 16 s. Status calls need no sync. A node's limit of 3.5 s for a write is unchanged.
+## The other timeouts
+
+The launcher's commit and membership calls had a fixed 1 s, and now adapt up to 16 s. Status calls need no
+sync. A request's wait for etcd ended at 2.4 s, below the etcd client's own 4.8 s; it now matches that, and
+the two timeouts around it grew with it. Single runs on a heavily loaded machine, with `strace` delaying
+every sync from the bootstrap on, and 14 writes in a row:
+
+| added to each sync | writes |
+|---|---|
+| 200 ms | All acknowledged, in 0.5 to 2.2 s. |
+| 250 ms | All, in 0.9 to 2.4 s. |
+| 350 ms | Seven refused while etcd restarted, then seven acknowledged in 1.1 to 2.5 s. |
+| 500 ms | None. With the 2.4 s the coordinator refused them; now they exceed the node's limits for a write. |
 
 ## Versions
 

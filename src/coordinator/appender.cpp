@@ -9,7 +9,7 @@ constexpr size_t kMaxWaiterCount = 65536;
 constexpr Duration kMaxSharingDelay = 50ms;
 // Longer than an etcd leader election, which callers should simply wait out.
 constexpr Duration kMinLogTimeout = 600ms;
-constexpr Duration kMaxLogTimeout = 2400ms;
+constexpr Duration kMaxLogTimeout = 4800ms;
 // The timeout once the log has been silent for log_timeout_.
 constexpr Duration kOutageTimeout = 50ms;
 constexpr Duration kRetryDelay = 20ms;

@@ -46,7 +46,7 @@ class CoordinatorClient {
  private:
   // A failed coordinator is detected by probes. This only has to outlast a forward that times out
   // and the takeover that follows.
-  static constexpr Duration kTimeout = 6s;
+  static constexpr Duration kTimeout = 11s;
 
   // After an overload error, the others would only forward the request to the same appender.
   static bool ShouldTryAnother(const Status& status) {

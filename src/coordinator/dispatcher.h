@@ -48,7 +48,7 @@ class Dispatcher {
  private:
   static constexpr int kMaxAttemptCount = 4;
   // Longer than the appender's own timeouts together.
-  static constexpr Duration kForwardTimeout = 3300ms;
+  static constexpr Duration kForwardTimeout = 5700ms;
 
   Status CheckHopCount(uint32_t hop_count) const;
   static bool IsAppenderFailure(const Status& status);
