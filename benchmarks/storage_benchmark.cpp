@@ -121,6 +121,16 @@ BENCHMARK(BenchmarkWriteRecord)
     ->Iterations(2000)
     ->UseManualTime();
 
+// What each segment write pays to notice a replaced file.
+void BenchmarkCheckPath(benchmark::State& state) {
+  DiskFixture fixture;
+  SegmentFile file(fixture.runtime.file_system, fixture.directory,
+                   {kClusterId, SegmentFormat(), 1});
+  WAYBILL_CHECK(file.PreallocateChunk(kSegmentHeaderBytes).ok());
+  while (state.KeepRunning()) WAYBILL_CHECK(file.CheckPath().ok());
+}
+BENCHMARK(BenchmarkCheckPath);
+
 // Each part is deleted 100 parts later, as after a merge, so segments are recycled meanwhile.
 Task<> AddParts(DiskFixture& fixture, benchmark::State& state) {
   const auto store = (co_await fixture.OpenStore()).value();

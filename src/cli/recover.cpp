@@ -54,7 +54,8 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
                         FormatCount(result.row_count, "event"),
                         FormatCount(result.part_count, "part"), result.epoch));
   if (!result.absent_node_names.empty()) {
-    PrintText(EscapeText(fmt::format("These nodes will catch up when they return: {}",
+    PrintText(EscapeText(fmt::format("These nodes will catch up when they return, and insert any "
+                                     "event that only they have: {}",
                                      fmt::join(result.absent_node_names, ", "))) +
               '\n');
   }

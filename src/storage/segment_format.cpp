@@ -67,6 +67,10 @@ std::string EncodeSegmentHeader(const SegmentIdentity& identity) {
   return bytes;
 }
 
+bool HasSegmentHeader(std::string_view bytes) {
+  return ReadHeader<FileHeader>(bytes, 0, kFileMagic).has_value();
+}
+
 void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
                          uint64_t output_offset, std::string& output) {
   const size_t start = output.size();

@@ -43,6 +43,9 @@ constexpr uint64_t GetSegmentRecordSize(uint64_t payload_size) {
 // The first block of the file. It omits the generation, so recycling never rewrites it.
 std::string EncodeSegmentHeader(const SegmentIdentity& identity);
 
+// Whether bytes starts with the intact header of a segment file.
+bool HasSegmentHeader(std::string_view bytes);
+
 // output holds the bytes that will be written at the file offset output_offset.
 void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
                          uint64_t output_offset, std::string& output);

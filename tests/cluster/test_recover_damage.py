@@ -101,15 +101,17 @@ def test_late_replica_inserts_its_rows_without_an_operator(cluster, tmp_path, lo
 
 
 def test_recover_avoids_the_damaged_part_of_a_lagging_replica(cluster, tmp_path):
-    # After a split, the other replicas rewrite the part, so all journals have the same row count.
+    # A split and a merge rewrite the part, so all journals have the same row count.
     events, paths = save_merged_part(cluster)
     data_directory = cluster.get_data_directory("node-0")
     stop_nodes(cluster, "node-0")
     disk_faults.copy_directory(data_directory, tmp_path / "old")
     cluster.start_processes("node-0")
     cluster.wait_until_healthy()
-    cluster.run_command("shard", "split", cluster.get_status()["shards"][0]["id"], "--wait")
+    shard_id = cluster.get_status()["shards"][0]["id"]
+    successor_ids = cluster.run_json_command("shard", "split", shard_id, "--wait")["created_shards"]
     wait_until(lambda: not any(path.exists() for path in paths), "the rewrite of the part")
+    cluster.run_command("shard", "merge", *successor_ids, "--wait")
     stop_nodes(cluster, *NODE_NAMES)
     disk_faults.copy_directory(tmp_path / "old", data_directory)
     disk_faults.flip_bit(paths[0], 100)

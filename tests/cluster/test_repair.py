@@ -262,6 +262,15 @@ def test_purge_keeps_the_only_copy_of_a_row(cluster, tmp_path, remedy):
     assert cluster.get_api().count_events() == len(events) - (remedy == "discard")
 
 
+def test_purge_keeps_a_whole_segment(cluster):
+    cluster.get_api().save_events(make_batch(1))
+    data_directory = cluster.get_data_directory("node-1")
+    path = max(list_segment_files(data_directory), key=lambda path: path.stat().st_size)
+    plant_file(cluster, "renamed", path.read_bytes())
+    refusal = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1).stderr
+    assert "it is a segment file" in refusal
+
+
 def test_purge_deletes_only_the_selected_entries(cluster):
     first_entry = plant_file(cluster, "first", b"first contents")
     second_entry = plant_file(cluster, "second", b"second contents")
