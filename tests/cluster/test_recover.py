@@ -6,6 +6,7 @@ from harness import disk_faults, rack_restart
 from harness.api import build_timeline_path
 from harness.commands import run_waybill_json, start_waybill
 from harness.etcd import erase_etcd
+from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
 from harness.waiting import wait_until
@@ -36,6 +37,7 @@ def test_erased_etcd_with_running_nodes(cluster):
         token = load.save_events(events).exchange.body["token"]
         path = build_timeline_path(events[0].shipment_id)
         erase_etcd(cluster)
+        wait_until_etcd_is_healthy(cluster)  # Until then, a member's pid is its launcher's.
         pids = cluster.get_pids()
         wait_for_advice(cluster, "freeze_reason")
         assert cluster.get_api().get_response(path, token=token).parse_json()["events"]
