@@ -66,6 +66,8 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
                 wait_for_operation(cluster, operation_id)
             wait_for_insert_merges(cluster, 0)
             assert list_outdated_processes(cluster) == expected_outdated_names
+            if expected_outdated_names:
+                cluster.run_command("upgrade", "finalize", expected_exit_code=1)
             assert list_part_formats(cluster) == {1}
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
