@@ -140,3 +140,10 @@ def test_every_condition_has_its_own_letter_in_both_color_schemes(browser, statu
             browser.evaluate_for_each("body", "getComputedStyle(element).background")
         )
     assert len(backgrounds) == 2
+
+
+def test_pending_finalize(browser, status):
+    assert "finalize" not in browser.get_text("#versions")
+    status["upgrade"].update(can_finalize=True, target_version=3)
+    browser.replace_status(status)
+    browser.wait_for_text("#versions", "Ready to finalize")

@@ -39,7 +39,9 @@ class GoldenFilesTest : public testing::TestWithParam<ClusterVersion> {
     return ReadManifestJournals(file_system_, data_path_).value().at(0);
   }
   RecoveredStore ReadStore() {
-    return RecoverStore(file_system_, data_path_, ReadJournal().identity.cluster_id, {}, 0).value();
+    return RecoverStore(file_system_, data_path_, ReadJournal().identity.cluster_id, {}, 0,
+                        /*replaces_unreadable_files=*/false)
+        .value();
   }
 
   PosixFileSystem file_system_;
