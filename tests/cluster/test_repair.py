@@ -110,9 +110,11 @@ def test_verify_heals_a_segment_record(cluster):
     def damage_and_verify():
         """Return None if the part left its segment, after ten seconds, before it was checked."""
         [event] = make_batch(1)
+        # A part stores text verbatim unless it ends with digits.
+        event["description"] = f"<{event['shipment_id']}>"
         cluster.get_api().save_events([event])
         for path in list_segment_files(data_directory):
-            if (offset := path.read_bytes().find(event["shipment_id"].encode())) >= 0:
+            if (offset := path.read_bytes().find(event["description"].encode())) >= 0:
                 flip_bit(path, offset)
         return run_verify(cluster)["node-0"]["damaged_parts"]
 
