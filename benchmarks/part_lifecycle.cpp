@@ -1,7 +1,8 @@
 // Usage: part_lifecycle [FORMAT] < EVENTS.jsonl
 //
 // Stores the events as the insert parts of one busy shard, and merges them tier by tier. Prints
-// each tier's size and CPU times, with the files in the page cache.
+// each tier's size and CPU times, with the files in the page cache. The events must be valid and
+// distinct.
 #include <ctime>
 #include <iostream>
 

@@ -46,6 +46,8 @@ class ColumnBatch {
   virtual StringColumn ReadShipmentIds() = 0;
   // field_index refers to kStringFieldNames.
   virtual StringColumn ReadStrings(size_t field_index) = 0;
+  // Returns false only if every row has the field, with another value. Costs less than ReadStrings.
+  virtual bool MayContainString(size_t /*field_index*/, std::string_view /*value*/) { return true; }
   // field_index refers to kNumberFieldNames. An absent value is NaN, which no event can contain.
   virtual std::span<const double> ReadNumbers(size_t field_index) = 0;
   // Each value is as RowFields::extra_fields.

@@ -11,8 +11,6 @@ constexpr size_t kShipmentFilterBitsPerKey = 16;
 constexpr size_t kRowFilterBitsPerKey = 10;
 // Large rows end a block early, at this many bytes per row of PartEncoding::target_block_rows.
 constexpr size_t kBlockBytesPerTargetRow = 384;
-// Keeps the filters of a section of large blocks small, since a cold read loads them whole.
-constexpr size_t kTargetSectionRows = 32 * 1024;
 
 }  // namespace
 
@@ -110,7 +108,7 @@ void PartBuilder::FinishBlock() {
   }
   blocks_.push_back(entry);
   section_row_count_ += std::exchange(block_, {}).bounds.row_count;
-  if (blocks_.size() == kMaxSectionBlocks || section_row_count_ >= kTargetSectionRows)
+  if (blocks_.size() == kMaxSectionBlocks || section_row_count_ >= encoding_.target_section_rows)
     FinishSection();
 }
 

@@ -31,6 +31,7 @@ PartEncoding ChooseFormat2Encoding(const MergeOutputSize& size) {
                         size.group_byte_count >= kMinZstdGroupBytes;
   PartEncoding encoding =
       is_large ? PartEncoding{Compression::kZstd, 1024} : PartEncoding{Compression::kLz4, 128};
+  if (!is_large) encoding.target_section_rows = 2048;
   if (size.row_count >= kMinDictionaryRows) {
     const double max_bytes = kMaxMergeSampleBytes * size.group_row_count / size.merge_row_count;
     encoding.dictionary_sample_bytes =

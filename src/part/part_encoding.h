@@ -16,6 +16,8 @@ struct PartEncoding {
   bool has_row_filter = true;
   // Format 2 trains a dictionary on this many bytes of rows. Zero gives no dictionary.
   size_t dictionary_sample_bytes = 0;
+  // A cold read loads the filters of a whole section, and a truncation loses a whole section.
+  size_t target_section_rows = 32'768;
 };
 
 // Estimates for a merge output, and for the group of rows of which it is a hash slice.

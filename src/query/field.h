@@ -51,6 +51,10 @@ class FieldReader {
   FieldKind GetKind() const { return field_.kind; }
   // Whether it is an extra field with FIELD_MATCHING_FLEXIBLE.
   bool IsFlexible() const { return field_.is_flexible && field_.kind == FieldKind::kExtra; }
+  // Returns false only if no row of batch has cell.
+  bool MayContainCell(ColumnBatch& batch, std::string_view cell) const {
+    return field_.kind != FieldKind::kString || batch.MayContainString(field_.index, cell);
+  }
   // The values of a path through an array are one cell, an array.
   StringColumn ReadCells(ColumnBatch& batch, const RowSelection& rows);
   // For a number or an extra field. Any value but a number is NaN.

@@ -65,6 +65,9 @@ RowFilter::Condition::Condition(Field field, proto::Condition message)
 }
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
+  if (message_.cells_size() == 1 && !message_.accepts_absent() &&
+      !reader_.MayContainCell(batch, message_.cells(0)))
+    return rows.clear();
   const StringColumn column = reader_.ReadCells(batch, rows);
   if (reader_.IsFlexible()) {
     KeepRows(rows,

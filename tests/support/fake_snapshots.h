@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "part/part_writer.h"
 #include "replica/snapshot_provider.h"
@@ -36,7 +37,9 @@ class FakeSnapshots : public SnapshotProvider {
     if (views.empty()) return;
     std::ranges::sort(views);
     const PartId id = GetPartId(parts_.size());
-    const std::string bytes = EncodePart({kClusterId, id, options.hash_range, PartFormat()}, views);
+    // The parts have both formats, as after a finalize.
+    const auto format = PartFormat::MakeForTesting(1 + std::popcount(id.serial) % 2);
+    const std::string bytes = EncodePart({kClusterId, id, options.hash_range, format}, views);
     std::shared_ptr<const Part> part = Part::OpenFromMemory(bytes).value();
     if (options.is_file) {
       const std::string path = GetPath(parts_.size());

@@ -86,6 +86,15 @@ StringColumn Format2Columns::ReadStrings(size_t field_index) {
   return strings;
 }
 
+bool Format2Columns::MayContainString(size_t field_index, std::string_view value) {
+  const ColumnId column = kStringFieldColumns[field_index];
+  // The test would overwrite the buffers of a decoded column.
+  if (!kStringColumnTraits[column].has_suffixes || !decoded_.strings[column].codes.empty())
+    return true;
+  UpdateStatus(LoadColumn(column));
+  return !GetStatus().ok() || reader_.MayContainString(column, value);
+}
+
 std::span<const double> Format2Columns::ReadNumbers(size_t field_index) {
   if (!decoded_.numbers[field_index].empty()) return decoded_.numbers[field_index];
   const Status status = LoadColumn(GetNumberColumn(field_index));

@@ -16,6 +16,7 @@ class Format2Columns final : public BlockColumns {
   std::span<const int64_t> ReadTimes() override;
   StringColumn ReadShipmentIds() override { return ReadColumn(kShipmentIdColumn); }
   StringColumn ReadStrings(size_t field_index) override;
+  bool MayContainString(size_t field_index, std::string_view value) override;
   std::span<const double> ReadNumbers(size_t field_index) override;
   StringColumn ReadExtraFields() override { return ReadColumn(kExtraFieldsColumn); }
 

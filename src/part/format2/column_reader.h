@@ -28,6 +28,9 @@ class ColumnReader {
   StatusOr<std::string_view> ReadShipmentId(size_t run_index);
 
   StatusOr<IndexedValues<std::string_view>> ReadStrings(ColumnId column, IndexRange rows);
+  bool MayContainString(ColumnId column, std::string_view value) {
+    return !ParseStrings(column) || strings_[column].MayContain(value);
+  }
   StatusOr<IndexedValues<Location>> ReadLocations(IndexRange rows);
   // A row's Location::coordinate_bytes overrides the coordinates in the result.
   StatusOr<IndexedValues<std::optional<double>>> ReadNumbers(size_t field_index, IndexRange rows);

@@ -225,4 +225,29 @@ std::span<const std::string_view> StringColumnReader::ReadRuns(IndexRange runs) 
   return values;
 }
 
+bool StringColumnReader::MayContain(std::string_view value) {
+  // The number in the last digits of value, by their count.
+  std::array<uint64_t, kMaxSuffixDigits + 1> numbers{};
+  uint64_t scale = 1;
+  for (size_t count = 1; count <= std::min(value.size(), kMaxSuffixDigits); ++count, scale *= 10) {
+    numbers[count] = numbers[count - 1] + scale * uint64_t(value[value.size() - count] - '0');
+  }
+
+  const std::span<const uint16_t> codes = DecodeCodes({0, runs_.GetRunCount()});
+  size_t bit_offset = uint32_t(checkpoints_.GetValue(0));
+  for (const uint16_t code : codes) {
+    const auto [prefix, kind] = GetPattern(code);
+    const SuffixSize size = kSuffixSizes[kind];
+    if (kind == kAbsentValue || bit_offset + size.bit_count > 8 * suffixes_.size()) return true;
+    const bool may_have_suffix =
+        kind >= kRandomUuidSuffix ||
+        LoadBits(suffixes_.data(), bit_offset, size.bit_count) == numbers[size.character_count];
+    if (may_have_suffix && prefix.size() + size.character_count == value.size() &&
+        value.starts_with(prefix))
+      return true;
+    bit_offset += size.bit_count;
+  }
+  return codes.empty();  // ReadRows reports a malformed column.
+}
+
 }  // namespace waybill

@@ -65,9 +65,11 @@ class StringColumnReader {
   const RunReader& GetRuns() const { return runs_; }
 
   // Each returns nothing if the column is malformed. The values are padded, and valid until the
-  // next call of either.
+  // next call of any of these three methods.
   std::optional<IndexedValues<std::string_view>> ReadRows(IndexRange rows);
   std::span<const std::string_view> ReadRuns(IndexRange runs);
+  // As ColumnBatch::MayContainString. Compares decimal suffixes without formatting them.
+  bool MayContain(std::string_view value);
 
   size_t GetCapacity() const { return text_buffer_.GetCapacity() + value_bytes_.GetCapacity(); }
 

@@ -18,6 +18,8 @@ struct RowAssembler final : ColumnVisitor {
       for (size_t index = 0; index < fields.strings.size(); ++index) {
         fields.strings[index] = batch.ReadStrings(index).GetValue(row_index);
         if (!IsAbsent(fields.strings[index])) fields.presence_mask |= GetStringFieldBit(index);
+        const std::string_view value = fields.strings[index];
+        EXPECT_TRUE(batch.MayContainString(index, IsAbsent(value) ? "any" : value));
       }
       for (size_t index = 0; index < fields.numbers.size(); ++index) {
         fields.numbers[index] = batch.ReadNumbers(index)[row_index];

@@ -200,6 +200,25 @@ TEST(Format2Test, ScanReadsOnlyThePrefixThatHoldsItsColumn) {
   }
 }
 
+TEST(Format2Test, BatchExcludesExactlyTheCustomersThatItLacks) {
+  struct CustomerChecker final : ColumnVisitor {
+    void AddBatch(ColumnBatch& batch, RowSelection& /*rows*/) override {
+      constexpr size_t kCustomerIndex = 3;
+      std::vector<std::string_view> expected = {"C00042", "C0042", "C000042", "D00042", "C", ""};
+      std::vector<std::string_view> actual = expected;
+      std::erase_if(actual, [&](auto id) { return !batch.MayContainString(kCustomerIndex, id); });
+      const auto customers = batch.ReadStrings(kCustomerIndex).dictionary;
+      std::erase_if(expected, [&](auto id) { return std::ranges::count(customers, id) == 0; });
+      EXPECT_EQ(actual, expected);
+      match_count += actual.size();
+    }
+    size_t match_count = 0;
+  } checker;
+  const auto part = OpenMemoryPart(MakeTrackingRows(500), kLargeLayout);
+  ASSERT_TRUE(ColumnScanner::Create(*part, {})->ScanNextRows(checker).ok());
+  EXPECT_EQ(checker.match_count, 1);
+}
+
 TEST(Format2Test, SalvagerNeedsOneIntactCopyOfTheDictionary) {
   const RowList rows = MakeTrackingRows(200);
   for (const int damage_mask : {1, 2, 3}) {
