@@ -135,7 +135,7 @@ TrainedDictionary::TrainedDictionary(std::span<const RowView> sample, bool is_wh
 
 StatusOr<std::shared_ptr<const PartDictionary>> PartDictionary::Parse(std::string_view page,
                                                                       ScratchBuffer buffer) {
-  const auto dictionary = std::make_shared<PartDictionary>();
+  auto dictionary = std::make_shared<PartDictionary>();
   dictionary->buffer_ = std::move(buffer);
   ByteReader reader(page);
   bool is_valid = reader.ReadValue<uint32_t>() == page.size();
