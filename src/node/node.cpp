@@ -216,9 +216,10 @@ class Node::Implementation {
     }
     const SharedPathGuard guard = directory_->GetGuard();
     CO_RETURN_IF_ERROR(co_await RunStartUpJob(
-        runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard] {
+        runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard,
+                   topology = topology_] {
           RETURN_IF_ERROR(guard->CheckPaths());
-          return ProbeDataDirectory(file_system, path);
+          return ProbeDataDirectory(file_system, path, *topology);
         }));
     CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage(), guard));
     const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };
