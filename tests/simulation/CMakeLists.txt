@@ -13,6 +13,7 @@ target_link_libraries(simulated_recovery_test PRIVATE
   waybill_simulated_cluster GTest::gmock GTest::gtest_main)
 waybill_add_sharded_test(simulated_recovery_test 8 test_names)
 
+set(simulator_main simulator_main)
 set(seed_arguments --seed 1 --seeds 1000)
 add_test(NAME simulator_seeds COMMAND waybill_simulator ${seed_arguments} --require-counters)
 set_tests_properties(simulator_seeds PROPERTIES TIMEOUT 1800)
@@ -34,7 +35,7 @@ add_test(NAME simulator_replay_across_processes
 function(waybill_add_mutation_test mutation check)
   add_executable(waybill_simulator_${mutation})
   target_link_libraries(waybill_simulator_${mutation} PRIVATE
-    mutation_${mutation} ${ARGN} simulator_main)
+    mutation_${mutation} ${ARGN} ${simulator_main})
   set(pattern "safety violation .${check}.:")
   add_test(NAME simulator_detects_${mutation}
     COMMAND waybill_simulator_${mutation} ${seed_arguments} --stop-at ${pattern})
@@ -53,3 +54,5 @@ waybill_add_mutation_test(early_release "release")
 waybill_add_mutation_test(no_read_cutoff "expired read")
 waybill_add_mutation_test(no_write_cutoff "expired write")
 waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
+
+add_subdirectory(mixed_version)

@@ -1,0 +1,30 @@
+set(release_list ${PROJECT_SOURCE_DIR}/tests/releases.txt)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${release_list})
+file(STRINGS ${release_list} release_commit REGEX "^1 ")
+string(REGEX REPLACE "^1 " "" release_commit ${release_commit})
+execute_process(COMMAND git -C ${PROJECT_SOURCE_DIR} ls-tree -r --name-only ${release_commit} src proto
+  OUTPUT_VARIABLE release_files OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
+if(NOT release_files)
+  # Everything else builds without the git history. This test then fails with git's error.
+  add_test(NAME simulator_mixed_version_seeds
+    COMMAND git -C ${PROJECT_SOURCE_DIR} cat-file -t ${release_commit})
+  return()
+endif()
+string(REPLACE "\n" ";" release_files ${release_files})
+include(release1.cmake)
+
+waybill_add_layer(simulated_upgrade waybill_simulated_cluster release1)
+add_library(mixed_simulator_main OBJECT main.cpp)
+target_link_libraries(mixed_simulator_main PUBLIC waybill_simulated_upgrade)
+add_executable(waybill_mixed_simulator)
+target_link_libraries(waybill_mixed_simulator PRIVATE mixed_simulator_main)
+
+set(seed_arguments --seed 1 --seeds 200)
+add_test(NAME simulator_mixed_version_seeds
+  COMMAND waybill_mixed_simulator ${seed_arguments} --require-counters)
+set_tests_properties(simulator_mixed_version_seeds PROPERTIES TIMEOUT 1800)
+
+set(simulator_main mixed_simulator_main)
+waybill_add_mutation_test(early_part_format "early format")
+waybill_add_mutation_test(early_metadata_format "early format")
+waybill_add_mutation_test(unchecked_finalize "finalize")
