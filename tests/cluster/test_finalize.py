@@ -1,5 +1,7 @@
 """The version gate, with the real release 1 on its other side."""
 
+import concurrent.futures
+import itertools
 import os
 import random
 import re
@@ -142,23 +144,27 @@ def test_running_node_adopts_the_new_metadata_format(cluster):
 
 @pytest.mark.parametrize("name", ["node-1", "coordinator-1"])
 def test_either_finalize_or_a_rollback_wins(cluster, tmp_path, name):
-    """Each round that the rollback wins gives the next finalize a longer lead."""
-    with record_load(cluster):
-        lead_seconds = 0.002
-        while True:
+    """Each round that the rollback wins delays the next rollback further."""
+    with record_load(cluster) as load, concurrent.futures.ThreadPoolExecutor(1) as executor:
+
+        def run_delayed_finalize():
+            time.sleep(0.1)
+            return cluster.run_command("upgrade", "finalize", expected_exit_code=None)
+
+        for round_index in itertools.count():
             cluster.run_command("local", "stop", name)
-            with start_finalize(cluster, tmp_path / "finalize") as finalize:
-                time.sleep(lead_seconds)
-                start_release_1(cluster, name)
-                has_finalized = finalize.process.wait() == 0
+            finalize = executor.submit(run_delayed_finalize)
+            time.sleep(0.025 * round_index)
+            start_release_1(cluster, name)
+            has_finalized = finalize.result().returncode == 0
+            load.add_note(f"round {round_index}: has_finalized={has_finalized}")
             assert cluster.get_status()["cluster_version"] == (2 if has_finalized else 1)
             if has_finalized:
                 break
-            assert name in finalize.read_stderr()
+            assert name in finalize.result().stderr
             wait_for_registration(cluster, name, is_outdated=True)
             cluster.wait_until_healthy()
             restart_processes(cluster, BINARY_PATH, name)
-            lead_seconds *= 2
         assert "version 2" in wait_for_refusal(cluster, name)
         cluster.bring_up("--binary", BINARY_PATH)
 
