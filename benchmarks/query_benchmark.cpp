@@ -144,7 +144,10 @@ void BenchmarkScanPages(benchmark::State& state) {
     ScanExecution execution({.parts = {part}}, request, cache);
     RunExecution(execution);
     const proto::ScanResponse response = execution.TakeResponse();
-    ToProto(ScanOrder().ComputeKey(SplitRows(response.rows()).back()), request.mutable_after());
+    const auto rows = SplitRows(response.rows());
+    const auto& versions = response.order_versions();
+    const uint64_t last_version = versions.size() == std::ssize(rows) ? *versions.rbegin() : 0;
+    ToProto(ScanOrder().ComputeKey(rows.back(), last_version), request.mutable_after());
   }
   state.SetItemsProcessed(state.iterations() * request.max_row_count());
 }

@@ -12,6 +12,8 @@ class CurrentNode final : public NodeProgram {
   CurrentNode(Server& server, NodeOptions options, FatalErrorHandler on_fatal_error)
       : node_(server.process.GetRuntime(), std::move(options), std::move(on_fatal_error)) {}
 
+  Router& GetRouter() { return node_.GetRouter(); }
+
   Status Start() override { return node_.Start(); }
   Task<> Stop() override { return node_.Stop(); }
   bool IsReady() const override { return node_.IsReady(); }
@@ -56,6 +58,10 @@ class CurrentCoordinator final : public ServerProgram {
 };
 
 }  // namespace
+
+Router& GetNodeRouter(NodeProgram& program) {
+  return dynamic_cast<CurrentNode&>(program).GetRouter();
+}
 
 std::unique_ptr<NodeProgram> ProgramFactory::CreateNode(Server& server, NodeOptions options,
                                                         FatalErrorHandler on_fatal_error) {

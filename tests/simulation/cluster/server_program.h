@@ -37,6 +37,9 @@ class NodeProgram : public ServerProgram {
   virtual Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus() = 0;
 };
 
+// program must run the current code.
+Router& GetNodeRouter(NodeProgram& program);
+
 // Creates the program for each start of a server. This base class uses the current code.
 class ProgramFactory {
  public:

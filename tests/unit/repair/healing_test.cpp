@@ -29,7 +29,7 @@ class HealingTest : public testing::Test {
   }
   Server& GetNode(size_t index) { return *cluster_.GetNodes()[index % 3]; }
   SimulatedDisk& GetDisk(size_t index) { return GetNode(index).process.GetDisk(); }
-  Router& GetRouter(size_t index = 0) { return GetNode(index).node->GetRouter(); }
+  Router& GetRouter(size_t index = 0) { return GetNodeRouter(*GetNode(index).node); }
   const proto::Process& GetProcess(size_t index) {
     return *GetRouter().GetTopology()->FindProcessByName(GetNode(index).GetName());
   }
@@ -211,9 +211,9 @@ class DelayedWriterTest : public HealingTest {
     }
     const WriteOptions& options = scenario_.node.replica.write;
     for (size_t index = 0; index < options.max_delayed_bytes / request_bytes; ++index) {
-      writes_.push_back(SimulatedCluster::CallRouter<WriteResult>(
+      writes_.push_back(SimulatedCluster::CallNode<WriteResult>(
           GetNode(0),
-          [row = MakePaddedRow(request_bytes)](Router& router) { return router.WriteRows(row); }));
+          [row = MakePaddedRow(request_bytes)](NodeProgram& node) { return node.WriteRows(row); }));
     }
     world_.RunFor(2 * options.max_queue_delay);
   }
