@@ -29,8 +29,8 @@ waybill_add_mutation(no_merge_output_sync part part_merger.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
 waybill_add_mutation(no_fetched_part_sync storage staged_download.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
-waybill_add_mutation(no_head_check manifest record_builder.cpp
-  "FromProto(request.expected_head()) != manifest.GetHead()" "false")
+waybill_add_mutation(no_head_check manifest record_builder_commits.cpp
+  "FromProto(request.expected_head()) != FindHead(shard.id(), manifest)" "false")
 waybill_add_mutation(single_holder manifest quorum.cpp
   "holder_count >= 2" "holder_count >= 1")
 waybill_add_mutation(always_current coordinator request_handler.cpp

@@ -72,6 +72,7 @@ struct Feature {
 };
 
 inline constexpr Feature kAcceptedLossFeature{"accepting the loss of a part", 2};
+inline constexpr Feature kChainedCommitFeature{"chaining commits", 2};
 inline constexpr Feature kCommitOrderFeature{"ordering by commit", 2};
 inline constexpr Feature kFieldMatchingFeature{"this query", 2};
 inline constexpr Feature kMarkedCsvFeature{"ingesting the CSV output of waybill", 2};

@@ -1,5 +1,7 @@
 #include "coordinator/appender.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 
 namespace waybill {
@@ -26,6 +28,7 @@ Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower
       follower_(follower),
       address_(options.advertised_address),
       min_append_interval_(options.min_append_interval),
+      max_appends_in_flight_(options.max_appends_in_flight),
       checkpoint_writer_(options.checkpoint_interval_records),
       history_id_(MakeHistoryId()),
       log_timeout_(kMinLogTimeout) {}
@@ -38,6 +41,7 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   }
   Waiter waiter(urgency, command, waiter_count_);
   queue_.push_back(waiter);
+  should_end_chain_ |= urgency == Urgency::kPriority;
 
   const TimePoint now = runtime_.clock.GetTime();
   const TimePoint append_time =
@@ -135,75 +139,132 @@ Task<Status> Appender::CatchUpAndAppend() {
     if (!unanswered_since_) unanswered_since_ = runtime_.clock.GetTime();
   }
   // If the reads were stale, this loses the guard, but it still notices a regressed head.
-  co_return co_await AppendBatch();
+  co_return co_await RunAppendChain();
 }
 
-Task<Status> Appender::AppendBatch() {
+Task<Status> Appender::RunAppendChain() {
+  for (StartAppend(); !pending_appends_.empty();) {
+    if (pending_appends_.front().result) {
+      CO_RETURN_IF_ERROR(FinishAppend());
+    } else if (runtime_.clock.GetTime() >= GetChainTime()) {
+      StartAppend();
+    } else {
+      co_await wake_up_.WaitUntil(runtime_.clock, GetChainTime());
+    }
+  }
+  co_return OkStatus();
+}
+
+TimePoint Appender::GetChainTime() const {
+  const bool can_chain = !queue_.empty() && !should_end_chain_ && CanChangeCluster() &&
+                         pending_appends_.size() < max_appends_in_flight_ &&
+                         pending_appends_.back().builder->CanPrecedeChainedRecord() &&
+                         follower_.GetState().GetTopology()->HasFeature(kChainedCommitFeature);
+  return can_chain ? std::max(append_time_, earliest_append_time_) : TimePoint::max();
+}
+
+void Appender::StartAppend() {
   const ClusterState& state = follower_.GetState();
-  earliest_append_time_ = runtime_.clock.GetTime() + min_append_interval_;
-  RecordBuilder builder(state);
-  FillBatch(builder);
+  std::vector<const RecordBuilder*> predecessors;
+  uint64_t previous_checksum = state.GetRecordChecksum();
+  for (const PendingAppend& earlier : pending_appends_) {
+    predecessors.push_back(&*earlier.builder);
+    previous_checksum = earlier.checksum;
+  }
+  PendingAppend& pending = pending_appends_.emplace_back();
+  pending.start_time = runtime_.clock.GetTime();
+  pending.is_chained = !predecessors.empty();
+  earliest_append_time_ = pending.start_time + min_append_interval_;
+  RecordBuilder& builder =
+      pending.builder.emplace(state, std::move(predecessors), previous_checksum);
+  FillRecord(pending);
   if (!builder.CanFinish()) {
     unanswered_since_.reset();
-    CompleteWaiters(batch_, absl::UnavailableError("the cluster is not initialized"));
-    co_return OkStatus();
+    CompleteWaiters(pending.waiters, absl::UnavailableError("the cluster is not initialized"));
+    return pending_appends_.pop_back();
   }
+  // A node may have learned of a predecessor from another coordinator, before this one has.
+  if (pending.is_chained && !builder.GetHistoryMismatch().ok()) return RequeueLastAppend();
+
   proto::LogRecord& record = builder.FinishRecord(history_id_, runtime_.random(), address_);
-  LogAppend append = checkpoint_writer_.MakeAppend(state, record);
-  const uint64_t checksum = ComputeChecksum(append.record);
+  pending.has_checkpoint_work =
+      std::ranges::none_of(pending_appends_, &PendingAppend::has_checkpoint_work);
+  LogAppend append = pending.has_checkpoint_work ? checkpoint_writer_.MakeAppend(state, record)
+                                                 : MakePlainAppend(record);
+  pending.record = &record;
+  pending.checksum = ComputeChecksum(append.record);
+  pending.call.Spawn(SendAppend(pending, std::move(append)));
+}
+
+Task<> Appender::SendAppend(PendingAppend& pending, LogAppend append) {
+  const StatusOr<AppendResult>& result =
+      pending.result.emplace(co_await log_.Append(std::move(append)));
+  should_end_chain_ |= !result.ok() || !result->is_appended;
+  wake_up_.NotifyAll();
+}
+
+Status Appender::FinishAppend() {
+  PendingAppend& pending = pending_appends_.front();
+  const StatusOr<AppendResult> result = *pending.result;
   const bool was_active = IsActive();
-
-  const TimePoint start_time = runtime_.clock.GetTime();
-  const StatusOr<AppendResult> result = co_await log_.Append(std::move(append));
-  if (!result.ok()) {
-    ++failed_append_count_;
-    RequeueBatch();  // The next guarded write settles the outcome.
-    co_return result.status();
+  if (result.ok()) {
+    const Duration latency = runtime_.clock.GetTime() - pending.start_time;
+    append_latencies_.Record(latency);
+    AdaptLogTimeout(latency);
+    unanswered_since_.reset();
+    last_log_error_ = OkStatus();
   }
-  const Duration latency = runtime_.clock.GetTime() - start_time;
-  append_latencies_.Record(latency);
-  AdaptLogTimeout(latency);
-  unanswered_since_.reset();
-  last_log_error_ = OkStatus();
-  const bool is_head_unchanged = std::exchange(latest_head_, result->head) == result->head;
-
-  if (!result->is_appended) {
-    RequeueBatch();
+  if (!result.ok() || !result->is_appended) {
+    const bool was_chained = pending.is_chained;
+    while (!pending_appends_.empty()) RequeueLastAppend();
+    // The next guarded write settles the outcome. The head that a chained append returns proves
+    // nothing, because etcd may have applied it before its predecessor.
+    if (!result.ok() || was_chained) {
+      ++(result.ok() ? broken_chain_count_ : failed_append_count_);
+      return result.status();
+    }
     follower_.CheckHead(result->head);
     has_unread_records_ = true;
-    if (is_head_unchanged) {
-      co_return MakeError(StatusCode::kUnavailable, "reads lag behind the log's head {}",
-                          result->head.index);
+    if (std::exchange(latest_head_, result->head) == result->head) {
+      return MakeError(StatusCode::kUnavailable, "reads lag behind the log's head {}",
+                       result->head.index);
     }
     if (!was_active) RedirectWaiters();
-    co_return OkStatus();
+    return OkStatus();
   }
 
   if (!was_active) {
     ++takeover_count_;
-    LogInfo("started to append", {{"record", record.index()}});
+    LogInfo("started to append", {{"record", pending.record->index()}});
   }
+  latest_head_ = result->head;
   has_unread_records_ = false;
-  checkpoint_writer_.ConfirmAppend();
-  follower_.ApplyAppendedRecord(record, checksum);
-  CompleteWaiters(batch_, follower_.GetStopStatus());
-  co_return OkStatus();
+  if (pending.has_checkpoint_work) checkpoint_writer_.ConfirmAppend();
+  follower_.ApplyAppendedRecord(*pending.record, pending.checksum);
+  CompleteWaiters(pending.waiters, follower_.GetStopStatus());
+  pending_appends_.pop_front();
+  if (!pending_appends_.empty()) unanswered_since_ = pending_appends_.front().start_time;
+  return OkStatus();
 }
 
-void Appender::FillBatch(RecordBuilder& builder) {
+void Appender::FillRecord(PendingAppend& pending) {
+  should_end_chain_ = false;
   for (const bool is_priority_pass : {true, false}) {
     for (auto next = queue_.begin(); next != queue_.end();) {
       const auto waiter = next++;
-      if ((waiter->urgency == Urgency::kPriority) == is_priority_pass && waiter->command(builder)) {
-        batch_.splice(batch_.end(), queue_, waiter);
-      }
+      if ((waiter->urgency == Urgency::kPriority) != is_priority_pass) continue;
+      should_end_chain_ |= is_priority_pass;
+      if (waiter->command(*pending.builder))
+        pending.waiters.splice(pending.waiters.end(), queue_, waiter);
     }
   }
   append_time_ = queue_.empty() ? TimePoint::max() : runtime_.clock.GetTime();
 }
 
-void Appender::RequeueBatch() {
-  queue_.splice(queue_.begin(), batch_);
+void Appender::RequeueLastAppend() {
+  queue_.splice(queue_.begin(), pending_appends_.back().waiters);
+  pending_appends_.pop_back();
+  should_end_chain_ = true;
   append_time_ = runtime_.clock.GetTime();
 }
 

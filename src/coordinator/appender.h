@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/intrusive/list.hpp>
+#include <list>
 #include <optional>
 
 #include "common/latency_histogram.h"
@@ -17,7 +18,8 @@ enum class Urgency : uint8_t {
   kDelayable,  // May wait briefly for a write to share.
   kImmediate,
   // Also precedes the waiting commands, so that no commit counts an incarnation that ends in the
-  // same record, and a shard's commits cannot keep deferring a change of that shard.
+  // same record, and a shard's commits cannot keep deferring a change of that shard. Its record
+  // is never chained, so any command but a commit or a sync needs this urgency.
   kPriority,
 };
 
@@ -25,7 +27,9 @@ enum class Urgency : uint8_t {
 // next record.
 using Command = absl::FunctionRef<bool(RecordBuilder&)>;
 
-// Appends one record at a time with all waiting commands, and follows the log while there are none.
+// Appends records with all waiting commands, and follows the log while there are none. A chained
+// record starts before its predecessor is confirmed, and is guarded on that one's checksum. The
+// state shows only confirmed records.
 class Appender {
  public:
   Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
@@ -49,6 +53,7 @@ class Appender {
   // Of the appends that the log has answered.
   const LatencyHistogram& GetAppendLatencies() const { return append_latencies_; }
   uint64_t GetFailedAppendCount() const { return failed_append_count_; }
+  uint64_t GetBrokenChainCount() const { return broken_chain_count_; }
   uint64_t GetTakeoverCount() const { return takeover_count_; }
 
  private:
@@ -67,15 +72,33 @@ class Appender {
   };
   using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
 
+  struct PendingAppend {
+    std::optional<RecordBuilder> builder;
+    const proto::LogRecord* record = nullptr;
+    uint64_t checksum = 0;
+    WaiterList waiters;
+    TimePoint start_time;
+    bool is_chained = false;
+    bool has_checkpoint_work = false;
+    std::optional<StatusOr<AppendResult>> result;
+    TaskScope call;
+  };
+
   Task<> RunLoop();
   TimePoint GetAppendTime() const;
   TimePoint GetPollTime() const;
   void AdaptLogTimeout(Duration latency);
   Task<StatusOr<bool>> ReadRecords();
   Task<Status> CatchUpAndAppend();
-  Task<Status> AppendBatch();
-  void FillBatch(RecordBuilder& builder);
-  void RequeueBatch();
+  // Returns when no append is in flight any more.
+  Task<Status> RunAppendChain();
+  TimePoint GetChainTime() const;
+  void StartAppend();
+  Task<> SendAppend(PendingAppend& pending, LogAppend append);
+  // Handles the result of the oldest append. If that has failed, so have all later ones.
+  Status FinishAppend();
+  void FillRecord(PendingAppend& pending);
+  void RequeueLastAppend();
   void RedirectWaiters();
   static void CompleteWaiters(WaiterList& waiters, const Status& result);
   uint64_t MakeHistoryId() { return runtime_.random() | 1; }
@@ -85,13 +108,14 @@ class Appender {
   LogFollower& follower_;
   const std::string address_;
   const Duration min_append_interval_;
+  const size_t max_appends_in_flight_;
   CheckpointWriter checkpoint_writer_;
   uint64_t history_id_;  // Of the current or the next run.
   LogHead latest_head_;  // From the last guarded write that was answered.
 
   size_t waiter_count_ = 0;
   WaiterList queue_;
-  WaiterList batch_;  // The commands in the append that is in flight.
+  bool should_end_chain_ = false;
   TimePoint append_time_ = TimePoint::max();
   TimePoint earliest_append_time_ = TimePoint::min();
   TimePoint last_access_time_;
@@ -102,8 +126,10 @@ class Appender {
   Status last_log_error_;
   LatencyHistogram append_latencies_;
   uint64_t failed_append_count_ = 0;
+  uint64_t broken_chain_count_ = 0;
   uint64_t takeover_count_ = 0;
   Signal wake_up_;
+  std::list<PendingAppend> pending_appends_;
   TaskScope tasks_;
 };
 

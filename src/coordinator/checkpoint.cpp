@@ -75,6 +75,11 @@ void AddTrimStep(const ClusterState& state, proto::LogRecord& record, LogAppend&
   record.set_first_retained_index(append.trim_before);
 }
 
+LogHead GetExpectedHead(const proto::LogRecord& record) {
+  if (record.has_initial_topology()) return {};
+  return {record.index() - 1, record.previous_checksum()};
+}
+
 bool HasRootPage(const Checkpoint& checkpoint) {
   const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
   return std::ranges::count(checkpoint.pages, root_key, &CheckpointPage::key) > 0;
@@ -118,9 +123,12 @@ StatusOr<ClusterStateLoader> LoadShards(std::vector<CheckpointPage> pages,
 
 }  // namespace
 
+LogAppend MakePlainAppend(const proto::LogRecord& record) {
+  return {GetExpectedHead(record), record.index(), record.SerializeAsString()};
+}
+
 LogAppend CheckpointWriter::MakeAppend(const ClusterState& state, proto::LogRecord& record) {
-  LogAppend append{.expected_head = {state.GetIndex(), state.GetRecordChecksum()},
-                   .index = record.index()};
+  LogAppend append{.expected_head = GetExpectedHead(record), .index = record.index()};
   unconfirmed_page_count_ = 0;
   if (state.IsInitialized()) {
     AddTrimStep(state, record, append);

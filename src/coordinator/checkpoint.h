@@ -10,6 +10,9 @@
 
 namespace waybill {
 
+// The append of record alone.
+LogAppend MakePlainAppend(const proto::LogRecord& record);
+
 // Spreads checkpoint rounds and trimming over the appends of one coordinator.
 //
 // A round stays valid when other coordinators append in the middle of it: they too write only
@@ -19,6 +22,7 @@ class CheckpointWriter {
   explicit CheckpointWriter(uint64_t interval_records) : interval_records_(interval_records) {}
 
   // Returns the append of record on top of state, with the next pages and the next trim step.
+  // Only one such append may be in flight. Other records may lie between state and record.
   LogAppend MakeAppend(const ClusterState& state, proto::LogRecord& record);
   // Reports that the last append from MakeAppend has succeeded. Otherwise its pages are repeated.
   void ConfirmAppend();

@@ -132,6 +132,9 @@ class Coordinator::Implementation {
                          "Time until etcd answered an append.", appender_.GetAppendLatencies());
     metrics.AddCounter("waybill_coordinator_append_failures_total",
                        "Appends that failed or timed out.", appender_.GetFailedAppendCount());
+    metrics.AddCounter("waybill_coordinator_broken_chains_total",
+                       "Chained appends that lost their guard and were repeated.",
+                       appender_.GetBrokenChainCount());
     metrics.AddCounter("waybill_coordinator_takeovers_total", "Times that it became the appender.",
                        appender_.GetTakeoverCount());
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);

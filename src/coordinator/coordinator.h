@@ -20,9 +20,11 @@ struct CoordinatorOptions {
   ProbeOptions probe;
   // The least time between the starts of two appends. Each append costs etcd the same CPU time,
   // however many commands it carries.
-  Duration min_append_interval = 5ms;
+  Duration min_append_interval = 2ms;
+  // Below the 16 records that the etcd launcher allows for when it proves a log complete.
+  size_t max_appends_in_flight = 4;
   // A checkpoint round starts after this many records.
-  uint64_t checkpoint_interval_records = 2000;
+  uint64_t checkpoint_interval_records = 5000;
   // A replica that is further behind than this receives a snapshot.
   size_t retained_edits_per_shard = 8192;
   // The metrics of what lies outside the Runtime, such as the process and etcd.

@@ -96,7 +96,7 @@ Task<StatusOr<proto::RemoveCoordinatorResponse>> RequestHandler::HandleRemoveCoo
   };
   CO_ASSIGN_OR_RETURN(auto forwarded,
                       co_await dispatcher_.DispatchRequest(kRemoveCoordinatorMethod, request,
-                                                           Urgency::kImmediate, command));
+                                                           Urgency::kPriority, command));
   if (forwarded) co_return *std::move(forwarded);
 
   CO_RETURN_IF_ERROR(decision->status());

@@ -1,9 +1,9 @@
 #include "manifest/record_builder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "manifest/api_keys.h"
-#include "manifest/quorum.h"
 #include "manifest/registration.h"
 #include "manifest/topology_effects.h"
 #include "manifest/topology_rules.h"
@@ -12,55 +12,25 @@ namespace waybill {
 namespace {
 
 // Upper bounds of encoded sizes.
-constexpr size_t kMaxEditHeaderSize = 80;
-constexpr size_t kMaxEntrySize = 176;
-constexpr size_t kMaxPartIdSize = 24;
 constexpr size_t kMaxReplicaIdSize = 16;
 constexpr size_t kMaxProcessSize = 5 * kMaxProcessTextSize + 80;
 // Bounds the time for which expiries delay the commits of a record (journal/retention.md).
 constexpr size_t kMaxExpiryScanCount = 16'384;
 
-constexpr size_t GetMaxCommitSize(size_t added_count, size_t input_count) {
-  return kMaxEditHeaderSize + added_count * kMaxEntrySize + input_count * kMaxPartIdSize;
-}
-static_assert(GetMaxCommitSize(kMaxMergeOutputCount, kMaxMergeInputCount) <=
-              RecordBuilder::kMaxEffectsSize);
-
-bool IsAlreadyCommitted(const Manifest& manifest, const Commit& commit) {
-  if (commit.added.empty()) return false;
-  return std::ranges::all_of(commit.added, [&](const ManifestEntry& added) {
-    const ManifestEntry* live = manifest.FindEntry(added.part.id);
-    // The head may have been merged away.
-    if (live == nullptr) return commit.IsInsert() && added.part.id == manifest.GetHead();
-    return live->part == added.part;
-  });
-}
-
-bool HasRetiredInput(const Manifest& manifest, const Commit& commit) {
-  return std::ranges::any_of(commit.inputs, [&](const ManifestEntry& input) {
-    const ManifestEntry* live = manifest.FindEntry(input.part.id);
-    return live == nullptr || *live != input;
-  });
-}
-
-Status CheckAdditions(const Manifest& manifest, const Commit& commit) {
-  for (const ManifestEntry& added : commit.added) {
-    if (manifest.FindEntry(added.part.id) != nullptr || added.part.id == manifest.GetHead()) {
-      return MakeError(StatusCode::kInvalidArgument, "part id {} is already in use", added.part.id);
-    }
-  }
-  if (commit.added.size() > commit.inputs.size() &&
-      manifest.GetEntries().size() >= RecordBuilder::kMaxEntriesPerShard) {
-    return MakeError(StatusCode::kResourceExhausted, "the shard has reached the limit of {} parts",
-                     RecordBuilder::kMaxEntriesPerShard);
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 RecordBuilder::RecordBuilder(const ClusterState& state)
-    : state_(state), index_(state.GetNextIndex()) {}
+    : RecordBuilder(state, {}, state.GetRecordChecksum()) {}
+
+RecordBuilder::RecordBuilder(const ClusterState& state,
+                             std::vector<const RecordBuilder*> predecessors,
+                             uint64_t previous_checksum)
+    : state_(state),
+      chain_(std::move(predecessors)),
+      previous_checksum_(previous_checksum),
+      index_(state.GetNextIndex() + chain_.size()) {
+  chain_.push_back(this);
+}
 
 void RecordBuilder::AddInitialTopology(const proto::Topology& topology) {
   if (CanFinish()) return;
@@ -181,54 +151,6 @@ void RecordBuilder::AddCutover(const proto::TopologyEffect& effect) {
   }
 }
 
-Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitRequest& request) {
-  const Topology& topology = *state_.GetTopology();
-  const NodeId sender_id = request.sender().node_id();
-  RETURN_IF_ERROR(CheckCursor(request.cursor(), sender_id));
-  const ShardId shard_id = request.cursor().shard_id();
-  const proto::Shard* shard = topology.FindShard(shard_id);
-  if (shard == nullptr && !state_.IsReplaced(shard_id)) {
-    return MakeError(StatusCode::kNotFound, "shard {} does not exist", shard_id);
-  }
-  if (!IsCurrent(sender_id, request.sender().incarnation())) {
-    return proto::COMMIT_OUTCOME_SUPERSEDED;
-  }
-  if (std::ranges::count(changed_shard_ids_, shard_id) > 0) return std::nullopt;
-  // A seeding replica never commits, so the request is from an earlier replica on that node.
-  const auto* replica = shard == nullptr ? nullptr : FindAssignment(*shard, sender_id);
-  if (replica == nullptr || replica->state() == proto::REPLICA_STATE_SEEDING) {
-    return proto::COMMIT_OUTCOME_UNASSIGNED;
-  }
-  ASSIGN_OR_RETURN(const Commit commit,
-                   ParseCommit(request, *shard, topology.GetFormats(), index_));
-  return DecideCommit(request, *shard, commit);
-}
-
-Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRequest& request,
-                                                           const proto::Shard& shard,
-                                                           const Commit& commit) {
-  // From here on the pending edit is independent of this commit, so the state alone decides.
-  if (OverlapsPendingEdit(shard.id(), commit)) return std::nullopt;
-  const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
-  if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
-  const bool has_head_moved = FromProto(request.expected_head()) != manifest.GetHead();
-  if (commit.IsInsert() ? has_head_moved : HasRetiredInput(manifest, commit)) {
-    return proto::COMMIT_OUTCOME_CONFLICT;
-  }
-  if (ReadCutoff(request) > manifest.GetCutoff()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the merge has cutoff_us {}, above the manifest's {}", request.cutoff_us(),
-                     manifest.GetCutoff());
-  }
-  RETURN_IF_ERROR(CheckAdditions(manifest, commit));
-  if (!HasWriteQuorum(CountHolders(request, shard))) return proto::COMMIT_OUTCOME_NO_QUORUM;
-  if (!ReserveBytes(GetMaxCommitSize(commit.added.size(), commit.inputs.size()))) {
-    return std::nullopt;
-  }
-  AddEffects(shard.id(), manifest, commit);
-  return proto::COMMIT_OUTCOME_COMMITTED;
-}
-
 void RecordBuilder::AddExpiries(int64_t cutoff_us) {
   const Topology& topology = *state_.GetTopology();
   cutoff_us = std::min(cutoff_us, topology.GetCutoff());
@@ -312,53 +234,18 @@ bool RecordBuilder::IsCurrent(NodeId node_id, LogIndex incarnation) const {
          !registered_ids_.contains(node_id);
 }
 
-size_t RecordBuilder::CountHolders(const proto::CommitRequest& request,
-                                   const proto::Shard& shard) const {
-  return std::ranges::count_if(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
-    // NO_QUORUM must be final, because a merger then deletes its outputs. Otherwise a delayed copy
-    // of the request could commit once a leaving holder is active again.
-    if (!IsActive(replica) || replica.state_version() > request.topology_version()) return false;
-    return std::ranges::any_of(request.holders(), [&](const proto::Holder& holder) {
-      return holder.replica_id() == replica.replica_id() &&
-             IsCurrent(replica.node_id(), holder.incarnation());
-    });
-  });
-}
-
-bool RecordBuilder::OverlapsPendingEdit(ShardId shard_id, const Commit& commit) const {
-  const auto edit = edits_.find(shard_id);
-  if (edit == edits_.end()) return false;
-  const auto is_edited = [&](const ManifestEntry& entry) {
-    return edited_part_ids_.contains(entry.part.id);
-  };
-  return edit->second->has_cutoff_us() || (commit.IsInsert() && edit->second->has_head()) ||
-         std::ranges::any_of(commit.added, is_edited) ||
-         std::ranges::any_of(commit.inputs, is_edited);
-}
-
 proto::ShardEdit& RecordBuilder::GetEdit(ShardId shard_id, LogIndex previous_version) {
-  proto::ShardEdit*& edit = edits_[shard_id];
-  if (edit == nullptr) edit = record_.CreateField<proto::ShardEdit>();
+  for (const RecordBuilder* builder : std::views::reverse(chain_)) {
+    const auto found = builder->edits_.find(shard_id);
+    if (found == builder->edits_.end()) continue;
+    if (builder == this) return *found->second;
+    previous_version = builder->index_;
+    break;
+  }
+  proto::ShardEdit* const edit = edits_[shard_id] = record_.CreateField<proto::ShardEdit>();
   edit->set_version(index_);
   edit->set_previous_version(previous_version);
   return *edit;
-}
-
-void RecordBuilder::AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit) {
-  proto::ShardEdit& edit = GetEdit(shard_id, manifest.GetVersion());
-  if (commit.IsInsert()) ToProto(commit.added.front().part.id, edit.mutable_head());
-  for (const ManifestEntry& added : commit.added) {
-    edited_part_ids_.insert(added.part.id);
-    // The part has expired since it was written. Its writer learns the cutoff from the reply.
-    if (added.part.IsExpired(manifest.GetCutoff())) continue;
-    ToProto(added, edit.add_added());
-    entry_digest_change_ += HashPartId(added.part.id);
-  }
-  for (const ManifestEntry& input : commit.inputs) {
-    ToProto(input.part.id, edit.add_removed());
-    edited_part_ids_.insert(input.part.id);
-    entry_digest_change_ -= HashPartId(input.part.id);
-  }
 }
 
 proto::LogRecord& RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonce,
@@ -379,11 +266,17 @@ proto::LogRecord& RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonc
   record_->set_index(index_);
   record_->set_history_id(history_id);
   record_->set_nonce(nonce);
-  record_->set_previous_checksum(state_.GetRecordChecksum());
+  record_->set_previous_checksum(previous_checksum_);
   record_->set_appender_address(appender_address);
   record_->set_entry_digest(state_.GetEntryDigest() + entry_digest_change_);
   record_->set_first_retained_index(state_.IsInitialized() ? state_.GetFirstRetainedIndex()
                                                            : index_);
+  if (chain_.size() > 1) {
+    const proto::LogRecord& previous = *chain_.end()[-2]->record_;
+    record_->set_entry_digest(previous.entry_digest() + entry_digest_change_);
+    record_->set_first_retained_index(previous.first_retained_index());
+  }
+  chain_.clear();
   for (auto& [shard_id, edit] : edits_) {
     proto::ShardEffect& effect = *record_->add_shards();
     effect.set_shard_id(shard_id);
@@ -394,6 +287,11 @@ proto::LogRecord& RecordBuilder::FinishRecord(uint64_t history_id, uint64_t nonc
     effect.set_allocated_edit(edit);
   }
   return *record_;
+}
+
+bool RecordBuilder::CanPrecedeChainedRecord() const {
+  return effects_size_ == commit_effects_size_ && history_mismatch_.ok() &&
+         !record_->has_initial_topology();
 }
 
 }  // namespace waybill

@@ -24,11 +24,18 @@ class RecordBuilder {
  public:
   // Bounds the effects of the commands in one record.
   static constexpr size_t kMaxEffectsSize = 384 * kKiB;
+  // Bounds the encoded size of an edit without its parts.
+  static constexpr size_t kMaxEditHeaderSize = 80;
   // Keeps a snapshot within one message, and a checkpoint page within one append.
   static constexpr size_t kMaxEntriesPerShard = 150'000;
 
   // state must not change while the builder is in use.
   explicit RecordBuilder(const ClusterState& state);
+  // Builds on predecessors: the finished records that follow state and are still being appended.
+  // Each must satisfy CanPrecedeChainedRecord, and must exist until FinishRecord. Only AddCommit
+  // and AddSync may be called, and a history mismatch proves nothing.
+  RecordBuilder(const ClusterState& state, std::vector<const RecordBuilder*> predecessors,
+                uint64_t previous_checksum);
 
   // Has no effect if the state or this record already has a topology.
   void AddInitialTopology(const proto::Topology& topology);
@@ -58,6 +65,8 @@ class RecordBuilder {
   // The builder owns the result.
   proto::LogRecord& FinishRecord(uint64_t history_id, uint64_t nonce,
                                  const std::string& appender_address);
+  // Whether the finished record has no effects other than inserts and merges.
+  bool CanPrecedeChainedRecord() const;
 
  private:
   // Checks cursor against the state's history, and remembers the first mismatch.
@@ -74,10 +83,14 @@ class RecordBuilder {
   Decision<proto::CommitOutcome> DecideCommit(const proto::CommitRequest& request,
                                               const proto::Shard& shard, const Commit& commit);
   bool OverlapsPendingEdit(ShardId shard_id, const Commit& commit) const;
+  // The head after the predecessors and this record's commits so far.
+  PartId FindHead(ShardId shard_id, const Manifest& manifest) const;
   proto::ShardEdit& GetEdit(ShardId shard_id, LogIndex previous_version);
   void AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit);
 
   const ClusterState& state_;
+  std::vector<const RecordBuilder*> chain_;  // The predecessors, then this.
+  const uint64_t previous_checksum_;
   const LogIndex index_;
   ArenaMessage<proto::LogRecord> record_;
   absl::btree_map<ShardId, proto::ShardEdit*> edits_;  // On the arena of record_.
@@ -88,6 +101,7 @@ class RecordBuilder {
   NodeId joined_process_count_ = 0;
   uint64_t entry_digest_change_ = 0;
   size_t effects_size_ = 0;
+  size_t commit_effects_size_ = 0;  // Part of effects_size_.
   Status history_mismatch_;
 };
 

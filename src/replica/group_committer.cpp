@@ -6,7 +6,9 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kReplicateTimeout = 2s;
+// Stretches the group interval in a large cluster, so that the coordinator gets at most one commit
+// in this time.
+constexpr Duration kMinClusterCommitInterval = 60us;
 constexpr Backoff kCommitBackoff(2ms, 100ms);
 // A writer that has not heard from a coordinator for this long may have been paused and replaced.
 constexpr Duration kMaxManifestAge = 500ms;
@@ -24,10 +26,10 @@ GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, Coordina
       session_(session),
       peers_(peers),
       checker_(checker),
-      schedule_(context.options.write),
+      chain_(context, state, session, peers),
       slow_commits_(state.GetShardId(), context.options.write.slow_commit_threshold) {}
 
-void GroupCommitter::Start() { tasks_.Spawn(RunCommitChain()); }
+void GroupCommitter::Start() { tasks_.Spawn(FormGroups()); }
 
 Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
                                                      LogIndex& checked_version,
@@ -35,10 +37,10 @@ Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> b
   const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
                                                        arrival_time, context_.GetTime());
   queue_.push_back(submission);
-  submitted_.NotifyAll();
+  changed_.NotifyAll();
   Clock& clock = context_.runtime.clock;
   bool is_decided = co_await submission->result.WaitUntil(clock, deadline);
-  if (!is_decided && std::ranges::count(group_, submission) > 0) {
+  if (!is_decided && std::ranges::count(in_flight_, submission) > 0) {
     is_decided = co_await submission->result.WaitUntil(clock, deadline + kInFlightTimeout);
   }
   if (!is_decided) {
@@ -50,35 +52,49 @@ Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> b
   co_return co_await submission->result.TakeValue();
 }
 
-Task<> GroupCommitter::RunCommitChain() {
+Task<> GroupCommitter::FormGroups() {
   TimePoint next_start_time = context_.GetTime();
   while (true) {
-    while (queue_.empty()) co_await submitted_.Wait();
+    while (!CanStartGroup()) co_await changed_.Wait();
     if (context_.GetTime() < next_start_time) {
       co_await SleepUntil(context_.runtime.clock, next_start_time);
+      continue;
     }
     if (const Status status = co_await PrepareToCommit(); !status.ok()) {
-      FailSubmissions(status);
+      FailQueuedSubmissions(status);
       continue;
     }
     if (context_.GetTime() < pause_end_) {
       co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, pause_end_);
       continue;
     }
-    TakeGroup();
-    if (group_.empty()) continue;
-    const ShardState::WorkGuard guard = state_.BeginWork();
-    peers_.BeginCommit(!IsLastWriter());
-    // A full group leaves a backlog, which should not wait for the interval.
-    next_start_time = context_.GetTime();
-    if (queue_.empty()) {
-      next_start_time += schedule_.GetInterval(context_.topology->GetMessage().shards_size(),
-                                               context_.runtime.clock.GetWallTimeUs());
+    if (!CanStartGroup()) continue;
+    SubmissionQueue group = TakeGroup();
+    if (group.empty()) {
+      co_await changed_.Wait();
+      continue;
     }
-    co_await CommitGroup();
-    peers_.EndCommit();
-    commit_ended_.NotifyAll();
+    // A full group leaves a backlog, which should not wait for the interval.
+    if (queue_.empty()) next_start_time = GetNextStartTime();
+    co_await StartGroup(std::move(group));
   }
+}
+
+// A takeover may lose, and a handover waits for an empty chain, so neither extends it.
+bool GroupCommitter::CanStartGroup() const {
+  return !queue_.empty() && chain_.CanAddLink() &&
+         (chain_.IsEmpty() || (IsLastWriter() && !peers_.IsAboutToLeave()));
+}
+
+TimePoint GroupCommitter::GetNextStartTime() const {
+  const WriteOptions& options = context_.options.write;
+  const Duration tick = options.commit_tick;
+  if (tick > Duration()) {
+    return context_.GetTime() + tick - context_.runtime.clock.GetWallTimeUs() * 1us % tick;
+  }
+  const int shard_count = context_.topology->GetMessage().shards_size();
+  return context_.GetTime() +
+         std::max(options.group_interval, shard_count * kMinClusterCommitInterval);
 }
 
 void GroupCommitter::PauseCommits(TimePoint end_time) {
@@ -87,8 +103,8 @@ void GroupCommitter::PauseCommits(TimePoint end_time) {
 }
 
 Task<> GroupCommitter::WaitForCommit(TimePoint deadline) {
-  co_await commit_ended_.WaitUntil(context_.runtime.clock, deadline,
-                                   [this] { return !peers_.IsCommitting(); });
+  co_await changed_.WaitUntil(context_.runtime.clock, deadline,
+                              [this] { return !peers_.IsCommitting(); });
 }
 
 bool GroupCommitter::IsLastWriter() const {
@@ -127,129 +143,95 @@ Task<Status> GroupCommitter::PrepareToCommit() {
   co_return OkStatus();
 }
 
-void GroupCommitter::TakeGroup() {
-  for (size_t byte_count = 0;
-       !queue_.empty() && byte_count < context_.options.write.max_group_bytes; queue_.pop_front()) {
-    Submission& submission = *queue_.front();
-    if (submission.result.IsReady()) continue;
-    if (!checker_.RecheckBatch(*submission.batch, submission.checked_version)) {
-      submission.result.SetValue(MakeWouldBlockError());
-    } else if (submission.batch->GetRows().empty()) {
-      submission.result.SetValue(0);
+GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
+  SubmissionQueue group;
+  size_t byte_count = 0;
+  for (std::shared_ptr<Submission>& submission : std::exchange(queue_, {})) {
+    if (submission->result.IsReady()) continue;
+    RowBatch& batch = *submission->batch;
+    const bool has_room = byte_count < context_.options.write.max_group_bytes;
+    if (has_room && !checker_.RecheckBatch(batch, submission->checked_version)) {
+      submission->result.SetValue(MakeWouldBlockError());
+    } else if (batch.GetRows().empty()) {
+      submission->result.SetValue(0);
+    } else if (!has_room || chain_.ContainsAnyRow(batch)) {
+      queue_.push_back(std::move(submission));
     } else {
-      byte_count += submission.batch->GetByteCount();
-      group_.push_back(queue_.front());
+      byte_count += batch.GetByteCount();
+      group.push_back(std::move(submission));
     }
   }
+  return group;
 }
 
-Task<> GroupCommitter::CommitGroup() {
-  // Read before the first suspension: this is the head that TakeGroup checked against.
-  const PartId head = state_.GetManifest().GetHead();
-  const LogIndex head_version = state_.GetManifest().GetHeadVersion();
-  const PartIdentity identity{
-      context_.topology->GetClusterId(), context_.part_ids.GenerateId(PartOrigin::kInsert),
-      state_.GetHashRange(), context_.topology->GetFormats().part, state_.GetKnownIndex() + 1};
+Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
+  peers_.BeginCommit(!IsLastWriter());
+  // Before the first suspension, while the manifest is the one that TakeGroup checked against.
+  const auto link = chain_.AddLink();
+  CommitTrace& trace = link->trace = {.arrival_time = group.front()->arrival_time,
+                                      .submission_time = group.front()->submission_time,
+                                      .start_time = context_.GetTime()};
   std::vector<std::shared_ptr<RowBatch>> batches;
-  size_t row_count = 0;
-  for (const auto& submission : group_) {
+  for (const auto& submission : group) {
+    in_flight_.push_back(submission);
     batches.push_back(submission->batch);
-    row_count += submission->batch->GetRows().size();
+    trace.row_count += submission->batch->GetRows().size();
   }
-  trace_ = {.arrival_time = group_.front()->arrival_time,
-            .submission_time = group_.front()->submission_time,
-            .start_time = context_.GetTime(),
-            .row_count = row_count};
-  auto build = [identity, batches = std::move(batches)] {
+  auto build = [identity = link->identity, batches = std::move(batches)] {
     return BuildGroupPart(identity, batches);
   };
-  const StatusOr<GroupPart> built =
-      row_count <= context_.options.write.max_inline_rows
+  StatusOr<GroupPart> built =
+      trace.row_count <= context_.options.write.max_inline_rows
           ? build()
           : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(build));
   WAYBILL_CHECK(built.ok());
-  trace_.encoding_end_time = trace_.quorum_time = context_.GetTime();
-
-  if (co_await CommitPart(built->part, head, head_version)) {
-    schedule_.RecordSync(trace_.quorum_time - trace_.encoding_end_time);
-    const TimePoint end_time = context_.GetTime();
-    commit_time_ = end_time;
-    slow_commits_.RecordCommit(trace_, end_time);
-    context_.counters.RecordCommit(trace_, end_time);
-    for (size_t index = 0; index < group_.size(); ++index) {
-      group_[index]->result.SetValue(built->inserted_counts[index]);
-    }
-  } else {
-    queue_.insert(queue_.begin(), group_.begin(), group_.end());
-  }
-  group_.clear();
+  link->part = built->part;
+  trace.encoding_end_time = trace.quorum_time = context_.GetTime();
+  tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
 }
 
-// Keeps to one part until its outcome is known, so that an outage leaves one undecided part on each
-// replica, not one for each attempt.
-Task<bool> GroupCommitter::CommitPart(std::shared_ptr<const Part> part, PartId expected_head,
-                                      LogIndex expected_head_version) {
-  for (Backoff backoff = kCommitBackoff; state_.GetManifest().GetHead() == expected_head;) {
-    const Status status = co_await TryCommit(part, expected_head, expected_head_version);
-    if (status.ok()) co_return true;
-    if (state_.GetManifest().GetHead() != expected_head || state_.IsRetired()) break;
+// Keeps to one part until its outcome is known, so that an outage leaves one chain of undecided
+// parts on each replica, not one for each attempt.
+Task<> GroupCommitter::CommitGroup(SubmissionQueue group, CommitChain::LinkHandle link,
+                                   std::vector<uint64_t> inserted_counts) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
+  for (Backoff backoff = kCommitBackoff; chain_.IsUndecided(link);) {
+    const Status status = co_await chain_.TryCommit(link);
+    if (status.ok() || !chain_.IsUndecided(link) || state_.IsRetired()) break;
     LogDebug("a commit attempt failed",
-             {{"shard", state_.GetShardId()}, {"part", part->GetInfo().id}, {"error", status}});
-    if (IsRefusal(status)) peers_.SuspendCommits(status);
-    if (const Status cause = peers_.CheckCanCommit(); !cause.ok()) FailSubmissions(cause);
-    if (const Status cause = peers_.CheckDiskSpace(); !cause.ok()) FailSubmissions(cause);
+             {{"shard", state_.GetShardId()}, {"part", link->identity.id}, {"error", status}});
+    HandleFailedAttempt(status);
     co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());
   }
-  co_return state_.GetManifest().GetHead() == part->GetInfo().id;
+  const CommitTrace trace = link->trace;
+  const auto first = std::ranges::find(in_flight_, group.front());
+  in_flight_.erase(first, first + std::ssize(group));
+  if (chain_.FinishLink(link)) {
+    commit_time_ = context_.GetTime();
+    slow_commits_.RecordCommit(trace, commit_time_);
+    context_.counters.RecordCommit(trace, commit_time_);
+    for (size_t index = 0; index < group.size(); ++index) {
+      group[index]->result.SetValue(inserted_counts[index]);
+    }
+  } else {
+    queue_.insert(queue_.begin(), group.begin(), group.end());
+  }
+  if (chain_.IsEmpty()) peers_.EndCommit();
+  changed_.NotifyAll();
 }
 
-Task<Status> GroupCommitter::TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
-                                       LogIndex expected_head_version) {
-  ++trace_.attempt_count;
-  HolderPoll poll(context_.runtime.clock, tasks_);
-  poll.AddVote(peers_.MakeOwnVote(StorePart(part, expected_head_version)));
-  for (Peer* peer : peers_.GetPeers()) {
-    if (!peers_.IsReachable(*peer)) continue;
-    proto::ReplicateRequest request;
-    request.mutable_part()->assign(part->GetMemoryBytes());
-    request.set_expected_head_version(expected_head_version);
-    poll.AddVote(
-        peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
-  }
-  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
-    co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
-  }
-
-  trace_.quorum_time = context_.GetTime();
-  proto::CommitRequest request;
-  const PartInfo& info = part->GetInfo();
-  ToProto(MakeEntry(info), request.add_added());
-  ToProto(expected_head, request.mutable_expected_head());
-  poll.FillHolders(request);
-  CO_ASSIGN_OR_RETURN(const auto outcome, co_await session_.SendCommit(state_, std::move(request)));
-  if (outcome == proto::COMMIT_OUTCOME_COMMITTED) co_return OkStatus();
-  co_return MakeError(StatusCode::kUnavailable, "the coordinator answered {}",
-                      proto::CommitOutcome_Name(outcome));
+void GroupCommitter::HandleFailedAttempt(const Status& error) {
+  if (IsRefusal(error)) peers_.SuspendCommits(error);
+  Status cause = peers_.CheckCanCommit();
+  cause.Update(peers_.CheckDiskSpace());
+  if (cause.ok()) return;
+  for (const auto& submission : in_flight_) submission->result.SetValue(cause);
+  FailQueuedSubmissions(cause);
 }
 
-Task<Status> GroupCommitter::StorePart(std::shared_ptr<const Part> part,
-                                       LogIndex expected_head_version) {
-  const auto stored = state_.AddInsertPart(std::move(part), expected_head_version);
-  const Status status =
-      stored.ok() ? co_await context_.store.WaitUntilDurable(*stored) : stored.status();
-  // The peers can commit this part, but a writer that lacks it cannot check the next one. A
-  // full disk moves the writer role already, and must leave the replica able to commit merges.
-  if (!context_.store.GetDiskSpace().IsFull() &&
-      (status.code() == StatusCode::kResourceExhausted || IsFileAccessError(status))) {
-    peers_.SuspendCommits(status);
-  }
-  co_return status;
-}
-
-void GroupCommitter::FailSubmissions(const Status& error) {
-  for (const auto& submission : group_) submission->result.SetValue(error);
-  for (const auto& submission : queue_) submission->result.SetValue(error);
-  queue_.clear();
+void GroupCommitter::FailQueuedSubmissions(const Status& error) {
+  for (const auto& submission : std::exchange(queue_, {})) submission->result.SetValue(error);
 }
 
 }  // namespace waybill

@@ -4,14 +4,13 @@
 #include <memory>
 #include <vector>
 
-#include "replica/commit_schedule.h"
-#include "replica/commit_trace.h"
+#include "replica/commit_chain.h"
 #include "replica/duplicate_checker.h"
 
 namespace waybill {
 
-// A shard's commit chain: it turns the waiting batches into one part at a time, replicates the part
-// and commits it on top of the head that the batches were checked against.
+// Turns the waiting batches into parts, and commits each on top of what its batches were checked
+// against.
 class GroupCommitter {
  public:
   GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -39,18 +38,18 @@ class GroupCommitter {
   };
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;
 
-  Task<> RunCommitChain();
+  Task<> FormGroups();
+  bool CanStartGroup() const;
+  TimePoint GetNextStartTime() const;
   bool IsLastWriter() const;
   Task<Status> PrepareToCommit();
-  void TakeGroup();
-  Task<> CommitGroup();
-  // Returns true once part has committed, and false once the head has moved without it.
-  Task<bool> CommitPart(std::shared_ptr<const Part> part, PartId expected_head,
-                        LogIndex expected_head_version);
-  Task<Status> TryCommit(std::shared_ptr<const Part> part, PartId expected_head,
-                         LogIndex expected_head_version);
-  Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex expected_head_version);
-  void FailSubmissions(const Status& error);
+  // Leaves a batch in the queue while one of its rows is in flight.
+  SubmissionQueue TakeGroup();
+  Task<> StartGroup(SubmissionQueue group);
+  Task<> CommitGroup(SubmissionQueue group, CommitChain::LinkHandle link,
+                     std::vector<uint64_t> inserted_counts);
+  void HandleFailedAttempt(const Status& error);
+  void FailQueuedSubmissions(const Status& error);
 
   NodeContext& context_;
   ShardState& state_;
@@ -59,14 +58,12 @@ class GroupCommitter {
   DuplicateChecker& checker_;
 
   SubmissionQueue queue_;
-  SubmissionQueue group_;
-  CommitTrace trace_;  // Of group_.
-  CommitSchedule schedule_;
+  SubmissionQueue in_flight_;
+  CommitChain chain_;
   SlowCommitLog slow_commits_;
   TimePoint pause_end_ = TimePoint::min();
   TimePoint commit_time_ = TimePoint::min();  // When the last commit ended.
-  Signal submitted_;
-  Signal commit_ended_;
+  Signal changed_;                            // A batch was submitted, or a commit has ended.
   TaskScope tasks_;
 };
 

@@ -77,6 +77,7 @@ class PeerGroup {
   void BeginCommit(bool is_taking_over);
   void EndCommit();
   bool IsCommitting() const { return is_committing_; }
+  bool IsAboutToLeave() const { return !is_leaving_ && (is_stopping_ || state_.IsLeaving()); }
   // Makes the other replicas preferred for good.
   void MarkStopping();
 

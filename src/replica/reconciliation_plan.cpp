@@ -15,7 +15,7 @@ bool CanStillCommit(const UnlistedPart& part, const ShardState& state, const Top
     return false;
   }
   if (part.state == UnlistedPart::State::kPendingInsert) {
-    return state.GetManifest().GetHeadVersion() <= part.expected_head_version;
+    return state.CanCommitInsert(id, part.expected_head_version);
   }
   return std::ranges::all_of(
       part.inputs, [&](PartId input) { return state.GetManifest().FindEntry(input) != nullptr; });

@@ -9,11 +9,12 @@ namespace waybill {
 
 struct WriteOptions {
   // The least time between the starts of two group commits of one shard. It caps the sync rate.
-  Duration group_interval = 8ms;
-  // Replaces a shorter group_interval while syncs are slow, in a cluster of at least
-  // min_tick_shard_count shards. See CommitSchedule.
-  Duration commit_tick = 20ms;
-  size_t min_tick_shard_count = 32;
+  Duration group_interval = 2ms;
+  // If set, groups start only on wall-clock ticks of this length. Where dozens of nodes share a
+  // disk, their syncs then share its flushes, which saves cores and a fifth of the p99. It is off
+  // because elsewhere it only adds its length to the latency (journal/group-commit.md).
+  Duration commit_tick{};
+  size_t max_parts_in_flight = 8;
   // A commit is logged, with its stages, if its oldest request took this long.
   Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.

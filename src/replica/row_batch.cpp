@@ -127,6 +127,11 @@ Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
   return OkStatus();
 }
 
+bool RowBatch::HasRowIn(const Part& part) const {
+  std::vector<uint32_t> indexes;
+  return !part.FindRows(rows_, digests_, ReadMode::kCachedOnly, indexes).ok() || !indexes.empty();
+}
+
 StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
                                    std::span<const std::shared_ptr<RowBatch>> batches) {
   std::vector<SortKey> keys;

@@ -43,6 +43,8 @@ class RowBatch {
   // on_progress is called after each bounded amount of work.
   Status RemoveStoredRows(
       const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
+  // part is memory-backed.
+  bool HasRowIn(const Part& part) const;
 
  private:
   bool HasRowWithin(const ManifestEntry& entry) const;

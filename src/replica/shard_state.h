@@ -16,7 +16,7 @@ namespace waybill {
 // A part that is on this node, or on its way here, but not in the manifest.
 struct UnlistedPart {
   enum class State : uint8_t {
-    kPendingInsert,  // May still commit, on top of the head of expected_head_version.
+    kPendingInsert,  // May still commit, while ShardState::CanCommitInsert.
     kPendingMerge,   // May still commit, while all of inputs are live.
     kRetired,        // Has left the manifest, or is a merge output that cannot count on this copy.
   };
@@ -110,6 +110,8 @@ class ShardState {
   // expired.
   bool CanDeletePart(const ManifestEntry& entry, HashRange hash_range) const;
 
+  // Whether the head is still that of expected_head_version, or an earlier part of the same chain.
+  bool CanCommitInsert(PartId id, LogIndex expected_head_version) const;
   // Starts to store an insert part that was built on the head of expected_head_version.
   StatusOr<std::shared_ptr<const StoredPart>> AddInsertPart(std::shared_ptr<const Part> part,
                                                             LogIndex expected_head_version);

@@ -98,11 +98,17 @@ ManifestEntry ShardState::MakeUnlistedEntry(const PartInfo& info) const {
   return entry;
 }
 
+bool ShardState::CanCommitInsert(PartId id, LogIndex expected_head_version) const {
+  const PartId head = manifest_.GetHead();
+  return manifest_.GetHeadVersion() <= expected_head_version ||
+         (head.GetCreator() == id.GetCreator() && head.incarnation == id.incarnation && head < id);
+}
+
 StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
     std::shared_ptr<const Part> part, LogIndex expected_head_version) {
   const PartInfo info = part->GetInfo();
   LivePart* live = index_.FindPart(info.id);
-  if (live == nullptr && manifest_.GetHeadVersion() > expected_head_version) {
+  if (live == nullptr && !CanCommitInsert(info.id, expected_head_version)) {
     return MakeError(StatusCode::kUnavailable, "part {} expects head version {}, but it is {}",
                      info.id, expected_head_version, manifest_.GetHeadVersion());
   }

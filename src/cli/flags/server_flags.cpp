@@ -91,7 +91,12 @@ void AddNodeCommand(CommandSet& commands) {
   AddDurationFlag(command, "--group-interval-ms", options.replica.write.group_interval, 1ms, 0,
                   "Least time between two group commits of a shard");
   AddDurationFlag(command, "--commit-tick-ms", options.replica.write.commit_tick, 1ms, 0,
-                  "Interval at which all shards of a large cluster commit while syncs are slow");
+                  "Commit only on wall-clock ticks of this length, for nodes that share a disk");
+  command
+      .add_option("--parts-in-flight", options.replica.write.max_parts_in_flight,
+                  "Most uncommitted insert parts of a shard")
+      ->check(CLI::Range(1, 32))
+      ->capture_default_str();
   AddDurationFlag(command, "--slow-commit-ms", options.replica.write.slow_commit_threshold, 1ms, 1,
                   "Log the stages of a commit that takes this long");
   MergePolicy& merge = options.replica.merge;
@@ -120,6 +125,13 @@ void AddCoordinatorCommand(CommandSet& commands) {
   commands.AddConfigFlag(command, {"--name", "--rack", "--etcd"});
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
+  AddDurationFlag(command, "--append-interval-ms", options.min_append_interval, 1ms, 0,
+                  "Least time between the starts of two appends to etcd");
+  command
+      .add_option("--appends-in-flight", options.max_appends_in_flight,
+                  "Most unanswered appends to etcd")
+      ->check(CLI::Range(1, 8))
+      ->capture_default_str();
   AddListFlag(command, "--etcd", config.etcd_endpoints,
               "Client URL of each etcd member, the co-located one first");
   command.add_option("--listen", options.listen_address, "HOST:PORT for internal traffic")

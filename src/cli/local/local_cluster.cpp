@@ -392,6 +392,11 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
   if (process.role == ProcessRole::kNode && !HasConfigKey(config_path, "backup_root")) {
     arguments.emplace_back("--backup-root=/");
   }
+  constexpr size_t kMinTickProcessCount = 96;  // See WriteOptions::commit_tick.
+  if (process.role == ProcessRole::kNode && layout_.processes.size() >= kMinTickProcessCount &&
+      !HasConfigKey(config_path, "commit_tick_ms")) {
+    arguments.emplace_back("--commit-tick-ms=20");
+  }
   return arguments;
 }
 
