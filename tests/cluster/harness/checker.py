@@ -63,6 +63,7 @@ class HistoryChecker:
         self.final_events = set(history.final_read.events)
         self.violations = []
         self.tie_orders = set()  # Pairs of events with one shipment and time, in ascending order.
+        self.export_tie_orders = set()  # An export orders ties by hash, not by commit.
         self.facts = collections.defaultdict(EventFacts)
         self.collect_facts()
         self.events_by_time = sorted(self.facts, key=lambda event: event.event_time)
@@ -207,8 +208,9 @@ class HistoryChecker:
                 return
 
     def check_tie_order(self, read, first_event, second_event):
-        self.tie_orders.add((first_event, second_event))
-        if first_event != second_event and (second_event, first_event) in self.tie_orders:
+        pairs = self.export_tie_orders if read.kind == "export" else self.tie_orders
+        pairs.add((first_event, second_event))
+        if first_event != second_event and (second_event, first_event) in pairs:
             message = f"{describe_read(read)} swapped {first_event.text} and {second_event.text}"
             self.report_violation("unstable_tie_order", message)
 
