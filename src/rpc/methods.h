@@ -50,6 +50,10 @@ inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{42
 inline constexpr Method<proto::ZoneOffsetsRequest, proto::ZoneOffsets> kZoneOffsetsMethod{427};
 inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
     kStandbyHeartbeatMethod{430};
+inline constexpr Method<proto::ControlHostRequest, proto::ControlHostReport> kControlHostMethod{
+    431};
+inline constexpr Method<proto::AnnounceSuccessorRequest, proto::AnnounceSuccessorResponse>
+    kAnnounceSuccessorMethod{432, true};
 
 // Served by nodes and coordinators, also before they have registered.
 inline constexpr Method<proto::IdentifyProcessRequest, proto::IdentifyProcessResponse>
