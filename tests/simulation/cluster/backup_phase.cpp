@@ -62,7 +62,7 @@ class BackupPhase {
     for (const auto& [path, bytes] : disk_.GetDurableFiles()) {
       if (IsPartPath(path)) paths.push_back(path);
     }
-    if (paths.empty()) return;
+    if (paths.empty() || has_release_1_) return;
     const std::string path = run_.random.DrawElement(paths);
     run_.random.DrawBool(0.2)
         ? disk_.EraseFile(path)
@@ -110,8 +110,8 @@ class BackupPhase {
     proto::OperationSpec spec;
     spec.set_kind(kind);
     spec.set_directory(kBackupPath);
-    run_.random.DrawBool(0.7) ? run_.fault_injector.StartFaults()
-                              : run_.fault_injector.StartAimedFaults();
+    !has_release_1_&& run_.random.DrawBool(0.7) ? run_.fault_injector.StartFaults()
+                                                : run_.fault_injector.StartAimedFaults();
     run_.workload.StartClients();
     std::optional<StatusOr<uint64_t>> id;
     TaskScope request;
@@ -119,7 +119,7 @@ class BackupPhase {
     const auto has_finished = [&] {
       return id.has_value() && run_.operation_checker.ListUnfinishedIds().empty();
     };
-    if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() &&
+    if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() && !has_release_1_ &&
         run_.random.DrawBool(0.5)) {
       PauseCopier(has_finished);
     }
@@ -193,6 +193,8 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
+  // Release 1 reuses a damaged file, and its superseded copier may publish one.
+  const bool has_release_1_ = run_.cluster.GetNodes().front()->may_run_release_1;
   bool is_latest_intact_ = false;
 };
 

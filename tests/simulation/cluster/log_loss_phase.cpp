@@ -105,13 +105,22 @@ const Server* LoseNode(SimulationRun& run) {
 Task<Status> RunRecovery(SimulationRun& run) {
   std::vector<std::string> node_addresses;
   for (const Server* node : run.cluster.GetNodes()) node_addresses.push_back(node->GetAddress());
-  const RecoverOptions options{
+  RecoverOptions options{
       .coordinator_addresses = run.cluster.GetCoordinatorAddresses(),
       .seed_addresses = node_addresses,
       .grace_period = run.random.DrawChoice<Duration>({10ms, 1s}),
       .timeout = 15s,
       .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};
-  const Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
+  Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
+  // Release 1 deletes a merge's inputs before it syncs its journal, so a power loss makes them look
+  // lost. The checker still requires every acknowledged event.
+  if (run.cluster.GetNodes().front()->may_run_release_1 &&
+      GetMessage(status).find("have no intact copy") != std::string_view::npos) {
+    run.world.IncrementCounter("recovery.outdated_release_1_journal");
+    options.allows_data_loss = true;
+    options.grace_period = 5s;
+    status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
+  }
   spdlog::info("recover: {}", status.ToString());
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   if (run.manifest_checker.IsRecovering()) {

@@ -68,7 +68,7 @@ class MixedRun {
   void RunMixedWorkload(bool may_finalize) {
     selector_.SetProbabilities(kReleaseChangeProbability, kReleaseChangeProbability);
     client_.StartRandomActions(may_finalize);
-    RunWorkloadAndConverge();
+    RunFaultsAndConverge(RunWorkload);
   }
 
   void RunMixedPhases() {
@@ -78,10 +78,12 @@ class MixedRun {
     std::erase(faults.phases, Phase::kDuplicateProcess);
     selector_.SetProbabilities(kReleaseChangeProbability, kReleaseChangeProbability);
     RunSteps(run_, ListPhaseSteps(faults));
+    client_.StartRandomActions(/*may_finalize=*/false);
+    RunFaultsAndConverge(CheckBackups);
     RunSteps(run_, {CheckFinalContents});
     for (const auto& [name, count] : CounterMap(run_.world.GetCounters())) {
       if (name.starts_with("fault.") || name.starts_with("recovery.") ||
-          name.starts_with("commit.") || name.ends_with(".done")) {
+          name.starts_with("commit.") || name.starts_with("backup.") || name.ends_with(".done")) {
         run_.world.IncrementCounter("before_finalize." + name, count);
       }
     }
@@ -90,7 +92,7 @@ class MixedRun {
   void FinalizeUnderFaults() {
     selector_.SetProbabilities(1, kLateRollbackProbability);
     client_.StartFinalizeRaces();
-    RunWorkloadAndConverge();
+    RunFaultsAndConverge(RunWorkload);
     run_.RequireSuccess("finalize", [this] { return client_.FinishUpgrade(); });
   }
 
@@ -106,8 +108,8 @@ class MixedRun {
     for (Server& server : run_.cluster.GetServers()) server.may_run_release_1 = false;
   }
 
-  void RunWorkloadAndConverge() {
-    RunSteps(run_, {RunWorkload});
+  void RunFaultsAndConverge(SimulationStep run_faults) {
+    RunSteps(run_, {run_faults});
     selector_.SetProbabilities(0, 0);
     run_.Require(
         "request duration", [this] { return client_.IsIdle(); }, kRecoveryTimeout,
@@ -157,10 +159,11 @@ SimulationResult RunMixedSimulation(uint64_t seed, bool is_verbose, Duration min
 
 std::vector<std::string> ListUnreachedMixedCounters(const CounterMap& counters,
                                                     uint64_t /*seed_count*/) {
-  std::vector<std::string> names = {"before_finalize.commit.merge",
-                                    "before_finalize.operation.merge*.done",
-                                    "before_finalize.operation.replace*.done",
-                                    "before_finalize.operation.split*.done",
+  std::vector<std::string> names = {"before_finalize.backup.restored",
+                                    "before_finalize.commit.merge",
+                                    "before_finalize.operation.merge_shards.done",
+                                    "before_finalize.operation.replace_node.done",
+                                    "before_finalize.operation.split_shard.done",
                                     "before_finalize.recovery.checkpoint_restore",
                                     "before_finalize.recovery.coordinator_takeover",
                                     "before_finalize.recovery.log_rebuild",

@@ -18,6 +18,7 @@ release1::NodeOptions ConvertOptions(const NodeOptions& source) {
                                 .rpc_listen_address = source.rpc_listen_address,
                                 .rpc_advertised_address = source.rpc_advertised_address,
                                 .coordinator_addresses = source.coordinator_addresses};
+  options.backup.root = source.backup.root;
   options.store.segment_bytes = source.store.segment_bytes;
   options.store.max_segment_part_bytes = source.store.max_segment_part_bytes;
   options.store.spill_delay = source.store.spill_delay;
