@@ -49,7 +49,7 @@ bool Scheduler::RunNextEvent(Duration deadline) {
   while (!events_.empty() && events_.begin()->first.time <= deadline) {
     EventQueue::node_type event = events_.extract(events_.begin());
     const EventOwner* const owner = event.mapped().owner;
-    if (owner != nullptr && (owner->is_paused || owner->is_halted)) {
+    if (owner != nullptr && (owner->is_paused || owner->stall_count > 0 || owner->is_halted)) {
       held_events_.insert(std::move(event));
       continue;
     }

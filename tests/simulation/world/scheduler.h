@@ -16,6 +16,7 @@ namespace waybill {
 struct EventOwner {
   std::string name;
   bool is_paused = false;
+  int stall_count = 0;  // Of the timed pauses in progress.
   // Set from the instant of a crash until its objects are destroyed. It has no effects meanwhile.
   bool is_halted = false;
   bool is_running_job = false;

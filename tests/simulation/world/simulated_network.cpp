@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMinRetransmissionDelay = 10ms;
 constexpr Duration kMaxRetransmissionDelay = 1s;
+constexpr Duration kLossTimeout = 200ms;
+constexpr Duration kLossPollInterval = 1ms;
 
 class SimulatedListener final : public Listener {
  public:
@@ -67,6 +69,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     PacketKind kind;
     Duration arrival_time;
     std::string bytes;
+    bool is_lost = false;  // A later packet may still advance its arrival_time.
   };
 
   struct Endpoint {
@@ -76,6 +79,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     std::deque<Packet> packets;
     size_t unread_byte_count = 0;  // Sent from here and not yet read by the peer.
     Duration retransmission_delay{};
+    uint64_t lost_packet_count = 0;
     std::string received_bytes;
     std::optional<Status> close_cause;
     bool is_closed = false;
@@ -107,6 +111,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
       stream_->ScheduleWrite(endpoint_);
     }
     size_t GetQueuedByteCount() const override { return endpoint_.send_queue.size(); }
+    uint64_t GetRetransmissionCount() const override { return endpoint_.lost_packet_count; }
     void SetReadingEnabled(bool is_enabled) override {
       endpoint_.is_reading_enabled = is_enabled;
       if (is_enabled) stream_->ScheduleRead(endpoint_);
@@ -194,8 +199,33 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     const Duration latency =
         random.DrawDuration(is_delayed ? options.long_latency : options.latency);
     scheduler_.AddToTrace(bytes);
-    sender.packets.push_back({kind, scheduler_.GetElapsedTime() + latency, std::move(bytes)});
-    ScheduleTransmission(sender, sender.packets.front().arrival_time);
+    NetworkHost& source = *sender.host;
+    Duration arrival_time = source.EnqueueBytes(source.send_queue_end_time_,
+                                                scheduler_.GetElapsedTime(), bytes.size()) +
+                            source.slowness_.send_delay + latency;
+    if (NetworkHost* destination = GetPeer(sender).host) {
+      arrival_time = destination->EnqueueBytes(destination->receive_queue_end_time_, arrival_time,
+                                               bytes.size());
+    }
+    const bool is_lost = random.DrawBool(source.slowness_.loss_probability);
+    if (is_lost) {
+      ++sender.lost_packet_count;
+      arrival_time += kLossTimeout;
+    } else if (sender.lost_packet_count > 0) {
+      for (Packet& packet : sender.packets) {
+        if (!packet.is_lost) continue;
+        packet.arrival_time = std::min(packet.arrival_time, arrival_time + 2 * latency);
+      }
+    }
+    sender.packets.push_back({kind, arrival_time, std::move(bytes), is_lost});
+    ScheduleFirstPacket(sender);
+  }
+
+  void ScheduleFirstPacket(Endpoint& sender) {
+    const Packet& packet = sender.packets.front();
+    const Duration poll_time = scheduler_.GetElapsedTime() + kLossPollInterval;
+    ScheduleTransmission(
+        sender, packet.is_lost ? std::min(packet.arrival_time, poll_time) : packet.arrival_time);
   }
 
   bool CanTransmit(const Endpoint& sender) {
@@ -209,6 +239,9 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
 
   void Transmit(Endpoint& sender) {
     if (sender.packets.empty()) return;
+    if (sender.packets.front().arrival_time > scheduler_.GetElapsedTime()) {
+      return ScheduleFirstPacket(sender);
+    }
     if (!CanTransmit(sender)) {
       // Closing a socket that is still connecting abandons it.
       if (sender.is_closed && sender.packets.front().kind == PacketKind::kOpen) return;
@@ -220,7 +253,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     sender.retransmission_delay = {};
     const Packet packet = std::move(sender.packets.front());
     sender.packets.pop_front();
-    if (!sender.packets.empty()) ScheduleTransmission(sender, sender.packets.front().arrival_time);
+    if (!sender.packets.empty()) ScheduleFirstPacket(sender);
     if (scheduler_.GetRandom().DrawBool(network_.options_.reset_probability)) {
       Reset();
     } else {
@@ -325,6 +358,14 @@ StatusOr<std::unique_ptr<Listener>> NetworkHost::Listen(const std::string& addre
   auto callback = std::make_shared<AcceptCallback>(std::move(on_accept));
   binding = {this, callback};
   return std::make_unique<SimulatedListener>(std::move(callback));
+}
+
+Duration NetworkHost::EnqueueBytes(Duration& queue_end_time, Duration time,
+                                   size_t byte_count) const {
+  if (slowness_.bytes_per_second == 0) return time;
+  queue_end_time = std::max(queue_end_time, time) +
+                   Duration(1s) * int64_t(byte_count) / int64_t(slowness_.bytes_per_second);
+  return queue_end_time;
 }
 
 void NetworkHost::CloseSockets() {

@@ -24,6 +24,21 @@ struct NetworkOptions {
   size_t socket_buffer_bytes = 256 * kKiB;
 };
 
+// What makes one machine slower than the others. The defaults have no effect.
+struct MachineSlowness {
+  // Added to each packet that it sends.
+  Duration send_delay{};
+  // For each packet that it sends. As in TCP, the packet is sent again a round trip after the next
+  // one of its stream, or else after 200 ms.
+  double loss_probability = 0;
+  // In each direction. Zero is unlimited.
+  uint64_t bytes_per_second = 0;
+  // Added to each sync.
+  Duration sync_delay{};
+  // The process runs for this fraction of every 100 ms, as under a CPU quota.
+  double cpu_share = 1;
+};
+
 // Sees the bytes that each end of one connection sends, whether or not they arrive.
 using StreamObserver = absl::AnyInvocable<void(bool is_from_client, std::string_view bytes)>;
 using StreamObserverFactory = std::function<StreamObserver()>;
@@ -34,7 +49,8 @@ class SimulatedStream;
 // One machine's Network. Connect must name the exact address that was given to Listen.
 class NetworkHost final : public Network {
  public:
-  NetworkHost(SimulatedNetwork& network, EventOwner& owner) : network_(network), owner_(owner) {}
+  NetworkHost(SimulatedNetwork& network, EventOwner& owner, const MachineSlowness& slowness)
+      : network_(network), owner_(owner), slowness_(slowness) {}
 
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
@@ -52,8 +68,14 @@ class NetworkHost final : public Network {
   friend class SimulatedNetwork;
   friend class SimulatedStream;
 
+  // Returns when byte_count bytes that reach a queue at time have passed it.
+  Duration EnqueueBytes(Duration& queue_end_time, Duration time, size_t byte_count) const;
+
   SimulatedNetwork& network_;
   EventOwner& owner_;
+  const MachineSlowness& slowness_;
+  Duration send_queue_end_time_{};
+  Duration receive_queue_end_time_{};
   bool has_power_ = true;
   std::set<const NetworkHost*> cut_destinations_;
   std::vector<std::weak_ptr<SimulatedStream>> streams_;

@@ -1,5 +1,7 @@
 #include "simulation/world/simulated_process.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace waybill {
@@ -8,6 +10,7 @@ namespace {
 // The monotonic clock's reading at the start of the simulation.
 constexpr DurationRange kUptime = {1min, 1000h};
 constexpr int64_t kMillion = 1'000'000;
+constexpr Duration kCpuQuotaPeriod = 100ms;
 
 }  // namespace
 
@@ -16,7 +19,7 @@ SimulatedProcess::SimulatedProcess(Scheduler& scheduler, SimulatedNetwork& netwo
     : scheduler_(scheduler),
       owner_{.name = std::move(name)},
       disk_(scheduler, owner_),
-      host_(network, owner_),
+      host_(network, owner_, slowness_),
       random_(scheduler.GetRandom().DrawBits()),
       runtime_{*this, host_, disk_, *this, random_},
       clock_origin_(scheduler.GetRandom().DrawDuration(kUptime)) {}
@@ -30,6 +33,35 @@ void SimulatedProcess::Pause() { owner_.is_paused = true; }
 void SimulatedProcess::Resume() {
   owner_.is_paused = false;
   scheduler_.ReleaseHeldEvents();
+}
+
+void SimulatedProcess::PauseFor(Duration duration) {
+  ++owner_.stall_count;
+  scheduler_.ScheduleAfter(duration, [this] {
+    --owner_.stall_count;
+    scheduler_.ReleaseHeldEvents();
+  });
+}
+
+void SimulatedProcess::StartRandomPauses(Duration mean_interval, DurationRange durations) {
+  Random& random = scheduler_.GetRandom();
+  scheduler_.ScheduleAfter(random.DrawDuration({{}, 2 * mean_interval}), [=, this, &random] {
+    const double factor = std::sqrt(double(kMillion) / double(random.DrawInteger(1, kMillion)));
+    PauseFor(std::min(std::chrono::duration_cast<Duration>(durations.min * factor), durations.max));
+    StartRandomPauses(mean_interval, durations);
+  });
+}
+
+void SimulatedProcess::SetSlowness(const MachineSlowness& slowness) {
+  slowness_ = slowness;
+  if (!is_throttled_) ThrottleCpu();
+}
+
+void SimulatedProcess::ThrottleCpu() {
+  is_throttled_ = slowness_.cpu_share < 1;
+  if (!is_throttled_) return;
+  PauseFor(std::chrono::duration_cast<Duration>(kCpuQuotaPeriod * (1 - slowness_.cpu_share)));
+  scheduler_.ScheduleAfter(kCpuQuotaPeriod, [this] { ThrottleCpu(); });
 }
 
 void SimulatedProcess::Crash() { Terminate(std::nullopt); }
@@ -80,7 +112,8 @@ void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
     owner_.is_running_job = false;
     Duration delay = DrawJobDelay(lane);
     for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
-      delay += scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay);
+      delay +=
+          scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay) + slowness_.sync_delay;
     }
     PostEvent([work = std::move(work), on_done = std::move(on_done)]() mutable { on_done(); },
               delay);

@@ -58,6 +58,11 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void Pause();
   void Resume();
   bool IsPaused() const { return owner_.is_paused; }
+  // From now on, pauses at random times. The durations have a Pareto distribution within the range.
+  void StartRandomPauses(Duration mean_interval, DurationRange durations);
+  // It outlasts crashes.
+  void SetSlowness(const MachineSlowness& slowness);
+  const MachineSlowness& GetSlowness() const { return slowness_; }
 
   // Each crash calls handler, which destroys the process's objects; their destructors have no
   // outside effect. Without a handler, destroy the objects before or right after the crash.
@@ -83,11 +88,15 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void CancelTimer(TimerId timer) override;
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
 
+  void PauseFor(Duration duration);
+  void ThrottleCpu();
   Duration DrawJobDelay(Lane lane);
   void Terminate(std::optional<UnsyncedData> power_loss);
 
   Scheduler& scheduler_;
   EventOwner owner_;
+  MachineSlowness slowness_;
+  bool is_throttled_ = false;
   SimulatedDisk disk_;
   NetworkHost host_;
   std::mt19937_64 random_;

@@ -1,0 +1,15 @@
+// The delays of separate machines, for comparing latencies in simulated time.
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace waybill {
+
+// Three nodes for each shard, with the production options, round trips of 2 to 3 ms, log appends of
+// 5 to 7 ms, and no faults.
+Scenario MakeRealisticScenario(size_t shard_count);
+
+// Gives each server syncs of about 1 ms, and heavy-tailed pauses.
+void ApplyRealisticDelays(SimulatedCluster& cluster);
+
+}  // namespace waybill
