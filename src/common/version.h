@@ -78,6 +78,7 @@ inline constexpr Feature kFieldMatchingFeature{"this query", 2};
 inline constexpr Feature kMarkedCsvFeature{"ingesting the CSV output of waybill", 2};
 inline constexpr Feature kNarrowRolesFeature{"this key role", 2};
 inline constexpr Feature kRestoreDetailsFeature{"logging the details of a restore", 2};
+inline constexpr Feature kWriterReturnFeature{"returning the writer role", 2};
 
 std::string_view GetBinaryVersion();
 // The highest cluster version of a binary is its major version, except that release 1 is 0.1.0.

@@ -68,6 +68,7 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   header.method_id = method_id;
   header.call_id = ++last_call_id_;
   RETURN_IF_ERROR(SendMessageFrame(connection, header, request));
+  loss_sampler_.RecordMessage(connection, context_.losses);
 
   call.peer = this;
   call.id = header.call_id;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "rpc/frame.h"
+#include "rpc/loss_sampler.h"
 #include "rpc/probe_timeout_backoff.h"
 #include "runtime/backoff.h"
 #include "runtime/runtime.h"
@@ -63,6 +64,7 @@ struct PeerContext {
   // peer does not delay the detection of another's failure.
   ProbeTimeoutBackoff timeout_backoff;
   std::string last_late_address;
+  LossCounts losses;
 };
 
 // One connection, its pending calls and its failure detector.
@@ -113,6 +115,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   const std::string address_;
   std::unique_ptr<Connection> connection_;
   FrameDecoder decoder_;
+  LossSampler loss_sampler_;
   boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<PendingCall::GetId>> calls_;
   uint64_t last_call_id_ = 0;
   NodeId node_id_ = 0;  // Of the latest call; probes name it too.

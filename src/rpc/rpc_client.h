@@ -59,6 +59,8 @@ class RpcClient {
   // with kUnavailable.
   void ForgetPeer(std::string_view address);
 
+  const LossCounts& GetLossCounts() const { return context_.losses; }
+
  private:
   template <typename Response>
   struct TypedCall : internal::PendingCall {

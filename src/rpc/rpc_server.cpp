@@ -45,6 +45,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
       return MakeError(StatusCode::kResourceExhausted, "the response queue is full: {} bytes",
                        connection_->GetQueuedByteCount());
     }
+    loss_sampler_.RecordMessage(*connection_, server_.losses_);
     return SendMessageFrame(*connection_, MakeReplyHeader(request, FrameKind::kResponse), response);
   }
 
@@ -106,6 +107,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
   const uint64_t id_;
   std::unique_ptr<Connection> connection_;
   FrameDecoder decoder_;
+  LossSampler loss_sampler_;
   std::optional<TimePoint> progress_report_time_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "rpc/frame.h"
+#include "rpc/loss_sampler.h"
 #include "rpc/methods.h"
 #include "runtime/runtime.h"
 
@@ -30,6 +31,8 @@ class RpcServer {
   // From now on, a request fails with kUnavailable, which sends its caller to another process.
   // Returns once the running handlers have finished and their responses are sent.
   Task<> Drain();
+
+  const LossCounts& GetLossCounts() const { return losses_; }
 
   // handler is callable as Task<StatusOr<Response>>(Request).
   template <typename Request, typename Response, typename Handler>
@@ -78,6 +81,7 @@ class RpcServer {
   uint64_t last_session_id_ = 0;
   size_t running_call_count_ = 0;
   size_t running_request_byte_count_ = 0;
+  LossCounts losses_;
   bool is_draining_ = false;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;

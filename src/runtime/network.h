@@ -46,6 +46,8 @@ class Connection {
   // The send queue, and what the kernel has taken from it but the peer has not acknowledged. The
   // kernel takes megabytes at once, so only this shows the progress over a slow link.
   virtual size_t GetUndeliveredByteCount() const { return GetQueuedByteCount(); }
+  // The segments that this end has sent again.
+  virtual uint64_t GetRetransmissionCount() const { return 0; }
   // While enabled, destruction or the death of the process resets the stream instead of ending it.
   virtual void SetResetOnClose(bool /*is_enabled*/) {}
   // While disabled, neither HandleData nor an end of stream is delivered.

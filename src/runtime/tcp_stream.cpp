@@ -1,5 +1,7 @@
 #include "runtime/tcp_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -95,6 +97,13 @@ size_t TcpStream::GetUndeliveredByteCount() const {
   int kernel_byte_count = 0;
   if (state_ == State::kOpen) ioctl(GetDescriptor(), TIOCOUTQ, &kernel_byte_count);
   return GetQueuedByteCount() + kernel_byte_count;
+}
+
+uint64_t TcpStream::GetRetransmissionCount() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (state_ == State::kOpen) getsockopt(GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_total_retrans;
 }
 
 void TcpStream::SetResetOnClose(bool is_enabled) {

@@ -40,6 +40,7 @@ class TcpStream final : public Connection, private EventSource {
   void SendBytes(std::string_view bytes) override;
   size_t GetQueuedByteCount() const override { return send_queue_.size() - sent_byte_count_; }
   size_t GetUndeliveredByteCount() const override;
+  uint64_t GetRetransmissionCount() const override;
   void SetResetOnClose(bool is_enabled) override;
   void SetReadingEnabled(bool is_enabled) override;
   std::string_view GetPendingStep() const override;

@@ -32,6 +32,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   size_t GetUndeliveredByteCount() const override {
     return plaintext_queue_.size() + socket_.GetUndeliveredByteCount();
   }
+  uint64_t GetRetransmissionCount() const override { return socket_.GetRetransmissionCount(); }
   void SetResetOnClose(bool is_enabled) override {
     should_reset_on_close_ = is_enabled;
     socket_.SetResetOnClose(is_enabled);
