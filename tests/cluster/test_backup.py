@@ -17,7 +17,7 @@ from harness.backups import (
     wait_for_progress,
 )
 from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH, run_tool, run_waybill, run_waybill_json
+from harness.commands import BINARY_PATH, run_on_terminal, run_tool, run_waybill, run_waybill_json
 from harness.disk_faults import describe_directory, flip_bit
 from harness.events import assert_stored_once, make_batch
 from harness.load import run_load
@@ -136,10 +136,10 @@ def test_incremental_backups_share_parts_and_are_deleted_safely(source, target, 
     run_operation(target, "restore", directory, first["name"])
     assert export_lines(target) == first_lines
     for arguments in (("prune", directory, "--keep=1"), ("delete", directory, first["name"])):
-        refusal = run_waybill("backup", *arguments, expected_exit_code=1).stderr
-        assert first["name"] in refusal and "--yes" in refusal
+        output = run_on_terminal("backup", *arguments, input_text="no\n", expected_exit_code=1)
+        assert first["name"] in output and "not confirmed" in output
     assert list_backup_names(directory) == [first["name"], second["name"]]
-    result = run_waybill_json("backup", "prune", directory, "--keep=1", "--yes")
+    result = run_waybill_json("backup", "prune", directory, "--keep=1")
     assert result["deleted"] == [first["name"]]
     assert len(list_stored_parts(directory)) == second["parts"]
     restore = run_operation(target, "restore", directory)["restore"]
@@ -147,7 +147,7 @@ def test_incremental_backups_share_parts_and_are_deleted_safely(source, target, 
     assert_stored_once(target.get_api().export_events(), new_events)
 
     assert "holds the backups of cluster" in get_failure(target, "backup", directory)
-    run_waybill("backup", "delete", directory, second["name"], "--yes")
+    run_on_terminal("backup", "delete", directory, second["name"], "--yes")
     assert list_stored_parts(directory) == {}
     assert "no complete backup" in get_failure(target, "restore", directory)
 

@@ -97,7 +97,8 @@ StatusOr<std::vector<std::string>> ConfirmDeletedNames(const BackupDirectory& di
   if (options.kept_count) {
     ASSIGN_OR_RETURN(names, ListSurplusBackups(directory, *options.kept_count));
   }
-  if (names.empty()) return names;
+  // The arguments name the deletion, so a script needs no flag.
+  if (names.empty() || !HasTerminal()) return names;
   RETURN_IF_ERROR(
       ConfirmChange(fmt::format("this permanently deletes {}: {}",
                                 FormatCount(names.size(), "backup"), fmt::join(names, ", ")),

@@ -9,9 +9,11 @@
 
 namespace waybill {
 
+bool HasTerminal() { return isatty(STDIN_FILENO) != 0 && isatty(STDERR_FILENO) != 0; }
+
 Status ConfirmChange(std::string_view warning, bool is_confirmed) {
   if (is_confirmed) return OkStatus();
-  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) {
+  if (!HasTerminal()) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "{}; nothing was changed; to proceed, add --yes", warning);
   }

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import pty
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -63,6 +64,28 @@ def run_waybill(
 
 def run_waybill_json(*arguments: object, **options: Any) -> Any:
     return json.loads(run_waybill(*arguments, "--json", **options).stdout)
+
+
+def run_on_terminal(*arguments, input_text="", expected_exit_code=0):
+    """Return what a command prints on a pseudo-terminal, whose buffer must hold all of it."""
+    controller, terminal = pty.openpty()
+    output = b""
+    with open(controller, "r+b", buffering=0) as file:
+        file.write(input_text.encode())
+        with open(terminal, "r+b", buffering=0):
+            exit_code = subprocess.call(
+                [BINARY_PATH, *map(str, arguments)],
+                stdin=terminal,
+                stdout=terminal,
+                stderr=terminal,
+                env=build_environment(None),
+                timeout=COMMAND_TIMEOUT_SECONDS,
+            )
+        with contextlib.suppress(OSError):  # EIO marks the end.
+            while chunk := file.read(4096):
+                output += chunk
+    assert exit_code == expected_exit_code, output.decode()
+    return output.decode()
 
 
 class BackgroundCommand:
