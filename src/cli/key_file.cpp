@@ -30,9 +30,13 @@ StatusOr<std::string> ReadKeyFile(const std::string& path) {
 
 Status CheckKeyFilePath(const std::string& path) {
   std::error_code error;
-  if (const fs::file_status status = fs::symlink_status(path, error);
-      fs::exists(status) && !fs::is_regular_file(status)) {
+  const fs::file_status status = fs::symlink_status(path, error);
+  if (fs::exists(status) && !fs::is_regular_file(status)) {
     return MakeError(StatusCode::kInvalidArgument, "{} is not a regular file", path);
+  }
+  if (fs::exists(status) && !fs::is_empty(path, error)) {
+    return MakeError(StatusCode::kAlreadyExists,
+                     "{} is not empty; delete it or choose another path", path);
   }
   if (access((fs::path(path).parent_path() / ".").c_str(), W_OK) == 0) return OkStatus();
   return MakeSystemError("create", path);

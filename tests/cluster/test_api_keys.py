@@ -70,6 +70,13 @@ def test_commands_take_the_key_from_a_file_or_the_environment(secured_cluster, t
     assert "wbk_" not in result.stdout + result.stderr
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
     key_text = path.read_text().strip()
+    keys = secured_cluster.run_json_command("keys", "list")["keys"]
+    refusal = secured_cluster.run_command(
+        "keys", "create", "--role=read", "--output", path, expected_exit_code=1
+    )
+    assert f"{path} is not empty" in refusal.stderr
+    assert path.read_text().strip() == key_text
+    assert secured_cluster.run_json_command("keys", "list")["keys"] == keys
     assert "WAYBILL_API_KEY" in run_command("status", expected_exit_code=1).stderr
     run_command("status", environment={"WAYBILL_API_KEY": key_text})
     run_command("status", "--api-key-file=/dev/stdin", input_text=f"\ufeff{key_text}\r\n")

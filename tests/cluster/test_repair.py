@@ -160,20 +160,22 @@ def test_verify_and_the_quarantine_follow_a_split_and_a_replacement(cluster):
     assert sorted(run_verify(cluster)) == sorted(["node-1", "node-2", spare_name])
     [node] = [node for node in cluster.get_status()["nodes"] if node["name"] == "node-0"]
     assert node["quarantined_parts"] == len(list_entries(cluster, "--node", "node-0")) > 0
-    result = cluster.run_json_command("quarantine", "restore", entry["id"])
+    result = cluster.run_json_command("quarantine", "restore", entry["id"], expected_exit_code=1)
     assert (result["inserted"], result["duplicates"] + result["unreadable"]) == (0, EVENT_COUNT)
     assert cluster.run_json_command("quarantine", "purge", entry["id"])["entries"] == [entry]
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
 def test_commands_name_a_node_that_did_not_answer(cluster):
+    entry = plant_file(cluster, "notes", b"no rows")
     cluster.kill_processes("node-2")
     replicas = run_verify(cluster, expected_exit_code=1)
     assert [replicas[name]["state"] for name in NODE_NAMES] == ["ok", "ok", "unreachable"]
     report = cluster.run_json_command("quarantine", "list", expected_exit_code=1)
     assert [node["node"] for node in report["unreachable_nodes"]] == ["node-2"]
-    result = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1)
-    assert "node node-2 did not answer" in result.stderr
+    for selection in (entry["id"], "--all"):
+        result = cluster.run_command("quarantine", "purge", selection, expected_exit_code=1)
+        assert "node node-2 did not answer" in result.stderr
 
 
 def test_scrub_heals_a_part_that_nothing_reads(new_cluster):
@@ -198,7 +200,9 @@ def test_restore_of_a_damaged_entry_counts_duplicates_and_unreadable_rows(cluste
     assert details["footer"]["rows"] == details["readable"] + details["unreadable"] == EVENT_COUNT
     assert 0 < details["unreadable"] <= 256  # One block of a small part.
     assert "checksum" in cluster.run_command("quarantine", "inspect", entry["id"]).stdout
-    result = cluster.run_json_command("quarantine", "restore", "--node", "node-0", entry["id"])
+    result = cluster.run_json_command(
+        "quarantine", "restore", "--node", "node-0", entry["id"], expected_exit_code=1
+    )
     assert (result["inserted"], result["duplicates"], result["unreadable"]) == (
         0,
         details["readable"],

@@ -164,8 +164,9 @@ StatusOr<Json> RunAndPrint(Operation operation, const QuarantineOptions& options
   return report;
 }
 
-// Fails unless the operation succeeded on every entry that options select.
-Status CheckCompleted(const StatusOr<Json>& report, const QuarantineOptions& options) {
+// Fails unless the operation succeeded on every selected entry. needs_every_node is false if one
+// copy of an entry suffices.
+Status CheckCompleted(const StatusOr<Json>& report, bool needs_every_node) {
   RETURN_IF_ERROR(report.status());
   std::string details;
   size_t failure_count = 0;
@@ -180,7 +181,7 @@ Status CheckCompleted(const StatusOr<Json>& report, const QuarantineOptions& opt
                         details);
   }
   const size_t unreachable_count = report->at("unreachable_nodes").size();
-  if (options.entry_id || unreachable_count == 0) return OkStatus();
+  if (!needs_every_node || unreachable_count == 0) return OkStatus();
   return MakeError(StatusCode::kUnavailable, "the entries of {} unreachable nodes were skipped",
                    unreachable_count);
 }
@@ -188,22 +189,29 @@ Status CheckCompleted(const StatusOr<Json>& report, const QuarantineOptions& opt
 }  // namespace
 
 Status RunQuarantineList(const QuarantineOptions& options, OutputFormat format) {
-  return CheckCompleted(RunAndPrint(ListEntries, options, format, FormatList), options);
+  return CheckCompleted(RunAndPrint(ListEntries, options, format, FormatList), !options.entry_id);
 }
 
 Status RunQuarantineInspect(const QuarantineOptions& options, OutputFormat format) {
-  return CheckCompleted(RunAndPrint(InspectEntries, options, format, FormatInspection), options);
+  return CheckCompleted(RunAndPrint(InspectEntries, options, format, FormatInspection),
+                        !options.entry_id);
 }
 
 Status RunQuarantineRestore(const QuarantineOptions& options, OutputFormat format) {
-  return CheckCompleted(RunAndPrint(RestoreEntries, options, format, FormatRestoration), options);
+  const StatusOr<Json> report = RunAndPrint(RestoreEntries, options, format, FormatRestoration);
+  RETURN_IF_ERROR(CheckCompleted(report, !options.entry_id));
+  const uint64_t unreadable_count = GetCount(*report, "unreadable");
+  if (unreadable_count == 0) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "could not read {}; the others are restored",
+                   FormatCount(unreadable_count, "row"));
 }
 
 Status RunQuarantinePurge(const QuarantineOptions& options, OutputFormat format) {
   if (!options.entry_id && !options.is_all) {
     return MakeError(StatusCode::kInvalidArgument, "purge needs an entry ID, or --all");
   }
-  return CheckCompleted(RunAndPrint(PurgeEntries, options, format, FormatPurge), options);
+  return CheckCompleted(RunAndPrint(PurgeEntries, options, format, FormatPurge),
+                        /*needs_every_node=*/true);
 }
 
 }  // namespace waybill
