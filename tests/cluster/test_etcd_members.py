@@ -122,7 +122,7 @@ def test_rejoin_is_interrupted_by_a_crash_of_every_member(cluster, members, step
         members.replace_directory("etcd-1", None)
         log_path = members.get_directory("etcd-1").with_name("log")
         log_path.write_text("")
-        cluster.start_processes("etcd-1")
+        cluster.start_processes("etcd-1", "--no-wait")
         wait_until(lambda: step_message in log_path.read_text(), step_message)
         cluster.kill_processes(*NAMES)
         cluster.start_processes(*NAMES)
@@ -136,7 +136,7 @@ def test_launcher_is_killed_throughout_a_rejoin(cluster, members):
             cluster.kill_processes("etcd-1")
             members.replace_directory("etcd-1", None)
             for _ in range(2):
-                cluster.start_processes("etcd-1")
+                cluster.start_processes("etcd-1", "--no-wait")
                 time.sleep(delay_seconds)
                 cluster.kill_processes("etcd-1")
             cluster.start_processes("etcd-1")
@@ -148,7 +148,7 @@ def test_members_are_killed_throughout_a_bootstrap(cluster, members):
     for name in NAMES:
         members.replace_directory(name, None)
     for delay_seconds in (0, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4):
-        cluster.start_processes(*NAMES)
+        cluster.start_processes(*NAMES, "--no-wait")
         time.sleep(delay_seconds)
         cluster.kill_processes(*NAMES)
     cluster.start_processes(*NAMES)

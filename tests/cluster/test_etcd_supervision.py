@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from harness.recorded_load import record_load
 from harness.releases import get_release_binary
 from harness.waiting import wait_until
 
+LAUNCH_TIMEOUT_SECONDS = 3
 SYNC_DELAY_US = 200_000
 NORMAL_ELECTION_TIMEOUT_MS = 100
 
@@ -24,6 +26,11 @@ def read_process_file(pid, name):
     with contextlib.suppress(OSError):  # The process has exited.
         return Path(f"/proc/{pid}/{name}").read_text()
     return ""
+
+
+def get_parent_pid(pid):
+    [text] = re.findall(r"PPid:\s(\d+)", read_process_file(pid, "status"))
+    return int(text)
 
 
 def list_member_pids(cluster):
@@ -40,7 +47,7 @@ def delay_etcd_syncs(cluster):
     """Delay the syncs of each etcd, and of those that its launcher starts later."""
     pids = list_member_pids(cluster)
     for pid in list(pids):
-        [parent_pid] = re.findall(r"PPid:\s(\d+)", read_process_file(pid, "status"))
+        parent_pid = get_parent_pid(pid)
         if str(cluster.directory) in read_process_file(parent_pid, "cmdline"):
             pids.append(parent_pid)
     command_line = ["strace", "-fqq", "-o/dev/null", "--trace=fsync,fdatasync"]
@@ -69,6 +76,37 @@ def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, membe
             "the normal election timeout",
         )
         members.wait_for_voters()
+
+
+def get_etcd_pid(cluster, members):
+    wait_until(lambda: not members.is_launcher("etcd-0"), "the start of etcd")
+    return cluster.get_pids()["etcd-0"]
+
+
+def test_start_returns_once_the_pid_is_that_of_etcd(cluster, members):
+    cluster.kill_processes("etcd-0")
+    start_time = time.monotonic()
+    cluster.start_processes("etcd-0")
+    has_timed_out = time.monotonic() - start_time >= LAUNCH_TIMEOUT_SECONDS
+    assert has_timed_out or not members.is_launcher("etcd-0")
+
+
+def test_start_replaces_the_etcd_of_a_killed_launcher(cluster, members):
+    etcd_pid = get_etcd_pid(cluster, members)
+    os.kill(get_parent_pid(etcd_pid), signal.SIGKILL)
+    cluster.start_processes("etcd-0")
+    assert not read_process_file(etcd_pid, "cmdline")
+    assert get_etcd_pid(cluster, members) != etcd_pid
+    members.wait_for_voters()
+
+
+@pytest.mark.parametrize("command", ["start", "stop"])
+def test_paused_launcher_is_not_orphaned(cluster, members, command):
+    launcher_pid = get_parent_pid(get_etcd_pid(cluster, members))
+    os.kill(launcher_pid, signal.SIGSTOP)
+    cluster.kill_processes("etcd-0")
+    cluster.run_command("local", command, "etcd-0")
+    assert not read_process_file(launcher_pid, "cmdline")
 
 
 def build_member_arguments(directory, base_port, index):

@@ -74,6 +74,7 @@ class Supervisor {
  private:
   StatusOr<ProcessHandle> StartEtcd(const EtcdInitialCluster& initial_cluster) const {
     if (tls_ != nullptr) RETURN_IF_ERROR(WriteEtcdTrustAnchors(config_, *tls_));
+    if (!pid_path_.empty()) RETURN_IF_ERROR(WriteParentPidFile(pid_path_));
     return SpawnProcess(
         {.executable_path = config_.etcd_path,
          .arguments = BuildEtcdArguments(config_, initial_cluster, election_timeout_.GetTimeout()),

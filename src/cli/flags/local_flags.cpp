@@ -13,6 +13,7 @@ struct ProcessFlags {
   std::string directory;
   std::vector<std::string> names;
   StartOptions start;
+  bool should_skip_wait = false;
 };
 
 void AddDirectoryFlag(CLI::App& command, std::string& directory) {
@@ -53,7 +54,8 @@ void AddProcessCommands(CommandSet& commands, CLI::App& local) {
       [&](OutputFormat format) { return RunLocalDown(flags.directory, format); });
   CLI::App& start =
       commands.AddCommand(local, "start", "Start processes by name", [&](OutputFormat format) {
-        return RunLocalStart(flags.directory, flags.names, flags.start, format);
+        return RunLocalStart(flags.directory, flags.names, flags.start, !flags.should_skip_wait,
+                             format);
       });
   CLI::App& stop = commands.AddCommand(
       local, "stop", "Stop processes by name",
@@ -70,6 +72,8 @@ void AddProcessCommands(CommandSet& commands, CLI::App& local) {
   AddBinaryFlag(start, flags.start.binary_path);
   start.add_flag("--force-start", flags.start.should_force_etcd_start,
                  "Start these etcd members without a quorum although another is absent");
+  start.add_flag("--no-wait", flags.should_skip_wait,
+                 "Return before the launchers have started etcd");
 }
 
 void AddNodeCreationCommand(CommandSet& commands, CLI::App& local) {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <iterator>
 
@@ -231,9 +232,13 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOpt
   for (const LocalProcess& selected : processes) {
     LocalProcess& process =
         *std::ranges::find(layout_.processes, selected.name, &LocalProcess::name);
-    const ProcessHandle handle = GetHandle(process);
-    if (handle.GetState() == ProcessState::kExiting) WaitUntilStopped({&handle, 1}, kExitTimeout);
-    if (!handle.IsStopped()) continue;
+    const ProcessHandle launcher = ReadParentPidFile(GetPidPath(process));
+    // The exit of a launcher kills its etcd.
+    for (const ProcessHandle handle : {launcher, GetHandle(process)}) {
+      if (handle.GetState() == ProcessState::kExiting) WaitUntilStopped({&handle, 1}, kExitTimeout);
+    }
+    if (!GetHandle(process).IsStopped()) continue;
+    RETURN_IF_ERROR(waybill::StopProcesses({&launcher, 1}, kEtcdGracePeriod));
     if (!binary_path.empty()) {
       ASSIGN_OR_RETURN(process.binary_path, FindWaybill(binary_path));
     }
@@ -252,14 +257,15 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOpt
 
 Status LocalCluster::StopProcesses(const ProcessList& processes) const {
   std::vector<ProcessHandle> servers;
-  std::vector<ProcessHandle> etcd_members;
   for (const LocalProcess& process : processes) {
-    (process.role == ProcessRole::kEtcd ? etcd_members : servers).push_back(GetHandle(process));
+    if (process.role != ProcessRole::kEtcd) servers.push_back(GetHandle(process));
   }
   Status status = waybill::StopProcesses(servers, kServerGracePeriod);
   // One at a time, so that a leader does not transfer its leadership to a member that is exiting.
-  for (const ProcessHandle& member : etcd_members) {
-    status.Update(waybill::StopProcesses({&member, 1}, kEtcdGracePeriod));
+  for (const LocalProcess& process : processes) {
+    if (process.role != ProcessRole::kEtcd) continue;
+    const std::array handles = {GetHandle(process), ReadParentPidFile(GetPidPath(process))};
+    status.Update(waybill::StopProcesses(handles, kEtcdGracePeriod));
   }
   return status;
 }

@@ -1,17 +1,25 @@
 #include "cli/local/local_commands.h"
 
+#include <algorithm>
+#include <chrono>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "cli/client/upgrade_commands.h"
 #include "cli/local/readiness.h"
 #include "cli/session.h"
+#include "cli/system.h"
 #include "cli/tls/tls_files.h"
+#include "coordinator/etcd_admin.h"
 #include "gateway/upgrade_json.h"
 
 namespace waybill {
 namespace {
 
 using Access = LocalCluster::Access;
+
+constexpr Duration kEtcdLaunchTimeout = 3s;
+constexpr Duration kPollInterval = 5ms;
 
 Json DescribeProcess(const LocalCluster& cluster, const LocalProcess& process) {
   const ProcessHandle handle = cluster.GetHandle(process);
@@ -53,6 +61,22 @@ Status PrintResult(const LocalCluster& cluster, OutputFormat format, std::string
   }
   PrintJson({{"processes", processes}});
   return OkStatus();
+}
+
+// A member's pid changes when its launcher starts etcd, and pausing the launcher does not pause
+// etcd. While a member is absent, the launchers may wait indefinitely, so this does not.
+void WaitForEtcdPids(const LocalCluster& cluster) {
+  const auto is_launcher = [&](const LocalProcess& member) {
+    const std::string path = fmt::format("/proc/{}/cmdline", cluster.GetHandle(member).pid);
+    return ReadWholeFile(path).value_or("").find("--listen-peer-urls=") == std::string::npos;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kEtcdLaunchTimeout;
+  LocalCluster::ProcessList members = cluster.SelectByRole(ProcessRole::kEtcd);
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::erase_if(members, [&](const LocalProcess& member) { return !cluster.IsRunning(member); });
+    if (members.size() < kEtcdVoterCount || std::ranges::none_of(members, is_launcher)) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 }  // namespace
@@ -104,11 +128,15 @@ Status RunLocalDown(const std::string& directory, OutputFormat format) {
 }
 
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
-                     const StartOptions& options, OutputFormat format) {
+                     const StartOptions& options, bool should_wait, OutputFormat format) {
   RETURN_IF_ERROR(ContinueInNewSession());
   ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(directory, Access::kExclusive));
   ASSIGN_OR_RETURN(const auto processes, cluster.SelectByName(names));
   RETURN_IF_ERROR(cluster.StartProcesses(processes, options));
+  cluster.ReleaseLock();
+  if (should_wait && std::ranges::count(processes, ProcessRole::kEtcd, &LocalProcess::role) > 0) {
+    WaitForEtcdPids(cluster);
+  }
   return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
 }
 

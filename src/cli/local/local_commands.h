@@ -22,7 +22,7 @@ Status RunLocalAddNode(const AddNodeOptions& options, OutputFormat format);
 Status RunLocalUp(const UpOptions& options, OutputFormat format);
 Status RunLocalDown(const std::string& directory, OutputFormat format);
 Status RunLocalStart(const std::string& directory, const std::vector<std::string>& names,
-                     const StartOptions& options, OutputFormat format);
+                     const StartOptions& options, bool should_wait, OutputFormat format);
 Status RunLocalStop(const std::string& directory, const std::vector<std::string>& names,
                     OutputFormat format);
 Status RunLocalUpgrade(const RollingRestartOptions& options, OutputFormat format);

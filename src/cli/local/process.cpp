@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kKillTimeout = 30s;
+constexpr char kParentPidSuffix[] = ".parent";
 constexpr int kExecFailureExitCode = 127;
 
 // Fields of /proc/PID/stat; see proc(5).
@@ -214,6 +215,14 @@ ProcessHandle ReadPidFile(const std::string& path) {
   std::string boot_id;
   fields >> process.pid >> process.start_time_ticks >> boot_id;
   return boot_id == ReadBootId() ? process : ProcessHandle{};
+}
+
+Status WriteParentPidFile(const std::string& pid_path) {
+  return WritePidFile(pid_path + kParentPidSuffix, getpid()).status();
+}
+
+ProcessHandle ReadParentPidFile(const std::string& pid_path) {
+  return ReadPidFile(pid_path + kParentPidSuffix);
 }
 
 bool WaitUntilStopped(std::span<const ProcessHandle> processes, Duration timeout) {

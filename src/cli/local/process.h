@@ -61,6 +61,10 @@ StatusOr<ProcessHandle> WritePidFile(const std::string& path, pid_t pid);
 // Returns an empty handle if the file is missing, malformed or from an earlier boot.
 ProcessHandle ReadPidFile(const std::string& path);
 
+// A process that passes its pid_path on to a child records itself in a second file.
+Status WriteParentPidFile(const std::string& pid_path);
+ProcessHandle ReadParentPidFile(const std::string& pid_path);
+
 // Returns whether every process stopped within timeout.
 bool WaitUntilStopped(std::span<const ProcessHandle> processes, Duration timeout);
 
