@@ -66,9 +66,14 @@ Status SegmentFile::ChangeGeneration(uint64_t generation) {
   return OpenFile(OpenMode::kUpdateDirect);  // So that errors name the new path.
 }
 
-Status SegmentFile::RemoveFile() {
+Status SegmentFile::TruncateFile() {
   file_.reset();
   preallocated_size_ = 0;
+  return file_system_.OpenFile(GetPath(identity_.generation), OpenMode::kTruncate).status();
+}
+
+Status SegmentFile::RemoveFile() {
+  file_.reset();
   RETURN_IF_ERROR(RemoveFileIfPresent(file_system_, GetPath(identity_.generation)));
   return SyncDirectory();
 }

@@ -36,6 +36,8 @@ class SegmentFile {
   Status CheckPath() const;
   // Durably invalidates all records.
   Status ChangeGeneration(uint64_t generation);
+  // Discards an incomplete preallocation.
+  Status TruncateFile();
   // Durable. A missing file is not an error.
   Status RemoveFile();
 

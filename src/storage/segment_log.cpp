@@ -348,7 +348,8 @@ Task<Status> SegmentLog::ZeroFillChunk() {
   last_zero_fill_time_ = runtime_.clock.GetTime();
   auto preallocate = [file = incomplete_spare_, size = segment_bytes_] {
     StatusOr<bool> is_complete = file->PreallocateChunk(size);
-    if (!is_complete.ok()) file->RemoveFile().IgnoreError();  // Appends may need the space.
+    // Appends may need the space. The empty file stays, because it may be the only one.
+    if (!is_complete.ok()) file->TruncateFile().IgnoreError();
     return is_complete;
   };
   CO_ASSIGN_OR_RETURN(const bool is_complete,
