@@ -174,12 +174,12 @@ struct WholeBlock final : BlockBytes {
 };
 
 // Returns each row's shipment id and time, up to the first error.
-std::vector<std::pair<std::string, int64_t>> ReadKeys(BlockDecoder& decoder) {
+std::vector<std::pair<std::string, int64_t>> ReadKeys(BlockDecoder& decoder, size_t row_count) {
   std::vector<std::pair<std::string, int64_t>> keys;
   for (size_t run_index = 0; run_index < decoder.GetRunCount(); ++run_index) {
     const StatusOr<ShipmentRun> run = decoder.ReadRun(run_index);
     if (!run.ok()) break;
-    WAYBILL_CHECK(run->begin == keys.size());
+    WAYBILL_CHECK(run->begin == keys.size() && run->end <= row_count);
     const std::string shipment_id(run->shipment_id);
     const auto times = decoder.ReadTimes(run->begin, run->end);
     if (!times.ok()) break;
@@ -197,7 +197,7 @@ bool FuzzBlock(std::string_view input) {
   BlockScratch scratch;
   BlockDecoder& decoder = scratch.GetDecoder(is_format2 ? 2 : 1);
   if (!decoder.OpenBlock(input, bounds, /*dictionary=*/nullptr).ok()) return false;
-  const auto keys = ReadKeys(decoder);
+  const auto keys = ReadKeys(decoder, row_count);
 
   Format1Columns format1_columns;
   Format2Columns format2_columns;

@@ -167,7 +167,7 @@ TEST_F(LaunchPlanTest, OldLogWithOneVoterWaitsForTheOtherHosts) {
 TEST_F(LaunchPlanTest, ReplacedHostInAnOldLogIsNotAwaited) {
   SetWaiting(1, 2, 10);
   SetWaiting(2, 3, 90, MakeMembers({1, 2, 4})).add_removed_member_ids(3);
-  EXPECT_THAT(PlanWithoutQuorum(2).reason, HasSubstr("start " + MakePeerUrl(4) + ","));
+  EXPECT_THAT(PlanWithoutQuorum(2).reason, HasSubstr("start " + MakePeerUrl(4) + ". If"));
   SetWaiting(4, 3, 90, MakeMembers({1, 2, 4})).add_removed_member_ids(3);
   EXPECT_EQ(PlanWithoutQuorum(1).action, kWait);
   EXPECT_EQ(PlanWithoutQuorum(2).action, kResume);
