@@ -27,7 +27,7 @@ release1::NodeOptions ConvertOptions(const NodeOptions& source) {
 
   release1::WriteOptions& write = options.replica.write;
   write.group_interval = source.replica.write.group_interval;
-  write.min_tick_shard_count = source.replica.write.min_tick_shard_count;
+  if (write.group_interval == 1ms) write.min_tick_shard_count = 2;
   write.max_group_bytes = source.replica.write.max_group_bytes;
   write.max_inline_rows = source.replica.write.max_inline_rows;
 
