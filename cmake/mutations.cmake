@@ -61,3 +61,9 @@ waybill_add_mutation(early_metadata_format manifest topology.cpp
   "MetadataFormat(numbers.metadata)" "MetadataFormat(2)")
 waybill_add_mutation(unchecked_finalize manifest upgrade_rules.cpp
   "if (!names.empty())" "if (names.size() > 1)")
+waybill_add_mutation(no_chain_duplicate_check replica group_committer.cpp
+  "chain_.ContainsAnyRow(batch)" "false")
+waybill_add_mutation(no_pending_head manifest record_builder_commits.cpp
+  "edit->second->has_head()" "false")
+waybill_add_mutation(no_rising_version replica commit_chain.cpp
+  "previous.commit_version + 1" "previous.commit_version")

@@ -68,7 +68,9 @@ void AddOperationPatterns(bool is_long_run, std::vector<std::string>& patterns) 
 }  // namespace
 
 std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint64_t seed_count) {
-  std::vector<std::string> names = {"backup.checked",
+  std::vector<std::string> names = {"commit.full_chain",
+                                    "log.reordered_append",
+                                    "backup.checked",
                                     "backup.damaged_file",
                                     "backup.finished_during_pause",
                                     "backup.restored",

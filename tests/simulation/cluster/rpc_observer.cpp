@@ -41,8 +41,14 @@ class ConnectionObserver {
     if (header.method_id == kCommitMethod.id) {
       const auto request = Parse<proto::CommitRequest>(payload);
       if (request.header().hop_count() > 0) world_.IncrementCounter("recovery.forwarded_commit");
-      calls_[header.call_id] = [this,
-                                is_insert = request.inputs().empty()](std::string_view bytes) {
+      const bool is_insert = request.inputs().empty();
+      size_t& insert_count = insert_counts_[request.cursor().shard_id()];
+      if (is_insert && ++insert_count == WriteOptions().max_parts_in_flight)
+        world_.IncrementCounter("commit.full_chain");
+      // Also runs if the call ends with an error.
+      const std::shared_ptr<void> end_call(
+          nullptr, [&insert_count, is_insert](void*) { insert_count -= is_insert ? 1 : 0; });
+      calls_[header.call_id] = [this, is_insert, end_call](std::string_view bytes) {
         CountCommitOutcome(is_insert, Parse<proto::CommitResponse>(bytes).outcome());
       };
     } else if (header.method_id == kSyncMethod.id) {
@@ -111,6 +117,7 @@ class ConnectionObserver {
   const FrameObserver& on_frame_;
   FrameDecoder request_decoder_;
   FrameDecoder response_decoder_;
+  std::map<ShardId, size_t> insert_counts_;  // Of the unanswered commit requests.
   std::map<uint64_t, std::function<void(std::string_view response)>> calls_;  // By call id.
 };
 

@@ -55,7 +55,7 @@ NodeOptions DrawNodeOptions(Random& random) {
 
   WriteOptions& write = options.replica.write;
   write.group_interval = random.DrawChoice<Duration>({1ms, 8ms, 30ms});
-  if (write.group_interval == 1ms) write.max_parts_in_flight = 16;
+  if (write.group_interval == 8ms) write.max_parts_in_flight = 2;
   if (write.group_interval == 30ms) write.commit_tick = 20ms;
   write.max_group_bytes = random.DrawChoice({2 * kKiB, 4 * kMiB});
   write.max_inline_rows = random.DrawChoice<size_t>({4, 2000});

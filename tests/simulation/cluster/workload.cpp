@@ -95,6 +95,12 @@ Task<> Workload::RunRandomWrite() {
     const auto max_delay = random_.DrawChoice<Duration>({1ms, 20ms, 300ms});
     requests_.Spawn(WriteAndReadBack(batch, random_.DrawDuration({1us, max_delay})));
   }
+  // A burst fills the chains of the writers and of the appender, and repeats a batch within them.
+  if (scenario_.node.replica.write.group_interval == 1ms && random_.DrawBool(0.04)) {
+    for (Duration delay = 1ms; delay < 12ms; delay += 1ms) {
+      requests_.Spawn(WriteAndReadBack(delay == 3ms ? batch : generator_.DrawBatch(), delay));
+    }
+  }
   return WriteAndReadBack(std::move(batch), 1us);
 }
 

@@ -57,6 +57,8 @@ void SimulatedLogStore::RestoreContents(LogContents contents) {
 AppendResult SimulatedLogStore::ApplyAppend(LogAppend append) {
   if (append.expected_head != contents_.head) {
     world_.IncrementCounter("log.guard_failure");
+    if (append.expected_head.index == contents_.head.index + 1)
+      world_.IncrementCounter("log.reordered_append");
     return {false, contents_.head};
   }
   world_.IncrementCounter("log.append");

@@ -110,6 +110,37 @@ TEST_F(CoordinatorTest, AppendsKeepTheirMinimumInterval) {
   StopLoad();
 }
 
+TEST_F(CoordinatorTest, CommitDoesNotWaitForTheAppendInFlight) {
+  StartCluster();
+  store_.GetOptions().latency = {50ms, 50ms};
+  CommitInserts(1);
+  Results<proto::CommitResponse> results;
+  for (const ShardView& shard : shards_) {
+    StartCall(kCommitMethod, MakeInsert(shard), results);
+    world_.RunFor(10ms);
+  }
+  world_.RunFor(70ms);
+  EXPECT_FALSE(results[0].has_value());
+  world_.RunFor(30ms);
+  for (const auto& result : results) {
+    EXPECT_EQ(result.value().value().outcome(), proto::COMMIT_OUTCOME_COMMITTED);
+  }
+}
+
+TEST_F(CoordinatorTest, CursorAtAnUnconfirmedRecordIsNoFork) {
+  StartCluster();
+  store_.GetOptions().latency = {50ms, 50ms};
+  CommitInserts(1);
+  Results<proto::CommitResponse> commits;
+  StartCall(kCommitMethod, MakeInsert(shards_[0]), commits);
+  world_.RunFor(60ms);
+  // As if a standby had read the record, and told the node.
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  *request.mutable_cursors(1)->mutable_position() = log_state_.GetPosition();
+  EXPECT_TRUE(CallHost(GetAppender(), kSyncMethod, request).value().is_current());
+  EXPECT_EQ(log_state_.GetFreezeReason(), "");
+}
+
 TEST_F(CoordinatorTest, SyncCarriesOnlyTheChangesOfTheTopology) {
   StartCluster();
   const SharedTopology base = log_state_.GetTopology();
