@@ -23,6 +23,9 @@ if(WAYBILL_SANITIZERS)
   waybill_run_with_sanitizers(simulator_sanitized_seeds waybill_simulator)
 endif()
 
+add_executable(waybill_commit_latency commit_latency.cpp)
+target_link_libraries(waybill_commit_latency PRIVATE waybill_simulated_cluster CLI11::CLI11)
+
 add_executable(simulator_replay_test replay_test.cpp)
 target_link_libraries(simulator_replay_test PRIVATE waybill_simulated_cluster GTest::gtest_main)
 add_test(NAME simulator_replay_test COMMAND simulator_replay_test)

@@ -142,7 +142,8 @@ TEST_F(CommitTest, CompetingCommitsWaitForTheNextRecord) {
   const std::array winners = {MakeInsert(), MakeMerge({id})};
   const std::array losers = {MakeInsert(), MakeMerge({id})};
   for (const auto& request : winners) EXPECT_EQ(AddCommit(request), kCommitted);
-  for (const auto& request : {winners[0], winners[1], losers[0], losers[1]}) {
+  EXPECT_EQ(AddCommit(losers[0]), kConflict);  // The pending head decides an insert at once.
+  for (const auto& request : {winners[0], winners[1], losers[1]}) {
     EXPECT_FALSE(GetBuilder().AddCommit(request).has_value());
   }
   AppendRecord();
