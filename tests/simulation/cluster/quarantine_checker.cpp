@@ -96,7 +96,7 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
     }
     const auto reason = QuarantineReason(record->reason());
     world_.IncrementCounter(fmt::format("quarantine.{}", GetQuarantineReasonName(reason)));
-    if (reason == QuarantineReason::kCorrupt && NamesIoError(*record) && !node.may_run_release_1) {
+    if (reason == QuarantineReason::kCorrupt && NamesIoError(*record) && !node.has_run_release_1) {
       verdict_.ReportSafetyViolation(
           "quarantine", "{} calls entry {} corrupt because of an I/O error", node.GetName(), *id);
     }

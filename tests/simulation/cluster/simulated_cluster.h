@@ -34,6 +34,7 @@ struct Server {
   // Release 1 is exempt from some faults and checks; docs/simulator.md lists them.
   bool runs_release_1 = false;
   bool may_run_release_1 = false;
+  bool has_run_release_1 = false;  // Its quarantine entries outlast the upgrade.
 };
 
 class SimulatedCluster {

@@ -22,7 +22,7 @@ ReleaseSelector::ReleaseSelector(SimulationRun& run, VersionChecker& checker)
   RedirectRelease1Logging();
   run.cluster.SetProgramFactory(*this);
   for (Server& server : run.cluster.GetServers()) {
-    server.runs_release_1 = server.may_run_release_1 = true;
+    server.runs_release_1 = server.may_run_release_1 = server.has_run_release_1 = true;
   }
 }
 
