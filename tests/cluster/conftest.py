@@ -1,4 +1,5 @@
 import signal
+import threading
 
 import pytest
 
@@ -35,7 +36,9 @@ def pytest_configure():
     if not BINARY_PATH.is_file():
         raise pytest.UsageError(f"{BINARY_PATH} is missing; build it or set WAYBILL_BINARY")
     # Clusters are detached processes, so their fixtures must also be finalized on SIGTERM.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # On a loaded machine, pytest-xdist may run a worker in a thread that cannot set a handler.
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.fixture
