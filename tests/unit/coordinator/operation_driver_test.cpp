@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <array>
+
+#include "rpc/rpc_server.h"
 #include "unit/coordinator/coordinator_fixture.h"
 #include "unit/coordinator/operation_model.h"
 
@@ -46,6 +49,19 @@ class OperationDriverTest : public CoordinatorFixture {
       }
       co_await SleepFor(node_process_.GetRuntime().clock, 200ms);
     }
+  }
+
+  Task<StatusOr<proto::NodeStatusResponse>> ReportStatus(NodeId id) {
+    proto::NodeStatusResponse response;
+    *response.mutable_reports() = MakeReports(log_state_, id, are_seeds_finished_);
+    co_return response;
+  }
+
+  std::unique_ptr<RpcServer> StartStatusServer(NodeId id) {
+    auto server = std::make_unique<RpcServer>(node_process_.GetRuntime());
+    server->AddMethod(kNodeStatusMethod, [this, id](const auto&) { return ReportStatus(id); });
+    EXPECT_EQ(server->Listen(MakeNodeName(id) + ":1"), OkStatus());
+    return server;
   }
 
   static proto::SubmitOperationRequest MakeReplacement(uint64_t request_id) {
@@ -172,6 +188,8 @@ TEST_F(OperationDriverTest, SaysWhyANodeCannotBeRebuiltOrStopped) {
   EXPECT_EQ(GetStatus().rebuild_suspension_reason(), "");
   // The fixture's nodes send heartbeats, but answer no call.
   EXPECT_EQ(CallAny(kCheckSafeToStopMethod, request).value().reasons_size(), 2);
+  const std::array servers = {StartStatusServer(2), StartStatusServer(3)};
+  EXPECT_THAT(CallAny(kCheckSafeToStopMethod, request).value().reasons(), IsEmpty());
   EXPECT_THAT(log_state_.GetOperations(), IsEmpty());
 }
 
