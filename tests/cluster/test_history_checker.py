@@ -98,6 +98,7 @@ def test_partial_failure_acknowledges_the_unlisted_events(unsaved, expected_rule
         (11.2, "bounded", None, "stale_bounded_read"),
         (50, "stale", None, None),
         (50, "stale", "v1", None),
+        (10.05, "stale", "v2", None),
         (10.2, "stale", "v2", "token_not_honored"),
         (10.2, "bounded", "v3", "token_not_honored"),
     ],
@@ -161,11 +162,13 @@ def test_write_with_unknown_outcome():
         (make_read("latest", 30, [SECOND_TIE], "strong"), None),
         (make_read("timeline", 30, [FIRST, SECOND_TIE, SECOND]), "unstable_tie_order"),
         (make_read("latest", 30, [SECOND], "strong"), "unstable_tie_order"),
+        (make_read("export", 30, [FIRST, SECOND_TIE, SECOND, OTHER]), "unstable_tie_order"),
     ],
 )
 def test_order_of_equal_times(read, expected_rule):
     write = make_write(20, [SECOND_TIE], "v3")
-    rules = find_rules(write, read, final_events=[FIRST, SECOND, SECOND_TIE, OTHER])
+    timeline = make_read("timeline", 25, [FIRST, SECOND, SECOND_TIE])
+    rules = find_rules(write, timeline, read, final_events=[FIRST, SECOND, SECOND_TIE, OTHER])
     assert rules == {expected_rule} - {None}
 
 

@@ -143,10 +143,12 @@ class HistoryChecker:
     def find_requirement(self, read, event):
         """Return the rule that requires read to see event, or None."""
         facts = self.facts[event]
-        if read.token is not None and facts.least_token <= read.token:
+        # A retry that is acknowledged later may get a lesser token: that of its first attempt.
+        is_acknowledged = facts.acknowledgement_time < read.start_time
+        if is_acknowledged and read.token is not None and facts.least_token <= read.token:
             return "token_not_honored"
         if read.consistency == "strong":
-            if facts.acknowledgement_time < read.start_time:
+            if is_acknowledged:
                 return "stale_strong_read"
             if facts.observation_time < read.start_time:
                 return "committed_event_not_read"
