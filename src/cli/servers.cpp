@@ -173,11 +173,14 @@ Status RunCoordinator(CoordinatorConfig config) {
                                          .own_role_name = kAdminRoleName}));
   TlsRuntime runtime(loop.GetRuntime(), tls);
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints, {.tls = tls});
-  EtcdMonitor etcd_monitor(loop.GetRuntime(), log, tls);
+  EtcdLeadership leadership(loop.GetRuntime().clock, log);
+  EtcdMonitor etcd_monitor(loop.GetRuntime(), log, leadership, tls);
   options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
                             std::bind_front(&TlsReloader::AddMetrics, &reloader),
                             std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
   options.add_log_status = std::bind_front(&EtcdMonitor::AddClusterStatus, &etcd_monitor);
+  options.add_log_latencies = std::bind_front(&EtcdMonitor::AddLatencies, &etcd_monitor);
+  options.move_log_leader = std::bind_front(&EtcdLeadership::MoveLeader, &leadership);
   LauncherPoller launchers(loop.GetRuntime(), log, tls);
   options.on_waiting_node = std::bind_front(&LauncherPoller::RecordWaitingNode, &launchers);
   options.get_log_wait_reason = std::bind_front(&LauncherPoller::GetWaitReason, &launchers);

@@ -59,6 +59,18 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
                       last_log_error_.ok() ? "no reply yet" : GetMessage(last_log_error_));
 }
 
+Task<> Appender::SuspendAppends(Duration drain_timeout) {
+  ++suspension_count_;
+  co_await access_finished_.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + drain_timeout,
+                                      [this] { return pending_appends_.empty(); });
+}
+
+void Appender::ResumeAppends() {
+  --suspension_count_;
+  has_unread_records_ = true;
+  wake_up_.NotifyAll();
+}
+
 Task<> Appender::RunLoop() {
   Clock& clock = runtime_.clock;
   while (!follower_.HasFatalError()) {
@@ -76,6 +88,7 @@ Task<> Appender::RunLoop() {
       continue;
     }
     last_access_time_ = clock.GetTime();
+    access_finished_.NotifyAll();
     if (status.ok() || follower_.HasFatalError()) continue;
     if (last_log_error_.ok()) LogWarning("cannot access the log", {{"error", status}});
     last_log_error_ = status;
@@ -85,6 +98,7 @@ Task<> Appender::RunLoop() {
 }
 
 TimePoint Appender::GetAppendTime() const {
+  if (suspension_count_ > 0) return TimePoint::max();
   // An appender retries without callers too, so that it knows when an outage has ended.
   if (unanswered_since_ && IsActive()) return *unanswered_since_;
   return queue_.empty() ? TimePoint::max() : std::max(append_time_, earliest_append_time_);
@@ -156,8 +170,8 @@ Task<Status> Appender::RunAppendChain() {
 }
 
 TimePoint Appender::GetChainTime() const {
-  const bool can_chain = !queue_.empty() && !should_end_chain_ && CanChangeCluster() &&
-                         pending_appends_.size() < max_appends_in_flight_ &&
+  const bool can_chain = !queue_.empty() && !should_end_chain_ && suspension_count_ == 0 &&
+                         CanChangeCluster() && pending_appends_.size() < max_appends_in_flight_ &&
                          pending_appends_.back().builder->CanPrecedeChainedRecord() &&
                          follower_.GetState().GetTopology()->HasFeature(kChainedCommitFeature);
   return can_chain ? std::max(append_time_, earliest_append_time_) : TimePoint::max();
@@ -269,7 +283,9 @@ void Appender::RequeueLastAppend() {
 }
 
 void Appender::RedirectWaiters() {
-  CompleteWaiters(queue_, absl::AbortedError("another coordinator is appending"));
+  const Status error = absl::AbortedError("another coordinator is appending");
+  for (PendingAppend& pending : pending_appends_) CompleteWaiters(pending.waiters, error);
+  CompleteWaiters(queue_, error);
   append_time_ = TimePoint::max();
 }
 

@@ -49,6 +49,12 @@ class Appender {
   // coordinator turns out to be appending, and with kDeadlineExceeded if the log does not answer.
   Task<Status> SubmitCommand(Urgency urgency, Command command);
 
+  // Starts no append until the matching ResumeAppends, and waits for those in flight.
+  Task<> SuspendAppends(Duration drain_timeout);
+  void ResumeAppends();
+  // Fails every submitted command with kAborted.
+  void RedirectWaiters();
+
   size_t GetWaiterCount() const { return waiter_count_; }
   // Of the appends that the log has answered.
   const LatencyHistogram& GetAppendLatencies() const { return append_latencies_; }
@@ -99,7 +105,6 @@ class Appender {
   Status FinishAppend();
   void FillRecord(PendingAppend& pending);
   void RequeueLastAppend();
-  void RedirectWaiters();
   static void CompleteWaiters(WaiterList& waiters, const Status& result);
   uint64_t MakeHistoryId() { return runtime_.random() | 1; }
 
@@ -128,7 +133,9 @@ class Appender {
   uint64_t failed_append_count_ = 0;
   uint64_t broken_chain_count_ = 0;
   uint64_t takeover_count_ = 0;
+  size_t suspension_count_ = 0;
   Signal wake_up_;
+  Signal access_finished_;
   std::list<PendingAppend> pending_appends_;
   TaskScope tasks_;
 };

@@ -6,6 +6,7 @@
 #include "coordinator/process_probe.h"
 #include "coordinator/recovery_handler.h"
 #include "coordinator/request_handler.h"
+#include "coordinator/role_mover.h"
 #include "coordinator/standby_monitor.h"
 #include "coordinator/stop_survey.h"
 #include "coordinator/topology_changer.h"
@@ -34,6 +35,10 @@ class Coordinator::Implementation {
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         handover_(runtime, follower_, appender_, rpc_),
+        host_monitor_(runtime.clock, rpc_, options_.advertised_address,
+                      [this](proto::ControlHostReport& report) { role_mover_.FillReport(report); }),
+        role_mover_(runtime.clock, follower_, appender_, dispatcher_, host_monitor_, rpc_,
+                    options_),
         topology_changer_(follower_.GetState(), appender_, rpc_),
         node_tracker_(runtime.clock),
         traffic_tracker_(runtime.clock),
@@ -83,9 +88,11 @@ class Coordinator::Implementation {
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
     standby_monitor_.AddMethods(server_);
+    host_monitor_.AddMethods(server_);
+    role_mover_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
-    dispatcher_.Start();
+    role_mover_.Start();
     standby_monitor_.Start();
     operation_driver_.Start();
     retention_driver_.Start();
@@ -95,6 +102,7 @@ class Coordinator::Implementation {
 
   Task<> Stop() {
     identity_.set_is_stopping(true);
+    role_mover_.Stop();
     return handover_.StopServing(server_);
   }
 
@@ -137,6 +145,7 @@ class Coordinator::Implementation {
                        appender_.GetBrokenChainCount());
     metrics.AddCounter("waybill_coordinator_takeovers_total", "Times that it became the appender.",
                        appender_.GetTakeoverCount());
+    role_mover_.AddMetrics(metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
     co_return metrics.GetMessage();
   }
@@ -155,6 +164,7 @@ class Coordinator::Implementation {
 
   void AddHostStatus(proto::ClusterStatusResponse& status) const {
     standby_monitor_.FillClusterStatus(status);
+    host_monitor_.FillClusterStatus(status);
     options_.add_log_status(status);
   }
 
@@ -176,6 +186,7 @@ class Coordinator::Implementation {
     server_.SetIdentity(topology.cluster_id(), 0);
     rpc_.SetCluster(topology.cluster_id(), topology.cluster_version());
     handover_.ObserveTopology(topology);
+    host_monitor_.ObserveTopology(topology);
     retention_driver_.ObserveCutoff();
     topology_changed_.NotifyAll();
   }
@@ -239,6 +250,8 @@ class Coordinator::Implementation {
   Appender appender_;
   Dispatcher dispatcher_;
   Handover handover_;
+  HostMonitor host_monitor_;
+  RoleMover role_mover_;
   TopologyChanger topology_changer_;
   NodeTracker node_tracker_;
   TrafficTracker traffic_tracker_;

@@ -31,6 +31,10 @@ struct CoordinatorOptions {
   std::vector<MetricSource> metric_sources;
   // Adds the state of the log's servers to each cluster status.
   std::function<void(proto::ClusterStatusResponse&)> add_log_status = [](auto&) {};
+  // Adds what this host measures about the log's servers.
+  std::function<void(proto::ControlHostReport&)> add_log_latencies = [](auto&) {};
+  // Makes a server the leader. Only called with a member_id that add_log_latencies has reported.
+  std::function<Task<Status>(uint64_t member_id)> move_log_leader;
   // Receives the RPC address of each node that waits for a coordinator.
   std::function<void(const std::string&)> on_waiting_node = [](auto&) {};
   // Why the log's servers do not start, with the remedy, or an empty string.

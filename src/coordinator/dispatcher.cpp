@@ -6,7 +6,6 @@ namespace waybill {
 namespace {
 
 constexpr uint32_t kMaxHopCount = 2;
-constexpr Duration kPingInterval = 25ms;
 
 // A run younger than this is displaced only if it writes nothing for kSilenceTimeout. That keeps
 // two coordinators that cannot reach each other from taking turns with every record. Meanwhile
@@ -26,8 +25,22 @@ Dispatcher::Dispatcher(Runtime& runtime, LogFollower& follower, Appender& append
       rpc_(rpc),
       address_(std::move(address)) {}
 
+void Dispatcher::SetSuccessor(const proto::AnnounceSuccessorRequest& announcement) {
+  succession_ = announcement;
+  succession_deadline_ = runtime_.clock.GetTime() + kSuccessionTimeout;
+}
+
+bool Dispatcher::IsSuccessionPending() const {
+  return succession_.history_id() == state_.GetHistoryId() &&
+         runtime_.clock.GetTime() < succession_deadline_;
+}
+
+const std::string& Dispatcher::GetAppenderAddress() const {
+  return IsSuccessionPending() ? succession_.successor_address() : state_.GetAppenderAddress();
+}
+
 bool Dispatcher::HasRemoteAppender() const {
-  return state_.IsInitialized() && state_.GetAppenderAddress() != address_;
+  return state_.IsInitialized() && GetAppenderAddress() != address_;
 }
 
 // Overload and a freeze would be the same with any appender.
@@ -36,7 +49,12 @@ bool Dispatcher::IsAppenderFailure(const Status& status) {
          status.code() == StatusCode::kDeadlineExceeded;
 }
 
-Status Dispatcher::CheckHopCount(uint32_t hop_count) const {
+Status Dispatcher::CheckForwarding(uint32_t hop_count) const {
+  // The caller reaches the successor sooner than this slow host would relay both messages.
+  if (hop_count == 0 && IsSuccessionPending() && state_.GetAppenderAddress() == address_) {
+    return MakeError(StatusCode::kUnavailable, "coordinator {} is handing over to {}", address_,
+                     succession_.successor_address());
+  }
   if (hop_count < kMaxHopCount) return OkStatus();
   return MakeError(StatusCode::kUnavailable,
                    "the request was forwarded {} times, and coordinator {} is not the appender",
@@ -56,21 +74,6 @@ Status Dispatcher::MakeUnreachableAppenderError() const {
   return MakeError(StatusCode::kUnavailable,
                    "coordinator {} is appending, but coordinator {} cannot forward to it",
                    state_.GetAppenderAddress(), address_);
-}
-
-// A pending call makes the RpcClient probe the appender. So a follower detects a paused appender at
-// the same time as the callers do, and not only after they have turned to it.
-Task<> Dispatcher::MonitorAppender() {
-  proto::SyncRequest ping;
-  ping.set_mode(proto::SYNC_MODE_REACH_INDEX);
-  ping.set_topology_version(std::numeric_limits<LogIndex>::max());
-  while (!follower_.HasFatalError()) {
-    if (HasRemoteAppender() && follower_.GetStopStatus().ok()) {
-      const std::string address = state_.GetAppenderAddress();
-      (co_await rpc_.Call(kSyncMethod, {address}, ping, kForwardTimeout)).IgnoreError();
-    }
-    co_await SleepFor(runtime_.clock, kPingInterval);
-  }
 }
 
 }  // namespace waybill

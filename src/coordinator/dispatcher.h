@@ -7,14 +7,19 @@
 
 namespace waybill {
 
+// An announced successor has this long to append its first record.
+inline constexpr Duration kSuccessionTimeout = 400ms;
+
 // Decides whether a request is forwarded to another coordinator or appended by this one. A
-// coordinator takes over only for a request that the last appender has failed to serve.
+// coordinator takes over only for a request that the last appender has failed to serve, or as
+// its announced successor.
 class Dispatcher {
  public:
   Dispatcher(Runtime& runtime, LogFollower& follower, Appender& appender, RpcClient& rpc,
              std::string address);
 
-  void Start() { tasks_.Spawn(MonitorAppender()); }
+  // Treats the successor as the appender until a new run is in the log, or kSuccessionTimeout.
+  void SetSuccessor(const proto::AnnounceSuccessorRequest& announcement);
   bool HasRemoteAppender() const;
 
   // Returns the response of the coordinator that request was forwarded to, or nullopt after this
@@ -27,15 +32,15 @@ class Dispatcher {
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
       CO_RETURN_IF_ERROR(follower_.GetStopStatus());
       if (HasRemoteAppender()) {
-        CO_RETURN_IF_ERROR(CheckHopCount(hop_count));
+        CO_RETURN_IF_ERROR(CheckForwarding(hop_count));
         request.mutable_header()->set_hop_count(hop_count + 1);
         const uint64_t history_id = state_.GetHistoryId();
-        const std::string address = state_.GetAppenderAddress();
+        const std::string address = GetAppenderAddress();
         StatusOr<Response> response =
             co_await rpc_.Call(method, {address}, request, kForwardTimeout);
         if (response.ok()) co_return std::optional(*std::move(response));
         if (!IsAppenderFailure(response.status())) co_return response.status();
-        if (state_.GetHistoryId() != history_id) continue;
+        if (state_.GetHistoryId() != history_id || GetAppenderAddress() != address) continue;
         CO_RETURN_IF_ERROR(CheckTakeover(response.status()));
       }
       const Status status = co_await appender_.SubmitCommand(urgency, command);
@@ -50,12 +55,13 @@ class Dispatcher {
   // Longer than the appender's own timeouts together.
   static constexpr Duration kForwardTimeout = 5700ms;
 
-  Status CheckHopCount(uint32_t hop_count) const;
+  bool IsSuccessionPending() const;
+  const std::string& GetAppenderAddress() const;
+  Status CheckForwarding(uint32_t hop_count) const;
   static bool IsAppenderFailure(const Status& status);
   // Returns forward_error if it is too early to take over.
   Status CheckTakeover(const Status& forward_error) const;
   Status MakeUnreachableAppenderError() const;
-  Task<> MonitorAppender();
 
   Runtime& runtime_;
   LogFollower& follower_;
@@ -63,7 +69,8 @@ class Dispatcher {
   Appender& appender_;
   RpcClient& rpc_;
   const std::string address_;
-  TaskScope tasks_;
+  proto::AnnounceSuccessorRequest succession_;
+  TimePoint succession_deadline_ = TimePoint::min();
 };
 
 }  // namespace waybill

@@ -22,7 +22,6 @@ using google::protobuf::MessageLite;
 constexpr int kMaxResponseSize = 128 * kMiB;
 // The pause after as many errors as there are members.
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kStatusTimeout = 600ms;
 constexpr size_t kMaxCachedMemberCount = 16;
 
 std::string_view ExtractAddress(std::string_view endpoint) {
@@ -232,13 +231,17 @@ void EtcdClient::PreferMember(const std::shared_ptr<Member>& member) {
   std::ranges::rotate(members_, std::ranges::find(members_, member));
 }
 
+void EtcdClient::PreferEndpoint(std::string_view endpoint) {
+  PreferMember(GetOrAddMember(endpoint));
+}
+
 Task<Status> EtcdClient::CallMethod(const char* method, const MessageLite& request,
                                     MessageLite& response, AdaptiveTimeout& timeout) {
   WAYBILL_CHECK(!members_.empty());
   const std::shared_ptr<Member> first_member = members_.front();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Member> member,
                       co_await CallMembers(members_, method, request, response, timeout));
-  // The condition keeps a choice that PreferLeader has made meanwhile.
+  // The condition keeps a choice that PreferEndpoint has made meanwhile.
   if (member != first_member) PreferMember(member);
   co_return OkStatus();
 }
@@ -271,18 +274,6 @@ Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
   if (status.ok()) timeout.RecordLatency(runtime_.clock.GetTime() - start_time);
   if (absl::IsDeadlineExceeded(status)) timeout.RecordTimeout();
   co_return status;
-}
-
-Task<> EtcdClient::PreferLeader() {
-  etcd::StatusResponse response;
-  for (const std::shared_ptr<Member>& member : MemberList(members_)) {
-    const Status status = co_await CallEndpoint(member->endpoint, kEtcdStatusMethod,
-                                                etcd::StatusRequest(), response, kStatusTimeout);
-    if (status.ok() && response.leader_id() == response.header().member_id()) {
-      PreferMember(member);
-      co_return;
-    }
-  }
 }
 
 Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(

@@ -66,8 +66,8 @@ class EtcdClient {
                             const google::protobuf::MessageLite& request,
                             google::protobuf::MessageLite& response, AdaptiveTimeout& timeout);
 
-  // Makes later calls start at etcd's leader, which saves the forwarding of each write.
-  Task<> PreferLeader();
+  // Makes later calls start at endpoint, if that is one of the members.
+  void PreferEndpoint(std::string_view endpoint);
 
  private:
   struct Member;

@@ -216,6 +216,7 @@ class EtcdLog::Implementation {
         maintenance_(runtime, client_, options) {}
 
   Task<StatusOr<AppendResult>> Append(LogAppend append) {
+    last_append_time_ = runtime_.clock.GetTime();
     const LogHead new_head{append.index, ComputeChecksum(append.record)};
     const std::string append_id = fmt::format("{:016x}", runtime_.random());
     const etcd::TxnRequest request = BuildTransaction(append, new_head, append_id);
@@ -269,6 +270,7 @@ class EtcdLog::Implementation {
   }
 
   internal::EtcdClient& GetClient() { return client_; }
+  bool IsAppending() const { return runtime_.clock.GetTime() < last_append_time_ + 1s; }
 
  private:
   Task<> RunNextRead(PageScan& scan) {
@@ -299,6 +301,7 @@ class EtcdLog::Implementation {
   internal::AdaptiveTimeout read_timeout_{kMinTimeout, kMaxTimeout};
   internal::AdaptiveTimeout page_timeout_{kMaxTimeout / 2, 4 * kMaxTimeout};
   internal::EtcdMaintenance maintenance_;
+  TimePoint last_append_time_ = TimePoint::min();
 };
 
 EtcdLog::EtcdLog(Runtime& runtime, const std::vector<std::string>& endpoints,
@@ -316,6 +319,10 @@ Task<StatusOr<std::vector<StoredRecord>>> EtcdLog::ReadRecords(LogIndex first_in
 }
 
 Task<StatusOr<Checkpoint>> EtcdLog::ReadCheckpoint() { return implementation_->ReadCheckpoint(); }
+
+internal::EtcdClient& EtcdLog::GetClient() { return implementation_->GetClient(); }
+
+bool EtcdLog::IsAppending() const { return implementation_->IsAppending(); }
 
 std::vector<std::string> EtcdLog::ListEndpoints() const {
   return implementation_->GetClient().ListEndpoints();

@@ -11,8 +11,12 @@
 
 namespace waybill {
 
+namespace internal {
+class EtcdClient;
+}
+
 struct EtcdLogOptions {
-  // How often the appender looks for etcd's leader, and decides whether to compact its history.
+  // How often the appender decides whether to compact etcd's history.
   Duration compaction_interval = 1s;
   // How long overwritten values stay readable. A ReadCheckpoint that takes longer may fail.
   // It is halved each time that etcd's quota fills up.
@@ -36,6 +40,9 @@ class EtcdLog : public CoordinationLog {
   Task<StatusOr<std::vector<StoredRecord>>> ReadRecords(LogIndex first_index) override;
   Task<StatusOr<Checkpoint>> ReadCheckpoint() override;
 
+  internal::EtcdClient& GetClient();
+  // Whether an append has started within the last second.
+  bool IsAppending() const;
   // The client URLs of the voters, as far as they are known.
   std::vector<std::string> ListEndpoints() const;
   // As EtcdAdmin::GetStatus.

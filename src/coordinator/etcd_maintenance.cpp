@@ -98,7 +98,6 @@ Task<> EtcdMaintenance::RunCompaction() {
     revisions.push_back(latest_revision_);
     while (revisions.size() > retained_step_count_ + 1) revisions.pop_front();
     if (!std::exchange(has_appended_, false)) continue;
-    co_await client_.PreferLeader();
     if (revisions.size() <= retained_step_count_ || revisions.front() == compacted_revision ||
         ++step_count < retained_step_count_ / kCompactionsPerRetention) {
       continue;

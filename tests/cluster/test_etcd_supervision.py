@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -15,6 +14,7 @@ from harness.etcd import call_method
 from harness.etcd_health import is_voting_member
 from harness.recorded_load import record_load
 from harness.releases import get_release_binary
+from harness.slow_processes import delay_syncs
 from harness.waiting import wait_until
 
 LAUNCH_TIMEOUT_SECONDS = 3
@@ -42,7 +42,6 @@ def list_election_timeouts(cluster):
     return [int(text) for text in re.findall(r"--election-timeout=(\d+)", command_lines)]
 
 
-@contextlib.contextmanager
 def delay_etcd_syncs(cluster):
     """Delay the syncs of each etcd, and of those that its launcher starts later."""
     pids = list_member_pids(cluster)
@@ -50,13 +49,7 @@ def delay_etcd_syncs(cluster):
         parent_pid = get_parent_pid(pid)
         if str(cluster.directory) in read_process_file(parent_pid, "cmdline"):
             pids.append(parent_pid)
-    command_line = ["strace", "-fqq", "-o/dev/null", "--trace=fsync,fdatasync"]
-    command_line += [f"--inject=fsync,fdatasync:delay_exit={SYNC_DELAY_US}"]
-    with subprocess.Popen(command_line + [f"--attach={pid}" for pid in pids]) as tracer:
-        try:
-            yield
-        finally:
-            tracer.terminate()
+    return delay_syncs(pids, SYNC_DELAY_US)
 
 
 def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, members):

@@ -19,18 +19,44 @@ constexpr Duration kMinDownDuration = 1s;
 // etcd states its quota only in its own metrics, which are large. It changes only at a restart.
 constexpr Duration kQuotaLifetime = 60s;
 
+StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime, std::string endpoint,
+                                                   std::shared_ptr<TlsContext> tls) {
+  return HttpClient::Create(runtime, {.endpoints = {std::move(endpoint)},
+                                      .tls = std::move(tls),
+                                      .attempt_timeout = kCallTimeout,
+                                      .total_timeout = 0s});
+}
+
+StatusOr<double> ParseMetric(const std::string& text, std::string_view name) {
+  const std::string prefix = fmt::format("\n{} ", name);
+  const size_t offset = text.find(prefix);
+  if (offset == std::string::npos) {
+    return MakeError(StatusCode::kNotFound, "etcd's metrics lack {}", name);
+  }
+  return std::strtod(text.c_str() + offset + prefix.size(), nullptr);
+}
+
 Task<StatusOr<double>> FetchQuota(Runtime& runtime, std::string endpoint,
                                   std::shared_ptr<TlsContext> tls) {
-  CO_ASSIGN_OR_RETURN(const auto client,
-                      HttpClient::Create(runtime, {.endpoints = {std::move(endpoint)},
-                                                   .tls = std::move(tls),
-                                                   .attempt_timeout = kCallTimeout,
-                                                   .total_timeout = 0s}));
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, endpoint, tls));
   CO_ASSIGN_OR_RETURN(const std::string text, co_await client->FetchBody({.target = "/metrics"}));
-  constexpr std::string_view kPrefix = "\netcd_server_quota_backend_bytes ";
-  const size_t offset = text.find(kPrefix);
-  if (offset == std::string::npos) co_return absl::NotFoundError("etcd's metrics lack its quota");
-  co_return std::strtod(text.c_str() + offset + kPrefix.size(), nullptr);
+  co_return ParseMetric(text, "etcd_server_quota_backend_bytes");
+}
+
+// Since the member started.
+struct SyncTotals {
+  double seconds = 0;
+  double count = 0;
+};
+
+Task<StatusOr<SyncTotals>> FetchSyncTotals(HttpClient& client) {
+  CO_ASSIGN_OR_RETURN(const std::string text, co_await client.FetchBody({.target = "/metrics"}));
+  SyncTotals totals;
+  CO_ASSIGN_OR_RETURN(totals.seconds,
+                      ParseMetric(text, "etcd_disk_wal_fsync_duration_seconds_sum"));
+  CO_ASSIGN_OR_RETURN(totals.count,
+                      ParseMetric(text, "etcd_disk_wal_fsync_duration_seconds_count"));
+  co_return totals;
 }
 
 }  // namespace
@@ -64,6 +90,26 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
     }
     co_await SleepFor(clock, list.ok() ? kPollInterval : kRetryDelay);
   }
+}
+
+// A commit through any member waits for the leader's disk, so only etcd can time one member's.
+Task<> EtcdMonitor::PollSyncLatency() {
+  const auto client = CreateClient(runtime_, leadership_.GetOwnEndpoint(), tls_);
+  for (SyncTotals previous; client.ok();) {
+    const StatusOr<SyncTotals> totals = co_await FetchSyncTotals(**client);
+    if (totals.ok() && totals->count > previous.count && totals->seconds > previous.seconds) {
+      const auto mean =
+          1s * (totals->seconds - previous.seconds) / (totals->count - previous.count);
+      sync_latency_.AddSample(std::chrono::round<Duration>(mean), runtime_.clock.GetTime());
+    }
+    previous = totals.value_or(previous);
+    co_await SleepFor(runtime_.clock, SustainedLatency::kWindow);
+  }
+}
+
+void EtcdMonitor::AddLatencies(proto::ControlHostReport& report) const {
+  leadership_.FillReport(report);
+  report.set_sync_us(sync_latency_.GetMicroseconds(runtime_.clock.GetTime()));
 }
 
 void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {

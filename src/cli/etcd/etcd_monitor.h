@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "coordinator/etcd_leadership.h"
 #include "coordinator/etcd_log.h"
 #include "metrics/metric_set.h"
 #include "proto/coordinator.pb.h"
@@ -12,15 +13,18 @@ namespace waybill {
 // Reports the etcd voters as one coordinator sees them.
 class EtcdMonitor {
  public:
-  EtcdMonitor(Runtime& runtime, EtcdLog& log, std::shared_ptr<TlsContext> tls)
-      : runtime_(runtime), log_(log), tls_(std::move(tls)) {
+  EtcdMonitor(Runtime& runtime, EtcdLog& log, const EtcdLeadership& leadership,
+              std::shared_ptr<TlsContext> tls)
+      : runtime_(runtime), log_(log), leadership_(leadership), tls_(std::move(tls)) {
     tasks_.Spawn(FollowEndpoints());
+    tasks_.Spawn(PollSyncLatency());
   }
 
   // Calls each member.
   Task<> AddMetrics(MetricSet& metrics);
   // Uses a background poll, so that a member that hangs does not delay the status.
   void AddClusterStatus(proto::ClusterStatusResponse& status) const;
+  void AddLatencies(proto::ControlHostReport& report) const;
 
  private:
   struct Quota {
@@ -36,15 +40,18 @@ class EtcdMonitor {
 
   Task<> FollowEndpoints();
   Task<> PollMember(std::string endpoint, Member& member);
+  Task<> PollSyncLatency();
   void RecordNames(const etcd::MemberListResponse& list);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
   Task<std::optional<double>> GetQuota(std::string endpoint);
 
   Runtime& runtime_;
   EtcdLog& log_;
+  const EtcdLeadership& leadership_;
   const std::shared_ptr<TlsContext> tls_;  // Null without TLS.
   std::map<std::string, Quota> quotas_;    // By endpoint.
   std::map<std::string, Member> members_;  // By endpoint.
+  SustainedLatency sync_latency_;          // Of the co-located member.
   TaskScope tasks_;
 };
 

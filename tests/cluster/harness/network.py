@@ -10,11 +10,13 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import urllib.parse
 from pathlib import Path
 
 import pytest
 
+from harness import packet_delay
 from harness.cluster import Cluster, reserve_cluster
 
 CLONE_NEWNET = 0x40000000
@@ -63,6 +65,7 @@ class Network:
             addresses = [f"//{process['rpc_address']}", process["http_url"] or ""]
             self.ports[name] = [port for url in addresses if (port := get_port(url))]
         self.fault_rules = []
+        self.delay_count = 0
         self.apply_rules()
 
     def run_tool(self, *command_line, input_text=None):
@@ -146,6 +149,41 @@ class Network:
         matches = self.build_one_way_matches(sender_names, receiver_names)
         limit = f"limit rate over {kib_per_second} kbytes/second burst 64 kbytes"
         return self.drop_packets(matches, limit)
+
+    @contextlib.contextmanager
+    def delay_packets(self, sender_names, receiver_names, delay_seconds):
+        """Divert packets through a TUN device. If several delays match, the last one applies."""
+        self.delay_count += 1
+        mark, name = self.delay_count, f"delay{self.delay_count}"
+        lines = [
+            f"add table netdev {name}",
+            f"add chain netdev {name} input {{ type filter hook ingress device lo priority 0; }}",
+            f"add rule netdev {name} input meta mark {mark} fwd to {name}",
+            f"add table ip {name}",
+            f"add chain ip {name} output {{ type filter hook output priority {mark}; }}",
+            *(
+                f"add rule ip {name} output {match} meta mark set {mark}"
+                for match in self.build_one_way_matches(sender_names, receiver_names)
+            ),
+        ]
+        self.run_tool("ip", "tuntap", "add", name, "mode", "tun")
+        self.run_tool("ip", "link", "set", name, "up", "mtu", "65535", "txqueuelen", "10000")
+        for setting, value in {
+            "route_localnet": "1",
+            "accept_local": "1",
+            "rp_filter": "0",
+        }.items():
+            for device_name in ("all", name):
+                Path(f"/proc/sys/net/ipv4/conf/{device_name}/{setting}").write_text(value)
+        command_line = [sys.executable, "-I", packet_delay.__file__, name, str(delay_seconds)]
+        with subprocess.Popen(command_line, stdout=subprocess.PIPE) as relay:
+            try:
+                assert relay.stdout.readline(), f"the relay of {name} did not start"
+                self.run_tool("nft", "--file", "-", input_text="\n".join(lines) + "\n")
+                yield
+            finally:
+                relay.terminate()
+                self.run_tool("nft", "delete", "table", "ip", name)
 
     def reset_connections(self, *names):
         """Abort every established connection of the processes, and return how many there were."""

@@ -1,0 +1,122 @@
+#include "coordinator/etcd_leadership.h"
+
+#include <algorithm>
+
+#include "coordinator/etcd_log.h"
+#include "coordinator/host_selection.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+// Whoever has moved the leadership away, to stop or remove a member, has finished by then.
+constexpr Duration kMinLeaderAge = 1500ms;
+// Appends wait for a transfer.
+constexpr Duration kTransferTimeout = 250ms;
+constexpr Duration kTransferPollInterval = 1ms;
+
+}  // namespace
+
+EtcdLeadership::EtcdLeadership(Clock& clock, EtcdLog& log)
+    : clock_(clock),
+      log_(log),
+      admin_(log.GetClient()),
+      own_endpoint_(log.ListEndpoints().front()) {
+  tasks_.Spawn(FollowEndpoints());
+}
+
+// The member list may spell own_endpoint_ differently.
+Task<> EtcdLeadership::FollowEndpoints() {
+  while (true) {
+    std::vector<std::string> endpoints = log_.ListEndpoints();
+    endpoints.push_back(own_endpoint_);
+    std::erase_if(members_, [&](const auto& entry) {
+      return std::ranges::count(endpoints, entry.first) == 0;
+    });
+    for (const std::string& endpoint : endpoints) {
+      Member& member = members_[endpoint];
+      if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
+    }
+    co_await SleepFor(clock_, 2 * kPollInterval);
+  }
+}
+
+Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
+  for (int64_t expected_revision = 0;;) {
+    const TimePoint start_time = clock_.GetTime();
+    const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(endpoint);
+    const TimePoint now = clock_.GetTime();
+    if (status.ok()) {
+      if (status->leader_id() != member.status.leader_id()) member.leader_change_time = now;
+      member.status = *status;
+      member.round_trip.AddSample(now - start_time, now);
+      member.is_caught_up = status->header().revision() >= expected_revision;
+    } else {
+      member.status.Clear();
+      member.round_trip.SkipInterval(now);
+    }
+    // The reply of a slow member may predate a transfer.
+    if (member.IsLeader() && start_time >= last_transfer_time_) {
+      latest_revision_ = member.status.header().revision();
+      if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
+    }
+    expected_revision = latest_revision_;
+    co_await SleepFor(clock_, kPollInterval);
+  }
+}
+
+void EtcdLeadership::FillReport(proto::ControlHostReport& report) const {
+  const TimePoint now = clock_.GetTime();
+  const Member& own_member = members_.at(own_endpoint_);
+  for (const std::string& endpoint : log_.ListEndpoints()) {
+    const auto voter = members_.find(endpoint);
+    const uint64_t id = voter == members_.end() ? 0 : voter->second.GetId();
+    if (id == 0) continue;
+    AddRoundTrip(*report.mutable_member_round_trips(), id,
+                 voter->second.round_trip.GetMicroseconds(now));
+    if (id == own_member.GetId()) report.set_member_id(id);
+  }
+  report.set_is_leader(own_member.IsLeader());
+  report.set_can_lead(!own_member.IsLeader() && own_member.is_caught_up &&
+                      !FindEndpoint(own_member.status.leader_id()).empty() &&
+                      now >= own_member.leader_change_time + kMinLeaderAge);
+}
+
+std::string EtcdLeadership::FindEndpoint(uint64_t member_id) const {
+  for (const std::string& endpoint : log_.ListEndpoints()) {
+    const auto voter = members_.find(endpoint);
+    if (member_id != 0 && voter != members_.end() && voter->second.GetId() == member_id) {
+      return endpoint;
+    }
+  }
+  return "";
+}
+
+// The reply to the transfer would come later: the old leader may be slow, and it polls too.
+Task<Status> EtcdLeadership::MoveLeader(uint64_t member_id) {
+  const std::string endpoint = FindEndpoint(member_id);
+  if (endpoint.empty()) {
+    co_return MakeError(StatusCode::kUnavailable, "etcd member {:x} does not answer", member_id);
+  }
+  TaskScope transfer;
+  transfer.Spawn(RequestTransfer(members_.at(endpoint).status.leader_id(), member_id));
+  const TimePoint deadline = clock_.GetTime() + kTransferTimeout;
+  while (clock_.GetTime() < deadline) {
+    const auto status = co_await admin_.GetStatus(endpoint, deadline - clock_.GetTime());
+    if (status.ok() && status->leader_id() == member_id) {
+      log_.GetClient().PreferEndpoint(endpoint);
+      last_transfer_time_ = clock_.GetTime();
+      co_return OkStatus();
+    }
+    co_await SleepFor(clock_, kTransferPollInterval);
+  }
+  co_return MakeError(StatusCode::kDeadlineExceeded, "{} did not become the leader within {} ms",
+                      endpoint, kTransferTimeout / 1ms);
+}
+
+Task<> EtcdLeadership::RequestTransfer(uint64_t leader_id, uint64_t member_id) {
+  const std::string endpoint = FindEndpoint(leader_id);
+  if (!endpoint.empty()) (co_await admin_.MoveLeader(endpoint, member_id)).IgnoreError();
+}
+
+}  // namespace waybill

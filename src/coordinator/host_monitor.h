@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "coordinator/host_selection.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/sustained_latency.h"
+
+namespace waybill {
+
+// Calls the other coordinators continuously, which measures the round trips and fetches their
+// measurements. The pending calls also make the RpcClient detect a paused appender as early as its
+// callers do, and not only after they have turned to this coordinator.
+class HostMonitor {
+ public:
+  // Fills everything but the coordinator's id and round trips.
+  using ReportSource = std::function<void(proto::ControlHostReport&)>;
+
+  HostMonitor(Clock& clock, RpcClient& rpc, std::string address, ReportSource fill_report);
+
+  void AddMethods(RpcServer& server);
+  void ObserveTopology(const proto::Topology& topology);
+
+  // This host, followed by those that have reported recently.
+  std::vector<ControlHost> ListHosts() const;
+  // Adds the latencies to the coordinators that status lists.
+  void FillClusterStatus(proto::ClusterStatusResponse& status) const;
+
+ private:
+  struct Peer {
+    std::string address;
+    SustainedLatency round_trip;
+    proto::ControlHostReport report;
+    TimePoint report_expiry_time = TimePoint::min();
+    TaskScope calls;
+  };
+
+  proto::ControlHostReport MakeReport() const;
+  Task<StatusOr<proto::ControlHostReport>> HandleReportRequest() const;
+  Task<> MonitorPeer(Peer& peer);
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const std::string address_;
+  const ReportSource fill_report_;
+  NodeId own_id_ = 0;
+  std::map<NodeId, Peer> peers_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,41 @@
+"""Slows the disk or the CPU of running processes."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+
+
+@contextlib.contextmanager
+def delay_syncs(pids, delay_us):
+    """Delay the syncs of the processes, and of the children that they start later."""
+    command_line = ["strace", "-fqq", "-o/dev/null", "--trace=fsync,fdatasync"]
+    command_line += [f"--inject=fsync,fdatasync:delay_exit={delay_us}"]
+    with subprocess.Popen(command_line + [f"--attach={pid}" for pid in pids]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+
+
+@contextlib.contextmanager
+def limit_cpu(pids, share, period_seconds=0.1):
+    """Let the processes run only for share of each period."""
+    stop_event = threading.Event()
+
+    def run_cycles():
+        while not stop_event.is_set():
+            for signal_number, fraction in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                stop_event.wait(fraction * period_seconds)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_cycles)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        future.result()
