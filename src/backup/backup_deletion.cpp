@@ -103,6 +103,15 @@ class Deletion {
   DeletionResult result_;
 };
 
+Status CheckFilesPresent(const BackupDirectory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const LoadedBackup backup, LoadBackup(directory, name));
+  for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
+    ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
+    RETURN_IF_ERROR(directory.CheckPartsPresent(manifest));
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& directory,
@@ -113,6 +122,13 @@ StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& dir
   ASSIGN_OR_RETURN(std::vector<std::string> names, ListRestorableBackups(directory));
   const std::string& first_kept_name = published_names[published_names.size() - kept_count];
   names.erase(std::ranges::lower_bound(names, first_kept_name), names.end());
+  if (names.empty()) return names;
+  const std::string& latest_name = published_names.back();
+  if (const Status status = CheckFilesPresent(directory, latest_name); !status.ok()) {
+    return AddContext(status, fmt::format("nothing was deleted, because the latest backup, {}, is "
+                                          "incomplete; back up again or delete it",
+                                          latest_name));
+  }
   return names;
 }
 

@@ -19,7 +19,9 @@ struct DeletionResult {
   uint64_t removed_byte_count = 0;
 };
 
-// The restorable backups that precede the kept_count latest ones with a descriptor. Blocks.
+// The restorable backups that precede the kept_count latest ones with a descriptor. Fails if there
+// are any and the latest lacks a file, because they may then have the only copy of its events.
+// Blocks.
 StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& directory,
                                                       size_t kept_count);
 

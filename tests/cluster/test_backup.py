@@ -166,6 +166,21 @@ def test_damaged_or_missing_file_fails_verification_and_restore(source, director
     run_waybill("backup", "verify", directory, name)
 
 
+def test_prune_keeps_earlier_backups_while_the_latest_lacks_a_part(source, directory):
+    names = [run_operation(source, "backup", directory)["backup"]["name"]]
+    first_paths = set(list_stored_parts(directory).values())
+    source.get_api().save_events(make_batch(100))
+    names.append(run_operation(source, "backup", directory)["backup"]["name"])
+    path = min(set(list_stored_parts(directory).values()) - first_paths)
+    for damage in (lambda: os.truncate(path, 10), path.unlink):
+        damage()
+        result = run_waybill(
+            "backup", "prune", directory, "--keep=1", "--yes", expected_exit_code=1
+        )
+        assert path.name in result.stderr
+        assert list_backup_names(directory) == names
+
+
 def test_superseded_copier_changes_nothing(cluster, directory):
     save_bulk_events(cluster)
     with contextlib.ExitStack() as pause:
