@@ -153,6 +153,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
       }
     }
     if (round.result) co_return std::move(*round.result);
+    CO_RETURN_IF_ERROR(topology_.GetIsolationError());
 
     if (!round.last_error.ok()) last_error = round.last_error;
     if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);

@@ -28,9 +28,10 @@ def test_isolated_node_is_not_ready_and_refuses_requests(isolated_cluster, isola
         for consistency in ("bounded", "strong"):
             response = api.send_request("GET", paths[0], consistency=consistency)
             assert ISOLATION_TEXT in response.parse_error(503)["message"]
-        assert any(
-            api.send_request("GET", path, consistency="stale").status_code == 200 for path in paths
-        )
+        responses = [api.send_request("GET", path, consistency="stale") for path in paths]
+        refusals = [response for response in responses if response.status_code != 200]
+        assert len(refusals) < len(responses)
+        assert all(ISOLATION_TEXT in refusal.parse_error(503)["message"] for refusal in refusals)
         wait_until(cluster.get_api("node-3").is_ready, "the readiness of the majority")
     wait_until(api.is_ready, "a 200 from /readyz")
     api.save_events(make_batch(3))
