@@ -9,6 +9,7 @@
 #include <string>
 
 #include "event/json_text.h"
+#include "query/field_path.h"
 #include "query/time_bucket.h"
 
 namespace waybill {
@@ -21,17 +22,30 @@ struct DoubtfulName {
   Status refusal;
 };
 
+bool ResemblesTimeBucket(const std::string& name) {
+  constexpr std::array kUnsupportedUnits = {"second", "date", "weekday", "quarter"};
+  const std::string lowercase_name = absl::AsciiStrToLower(name);
+  return TimeBuckets::IsUnitName(lowercase_name, proto::FIELD_MATCHING_FLEXIBLE) ||
+         std::ranges::count(kUnsupportedUnits, lowercase_name) > 0;
+}
+
 std::map<std::string, DoubtfulName> ListDoubtfulNames(const QueryBody& body,
                                                       const Status& feature_status) {
   std::map<std::string, DoubtfulName> names;
+  const auto add_refusal = [&](const std::string& name, std::string_view rule) {
+    names[name].refusal =
+        MakeError(StatusCode::kInvalidArgument, "no selected event has this field, and {}", rule);
+  };
   const auto add_name = [&](const std::string& name, bool is_group_key) {
     if (is_group_key && TimeBuckets::IsUnitName(name, body.filter.matching())) return;
-    if (TimeBuckets::IsUnitName(name, proto::FIELD_MATCHING_FLEXIBLE)) {
-      const Status bucket_error = absl::InvalidArgumentError(
-          R"(no selected event has this field, and a time bucket is supported only in "group_by"; )"
-          R"(select times with "from" and "to")");
-      names.insert({name, {.refusal = is_group_key ? feature_status : bucket_error}});
-      return;
+    if (is_group_key && TimeBuckets::IsUnitName(name, proto::FIELD_MATCHING_FLEXIBLE)) {
+      names.insert({name, {.refusal = feature_status}});
+    } else if (ResemblesTimeBucket(name)) {
+      add_refusal(name,
+                  R"(the time buckets are minute, hour, day, week, month and year, in "group_by"; )"
+                  R"(select times with "from" and "to")");
+    } else if (HasUnsupportedPathSyntax(name)) {
+      add_refusal(name, "a path has only the steps .KEY, [INDEX] and []");
     }
     if (feature_status.ok()) return;
     const std::string path = name.substr(name.starts_with('.') ? 1 : 0);

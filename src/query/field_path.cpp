@@ -27,6 +27,23 @@ uint32_t ConsumeFoldedCodePoint(std::string_view& text) {
   return std::tolower(std::toupper(wchar_t(code_point), unicode_locale), unicode_locale);
 }
 
+// Removes [] or [*].
+bool ConsumeWildcard(std::string_view& steps) {
+  if (!steps.starts_with("[]") && !steps.starts_with("[*]")) return false;
+  steps.remove_prefix(steps.find(']') + 1);
+  return true;
+}
+
+// Removes .N or [N].
+std::optional<uint32_t> ConsumeIndex(std::string_view& steps) {
+  const bool has_brackets = steps.starts_with('[');
+  const size_t end = steps.find_first_of(has_brackets ? "]" : kStepSeparators, 1);
+  if (has_brackets && end == std::string_view::npos) return std::nullopt;
+  const auto index = ParseInteger<uint32_t>(steps.substr(1, end - 1));
+  if (index) steps.remove_prefix(has_brackets ? end + 1 : std::min(end, steps.size()));
+  return index;
+}
+
 class PathResolver {
  public:
   PathResolver(LetterCase letter_case, PathValues& values)
@@ -101,23 +118,6 @@ class PathResolver {
     return path.empty() || kStepSeparators.find(path[0]) != std::string_view::npos;
   }
 
-  // Removes [] or [*].
-  static bool ConsumeWildcard(std::string_view& steps) {
-    if (!steps.starts_with("[]") && !steps.starts_with("[*]")) return false;
-    steps.remove_prefix(steps.find(']') + 1);
-    return true;
-  }
-
-  // Removes .N or [N].
-  static std::optional<uint32_t> ConsumeIndex(std::string_view& steps) {
-    const bool has_brackets = steps.starts_with('[');
-    const size_t end = steps.find_first_of(has_brackets ? "]" : kStepSeparators, 1);
-    if (has_brackets && end == std::string_view::npos) return std::nullopt;
-    const auto index = ParseInteger<uint32_t>(steps.substr(1, end - 1));
-    if (index) steps.remove_prefix(has_brackets ? end + 1 : std::min(end, steps.size()));
-    return index;
-  }
-
   LetterCase letter_case_;
   PathValues& values_;
 };
@@ -136,6 +136,15 @@ bool FindPathValues(std::string_view members, std::string_view quoted_name, Lett
     values.is_list = resolver.ResolveInObject(members, path.substr(1));
   }
   return !values.cells.empty();
+}
+
+bool HasUnsupportedPathSyntax(std::string_view name) {
+  if (name.starts_with('$')) return true;
+  for (size_t start = name.find('['); start != std::string_view::npos; start = name.find('[')) {
+    name.remove_prefix(start);
+    if (!ConsumeWildcard(name) && !ConsumeIndex(name)) return true;
+  }
+  return false;
 }
 
 }  // namespace waybill

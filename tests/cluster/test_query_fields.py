@@ -157,6 +157,17 @@ def test_a_bucket_outside_group_by_is_refused_unless_it_is_an_extra_field(events
     ]
 
 
+def test_unsupported_buckets_and_paths_are_refused_unless_they_are_extra_fields(events):
+    names = ["Month", "DAY", "quarter", "date", "$.to.zip", 'to["zip"]', "tags[-1]", "tags[0:1]"]
+    events.save_fields({"to": {"zip": 7}, "tags": [7]})
+    for name in names:
+        for members in ({"where": {name: 7}}, {"group_by": [name]}):
+            assert "no selected event" in events.send_query(**members).parse_error(400)["message"]
+    assert [events.count_matches({name: 7}) for name in ("tags[3]", "to.x[]")] == [0, 0]
+    events.save_fields(dict.fromkeys(names, 7))
+    assert all(events.count_matches({name: 7}) == 1 for name in names)
+
+
 def test_query_command_matches_alike(shared_cluster, events):
     events.save_fields({"status": "lost", "to": {"zip": 'a"b'}, "n": "10"}, {"n": "4"})
     flags = ["--consistency=strong", f"--where=customer_id={events.customer_id}", "--where=N>=5"]
