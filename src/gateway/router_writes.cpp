@@ -235,12 +235,17 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
     const RecipientList replicas = OrderReplicas(*topology, *assignment);
     for (const Recipient recipient : replicas) {
       batch.FillRequest(rows.piece, rows.hash_range, request_);
+      request_.set_is_first_attempt(last_error.ok());
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
       WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
-        GetRoute(assignment->id()).writer = response->writer_node_id();
+        // A slow writer's last responses may arrive after its successor's first one.
+        if (ShardRoute& route = GetRoute(assignment->id()); send_time >= route.send_time) {
+          route.writer = response->writer_node_id();
+          route.send_time = send_time;
+        }
         const TimePoint now = clock.GetTime();
         window.RecordAcknowledgement(byte_count, now);
         const uint64_t latency_us = (now - send_time) / 1us;

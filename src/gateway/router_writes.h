@@ -59,6 +59,7 @@ class WriteRouter {
 
   struct ShardRoute {
     NodeId writer = 0;  // 0: its first replica, which is its predecessor's writer.
+    TimePoint send_time = TimePoint::min();  // Of the request whose response named it.
     std::shared_ptr<WriteWindow> live_window = std::make_shared<WriteWindow>();
     // A backfill has its own queue at the writer, and must not fill the window of live batches.
     std::shared_ptr<WriteWindow> late_window = std::make_shared<WriteWindow>();

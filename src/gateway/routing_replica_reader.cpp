@@ -27,13 +27,20 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
 }
 
 void ReplicaReader::MoveSlowReplicasLast(RecipientList& replicas) {
-  const auto get_latency = [this, now = runtime_.clock.GetTime()](const Recipient& replica) {
-    return latencies_[replica.node_id].GetMean(now).value_or(Duration());
-  };
+  const auto get_latency = [this](const Recipient& replica) { return GetMeanLatency(replica); };
   const Duration lowest_latency = get_latency(std::ranges::min(replicas, {}, get_latency));
   std::stable_partition(replicas.begin(), replicas.end(), [&](const Recipient& replica) {
     return !IsClearlySlower(get_latency(replica), lowest_latency);
   });
+}
+
+Duration ReplicaReader::GetMeanLatency(const Recipient& replica) {
+  return latencies_[replica.node_id].GetMean(runtime_.clock.GetTime()).value_or(Duration());
+}
+
+Duration ReplicaReader::GetHedgeDelay(const Recipient& alternative) {
+  return std::max(latencies_[alternative.node_id].GetUpperBound(runtime_.clock.GetTime()),
+                  kHedgeDelay);
 }
 
 void ReplicaReader::AddHedgeCredit() {

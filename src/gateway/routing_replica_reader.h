@@ -31,6 +31,8 @@ class ReplicaReader {
   // hedging does not amplify overload.
   static constexpr size_t kReadsPerHedge = 10;
   static constexpr size_t kMaxHedgeBurst = 32;
+  // A replica that is avoided as slow gets a copy of a point read this often.
+  static constexpr Duration kProbeInterval = 1s;
   // No new round of attempts starts this long after the read began.
   static constexpr Duration kRetryWindow = 1s;
 
@@ -65,11 +67,21 @@ class ReplicaReader {
   template <typename Response>
   Task<StatusOr<Response>> MeasureCall(Task<StatusOr<Response>> call, LatencyEstimate& latency);
 
+  // Keeps the estimate of the last replica current, so that no client waits for a trial of it.
+  template <typename Request, typename Response>
+  void ProbeSlowReplica(Method<Request, Response> method, const RecipientList& replicas,
+                        const Request& request);
+  template <typename Response>
+  Task<> RecordProbe(Task<StatusOr<Response>> call, NodeId node_id);
+
   // The local replica first, then the other active ones from a random one on, then slow ones, then
   // leaving ones, unless policy says otherwise.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard,
                               const ReadPolicy& policy);
   void MoveSlowReplicasLast(RecipientList& replicas);
+  // Zero if it is unknown.
+  Duration GetMeanLatency(const Recipient& replica);
+  Duration GetHedgeDelay(const Recipient& alternative);
   void AddHedgeCredit();
   bool TakeHedgeCredit();
 
@@ -79,7 +91,37 @@ class ReplicaReader {
   NodeId local_node_id_ = 0;
   std::map<NodeId, LatencyEstimate> latencies_;  // Of point reads.
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
+  std::map<NodeId, TimePoint> next_probe_times_;
+  TaskScope probes_;
 };
+
+template <typename Request, typename Response>
+void ReplicaReader::ProbeSlowReplica(Method<Request, Response> method,
+                                     const RecipientList& replicas, const Request& request) {
+  if (replicas.empty()) return;
+  const Recipient& replica = replicas.back();
+  if (!IsClearlySlower(GetMeanLatency(replica), GetMeanLatency(replicas.front()))) return;
+  const TimePoint now = runtime_.clock.GetTime();
+  if (now < next_probe_times_[replica.node_id]) return;
+  next_probe_times_[replica.node_id] = now + kProbeInterval;
+  // Long enough to be clearly slower, and short enough for a few fast samples to outweigh it.
+  const Duration timeout = 3 * GetHedgeDelay(replicas.front());
+  probes_.Spawn(RecordProbe(rpc_.Call(method, replica, request, timeout), replica.node_id));
+}
+
+template <typename Response>
+Task<> ReplicaReader::RecordProbe(Task<StatusOr<Response>> call, NodeId node_id) {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const Status status = (co_await call).status();
+  if (!status.ok() && !absl::IsDeadlineExceeded(status)) co_return;
+  const TimePoint now = runtime_.clock.GetTime();
+  LatencyEstimate& latency = latencies_[node_id];
+  latency.AddSample(start_time, now);
+  // It may have recovered, which the next reads confirm without a delay.
+  if (IsClearlySlower(latency.GetMean(now).value_or(Duration()), now - start_time)) {
+    next_probe_times_.erase(node_id);
+  }
+}
 
 template <typename Response>
 Task<StatusOr<Response>> ReplicaReader::MeasureCall(Task<StatusOr<Response>> call,
@@ -131,6 +173,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
     const RecipientList replicas = OrderReplicas(*topology, *shard, policy);
+    if (can_hedge) ProbeSlowReplica(method, replicas, request);
     Round<Response> round;
     size_t called_count = 0;
     size_t max_pending_count = 1;
@@ -142,9 +185,8 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
         if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
         round.calls.Spawn(RecordOutcome(std::move(call), *topology, round));
       } else if (has_next_replica && can_hedge) {
-        const TimePoint now = clock.GetTime();
-        const Duration delay = latencies_[replicas[called_count].node_id].GetUpperBound(now);
-        co_await round.call_finished.WaitUntil(clock, now + std::max(delay, kHedgeDelay));
+        co_await round.call_finished.WaitUntil(
+            clock, clock.GetTime() + GetHedgeDelay(replicas[called_count]));
         if (round.pending_count == 0) continue;
         can_hedge = false;
         if (TakeHedgeCredit()) ++max_pending_count;

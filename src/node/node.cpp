@@ -235,6 +235,12 @@ class Node::Implementation {
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
     link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_);
     disk_probe_.emplace(runtime_, options_.data_directory);
+    context_->slowness->Start(store_->GetSyncLatencies(), [this] {
+      const LossCounts& requests = rpc_.GetLossCounts();
+      const LossCounts& responses = server_.GetLossCounts();
+      return LossCounts{requests.message_count + responses.message_count,
+                        requests.loss_count + responses.loss_count};
+    });
     repair_.Start(*context_);
     backups_.Start(*context_);
     replicas_.Start(*context_, coordinators_,
@@ -262,6 +268,7 @@ class Node::Implementation {
   void AddReports(proto::SyncRequest& heartbeat) {
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
+    context_->slowness->FillReport(health);
     if (!heartbeat.disk().is_full()) {
       health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
     }

@@ -215,11 +215,11 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   std::ranges::stable_sort(checkers, {},
                            [&](Peer* peer) { return GetRank(peer->node_id, writer); });
   HolderPoll copies(context_.runtime.clock, tasks_);
-  // A replica that is seeding or catching up answers no reads, so the commit never waits for it.
+  // Reads avoid a replica that is seeding, catching up or slow, so the commit never waits for it.
   HolderPoll unawaited_copies(context_.runtime.clock, tasks_);
   for (Peer* peer : peers_.GetPeers()) {
     if (peers_.IsReachable(*peer) && !checkers.empty() && peer != checkers.front()) {
-      (peer->is_caught_up ? copies : unawaited_copies)
+      (peer->is_caught_up && peer->health != proto::HEALTH_DEGRADED ? copies : unawaited_copies)
           .AddVote(peers_.RequestVote(kAdoptMergeMethod, *peer, request, timeout));
     }
   }

@@ -9,6 +9,7 @@
 #include "replica/node_transfers.h"
 #include "replica/replica_counters.h"
 #include "replica/replica_options.h"
+#include "replica/slowness_monitor.h"
 #include "rpc/rpc_client.h"
 #include "storage/part_store.h"
 
@@ -46,6 +47,7 @@ struct NodeContext {
   PartIdGenerator part_ids{node_id, incarnation};
   std::shared_ptr<NodeTransfers> transfers =
       std::make_shared<NodeTransfers>(runtime, store, topology);
+  std::shared_ptr<SlownessMonitor> slowness = std::make_shared<SlownessMonitor>(runtime);
   // Every existing one, retired or not, oldest first. They may share parts.
   std::vector<ShardState*> shard_states;
   // Whether a part from an earlier run is neither known to a replica nor quarantined yet.

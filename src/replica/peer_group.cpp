@@ -14,15 +14,12 @@ constexpr Duration kMinHeartbeatInterval = 2ms;
 // A replica that no coordinator has confirmed for this long starts to rely on agreements.
 constexpr Duration kMaxConfirmationAge = 400ms;
 constexpr Duration kHeartbeatTimeout = 1s;
-// Covers RpcClient's longest delay between probes of an unreachable address.
-constexpr Duration kReturnTimeout = 300ms;
 constexpr Duration kSuspensionDuration = 500ms;
-constexpr Duration kDegradationDuration = 2s;
 
 }  // namespace
 
 PeerGroup::PeerGroup(NodeContext& context, ShardState& state, CoordinatorSession& session)
-    : context_(context), state_(state), session_(session) {}
+    : context_(context), state_(state), session_(session), unfit_time_(context.GetTime()) {}
 
 void PeerGroup::UpdateMembers(const proto::Shard& shard) {
   assignment_order_.clear();
@@ -35,7 +32,7 @@ void PeerGroup::UpdateMembers(const proto::Shard& shard) {
     peer.state = replica.state();
     peers_.push_back(&peer);
   }
-  UpdateLeaving();
+  UpdateStanding();
   RequestAgreement();
 }
 
@@ -53,27 +50,10 @@ void PeerGroup::InheritPeers(const PeerGroup& predecessor) {
   }
 }
 
-void PeerGroup::BeginCommit(bool is_taking_over) {
-  is_committing_ = true;
-  is_taking_over_ = is_taking_over;
+void PeerGroup::Start() {
+  tasks_.Spawn(RunHeartbeats());
+  tasks_.Spawn(RunAnnouncements());
 }
-
-void PeerGroup::EndCommit() {
-  is_committing_ = is_taking_over_ = false;
-  UpdateLeaving();
-}
-
-void PeerGroup::MarkStopping() {
-  is_stopping_ = true;
-  UpdateLeaving();
-}
-
-void PeerGroup::UpdateLeaving() {
-  const bool is_leaving = is_stopping_ || state_.IsLeaving();
-  if (!is_committing_ && std::exchange(is_leaving_, is_leaving) != is_leaving) RequestAgreement();
-}
-
-void PeerGroup::Start() { tasks_.Spawn(RunHeartbeats()); }
 
 Peer* PeerGroup::FindPeer(NodeId node_id) {
   const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
@@ -132,51 +112,6 @@ Status PeerGroup::CheckDiskSpace() const {
                    state_.GetShardId(), fmt::join(full_node_names, ", "));
 }
 
-void PeerGroup::MarkDegraded(std::string_view cause) {
-  if (context_.GetTime() >= degradation_end_) {
-    LogWarning("the replica is degraded", {{"shard", state_.GetShardId()}, {"error", cause}});
-    RequestAgreement();
-  }
-  degradation_end_ = context_.GetTime() + kDegradationDuration;
-}
-
-proto::Health PeerGroup::GetHealth(NodeId node_id) const {
-  const auto peer = std::ranges::find(peers_, node_id, &Peer::node_id);
-  if (peer != peers_.end()) return (*peer)->health;
-  if (context_.store.GetDiskSpace().IsFull()) return proto::HEALTH_DISK_FULL;
-  if (is_leaving_) return proto::HEALTH_LEAVING;
-  return context_.GetTime() < degradation_end_ ? proto::HEALTH_DEGRADED : proto::HEALTH_NORMAL;
-}
-
-std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
-  std::vector<NodeId> node_ids = assignment_order_;
-  // Rotating to the end, for a node that is not a replica, changes nothing.
-  std::rotate(node_ids.begin(), std::ranges::find(node_ids, first_node_id), node_ids.end());
-  std::erase_if(node_ids, [this](NodeId node_id) {
-    const Peer* peer = FindPeer(node_id);
-    return peer == nullptr ? !CheckCanCommit().ok() : !IsReachable(*peer) || !peer->can_commit;
-  });
-  std::ranges::stable_sort(node_ids, {}, [this](NodeId node_id) { return GetHealth(node_id); });
-  return node_ids;
-}
-
-NodeId PeerGroup::ChooseWriter() {
-  const std::vector<NodeId> node_ids = ListCommitters(state_.GetManifest().GetHead().GetCreator());
-  for (const NodeId node_id : node_ids) {
-    const Peer* peer = FindPeer(node_id);
-    if (peer == nullptr ? is_taking_over_ : peer->is_taking_over) return node_id;
-  }
-  return node_ids.empty() ? 0 : node_ids.front();
-}
-
-// A stopping peer also sends messages while it answers none, but it will not write again.
-bool PeerGroup::HasReturningPeer() const {
-  return std::ranges::any_of(peers_, [this](const Peer* peer) {
-    return peer->can_commit && peer->health != proto::HEALTH_LEAVING && peer->return_time &&
-           !IsReachable(*peer) && context_.GetTime() < *peer->return_time + kReturnTimeout;
-  });
-}
-
 void PeerGroup::RequestAgreement() {
   is_agreement_requested_ = true;
   heartbeat_changed_.NotifyAll();
@@ -210,6 +145,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     RequestAgreement();
   }
   peer->message_time = context_.GetTime();
+  context_.slowness->AcceptLatencies(peer->node_id, state.latencies());
   if (state.incarnation() > peer->incarnation || state.sequence() > peer->sequence) {
     peer->incarnation = state.incarnation();
     peer->version = state.update().version();
@@ -217,6 +153,8 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->can_commit = state.can_commit();
     peer->health = state.health();
     peer->is_taking_over = state.is_taking_over();
+    peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
+    peer->is_returning_writer_role = state.is_returning_writer_role();
     peer->sequence = state.sequence();
   }
   // Adopting the position of a forked log would erase this replica's evidence of the fork.
@@ -237,6 +175,9 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_is_caught_up(state_.IsCaughtUp());
   state->set_can_commit(CheckCanCommit().ok());
   state->set_is_taking_over(is_taking_over_);
+  state->set_is_reclaiming_writer_role(IsReclaimingWriterRole());
+  state->set_is_returning_writer_role(standing_.is_returning_writer_role);
+  context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);
   state->set_health(GetHealth(context_.node_id));
@@ -303,8 +244,6 @@ PeerList PeerGroup::ListSilentPeers() const {
   }
   return peers;
 }
-
-Task<> PeerGroup::RefreshPeers() { co_await RunHeartbeatRound(GetPeers()); }
 
 Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
   const LogIndex membership_version = state_.GetMembershipVersion();

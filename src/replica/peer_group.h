@@ -21,6 +21,8 @@ struct Peer {
   bool is_caught_up = false;
   bool can_commit = false;
   bool is_taking_over = false;
+  bool is_reclaiming_writer_role = false;
+  bool is_returning_writer_role = false;
   uint64_t sequence = 0;
   proto::Health health = proto::HEALTH_NORMAL;
   TimePoint message_time = TimePoint::min();  // When its last message arrived.
@@ -72,12 +74,15 @@ class PeerGroup {
   // Exchanges states with every reachable peer. If two replicas call it and then ChooseWriter, at
   // least one sees that the other can commit or is taking over, so they choose the same writer.
   Task<> RefreshPeers();
-  // These enclose the commit of an insert part. Meanwhile the replica keeps the writer role even
-  // if it is leaving, because a takeover would send that part to quarantine.
+  // These enclose a chain of insert parts. Meanwhile the replica announces no change of its
+  // standing, because a takeover would send those parts to quarantine.
   void BeginCommit(bool is_taking_over);
   void EndCommit();
   bool IsCommitting() const { return is_committing_; }
-  bool IsAboutToLeave() const { return !is_leaving_ && (is_stopping_ || state_.IsLeaving()); }
+  // Whether such a change waits for EndCommit.
+  bool IsAboutToLeave() const { return ComputeStanding() != standing_; }
+  // Announces any change that does not have to wait.
+  void UpdateStanding();
   // Makes the other replicas preferred for good.
   void MarkStopping();
 
@@ -118,9 +123,20 @@ class PeerGroup {
   HolderVote MakeOwnVote(Task<Status> is_holder) const;
 
  private:
+  // What decides whether the replica keeps its roles.
+  struct Standing {
+    proto::Health health = proto::HEALTH_NORMAL;
+    bool is_returning_writer_role = false;
+    bool operator==(const Standing&) const = default;
+  };
+
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
-  void UpdateLeaving();
+  Standing ComputeStanding() const;
+  bool IsReclaimingWriterRole() const;
+  // Whether the peer has finished its commits and left the roles to this replica or a third one.
+  bool HasYielded(const Peer& peer) const;
+  Task<> RunAnnouncements();
   Task<> RunHeartbeats();
   // The peers that have sent nothing for a heartbeat interval, or count as unreachable.
   PeerList ListSilentPeers() const;
@@ -142,10 +158,12 @@ class PeerGroup {
   bool is_committing_ = false;
   bool is_taking_over_ = false;
   bool is_stopping_ = false;
-  bool is_leaving_ = false;  // As announced to the peers.
+  Standing standing_;     // As announced to the peers.
+  TimePoint unfit_time_;  // When it last was not healthy, or could not commit.
   uint64_t sequence_ = 0;
 
   Signal heartbeat_changed_;
+  Signal standing_changed_;
   TaskScope tasks_;
 };
 

@@ -29,8 +29,13 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
       committer_(context, state, session, peers, checker_) {}
 
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
+  peers_.UpdateStanding();
   NodeId writer = peers_.ChooseWriter();
   if (Peer* peer = peers_.FindPeer(writer)) {
+    if (request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
+      co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
+                          state_.GetShardId());
+    }
     if (request.hop_count() >= kMaxHopCount) {
       co_return MakeError(StatusCode::kUnavailable, "the replicas of shard {} disagree on a writer",
                           state_.GetShardId());

@@ -46,6 +46,7 @@ void FaultInjector::StopFaults() {
     server.process.DisarmCrash();
     server.process.Resume();
     server.process.GetWorkerOptions() = {};
+    server.process.SetSlowness({});
     server.process.GetDisk().GetOptions() = scenario_.disk;
     if (server.log) server.log->SetReachable(true);
     cluster_.StartServer(server);
@@ -149,6 +150,16 @@ void FaultInjector::InjectServerFault(FaultKind kind, Server& server) {
     case FaultKind::kPause:
       if (server.IsRunning()) process.Pause();
       return ScheduleFaultEnd([&process] { process.Resume(); });
+    case FaultKind::kSlowMachine:
+      process.SetSlowness(random_.DrawChoice<MachineSlowness>({{.send_delay = 20ms},
+                                                               {.send_delay = 100ms},
+                                                               {.loss_probability = 0.03},
+                                                               {.bytes_per_second = 100'000},
+                                                               {.sync_delay = 100ms},
+                                                               {.cpu_share = 1.0 / 7}}));
+      // Most faults end before a role can move, so half of these last until StopFaults.
+      if (random_.DrawBool(0.5)) ScheduleFaultEnd([&process] { process.SetSlowness({}); });
+      return;
     case FaultKind::kLinkCut:
       return CutLinks(server, {&DrawServer()});
     case FaultKind::kOneWayLinkCut: {

@@ -13,7 +13,7 @@ Scenario MakeRealisticScenario(size_t shard_count) {
 void ApplyRealisticDelays(SimulatedCluster& cluster) {
   for (Server& server : cluster.GetServers()) {
     server.process.GetWorkerOptions().sync_delay = {600us, 1200us};
-    server.process.StartRandomPauses(/*mean_interval=*/4s, {10ms, 50ms});
+    server.process.StartRandomPauses(/*mean_interval=*/1s, {10ms, 50ms});
   }
 }
 

@@ -27,6 +27,7 @@ enum class FaultKind : uint8_t {
   kPartition,
   kConnectionReset,
   kSlowDisk,
+  kSlowMachine,
   kLogOutage,
   kLogDisconnection,
   kWallClockJump,

@@ -44,11 +44,17 @@ void SimulatedProcess::PauseFor(Duration duration) {
 }
 
 void SimulatedProcess::StartRandomPauses(Duration mean_interval, DurationRange durations) {
-  Random& random = scheduler_.GetRandom();
-  scheduler_.ScheduleAfter(random.DrawDuration({{}, 2 * mean_interval}), [=, this, &random] {
+  // With their own generator, two runs of one seed have the same pauses whatever else differs.
+  ScheduleRandomPause(Random(scheduler_.GetRandom().DrawBits()), mean_interval, durations);
+}
+
+void SimulatedProcess::ScheduleRandomPause(Random random, Duration mean_interval,
+                                           DurationRange durations) {
+  const Duration delay = random.DrawDuration({{}, 2 * mean_interval});
+  scheduler_.ScheduleAfter(delay, [=, this]() mutable {
     const double factor = std::sqrt(double(kMillion) / double(random.DrawInteger(1, kMillion)));
     PauseFor(std::min(std::chrono::duration_cast<Duration>(durations.min * factor), durations.max));
-    StartRandomPauses(mean_interval, durations);
+    ScheduleRandomPause(random, mean_interval, durations);
   });
 }
 

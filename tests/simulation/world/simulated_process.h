@@ -88,6 +88,7 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void CancelTimer(TimerId timer) override;
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
 
+  void ScheduleRandomPause(Random random, Duration mean_interval, DurationRange durations);
   void PauseFor(Duration duration);
   void ThrottleCpu();
   Duration DrawJobDelay(Lane lane);

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "common/ids.h"
+#include "common/latency_histogram.h"
+#include "proto/health.pb.h"
+#include "proto/replica.pb.h"
+#include "rpc/loss_sampler.h"
+#include "runtime/runtime.h"
+#include "runtime/slowness.h"
+
+namespace waybill {
+
+// Decides whether this node is slow, by comparing its latencies with those that the other replicas
+// of its shards report. Each node judges only itself, so no two can disagree.
+class SlownessMonitor {
+ public:
+  explicit SlownessMonitor(Runtime& runtime) : runtime_(runtime) {}
+
+  // sync_latencies must outlive the monitor.
+  void Start(const LatencyHistogram& sync_latencies, std::function<LossCounts()> count_losses);
+
+  // For each message between two replicas.
+  void FillLatencies(NodeId recipient, proto::PeerLatencies& message);
+  void AcceptLatencies(NodeId sender, const proto::PeerLatencies& message);
+  // For a sync that has not ended after wait.
+  void RecordPendingSync(Duration wait) { syncs_.AddSample(wait); }
+
+  bool IsSlow() const;
+  bool IsOnProbation() const;
+  // Zero if it is unknown.
+  Duration GetRoundTrip(NodeId node_id) const;
+  void FillReport(proto::HealthReport& report) const;
+
+ private:
+  template <typename Value>
+  using StageArray = std::array<Value, proto::SlowStage_ARRAYSIZE>;
+
+  struct Link {
+    LatencyWindow round_trips;
+    // Of the last message from the peer.
+    TimePoint arrival_time;
+    uint64_t send_time_us = 0;
+    StageArray<AlternativeLatency> latencies{};
+  };
+
+  Task<> RunIntervals(const LatencyHistogram& sync_latencies,
+                      std::function<LossCounts()> count_losses);
+  void UpdateNetworkStage(TimePoint now);
+  void UpdateStage(proto::SlowStage stage, Duration sustained_latency,
+                   std::optional<Duration> recent_latency, TimePoint now);
+
+  Runtime& runtime_;
+  std::map<NodeId, Link> links_;
+  LatencyWindow loss_penalties_;
+  LatencyWindow syncs_;
+  LatencyWindow loop_delays_;
+  StageArray<uint64_t> recent_latencies_us_{};
+  StageArray<Slowness> stages_;
+  proto::SlownessReport report_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill
