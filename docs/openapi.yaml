@@ -1124,6 +1124,7 @@ components:
         drained: {type: boolean}
         disk_full: {type: boolean}
         disk_error: {$ref: "#/components/schemas/OptionalString"}
+        slow_stage: {$ref: "#/components/schemas/SlowStage"}
         quarantined_parts: {$ref: "#/components/schemas/Count"}
         disk_available_bytes: {$ref: "#/components/schemas/OptionalCount"}
         disk_capacity_bytes: {$ref: "#/components/schemas/OptionalCount"}
@@ -1139,6 +1140,12 @@ components:
         rpc_address: {$ref: "#/components/schemas/OptionalString"}
         state: {type: string, enum: [up, down, unreachable, unknown]}
         active: {type: boolean, description: It answered this request.}
+        slow_stage: {$ref: "#/components/schemas/SlowStage"}
+    SlowStage:
+      type: string
+      nullable: true
+      enum: [network, disk, cpu, unknown, null]
+      description: Null unless the machine is much slower than its peers.
     Shard:
       type: object
       required: [id, hash_range, part_count, row_count, bytes, writable, replicas]

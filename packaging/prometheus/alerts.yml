@@ -82,6 +82,14 @@ groups:
           summary: Node {{ $labels.node }} has a data directory of another node or cluster.
           runbook: "`waybill status` names both identities. Mount the right directory, or an empty one, and start the node."
 
+      - alert: WaybillMachineSlow
+        expr: max without (instance, rack) (max_over_time(waybill_cluster_machine_slow[2m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} is much slower than its peers ({{ $labels.stage }})."
+          runbook: Its roles have moved, but a failure of one of its peers would slow every write. `waybill status` has the latencies and the remedy.
+
       - alert: WaybillCommitPathBroken
         expr: >
           max without (instance, rack, impact)

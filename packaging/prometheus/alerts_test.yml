@@ -85,6 +85,8 @@ tests:
       - {series: 'waybill_cluster_node_up{job="waybill", instance="a", node="lost"}', values: 1x4 0x70}
       - {series: 'waybill_cluster_node_up{job="waybill", instance="b", node="lost"}', values: 1x4 0x70}
       - {series: 'waybill_cluster_node_up{job="waybill", instance="a", node="firewalled"}', values: 1x75}
+      - {series: 'waybill_cluster_machine_slow{instance="a", machine="c2", stage="disk"}', values: _x9 1x65}
+      - {series: 'waybill_cluster_machine_slow{instance="a", machine="brief", stage="cpu"}', values: _x67 1x7}
       - {series: 'waybill_cluster_node_halted{instance="a", node="lost"}', values: _x9 1x65}
       - {series: 'up{job="waybill", scope="node", instance="lost"}', values: 1x4 0x70}
       - {series: 'up{job="waybill", scope="node", instance="firewalled"}', values: 1x4 0x70}
@@ -101,6 +103,7 @@ tests:
         eval_time: 70m
         exp_samples:
           - {labels: '{alertname="WaybillNodeDown", node="lost"}', value: 1}
+          - {labels: '{alertname="WaybillMachineSlow", machine="c2", stage="disk"}', value: 1}
           - {labels: '{alertname="WaybillNodeHalted", node="lost"}', value: 1}
           - {labels: '{alertname="WaybillNodeNotScraped", instance="firewalled"}', value: 1}
           - {labels: '{alertname="WaybillRebuildSuspended"}', value: 1}

@@ -173,7 +173,7 @@ Status RunCoordinator(CoordinatorConfig config) {
                                          .own_role_name = kAdminRoleName}));
   TlsRuntime runtime(loop.GetRuntime(), tls);
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints, {.tls = tls});
-  EtcdLeadership leadership(loop.GetRuntime().clock, log);
+  EtcdLeadership leadership(loop.GetRuntime(), log);
   EtcdMonitor etcd_monitor(loop.GetRuntime(), log, leadership, tls);
   options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
                             std::bind_front(&TlsReloader::AddMetrics, &reloader),

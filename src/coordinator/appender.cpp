@@ -12,6 +12,8 @@ constexpr Duration kMaxSharingDelay = 50ms;
 // Longer than an etcd leader election, which callers should simply wait out.
 constexpr Duration kMinLogTimeout = 600ms;
 constexpr Duration kMaxLogTimeout = 4800ms;
+// A command waits for the append in flight and then for its own; the timeout is twice that.
+constexpr int kLogTimeoutFactor = 4;
 // The timeout once the log has been silent for log_timeout_.
 constexpr Duration kOutageTimeout = 50ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -31,7 +33,7 @@ Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower
       max_appends_in_flight_(options.max_appends_in_flight),
       checkpoint_writer_(options.checkpoint_interval_records),
       history_id_(MakeHistoryId()),
-      log_timeout_(kMinLogTimeout) {}
+      log_timeout_(kMinLogTimeout, kMaxLogTimeout, kLogTimeoutFactor) {}
 
 Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   CO_RETURN_IF_ERROR(follower_.GetStopStatus());
@@ -50,8 +52,8 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
     append_time_ = append_time;
     wake_up_.NotifyAll();
   }
-  const TimePoint deadline =
-      std::max(unanswered_since_.value_or(append_time) + log_timeout_, now + kOutageTimeout);
+  const TimePoint deadline = std::max(
+      unanswered_since_.value_or(append_time) + log_timeout_.GetTimeout(now), now + kOutageTimeout);
   co_await waiter.completed.WaitUntil(runtime_.clock, deadline);
   if (waiter.result) co_return *waiter.result;
   co_return MakeError(StatusCode::kDeadlineExceeded, "coordinator {} cannot reach etcd: {}",
@@ -112,20 +114,13 @@ TimePoint Appender::GetPollTime() const {
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }
 
-// A command waits for the append in flight and then for its own; the timeout is twice that. It
-// decays with each answer, and so within 12 of them once the log is fast again.
-void Appender::AdaptLogTimeout(Duration latency) {
-  log_timeout_ =
-      std::clamp(std::max(4 * latency, log_timeout_ * 7 / 8), kMinLogTimeout, kMaxLogTimeout);
-}
-
 Task<StatusOr<bool>> Appender::ReadRecords() {
   const ClusterState& state = follower_.GetState();
   const LogIndex previous_index = state.GetIndex();
   const uint64_t previous_history_id = state.GetHistoryId();
   const TimePoint start_time = runtime_.clock.GetTime();
   CO_ASSIGN_OR_RETURN(has_unread_records_, co_await follower_.ReadRecords());
-  AdaptLogTimeout(runtime_.clock.GetTime() - start_time);
+  log_timeout_.RecordAnswer(start_time, runtime_.clock.GetTime());
   if (!unanswered_since_) last_log_error_ = OkStatus();
   if (state.GetIndex() == previous_index || IsActive()) co_return has_unread_records_;
 
@@ -224,7 +219,7 @@ Status Appender::FinishAppend() {
   if (result.ok()) {
     const Duration latency = runtime_.clock.GetTime() - pending.start_time;
     append_latencies_.Record(latency);
-    AdaptLogTimeout(latency);
+    log_timeout_.RecordAnswer(pending.start_time, runtime_.clock.GetTime());
     unanswered_since_.reset();
     last_log_error_ = OkStatus();
   }

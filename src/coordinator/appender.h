@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/latency_histogram.h"
+#include "coordinator/adaptive_timeout.h"
 #include "coordinator/checkpoint.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/log_follower.h"
@@ -93,7 +94,6 @@ class Appender {
   Task<> RunLoop();
   TimePoint GetAppendTime() const;
   TimePoint GetPollTime() const;
-  void AdaptLogTimeout(Duration latency);
   Task<StatusOr<bool>> ReadRecords();
   Task<Status> CatchUpAndAppend();
   // Returns when no append is in flight any more.
@@ -127,7 +127,7 @@ class Appender {
   bool has_unread_records_ = true;
   // The start of the oldest attempt to append since the log last answered one.
   std::optional<TimePoint> unanswered_since_;
-  Duration log_timeout_;
+  AdaptiveTimeout log_timeout_;
   Status last_log_error_;
   LatencyHistogram append_latencies_;
   uint64_t failed_append_count_ = 0;

@@ -29,7 +29,9 @@ class EtcdAdmin {
  public:
   static constexpr Duration kTimeout = 1s;
 
-  explicit EtcdAdmin(internal::EtcdClient& client) : client_(client) {}
+  // min_sync_timeout is for the calls that wait for syncs.
+  explicit EtcdAdmin(internal::EtcdClient& client, Duration min_sync_timeout = kTimeout)
+      : client_(client), sync_timeout_(min_sync_timeout, 16 * min_sync_timeout) {}
 
   // Succeeds only if the member knows a leader, and has applied the log up to its own start.
   Task<StatusOr<etcd::StatusResponse>> GetStatus(std::string endpoint, Duration timeout = kTimeout);
@@ -49,7 +51,7 @@ class EtcdAdmin {
   Task<Status> CallWithMemberId(std::string endpoint, const char* method, uint64_t member_id);
 
   internal::EtcdClient& client_;
-  internal::AdaptiveTimeout sync_timeout_{kTimeout, 16 * kTimeout};
+  AdaptiveTimeout sync_timeout_;
 };
 
 }  // namespace waybill

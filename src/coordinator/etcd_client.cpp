@@ -81,13 +81,6 @@ bool IsQuotaError(const grpc::Status& status) {
 
 }  // namespace
 
-void AdaptiveTimeout::RecordLatency(Duration latency) {
-  timeout_ =
-      std::clamp(std::max(timeout_ / 2, 2 * kHedgesPerTimeout * latency), minimum_, maximum_);
-}
-
-void AdaptiveTimeout::RecordTimeout() { timeout_ = std::min(2 * timeout_, maximum_); }
-
 struct EtcdClient::Member {
   // A channel keeps its credentials, so new ones need a new channel. Running calls keep the old.
   grpc::GenericStub& GetStub(const TlsContext* tls) {
@@ -269,10 +262,10 @@ Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
                                       const MessageLite& request, MessageLite& response,
                                       AdaptiveTimeout& timeout) {
   const TimePoint start_time = runtime_.clock.GetTime();
-  const Status status =
-      co_await CallEndpoint(std::move(endpoint), method, request, response, timeout.GetTimeout());
-  if (status.ok()) timeout.RecordLatency(runtime_.clock.GetTime() - start_time);
-  if (absl::IsDeadlineExceeded(status)) timeout.RecordTimeout();
+  const Status status = co_await CallEndpoint(std::move(endpoint), method, request, response,
+                                              timeout.GetTimeout(start_time));
+  if (status.ok()) timeout.RecordAnswer(start_time, runtime_.clock.GetTime());
+  if (absl::IsDeadlineExceeded(status)) timeout.RecordTimeout(start_time, runtime_.clock.GetTime());
   co_return status;
 }
 
@@ -282,7 +275,8 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
   Clock& clock = runtime_.clock;
   HedgedCall call(*this, method, request);
   TimePoint now = clock.GetTime();
-  const Duration time_limit = timeout.GetTimeout();
+  const Duration time_limit = timeout.GetTimeout(now);
+  const Duration hedge_delay = timeout.GetHedgeDelay(now);
   const TimePoint deadline = now + time_limit;
   TimePoint next_attempt_time = now;
   size_t attempt_count = 0;
@@ -291,14 +285,14 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
   while (now < deadline) {
     if (now >= next_attempt_time) {
       call.StartAttempt(members[attempt_count++ % members.size()], now);
-      next_attempt_time = now + timeout.GetHedgeDelay();
+      next_attempt_time = now + hedge_delay;
     }
     co_await attempt_finished_.WaitUntil(clock, std::min(next_attempt_time, deadline));
     now = clock.GetTime();
     while (const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt()) {
       const grpc::Status& status = attempt->status;
       if (status.ok() && ParseResponse(attempt->response, response)) {
-        timeout.RecordLatency(now - attempt->start_time);
+        timeout.RecordAnswer(attempt->start_time, now);
         co_return attempt->member;
       }
       last_error = attempt->DescribeFailure();
@@ -315,7 +309,7 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
     }
   }
   // Several unanswered attempts suggest slowness; prompt errors do not.
-  if (call.GetRunningAttemptCount() > 1) timeout.RecordTimeout();
+  if (call.GetRunningAttemptCount() > 1) timeout.RecordTimeout(now - time_limit, now);
   co_return MakeError(StatusCode::kUnavailable, "etcd did not complete {} within {} ms: {}", method,
                       time_limit / 1ms, last_error);
 }

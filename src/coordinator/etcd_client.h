@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/adaptive_timeout.h"
 #include "runtime/runtime.h"
 
 namespace waybill::internal {
@@ -14,28 +15,6 @@ namespace waybill::internal {
 inline constexpr char kEtcdTxnMethod[] = "/etcdserverpb.KV/Txn";
 inline constexpr char kEtcdStatusMethod[] = "/etcdserverpb.Maintenance/Status";
 inline constexpr char kEtcdMemberListMethod[] = "/etcdserverpb.Cluster/MemberList";
-
-// Follows the latency of one kind of call: short while etcd is fast, so that a lost request is
-// repeated soon, and longer while it is slow, so that repeats do not add to the overload.
-class AdaptiveTimeout {
- public:
-  AdaptiveTimeout(Duration minimum, Duration maximum)
-      : minimum_(minimum), maximum_(maximum), timeout_(minimum) {}
-
-  Duration GetTimeout() const { return timeout_; }
-  // The wait for an answer before the request also goes to the next member.
-  Duration GetHedgeDelay() const { return timeout_ / kHedgesPerTimeout; }
-
-  void RecordLatency(Duration latency);
-  void RecordTimeout();
-
- private:
-  static constexpr int kHedgesPerTimeout = 12;
-
-  const Duration minimum_;
-  const Duration maximum_;
-  Duration timeout_;
-};
 
 // Occupies one thread of Lane::kSync for its lifetime.
 class EtcdClient {

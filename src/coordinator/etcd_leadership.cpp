@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "coordinator/etcd_log.h"
-#include "coordinator/host_selection.h"
 
 namespace waybill {
 namespace {
 
+// The mean of a random delay. A fixed one could keep its phase within a CPU quota's period.
 constexpr Duration kPollInterval = 50ms;
 // Whoever has moved the leadership away, to stop or remove a member, has finished by then.
 constexpr Duration kMinLeaderAge = 1500ms;
@@ -17,8 +17,9 @@ constexpr Duration kTransferPollInterval = 1ms;
 
 }  // namespace
 
-EtcdLeadership::EtcdLeadership(Clock& clock, EtcdLog& log)
-    : clock_(clock),
+EtcdLeadership::EtcdLeadership(Runtime& runtime, EtcdLog& log)
+    : clock_(runtime.clock),
+      random_(runtime.random),
       log_(log),
       admin_(log.GetClient()),
       own_endpoint_(log.ListEndpoints().front()) {
@@ -53,7 +54,6 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
       member.is_caught_up = status->header().revision() >= expected_revision;
     } else {
       member.status.Clear();
-      member.round_trip.SkipInterval(now);
     }
     // The reply of a slow member may predate a transfer.
     if (member.IsLeader() && start_time >= last_transfer_time_) {
@@ -61,7 +61,7 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
       if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
     }
     expected_revision = latest_revision_;
-    co_await SleepFor(clock_, kPollInterval);
+    co_await SleepFor(clock_, kPollInterval / 2 + Duration(random_() % kPollInterval.count()));
   }
 }
 
@@ -72,8 +72,11 @@ void EtcdLeadership::FillReport(proto::ControlHostReport& report) const {
     const auto voter = members_.find(endpoint);
     const uint64_t id = voter == members_.end() ? 0 : voter->second.GetId();
     if (id == 0) continue;
-    AddRoundTrip(*report.mutable_member_round_trips(), id,
-                 voter->second.round_trip.GetMicroseconds(now));
+    if (const auto latency = voter->second.round_trip.GetRange(now)) {
+      proto::MemberLatency& entry = *report.add_members();
+      entry.set_member_id(id);
+      *entry.mutable_latency() = *latency;
+    }
     if (id == own_member.GetId()) report.set_member_id(id);
   }
   report.set_is_leader(own_member.IsLeader());

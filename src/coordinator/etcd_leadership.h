@@ -4,8 +4,7 @@
 #include <string>
 
 #include "coordinator/etcd_admin.h"
-#include "proto/health.pb.h"
-#include "runtime/sustained_latency.h"
+#include "coordinator/probe_latency.h"
 
 namespace waybill {
 
@@ -16,10 +15,10 @@ class EtcdLog;
 class EtcdLeadership {
  public:
   // log must not have been used yet, so that its first endpoint is the co-located member.
-  EtcdLeadership(Clock& clock, EtcdLog& log);
+  EtcdLeadership(Runtime& runtime, EtcdLog& log);
 
   const std::string& GetOwnEndpoint() const { return own_endpoint_; }
-  // Fills the fields about etcd, except sync_us.
+  // Fills the fields about etcd, except sync.
   void FillReport(proto::ControlHostReport& report) const;
   // Returns once the member reports that it is the leader. Several coordinators may call it at
   // once.
@@ -31,7 +30,7 @@ class EtcdLeadership {
     bool IsLeader() const { return GetId() != 0 && status.leader_id() == GetId(); }
 
     etcd::StatusResponse status;  // Empty after a failure.
-    SustainedLatency round_trip;
+    ProbeLatency round_trip;
     TimePoint leader_change_time;
     bool is_caught_up = false;
     TaskScope poll;
@@ -44,6 +43,7 @@ class EtcdLeadership {
   Task<> RequestTransfer(uint64_t leader_id, uint64_t member_id);
 
   Clock& clock_;
+  std::mt19937_64& random_;
   EtcdLog& log_;
   EtcdAdmin admin_;
   const std::string own_endpoint_;

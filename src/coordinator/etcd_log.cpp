@@ -297,9 +297,9 @@ class EtcdLog::Implementation {
 
   Runtime& runtime_;
   internal::EtcdClient client_;
-  internal::AdaptiveTimeout append_timeout_{kMinTimeout, kMaxTimeout};
-  internal::AdaptiveTimeout read_timeout_{kMinTimeout, kMaxTimeout};
-  internal::AdaptiveTimeout page_timeout_{kMaxTimeout / 2, 4 * kMaxTimeout};
+  AdaptiveTimeout append_timeout_{kMinTimeout, kMaxTimeout};
+  AdaptiveTimeout read_timeout_{kMinTimeout, kMaxTimeout};
+  AdaptiveTimeout page_timeout_{kMaxTimeout / 2, 4 * kMaxTimeout};
   internal::EtcdMaintenance maintenance_;
   TimePoint last_append_time_ = TimePoint::min();
 };
@@ -326,11 +326,6 @@ bool EtcdLog::IsAppending() const { return implementation_->IsAppending(); }
 
 std::vector<std::string> EtcdLog::ListEndpoints() const {
   return implementation_->GetClient().ListEndpoints();
-}
-
-Task<StatusOr<etcd::MemberListResponse>> EtcdLog::ListMembersAfterCommit(std::string endpoint) {
-  EtcdAdmin admin(implementation_->GetClient());
-  co_return co_await admin.ListMembersAfterCommit(std::move(endpoint));
 }
 
 Task<StatusOr<etcd::StatusResponse>> EtcdLog::GetMemberStatus(std::string endpoint,

@@ -47,8 +47,6 @@ class EtcdLog : public CoordinationLog {
   std::vector<std::string> ListEndpoints() const;
   // As EtcdAdmin::GetStatus.
   Task<StatusOr<etcd::StatusResponse>> GetMemberStatus(std::string endpoint, Duration timeout);
-  // As EtcdAdmin::ListMembersAfterCommit.
-  Task<StatusOr<etcd::MemberListResponse>> ListMembersAfterCommit(std::string endpoint);
 
  private:
   class Implementation;

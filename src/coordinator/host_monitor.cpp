@@ -1,15 +1,20 @@
 #include "coordinator/host_monitor.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace waybill {
 namespace {
 
-// At this rate, a loss of 3% of the packets stalls a call in most of SustainedLatency's windows.
+// At this rate, a loss of 3% of the packets hits about six calls in kLossWindow.
 constexpr Duration kCallInterval = 10ms;
 constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kReportLifetime = 1s;
-// A retransmission can fail a call. Failures that last longer than this are an outage.
-constexpr Duration kMaxStallDuration = 500ms;
+constexpr Duration kLossWindow = 2500ms;
+// As for nodes, 1% counts as about 10 ms. Such small counts are noisy, so the low estimate omits
+// one loss, and the high estimate counts each twice.
+constexpr Duration kLossPenalty = 7ms;
 
 }  // namespace
 
@@ -50,15 +55,15 @@ std::vector<ControlHost> HostMonitor::ListHosts() const {
     hosts.push_back({peer.address, peer.report});
     if (!rpc_.IsReachable(peer.address)) hosts.back().report.clear_can_append();
   }
-  AttributeLatencies(hosts);
   return hosts;
 }
 
 void HostMonitor::FillClusterStatus(proto::ClusterStatusResponse& status) const {
   for (const ControlHost& host : ListHosts()) {
     for (proto::CoordinatorStatus& coordinator : *status.mutable_coordinators()) {
-      if (coordinator.coordinator_id() == host.report.coordinator_id()) {
-        *coordinator.mutable_latencies() = host.latencies;
+      if (coordinator.coordinator_id() == host.report.coordinator_id() &&
+          host.report.has_slowness()) {
+        *coordinator.mutable_slowness() = host.report.slowness();
       }
     }
   }
@@ -67,10 +72,20 @@ void HostMonitor::FillClusterStatus(proto::ClusterStatusResponse& status) const 
 proto::ControlHostReport HostMonitor::MakeReport() const {
   proto::ControlHostReport report;
   report.set_coordinator_id(own_id_);
+  const TimePoint now = clock_.GetTime();
+  // A round trip does not tell which end is slow, but only a slow host has no fast link.
   for (const auto& [id, peer] : peers_) {
-    AddRoundTrip(*report.mutable_coordinator_round_trips(), id,
-                 peer.round_trip.GetMicroseconds(clock_.GetTime()));
+    std::optional<proto::LatencyRange> link = peer.round_trip.GetRange(now);
+    if (!link) continue;
+    const size_t loss_count = peer.loss_times.size();
+    link->set_sustained_us(link->sustained_us() +
+                           (std::max<size_t>(loss_count, 1) - 1) * kLossPenalty / 1us);
+    link->set_recent_us(link->recent_us() + 2 * loss_count * kLossPenalty / 1us);
+    const proto::LatencyRange best = report.has_network() ? report.network() : *link;
+    report.mutable_network()->set_sustained_us(std::min(best.sustained_us(), link->sustained_us()));
+    report.mutable_network()->set_recent_us(std::min(best.recent_us(), link->recent_us()));
   }
+  if (const auto delay = loop_delay_.GetRange(now)) *report.mutable_loop_delay() = *delay;
   fill_report_(report);
   return report;
 }
@@ -80,8 +95,8 @@ Task<StatusOr<proto::ControlHostReport>> HostMonitor::HandleReportRequest() cons
 }
 
 Task<> HostMonitor::MonitorPeer(Peer& peer) {
-  for (TimePoint start_time = clock_.GetTime();;) {
-    const TimePoint call_time = clock_.GetTime();
+  while (true) {
+    const TimePoint start_time = clock_.GetTime();
     auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kCallTimeout);
     if (!report.ok()) {
       // One that answers with an error is stopping, or of release 1.
@@ -90,16 +105,21 @@ Task<> HostMonitor::MonitorPeer(Peer& peer) {
       continue;
     }
     const TimePoint now = clock_.GetTime();
-    if (call_time - start_time > kMaxStallDuration) {
-      peer.round_trip.SkipInterval(now);
-    } else {
-      peer.round_trip.AddSample(now - start_time, now);
-    }
+    peer.round_trip.AddSample(now - start_time, now);
+    RecordLoss(peer);
     peer.report = *std::move(report);
     peer.report_expiry_time = now + kReportLifetime;
     co_await SleepFor(clock_, kCallInterval);
-    start_time = clock_.GetTime();
+    loop_delay_.AddSample(clock_.GetTime() - now - kCallInterval, clock_.GetTime());
   }
+}
+
+// The retransmissions of one outage count once, because only a successful call gets here.
+void HostMonitor::RecordLoss(Peer& peer) {
+  const TimePoint now = clock_.GetTime();
+  const uint64_t count = rpc_.GetRetransmissionCount(peer.address);
+  if (count > std::exchange(peer.retransmission_count, count)) peer.loss_times.push_back(now);
+  std::erase_if(peer.loss_times, [&](TimePoint time) { return time + kLossWindow <= now; });
 }
 
 }  // namespace waybill

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
 
 #include "coordinator/host_selection.h"
+#include "coordinator/probe_latency.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
-#include "runtime/sustained_latency.h"
 
 namespace waybill {
 
@@ -16,7 +17,7 @@ namespace waybill {
 // callers do, and not only after they have turned to this coordinator.
 class HostMonitor {
  public:
-  // Fills everything but the coordinator's id and round trips.
+  // Fills everything but coordinator_id, network and loop_delay.
   using ReportSource = std::function<void(proto::ControlHostReport&)>;
 
   HostMonitor(Clock& clock, RpcClient& rpc, std::string address, ReportSource fill_report);
@@ -26,13 +27,15 @@ class HostMonitor {
 
   // This host, followed by those that have reported recently.
   std::vector<ControlHost> ListHosts() const;
-  // Adds the latencies to the coordinators that status lists.
+  // Marks the slow ones among the coordinators that status lists.
   void FillClusterStatus(proto::ClusterStatusResponse& status) const;
 
  private:
   struct Peer {
     std::string address;
-    SustainedLatency round_trip;
+    ProbeLatency round_trip;
+    uint64_t retransmission_count = 0;
+    std::deque<TimePoint> loss_times;  // Of the recent calls that needed a retransmission.
     proto::ControlHostReport report;
     TimePoint report_expiry_time = TimePoint::min();
     TaskScope calls;
@@ -41,12 +44,14 @@ class HostMonitor {
   proto::ControlHostReport MakeReport() const;
   Task<StatusOr<proto::ControlHostReport>> HandleReportRequest() const;
   Task<> MonitorPeer(Peer& peer);
+  void RecordLoss(Peer& peer);
 
   Clock& clock_;
   RpcClient& rpc_;
   const std::string address_;
   const ReportSource fill_report_;
   NodeId own_id_ = 0;
+  ProbeLatency loop_delay_;
   std::map<NodeId, Peer> peers_;
 };
 

@@ -1,62 +1,103 @@
 #include "coordinator/host_selection.h"
 
 #include <algorithm>
+#include <optional>
 #include <vector>
-
-#include "health/stage_latencies.h"
 
 namespace waybill {
 namespace {
 
+using proto::LatencyRange;
+using Estimator = uint64_t (LatencyRange::*)() const;
+
+// A commit pays a control host's latency twice. Below this, that is a quarter of its p99.
+constexpr Duration kSlownessMargin = 5ms;
 // A transfer is an election, which fails unless two syncs and a round trip fit in etcd's timeout.
 constexpr Duration kMaxTransfereeLatency = 30ms;
 
-uint32_t FindLatencyUs(const RoundTripList& round_trips, uint64_t peer_id) {
-  const auto entry = std::ranges::find(round_trips, peer_id, &proto::RoundTrip::peer_id);
-  return entry == round_trips.end() ? 0 : entry->latency_us();
+// What each of observers measures for calls to the member of host, in ascending order.
+std::vector<Duration> ListMemberLatencies(const ControlHost& host, ControlHosts observers,
+                                          Estimator estimator) {
+  std::vector<Duration> latencies;
+  for (const ControlHost& observer : observers) {
+    for (const proto::MemberLatency& member : observer.report.members()) {
+      if (member.member_id() != host.report.member_id()) continue;
+      latencies.emplace_back(1us * (member.latency().*estimator)());
+    }
+  }
+  std::ranges::sort(latencies);
+  return latencies;
 }
 
-uint32_t GetRoundTripUs(const ControlHost& caller, const ControlHost& callee) {
-  return FindLatencyUs(caller.report.coordinator_round_trips(), callee.report.coordinator_id());
+// A round trip to the slower of the two processes of host, and a sync. Unknown stages count as 0.
+Duration ComputeLatency(const ControlHost& host, ControlHosts hosts, Estimator estimator) {
+  Duration round_trip = 1us * (host.report.network().*estimator)();
+  // The lowest latency bypasses the network, and the highest may be that of a slow observer.
+  const std::vector<Duration> member_latencies = ListMemberLatencies(host, hosts, estimator);
+  if (member_latencies.size() > 1) round_trip = std::max(round_trip, member_latencies[1]);
+  return round_trip + Duration(1us * (host.report.sync().*estimator)());
 }
 
-// Returns the known value with the given index in ascending order, or 0.
-uint32_t SelectKnownValue(std::vector<uint32_t> values, size_t index) {
-  std::erase(values, 0);
-  std::ranges::sort(values);
-  return index < values.size() ? values[index] : 0;
+bool HasMeasuredMember(const ControlHost& host, ControlHosts hosts) {
+  return host.report.has_sync() &&
+         ListMemberLatencies(host, hosts, &LatencyRange::recent_us).size() > 1;
+}
+
+// Nothing if host could look fast only because less is known about it than about the own host.
+std::optional<AlternativeLatency> AssessAlternative(const ControlHost& host, ControlHosts hosts) {
+  const proto::ControlHostReport& own_report = hosts.front().report;
+  const bool needs_member = own_report.has_sync() || own_report.member_id() != 0;
+  if (!host.report.has_network() || (needs_member && !HasMeasuredMember(host, hosts))) {
+    return std::nullopt;
+  }
+  return AlternativeLatency{ComputeLatency(host, hosts, &LatencyRange::recent_us),
+                            1us * host.report.loaded_latency_us()};
 }
 
 }  // namespace
 
-void AddRoundTrip(RoundTripList& round_trips, uint64_t peer_id, uint32_t latency_us) {
-  if (latency_us == 0) return;
-  proto::RoundTrip& round_trip = *round_trips.Add();
-  round_trip.set_peer_id(peer_id);
-  round_trip.set_latency_us(latency_us);
-}
-
-void AttributeLatencies(std::span<ControlHost> hosts) {
-  for (ControlHost& host : hosts) {
-    std::vector<uint32_t> link_latencies;
-    std::vector<uint32_t> member_latencies;
-    for (const ControlHost& other : hosts) {
-      link_latencies.push_back(std::max(GetRoundTripUs(host, other), GetRoundTripUs(other, host)));
-      member_latencies.push_back(
-          FindLatencyUs(other.report.member_round_trips(), host.report.member_id()));
+Slowness UpdateHostSlowness(const Slowness& slowness, ControlHosts hosts, TimePoint now) {
+  std::vector<AlternativeLatency> alternatives;
+  for (const ControlHost& host : hosts.subspan(1)) {
+    if (const auto alternative = AssessAlternative(host, hosts)) {
+      alternatives.push_back(*alternative);
     }
-    host.latencies.set_network_us(SelectKnownValue(link_latencies, 0));
-    // The lowest is that of the member's own host, which bypasses the network.
-    host.latencies.set_etcd_us(SelectKnownValue(member_latencies, 1));
-    host.latencies.set_disk_us(host.report.sync_us());
   }
+  return UpdateSlowness(slowness, ComputeLatency(hosts.front(), hosts, &LatencyRange::sustained_us),
+                        alternatives, kSlownessMargin, now);
 }
 
-bool CanReceiveLeadership(const ControlHost& host, std::span<const ControlHost> hosts) {
+// A starved process lengthens every stage, and a slow disk lengthens the calls to its member.
+proto::SlowStage FindSlowStage(ControlHosts hosts) {
+  const ControlHost& host = hosts.front();
+  const Duration min_latency = ComputeLatency(host, hosts, &LatencyRange::sustained_us) / 3;
+  if (1us * host.report.loop_delay().recent_us() > min_latency) return proto::SLOW_STAGE_CPU;
+  if (1us * host.report.sync().recent_us() > min_latency) return proto::SLOW_STAGE_DISK;
+  const std::vector<Duration> local_calls =
+      ListMemberLatencies(host, hosts.first(1), &LatencyRange::recent_us);
+  return !local_calls.empty() && local_calls.front() > min_latency ? proto::SLOW_STAGE_CPU
+                                                                   : proto::SLOW_STAGE_NETWORK;
+}
+
+const ControlHost* SelectSuccessor(ControlHosts hosts) {
+  const ControlHost* successor = nullptr;
+  Duration min_latency = Duration::max();
+  for (const ControlHost& host : hosts.subspan(1)) {
+    const std::optional<AlternativeLatency> alternative = AssessAlternative(host, hosts);
+    if (!alternative || !host.report.can_append() || host.report.has_slowness()) continue;
+    const Duration latency = std::max(alternative->recent_latency, alternative->loaded_latency);
+    if (latency >= min_latency) continue;
+    min_latency = latency;
+    successor = &host;
+  }
+  return successor;
+}
+
+bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts) {
   const auto get_member_id = [](const ControlHost& other) { return other.report.member_id(); };
   // If several coordinators list one member first, its host is unknown.
-  return host.latencies.etcd_us() != 0 && host.latencies.disk_us() != 0 &&
-         GetTotalLatency(host.latencies) <= kMaxTransfereeLatency &&
+  return HasMeasuredMember(host, hosts) &&
+         ComputeLatency(host, hosts, &LatencyRange::recent_us) <= kMaxTransfereeLatency &&
          std::ranges::count(hosts, get_member_id(host), get_member_id) == 1;
 }
 

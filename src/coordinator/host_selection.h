@@ -1,10 +1,11 @@
-// Pure functions that find the slow one among the control hosts.
+// Pure functions that compare the control hosts.
 #pragma once
 
 #include <span>
 #include <string>
 
 #include "proto/health.pb.h"
+#include "runtime/slowness.h"
 
 namespace waybill {
 
@@ -12,19 +13,19 @@ namespace waybill {
 struct ControlHost {
   std::string address;
   proto::ControlHostReport report;
-  proto::StageLatencies latencies;
 };
 
-using RoundTripList = google::protobuf::RepeatedPtrField<proto::RoundTrip>;
+// In each function, hosts starts with the caller's own.
+using ControlHosts = std::span<const ControlHost>;
 
-// Does nothing if latency_us is 0.
-void AddRoundTrip(RoundTripList& round_trips, uint64_t peer_id, uint32_t latency_us);
+// Compares what the own host would add to a commit with what the others would.
+Slowness UpdateHostSlowness(const Slowness& slowness, ControlHosts hosts, TimePoint now);
+// The stage that contributes most to the latency of the own host.
+proto::SlowStage FindSlowStage(ControlHosts hosts);
 
-// Derives each host's latencies from all the reports. A round trip does not tell which end is slow,
-// but a slow host has only slow links, and each of the others has a fast one.
-void AttributeLatencies(std::span<ControlHost> hosts);
-
+// The fastest other host that can append and is not slow, or null.
+const ControlHost* SelectSuccessor(ControlHosts hosts);
 // Whether etcd's leadership may be transferred to the member of host, which is one of hosts.
-bool CanReceiveLeadership(const ControlHost& host, std::span<const ControlHost> hosts);
+bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts);
 
 }  // namespace waybill

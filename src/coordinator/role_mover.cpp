@@ -1,10 +1,10 @@
 #include "coordinator/role_mover.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "common/log.h"
 #include "coordinator/handover.h"
-#include "health/stage_latencies.h"
+#include "health/slow_machines.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -12,17 +12,13 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kDrainTimeout = 150ms;
-// A cooldown returns to its minimum after this many times its length without a move.
-constexpr int kCooldownResetFactor = 8;
+// A handover that fails stalls the commits for kSuccessionTimeout.
+constexpr Backoff kHandoverBackoff(1s, 60s);
+constexpr Duration kMinLeaderMoveInterval = 500ms;
+constexpr Duration kMaxLeaderMoveInterval = 30s;
+constexpr Duration kLeaderMoveResetDelay = 5s;
 
 }  // namespace
-
-void RoleMover::Cooldown::Start(TimePoint now) {
-  if (now >= reset_time_) backoff_.Reset();
-  const Duration delay = backoff_.GetNextDelay();
-  end_time_ = now + delay;
-  reset_time_ = now + kCooldownResetFactor * delay;
-}
 
 RoleMover::RoleMover(Clock& clock, const LogFollower& follower, Appender& appender,
                      Dispatcher& dispatcher, const HostMonitor& monitor, RpcClient& rpc,
@@ -33,16 +29,22 @@ RoleMover::RoleMover(Clock& clock, const LogFollower& follower, Appender& append
       dispatcher_(dispatcher),
       monitor_(monitor),
       rpc_(rpc),
-      options_(options) {}
+      options_(options),
+      leader_move_backoff_(kMinLeaderMoveInterval, kMaxLeaderMoveInterval) {}
 
 void RoleMover::AddMethods(RpcServer& server) {
   server.AddMethod(kAnnounceSuccessorMethod, std::bind_front(&RoleMover::HandleAnnouncement, this));
 }
 
 void RoleMover::FillReport(proto::ControlHostReport& report) const {
-  report.set_can_append(!is_stopping_ && follower_.IsLoaded() && follower_.GetStopStatus().ok() &&
-                        reassessment_time_ == TimePoint::max() &&
-                        !return_cooldown_.IsActive(clock_.GetTime()));
+  report.set_can_append(!is_stopping_ && follower_.IsLoaded() && follower_.GetStopStatus().ok());
+  const TimePoint now = clock_.GetTime();
+  if (was_appending_when_slow_) report.set_loaded_latency_us(slowness_.GetLoadedLatency(now) / 1us);
+  if (slowness_.IsSlow(now)) {
+    report.mutable_slowness()->set_stage(slow_stage_);
+    report.mutable_slowness()->set_latency_us(slowness_.latency / 1us);
+    report.mutable_slowness()->set_peer_latency_us(slowness_.alternative_latency / 1us);
+  }
   options_.add_log_latencies(report);
 }
 
@@ -54,64 +56,63 @@ void RoleMover::AddMetrics(MetricSet& metrics) const {
 }
 
 Task<> RoleMover::RunLoop() {
+  Backoff handover_backoff = kHandoverBackoff;
+  TimePoint next_handover_time = TimePoint::min();
   while (true) {
     co_await SleepFor(clock_, kCheckInterval);
     if (is_stopping_) co_return;
     const TimePoint now = clock_.GetTime();
     const std::vector<ControlHost> hosts = monitor_.ListHosts();
-    const ControlHost& own_host = hosts.front();
-    if (now >= reassessment_time_) {
-      reassessment_time_ = TimePoint::max();
-      // A host that became fast by losing the roles would be slow again with them.
-      if (std::ranges::none_of(hosts, [&](const ControlHost& other) {
-            return IsClearlySlower(own_host.latencies, other.latencies);
-          })) {
-        return_cooldown_.Start(now);
-      }
-    }
+    AssessOwnHost(hosts);
+    if (!slowness_.IsSlow(now)) handover_backoff.Reset();
     if (!appender_.CanChangeCluster() ||
         now < follower_.GetRunStartTime() + kTakeoverReadinessDelay) {
       continue;
     }
-    if (const ControlHost* successor = SelectSuccessor(hosts)) {
+    const bool should_hand_over = slowness_.IsSlow(now) && now >= next_handover_time;
+    if (const ControlHost* successor = should_hand_over ? SelectSuccessor(hosts) : nullptr) {
       co_await HandOverRoles(*successor, hosts);
-    } else if (own_host.report.can_lead() && CanReceiveLeadership(own_host, hosts) &&
-               !leader_move_cooldown_.IsActive(now)) {
-      leader_move_cooldown_.Start(now);
-      // etcd drops the proposals that arrive during a transfer, most of them silently.
-      co_await appender_.SuspendAppends(kDrainTimeout);
-      co_await MoveLeader(own_host, hosts);
-      appender_.ResumeAppends();
+      next_handover_time = clock_.GetTime() + handover_backoff.GetNextDelay();
+    } else {
+      co_await MoveLeaderToOwnHost(hosts);
     }
   }
 }
 
-const ControlHost* RoleMover::SelectSuccessor(std::span<const ControlHost> hosts) const {
+void RoleMover::AssessOwnHost(ControlHosts hosts) {
+  const TimePoint now = clock_.GetTime();
+  const Slowness previous = std::exchange(slowness_, UpdateHostSlowness(slowness_, hosts, now));
+  if (slowness_.end_time == previous.end_time) return;
+  slow_stage_ = FindSlowStage(hosts);
+  if (previous.IsSlow(now)) return;
+  was_appending_when_slow_ = appender_.IsActive();
+  LogWarning("this machine is slow, and gives up its roles",
+             {{"stage", GetStageName(slow_stage_)},
+              {"latency_us", slowness_.latency / 1us},
+              {"peer_latency_us", slowness_.alternative_latency / 1us}});
+}
+
+Task<> RoleMover::MoveLeaderToOwnHost(ControlHosts hosts) {
+  const TimePoint now = clock_.GetTime();
   const ControlHost& own_host = hosts.front();
-  const ControlHost* best = nullptr;
-  if (reassessment_time_ != TimePoint::max()) return best;
-  for (const ControlHost& host : hosts) {
-    if (host.report.can_append() && host.latencies.network_us() != 0 &&
-        (host.latencies.etcd_us() != 0 || own_host.latencies.etcd_us() == 0) &&
-        IsClearlySlower(own_host.latencies, host.latencies) &&
-        (best == nullptr || GetTotalLatency(host.latencies) < GetTotalLatency(best->latencies))) {
-      best = &host;
-    }
+  if (!own_host.report.can_lead() || slowness_.IsSlow(now) || now < next_leader_move_time_ ||
+      !CanReceiveLeadership(own_host, hosts)) {
+    co_return;
   }
-  return best;
+  if (now >= next_leader_move_time_ + kLeaderMoveResetDelay) leader_move_backoff_.Reset();
+  next_leader_move_time_ = now + leader_move_backoff_.GetNextDelay();
+  // etcd drops the proposals that arrive during a transfer, most of them silently.
+  co_await appender_.SuspendAppends(kDrainTimeout);
+  co_await MoveLeader(own_host, hosts);
+  appender_.ResumeAppends();
 }
 
 // Whatever this host sends may be delayed, so no step waits for the reply to an earlier one.
-Task<> RoleMover::HandOverRoles(const ControlHost& successor, std::span<const ControlHost> hosts) {
+Task<> RoleMover::HandOverRoles(const ControlHost& successor, ControlHosts hosts) {
   co_await appender_.SuspendAppends(kDrainTimeout);
   if (appender_.CanChangeCluster()) {
     ++handover_count_;
-    LogWarning("this host is slow: handing over appending",
-               {{"peer", successor.address},
-                {"latencies", hosts.front().latencies.ShortDebugString()},
-                {"peer_latencies", successor.latencies.ShortDebugString()}});
-    reassessment_time_ =
-        clock_.GetTime() + int{SustainedLatency::kWindowCount} * SustainedLatency::kWindow;
+    LogInfo("handing over to a faster host", {{"peer", successor.address}});
     proto::AnnounceSuccessorRequest request;
     request.set_history_id(follower_.GetState().GetHistoryId());
     request.set_successor_address(successor.address);
@@ -152,7 +153,7 @@ Task<StatusOr<proto::AnnounceSuccessorResponse>> RoleMover::HandleAnnouncement(
   co_return proto::AnnounceSuccessorResponse();
 }
 
-Task<> RoleMover::MoveLeader(const ControlHost& host, std::span<const ControlHost> hosts) {
+Task<> RoleMover::MoveLeader(const ControlHost& host, ControlHosts hosts) {
   if (host.report.is_leader() || !CanReceiveLeadership(host, hosts)) co_return;
   ++leader_move_count_;
   const TimePoint start_time = clock_.GetTime();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "coordinator/dispatcher.h"
 #include "coordinator/host_monitor.h"
 #include "runtime/backoff.h"
@@ -25,12 +23,13 @@ class RoleMover {
 
  private:
   Task<> RunLoop();
-  const ControlHost* SelectSuccessor(std::span<const ControlHost> hosts) const;
-  Task<> HandOverRoles(const ControlHost& successor, std::span<const ControlHost> hosts);
+  void AssessOwnHost(ControlHosts hosts);
+  Task<> MoveLeaderToOwnHost(ControlHosts hosts);
+  Task<> HandOverRoles(const ControlHost& successor, ControlHosts hosts);
   Task<> AnnounceSuccessor(std::string address, proto::AnnounceSuccessorRequest request);
   Task<StatusOr<proto::AnnounceSuccessorResponse>> HandleAnnouncement(
       proto::AnnounceSuccessorRequest request);
-  Task<> MoveLeader(const ControlHost& host, std::span<const ControlHost> hosts);
+  Task<> MoveLeader(const ControlHost& host, ControlHosts hosts);
 
   Clock& clock_;
   const LogFollower& follower_;
@@ -41,24 +40,13 @@ class RoleMover {
   const CoordinatorOptions& options_;
   bool is_stopping_ = false;
 
-  // Delays a move for longer each time that it is needed again soon.
-  class Cooldown {
-   public:
-    Cooldown(Duration min_delay, Duration max_delay) : backoff_(min_delay, max_delay) {}
+  Slowness slowness_;
+  proto::SlowStage slow_stage_ = proto::SLOW_STAGE_NETWORK;
+  bool was_appending_when_slow_ = false;
 
-    void Start(TimePoint now);
-    bool IsActive(TimePoint now) const { return now < end_time_; }
-
-   private:
-    Backoff backoff_;
-    TimePoint end_time_ = TimePoint::min();
-    TimePoint reset_time_ = TimePoint::min();
-  };
-  Cooldown leader_move_cooldown_{500ms, 60s};
-  // While it is active, this host does not offer to be the successor.
-  Cooldown return_cooldown_{15s, 3600s};
-  // When the measurements no longer include the time before this host's last handover.
-  TimePoint reassessment_time_ = TimePoint::max();
+  // Bounds the stalls if the transfers fail, or if something keeps undoing them.
+  Backoff leader_move_backoff_;
+  TimePoint next_leader_move_time_ = TimePoint::min();
 
   uint64_t handover_count_ = 0;
   uint64_t leader_move_count_ = 0;

@@ -11,6 +11,7 @@
 #include "gateway/traffic_json.h"
 #include "gateway/upgrade_json.h"
 #include "health/problems.h"
+#include "health/slow_machines.h"
 #include "manifest/operation_table.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/settings.h"
@@ -75,6 +76,10 @@ Json RenderProcess(const proto::Process& process, HealthState state) {
           {"state", GetStateName(state)}};
 }
 
+Json RenderSlowStage(const proto::SlownessReport* slowness) {
+  return slowness == nullptr ? Json() : Json(GetStageName(slowness->stage()));
+}
+
 Json RenderNodes(const ClusterHealth& health) {
   const proto::ClusterStatusResponse& status = health.GetStatus();
   Json nodes = Json::array();
@@ -88,6 +93,7 @@ Json RenderNodes(const ClusterHealth& health) {
     entry["drained"] = std::ranges::count(status.topology().drained_node_ids(), id) > 0;
     entry["disk_full"] = node.disk().is_full();
     entry["disk_error"] = MakeOptionalText(node.health().disk_error());
+    entry["slow_stage"] = RenderSlowStage(node_health.FindSlowness());
     const uint64_t capacity = node.disk().capacity_byte_count();
     entry["disk_capacity_bytes"] = MakeOptionalCount(capacity);
     entry["disk_available_bytes"] =
@@ -106,6 +112,7 @@ Json RenderCoordinators(const ClusterHealth& health) {
     const proto::Process& process = *coordinator.process;
     Json& entry = coordinators.emplace_back(RenderProcess(process, coordinator.state));
     entry["active"] = process.rpc_address() == health.GetStatus().header().rpc_address();
+    entry["slow_stage"] = RenderSlowStage(coordinator.FindSlowness());
   }
   return coordinators;
 }

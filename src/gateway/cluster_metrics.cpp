@@ -59,6 +59,16 @@ void AddNodeMetrics(const Json& document, MetricSet& metrics) {
   }
 }
 
+void AddSlownessMetrics(const Json& processes, MetricSet& metrics) {
+  for (const Json& process : processes) {
+    if (process.at("slow_stage").is_null()) continue;
+    metrics.AddGauge(
+        "waybill_cluster_machine_slow",
+        "1 for a node or a coordinator's host that is much slower than its peers.", 1,
+        {{"machine", GetText(process, "name")}, {"stage", GetText(process, "slow_stage")}});
+  }
+}
+
 void AddProblemMetrics(const Json& problems, MetricSet& metrics) {
   std::set<std::pair<std::string, std::string>> types;
   for (const Json& problem : problems) {
@@ -152,6 +162,8 @@ void AddClusterMetrics(const proto::ClusterStatusResponse& status, MetricSet& me
   for (const Json& shard : document.at("shards")) AddShardMetrics(shard, metrics);
   AddProblemMetrics(document.at("problems"), metrics);
   AddNodeMetrics(document, metrics);
+  AddSlownessMetrics(document.at("nodes"), metrics);
+  AddSlownessMetrics(document.at("coordinators"), metrics);
   AddUpgradeMetrics(document.at("upgrade"), metrics);
   AddRetentionMetrics(status, metrics);
   if (status.coordinator_error().empty()) AddOperationMetrics(status, metrics);

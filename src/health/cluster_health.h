@@ -35,6 +35,12 @@ HealthState GetMemberState(const proto::EtcdMemberStatus& member);
 const std::string& GetMemberName(const proto::EtcdMemberStatus& member);
 
 struct NodeHealth {
+  // Null unless it is up and slow.
+  const proto::SlownessReport* FindSlowness() const {
+    const proto::HealthReport& report = status->health();
+    return state == HealthState::kUp && report.has_slowness() ? &report.slowness() : nullptr;
+  }
+
   const proto::Process* process = nullptr;
   const proto::NodeStatus* status = &proto::NodeStatus::default_instance();
   HealthState state = HealthState::kDown;
@@ -42,6 +48,11 @@ struct NodeHealth {
 };
 
 struct CoordinatorHealth {
+  // Null unless its host is slow.
+  const proto::SlownessReport* FindSlowness() const {
+    return status->has_slowness() ? &status->slowness() : nullptr;
+  }
+
   const proto::Process* process = nullptr;
   const proto::CoordinatorStatus* status = &proto::CoordinatorStatus::default_instance();
   HealthState state = HealthState::kUnknown;

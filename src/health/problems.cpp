@@ -9,6 +9,7 @@
 #include <set>
 
 #include "health/problem_text.h"
+#include "health/slow_machines.h"
 
 namespace waybill {
 namespace {
@@ -383,9 +384,10 @@ std::string_view GetSeverityName(Severity severity) {
 
 std::vector<Problem> ListProblems(const ClusterHealth& health) {
   ProblemList problems;
-  for (const auto add_problems : {AddLogProblems, AddShardProblems, AddDownNodeProblems,
-                                  AddNodeFaults, AddCoordinatorProblems, AddEtcdProblems,
-                                  AddMissingHostProblems, AddLinkProblems, AddReplicaProblems}) {
+  for (const auto add_problems :
+       {AddLogProblems, AddShardProblems, AddDownNodeProblems, AddNodeFaults,
+        AddCoordinatorProblems, AddEtcdProblems, AddMissingHostProblems, AddLinkProblems,
+        AddReplicaProblems, AddSlowMachineProblems}) {
     add_problems(health, problems);
   }
   std::ranges::stable_sort(problems, {}, &Problem::severity);

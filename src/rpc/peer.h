@@ -86,6 +86,9 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
 
   const std::string& GetAddress() const { return address_; }
   bool IsReachable() const { return failure_.ok(); }
+  uint64_t GetRetransmissionCount() const {
+    return connection_ == nullptr ? 0 : connection_->GetRetransmissionCount();
+  }
   // Postpones the expiry, for a caller that avoids the address because it is unreachable.
   void RecordInterest();
   // True if the address is unreachable and has not been used for a long time.

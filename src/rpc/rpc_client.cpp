@@ -39,6 +39,11 @@ bool RpcClient::IsReachable(std::string_view address) const {
   return false;
 }
 
+uint64_t RpcClient::GetRetransmissionCount(std::string_view address) const {
+  const auto entry = peers_by_address_.find(address);
+  return entry == peers_by_address_.end() ? 0 : entry->second->GetRetransmissionCount();
+}
+
 void RpcClient::ForgetPeer(std::string_view address) {
   peers_by_address_.erase(address);
   std::erase_if(peers_, [&](const auto& peer) { return peer->GetAddress() == address; });

@@ -60,6 +60,8 @@ class RpcClient {
   void ForgetPeer(std::string_view address);
 
   const LossCounts& GetLossCounts() const { return context_.losses; }
+  // Of the current connection to address, or 0.
+  uint64_t GetRetransmissionCount(std::string_view address) const;
 
  private:
   template <typename Response>

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kCallTimeout = 750ms;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr int kSyncsPerCommitTimeout = 10;
 // A shorter series of failures can be a leader election.
 constexpr Duration kMinDownDuration = 1s;
 // etcd states its quota only in its own metrics, which are large. It changes only at a restart.
@@ -79,7 +80,11 @@ Task<> EtcdMonitor::FollowEndpoints() {
 Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
   Clock& clock = runtime_.clock;
   for (TimePoint down_time = TimePoint::max();;) {
-    const auto list = co_await log_.ListMembersAfterCommit(endpoint);
+    // Members whose disks are all slow are not down. A commit waits for several syncs in a row.
+    const Duration sync_time =
+        1us * sync_latency_.GetRange(clock.GetTime()).value_or(proto::LatencyRange()).recent_us();
+    EtcdAdmin admin(log_.GetClient(), EtcdAdmin::kTimeout + kSyncsPerCommitTimeout * sync_time);
+    const auto list = co_await admin.ListMembersAfterCommit(endpoint);
     if (list.ok()) {
       down_time = TimePoint::max();
       member.is_up = true;
@@ -103,13 +108,16 @@ Task<> EtcdMonitor::PollSyncLatency() {
       sync_latency_.AddSample(std::chrono::round<Duration>(mean), runtime_.clock.GetTime());
     }
     previous = totals.value_or(previous);
-    co_await SleepFor(runtime_.clock, SustainedLatency::kWindow);
+    co_await SleepFor(runtime_.clock,
+                      ProbeLatency::kMaxIntervalsPerSample * ProbeLatency::kInterval);
   }
 }
 
 void EtcdMonitor::AddLatencies(proto::ControlHostReport& report) const {
   leadership_.FillReport(report);
-  report.set_sync_us(sync_latency_.GetMicroseconds(runtime_.clock.GetTime()));
+  if (const auto sync = sync_latency_.GetRange(runtime_.clock.GetTime())) {
+    *report.mutable_sync() = *sync;
+  }
 }
 
 void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {

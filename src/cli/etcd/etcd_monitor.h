@@ -51,7 +51,7 @@ class EtcdMonitor {
   const std::shared_ptr<TlsContext> tls_;  // Null without TLS.
   std::map<std::string, Quota> quotas_;    // By endpoint.
   std::map<std::string, Member> members_;  // By endpoint.
-  SustainedLatency sync_latency_;          // Of the co-located member.
+  ProbeLatency sync_latency_;              // Of the co-located member.
   TaskScope tasks_;
 };
 

@@ -10,7 +10,9 @@ from harness.waiting import wait_until
 
 
 def get_problems(cluster: Cluster) -> dict[str, Any]:
-    return {problem["kind"]: problem for problem in cluster.get_status()["problems"]}
+    """Omit the notices about slow machines, which a loaded test machine can cause at any time."""
+    problems = cluster.get_status()["problems"]
+    return {row["kind"]: row for row in problems if not row["kind"].endswith("_slow")}
 
 
 def wait_for_problems(cluster: Cluster, *expected_kinds: str) -> dict[str, Any]:

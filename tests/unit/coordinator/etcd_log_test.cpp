@@ -243,7 +243,7 @@ TEST_F(EtcdLogTest, FailsWithoutAQuorumAndRecovers) {
 
 TEST_F(EtcdLogTest, CompactsOnlyTheHistoryBeyondTheRetention) {
   internal::EtcdClient client(loop_.GetRuntime(), cluster_.GetEndpoints());
-  internal::AdaptiveTimeout timeout(kTestTimeout, kTestTimeout);
+  AdaptiveTimeout timeout(kTestTimeout, kTestTimeout);
   etcd::RangeRequest request;
   request.set_key("waybill/v1/head");
   request.set_revision(2);  // The first write.
@@ -278,16 +278,20 @@ TEST(EtcdLogWithoutServerTest, NamesTheEndpointInItsError) {
 }
 
 TEST(AdaptiveTimeoutTest, FollowsTheLatencyWithinItsBounds) {
-  internal::AdaptiveTimeout timeout(600ms, 4800ms);
-  timeout.RecordLatency(3ms);
-  EXPECT_EQ(timeout.GetHedgeDelay(), 50ms);
-  timeout.RecordLatency(100ms);
-  EXPECT_EQ(timeout.GetHedgeDelay(), 200ms);
-  timeout.RecordTimeout();
-  timeout.RecordTimeout();
-  EXPECT_EQ(timeout.GetTimeout(), 4800ms);
-  for (int count = 0; count < 3; ++count) timeout.RecordLatency(3ms);
-  EXPECT_EQ(timeout.GetTimeout(), 600ms);
+  AdaptiveTimeout timeout(600ms, 4800ms);
+  const TimePoint now = TimePoint() + 60s;
+  timeout.RecordAnswer(now - 3ms, now);
+  EXPECT_EQ(timeout.GetHedgeDelay(now), 50ms);
+  timeout.RecordTimeout(now - 600ms, now);
+  EXPECT_GE(timeout.GetTimeout(now), 1200ms);
+  timeout.RecordTimeout(now - 2400ms, now);
+  EXPECT_EQ(timeout.GetTimeout(now), 4800ms);
+  for (int count = 0; count < 50; ++count) timeout.RecordAnswer(now - 3ms, now);
+  EXPECT_EQ(timeout.GetTimeout(now), 600ms);
+  timeout.RecordAnswer(now - 100ms, now);
+  EXPECT_GE(timeout.GetHedgeDelay(now), 200ms);
+  EXPECT_LT(timeout.GetHedgeDelay(now), 250ms);
+  EXPECT_EQ(timeout.GetTimeout(now + LatencyEstimate::kLifetime), 600ms);
 }
 
 }  // namespace
