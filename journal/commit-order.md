@@ -13,10 +13,11 @@ reinserts parts whose entries are lost: a second, provisional version in the foo
 stand in, and the order could then change.
 
 **A version that the writer picks** before it encodes: one above the highest log index that it knows,
-and above its previous part's. A part commits only on the head that it was checked against, and in a
-record whose index is at least its version, so the versions of a shard's parts rise strictly in commit
-order, across writers, splits and epochs. Nothing is inherited, and the version is the same in the
-manifest, the quarantine and a backup. This one stays.
+and above the previous part's, which the manifest keeps. A part commits only on the head that it was
+checked against, so the versions of a shard's parts rise strictly in commit order, across writers,
+splits and epochs. Nothing is inherited, and the version is the same in the manifest, the quarantine
+and a backup. This one stays. Its first form did not keep the version in the manifest, and
+[throttled the commit pipeline](commit-pipeline.md#a-wrong-guess).
 
 ## Restores
 

@@ -60,6 +60,8 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
   successor.cutoff_us_ = predecessors.front()->cutoff_us_;
   const HashRange hash_range = FromProto(shard.hash_range());
   for (const Manifest* predecessor : predecessors) {
+    successor.head_commit_version_ =
+        std::max(successor.head_commit_version_, predecessor->head_commit_version_);
     for (const ManifestEntry& loss : predecessor->losses_) {
       if (loss.visible_range.Overlaps(hash_range)) AddLoss(loss, successor.losses_);
     }
@@ -91,6 +93,7 @@ void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   version_ = snapshot.version();
   head_ = FromProto(snapshot.head());
   head_version_ = snapshot.head_version();
+  head_commit_version_ = snapshot.head_commit_version();
   cutoff_us_ = ReadCutoff(snapshot);
   SetLosses(snapshot.losses());
 }
@@ -104,6 +107,7 @@ void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
   snapshot.set_version(version_);
   ToProto(head_, snapshot.mutable_head());
   snapshot.set_head_version(head_version_);
+  snapshot.set_head_commit_version(head_commit_version_);
   WriteCutoff(cutoff_us_, snapshot);
   for (const ManifestEntry& loss : losses_) ToProto(loss, snapshot.add_losses());
 }
@@ -146,6 +150,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   if (edit.has_head()) {
     head_ = FromProto(edit.head());
     head_version_ = edit.version();
+    head_commit_version_ = edit.head_commit_version();
   }
 }
 

@@ -67,6 +67,8 @@ class Manifest {
   // The id of the last inserted part, whose creator is the shard's current writer. Never reused.
   PartId GetHead() const { return head_; }
   LogIndex GetHeadVersion() const { return head_version_; }
+  // No row that was inserted in this epoch has a higher one.
+  uint64_t GetHeadCommitVersion() const { return head_commit_version_; }
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
   const ManifestEntry* FindEntry(PartId id) const;
@@ -108,6 +110,7 @@ class Manifest {
   LogIndex version_ = 0;
   PartId head_;
   LogIndex head_version_ = 0;
+  uint64_t head_commit_version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   // At most the last event time of each entry. A day's parts all end near its end, so the entries
   // are rarely scanned, and need no index by time.

@@ -79,8 +79,7 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
                                                            const proto::Shard& shard,
                                                            const Commit& commit) {
   // From here on the pending edits concern this commit only through the head.
-  if (index_ < request.min_version() || OverlapsPendingEdit(shard.id(), commit))
-    return std::nullopt;
+  if (OverlapsPendingEdit(shard.id(), commit)) return std::nullopt;
   const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
   if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
   const bool has_head_moved = FromProto(request.expected_head()) != FindHead(shard.id(), manifest);
@@ -98,6 +97,9 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (!ReserveBytes(size)) return std::nullopt;
   commit_effects_size_ += size;
   AddEffects(shard.id(), manifest, commit);
+  if (commit.IsInsert() && state_.GetTopology()->HasFeature(kCommitOrderFeature)) {
+    edits_.at(shard.id())->set_head_commit_version(request.commit_version());
+  }
   return proto::COMMIT_OUTCOME_COMMITTED;
 }
 

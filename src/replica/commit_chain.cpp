@@ -24,11 +24,14 @@ bool CommitChain::ContainsAnyRow(const RowBatch& batch) const {
 }
 
 CommitChain::LinkHandle CommitChain::AddLink() {
-  Link link{.identity = {context_.topology->GetClusterId(),
-                         context_.part_ids.GenerateId(PartOrigin::kInsert), state_.GetHashRange(),
-                         context_.topology->GetFormats().part, state_.GetKnownIndex() + 1},
-            .expected_head = state_.GetManifest().GetHead(),
-            .head_version = state_.GetManifest().GetHeadVersion()};
+  Link link{
+      .identity = {context_.topology->GetClusterId(),
+                   context_.part_ids.GenerateId(PartOrigin::kInsert), state_.GetHashRange(),
+                   context_.topology->GetFormats().part,
+                   std::max(state_.GetKnownIndex(), state_.GetManifest().GetHeadCommitVersion()) +
+                       1},
+      .expected_head = state_.GetManifest().GetHead(),
+      .head_version = state_.GetManifest().GetHeadVersion()};
   if (!links_.empty()) {
     const PartIdentity& previous = links_.back().identity;
     link.expected_head = previous.id;
@@ -79,7 +82,7 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   proto::CommitRequest request;
   ToProto(MakeEntry(link->part->GetInfo()), request.add_added());
   ToProto(link->expected_head, request.mutable_expected_head());
-  request.set_min_version(link->identity.commit_version);
+  request.set_commit_version(link->identity.commit_version);
   poll.FillHolders(request);
   link->is_sent = true;
   changed_.NotifyAll();

@@ -239,7 +239,7 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
              (!other.part_ids.empty() && other.part_ids.back() == entry.part.id);
     };
     is_valid =
-        stamp.commit_version <= log_index_ && stamp.order_version <= stamp.commit_version &&
+        stamp.order_version <= stamp.commit_version &&
         std::ranges::all_of(model_.GetShipmentEvents(event.GetRow().GetShipmentId()), is_earlier);
     event.stamp = stamp;
   }

@@ -1,6 +1,7 @@
 // Inserts that follow an uncommitted one, and records that follow an unconfirmed one.
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 
 #include "unit/manifest/test_cluster.h"
@@ -85,14 +86,14 @@ TEST_F(ChainedCommitTest, CommitThatNamesAnUnconfirmedPartWaits) {
   EXPECT_EQ(AddCommit(MakeMerge({input})), std::nullopt);
 }
 
-TEST_F(ChainedCommitTest, InsertWaitsForItsVersion) {
+TEST_F(ChainedCommitTest, ManifestKeepsTheCommitVersionOfItsHead) {
   auto request = MakeInsert();
-  request.set_min_version(GetState().GetNextIndex() + 1);
-  StartRecord();
-  EXPECT_EQ(AddCommit(request), std::nullopt);
-  SendRecord();
-  StartRecord();
-  EXPECT_EQ(AddCommit(request), kCommitted);
+  request.set_commit_version(GetState().GetNextIndex() + 100);
+  CommitPart(MakeMerge({CommitPart(request)}));
+  const Manifest loaded(GetManifest().MakeSnapshot());
+  const std::array predecessors = {&GetManifest(2), &loaded};
+  EXPECT_EQ(Manifest::MakeSuccessor(predecessors, {}).GetHeadCommitVersion(),
+            request.commit_version());
 }
 
 TEST_F(ChainedCommitTest, OnlyCommitsMayPrecedeAChainedRecord) {
