@@ -10,7 +10,7 @@ tests:
       - {series: 'up{job="waybill", scope="cluster", instance="a"}', values: _x9 1x4 0x20}
       - {series: 'up{job="waybill", scope="cluster", instance="b"}', values: _x9 1x14 0x10}
     promql_expr_test:
-      - expr: &firing count by (alertname, instance, shard, node, coordinator, member, endpoint) (ALERTS{alertstate="firing"})
+      - expr: &firing count by (alertname, instance, shard, node, coordinator, member, endpoint, machine, stage) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="WaybillNoClusterView"}', value: 1}]
       - {expr: *firing, eval_time: 22m, exp_samples: []}
