@@ -2,6 +2,7 @@
 #include "simulation/cluster/seed_runner.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,7 +17,8 @@
 namespace waybill {
 namespace {
 
-constexpr unsigned kSeedTimeoutSeconds = 300;
+// CPU time, so that the load of the machine does not fail a seed.
+constexpr rlim_t kMaxSeedCpuSeconds = 300;
 
 struct Arguments {
   uint64_t first_seed = 1;
@@ -36,7 +38,9 @@ struct Child {
 
 void RunChild(const SimulatorDefinition& simulator, const Arguments& arguments,
               const Child& child) {
-  alarm(kSeedTimeoutSeconds + arguments.min_seconds);
+  const rlim_t max_cpu_seconds = kMaxSeedCpuSeconds + arguments.min_seconds;
+  const rlimit cpu_limit{.rlim_cur = max_cpu_seconds, .rlim_max = max_cpu_seconds + 1};
+  WAYBILL_CHECK(setrlimit(RLIMIT_CPU, &cpu_limit) == 0);
   const SimulationResult result =
       simulator.run_seed(child.seed, arguments.is_verbose, arguments.min_seconds * 1s);
   nlohmann::json json = {{"trace_hash", result.trace_hash}, {"counters", result.counters}};
