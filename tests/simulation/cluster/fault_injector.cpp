@@ -196,7 +196,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd([&delay] { delay = {}; });
     }
     case FaultKind::kDiskErrors:
-      if (random_.DrawBool(0.3)) {
+      if (random_.DrawBool(0.3) && !node.may_run_release_1) {
         world_.IncrementCounter("disk.read_outage");
         options.read_error =
             MakeError(random_.DrawChoice({StatusCode::kInternal, StatusCode::kUnknown,

@@ -200,7 +200,7 @@ ManifestChecker::ReplicaDisks ManifestChecker::ReadDisks(const ShardModel& shard
     const SimulatedDisk& disk = replica.node->process.GetDisk();
     disks.push_back({replica, FindDurableParts(disk)});
     // Repeated read errors move an intact copy to the quarantine, where fetches still find it.
-    if (disk.GetIoErrorCount() > 0 || replica.node->may_run_release_1) {
+    if (disk.GetIoErrorCount() > 0) {
       disks.back().parts.merge(FindPartsQuarantinedByIoError(disk));
     }
   }

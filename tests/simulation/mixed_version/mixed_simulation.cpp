@@ -34,6 +34,8 @@ Scenario DrawMixedScenario(bool is_long_run, Random& random) {
   }
   // The faults start again after the forgotten nodes are removed, which leaves at least three.
   if (scenario.faults.damaged_node_index) *scenario.faults.damaged_node_index %= 3;
+  // The checkers' cost is quadratic in the event count, and a run has five workloads.
+  scenario.workload.max_batch_size = std::min<size_t>(scenario.workload.max_batch_size, 10);
   if (is_long_run) ReduceRates(scenario);
   return scenario;
 }
