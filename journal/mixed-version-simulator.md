@@ -37,3 +37,5 @@ Each release has its own queue of ready coroutines, so every adapter callback en
   makes the checker read release 1's entries again (4 seeds).
 - Four seeds hit the limit of 300 s, which was elapsed time on a machine with a load of 150. The limit
   is now CPU time, and batches have at most 10 events, because the checkers' cost is quadratic.
+- A segment was quarantined with an unsynced write, and a later power loss tore that write. The checker
+  allowed the old and the new bytes, but no mixture of them (1 seed).

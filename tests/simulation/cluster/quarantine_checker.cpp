@@ -17,6 +17,17 @@ std::optional<std::string_view> ParseEntryId(std::string_view path) {
   return RemoveSuffix(path.substr(kPrefix.size()), kDataSuffix);
 }
 
+// A power loss may keep any subset of the sectors that were unsynced when the file was moved.
+bool IsUnchanged(std::string_view bytes, std::string_view durable_bytes,
+                 std::string_view cached_bytes) {
+  if (bytes == durable_bytes || bytes == cached_bytes) return true;
+  if (bytes.size() != durable_bytes.size() || bytes.size() != cached_bytes.size()) return false;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    if (bytes[index] != durable_bytes[index] && bytes[index] != cached_bytes[index]) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 QuarantineChecker::QuarantineChecker(World& world, const Scenario& scenario,
@@ -70,8 +81,7 @@ void QuarantineChecker::CheckKnownEntries(const Server& node, const FileMap& fil
     if (file == files.end() && may_be_purged) {
       purge_requests_.erase({node.GetName(), id});
       world_.IncrementCounter("quarantine.purged");
-    } else if (file == files.end() ||
-               (file->second != entry.bytes && file->second != entry.cached_bytes)) {
+    } else if (file == files.end() || !IsUnchanged(file->second, entry.bytes, entry.cached_bytes)) {
       verdict_.ReportSafetyViolation("quarantine", "{} {} entry {}", node.GetName(),
                                      file == files.end() ? "lost" : "changed", id);
     } else if (!may_be_purged && !FindQuarantineRecord(files, id)) {
