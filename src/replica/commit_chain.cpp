@@ -70,7 +70,9 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
     poll.AddVote(
         peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
   }
-  // Prototype: the intent is appended while the syncs run. It has no abort, and reads do not wait.
+  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
+    co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
+  }
   // The requests share a connection, so they arrive in this order. One that does not is repeated.
   while (link != links_.begin() && !std::prev(link)->is_sent && !std::prev(link)->is_finished) {
     co_await changed_.Wait();
@@ -81,19 +83,10 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   ToProto(MakeEntry(link->part->GetInfo()), request.add_added());
   ToProto(link->expected_head, request.mutable_expected_head());
   request.set_commit_version(link->identity.commit_version);
-  const auto add_holder = [&](ReplicaId replica_id, LogIndex incarnation) {
-    proto::Holder& holder = *request.add_holders();
-    holder.set_replica_id(replica_id);
-    holder.set_incarnation(incarnation);
-  };
-  add_holder(state_.GetReplicaId(), context_.incarnation);
-  for (const Peer* peer : peers_.GetPeers()) add_holder(peer->replica_id, peer->incarnation);
+  poll.FillHolders(request);
   link->is_sent = true;
   changed_.NotifyAll();
   const auto outcome = co_await session_.SendCommit(state_, std::move(request));
-  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
-    co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
-  }
   link->is_sent = link->is_committed = outcome.ok() && *outcome == proto::COMMIT_OUTCOME_COMMITTED;
   if (link->is_committed || !outcome.ok()) co_return outcome.status();
   co_return MakeError(StatusCode::kUnavailable, "the coordinator answered {}",
