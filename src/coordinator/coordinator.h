@@ -20,9 +20,9 @@ struct CoordinatorOptions {
   ProbeOptions probe;
   // The least time between the starts of two appends. Each append costs etcd the same CPU time,
   // however many commands it carries.
-  Duration min_append_interval = 2ms;
+  Duration min_append_interval = 4ms;
   // Below the 16 records that the etcd launcher allows for when it proves a log complete.
-  size_t max_appends_in_flight = 4;
+  size_t max_appends_in_flight = 2;
   // A checkpoint round starts after this many records.
   uint64_t checkpoint_interval_records = 5000;
   // A replica that is further behind than this receives a snapshot.

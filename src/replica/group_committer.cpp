@@ -7,8 +7,8 @@ namespace waybill {
 namespace {
 
 // Stretches the group interval in a large cluster, so that the coordinator gets at most one commit
-// in this time.
-constexpr Duration kMinClusterCommitInterval = 60us;
+// in this time. It answers more slowly at a higher rate (journal/commit-pipeline.md).
+constexpr Duration kMinClusterCommitInterval = 200us;
 constexpr Backoff kCommitBackoff(2ms, 100ms);
 // A writer that has not heard from a coordinator for this long may have been paused and replaced.
 constexpr Duration kMaxManifestAge = 500ms;
