@@ -92,6 +92,7 @@ class Coordinator::Implementation {
     role_mover_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
+    host_monitor_.Start();
     role_mover_.Start();
     standby_monitor_.Start();
     operation_driver_.Start();

@@ -12,9 +12,13 @@ constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kReportLifetime = 1s;
 constexpr Duration kLossWindow = 2500ms;
-// As for nodes, 1% counts as about 10 ms. Such small counts are noisy, so the low estimate omits
-// one loss, and the high estimate counts each twice.
-constexpr Duration kLossPenalty = 7ms;
+// For each loss in kLossWindow beyond the tolerated ones.
+constexpr Duration kLossPenalty = 20ms;
+constexpr Duration kTimerInterval = 40ms;
+
+uint64_t ComputeLossPenaltyUs(size_t loss_count, size_t tolerated_count) {
+  return (loss_count - std::min(loss_count, tolerated_count)) * kLossPenalty / 1us;
+}
 
 }  // namespace
 
@@ -69,23 +73,36 @@ void HostMonitor::FillClusterStatus(proto::ClusterStatusResponse& status) const 
   }
 }
 
+// A round trip does not tell which end is slow, but only a slow host has no fast link.
+std::optional<proto::LatencyRange> HostMonitor::ComputeNetworkLatency() const {
+  std::optional<proto::LatencyRange> best;
+  size_t min_loss_count = SIZE_MAX;
+  size_t total_loss_count = 0;
+  for (const auto& [id, peer] : peers_) {
+    const std::optional<proto::LatencyRange> link = peer.round_trip.GetRange(clock_.GetTime());
+    if (!link) continue;
+    if (!best) best = link;
+    best->set_sustained_us(std::min(best->sustained_us(), link->sustained_us()));
+    best->set_recent_us(std::min(best->recent_us(), link->recent_us()));
+    min_loss_count = std::min(min_loss_count, peer.loss_times.size());
+    total_loss_count += peer.loss_times.size();
+  }
+  if (!best) return best;
+  // Such small counts are noisy, so the two estimates lie far apart.
+  best->set_sustained_us(best->sustained_us() +
+                         ComputeLossPenaltyUs(min_loss_count, /*tolerated_count=*/2));
+  best->set_recent_us(best->recent_us() +
+                      ComputeLossPenaltyUs(total_loss_count, /*tolerated_count=*/1));
+  return best;
+}
+
 proto::ControlHostReport HostMonitor::MakeReport() const {
   proto::ControlHostReport report;
   report.set_coordinator_id(own_id_);
-  const TimePoint now = clock_.GetTime();
-  // A round trip does not tell which end is slow, but only a slow host has no fast link.
-  for (const auto& [id, peer] : peers_) {
-    std::optional<proto::LatencyRange> link = peer.round_trip.GetRange(now);
-    if (!link) continue;
-    const size_t loss_count = peer.loss_times.size();
-    link->set_sustained_us(link->sustained_us() +
-                           (std::max<size_t>(loss_count, 1) - 1) * kLossPenalty / 1us);
-    link->set_recent_us(link->recent_us() + 2 * loss_count * kLossPenalty / 1us);
-    const proto::LatencyRange best = report.has_network() ? report.network() : *link;
-    report.mutable_network()->set_sustained_us(std::min(best.sustained_us(), link->sustained_us()));
-    report.mutable_network()->set_recent_us(std::min(best.recent_us(), link->recent_us()));
+  if (const auto latency = ComputeNetworkLatency()) *report.mutable_network() = *latency;
+  if (const auto delay = loop_delay_.GetRange(clock_.GetTime())) {
+    *report.mutable_loop_delay() = *delay;
   }
-  if (const auto delay = loop_delay_.GetRange(now)) *report.mutable_loop_delay() = *delay;
   fill_report_(report);
   return report;
 }
@@ -94,23 +111,31 @@ Task<StatusOr<proto::ControlHostReport>> HostMonitor::HandleReportRequest() cons
   co_return MakeReport();
 }
 
+// A round trip counts from when its call was due, or this process would miss its own stalls.
 Task<> HostMonitor::MonitorPeer(Peer& peer) {
-  while (true) {
-    const TimePoint start_time = clock_.GetTime();
+  for (TimePoint due_time = clock_.GetTime();;) {
+    co_await SleepUntil(clock_, due_time);
     auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kCallTimeout);
     if (!report.ok()) {
       // One that answers with an error is stopping, or of release 1.
       if (rpc_.IsReachable(peer.address)) peer.report_expiry_time = TimePoint::min();
-      co_await SleepFor(clock_, kRetryDelay);
+      due_time = clock_.GetTime() + kRetryDelay;
       continue;
     }
     const TimePoint now = clock_.GetTime();
-    peer.round_trip.AddSample(now - start_time, now);
+    peer.round_trip.AddSample(now - due_time, now);
     RecordLoss(peer);
     peer.report = *std::move(report);
     peer.report_expiry_time = now + kReportLifetime;
-    co_await SleepFor(clock_, kCallInterval);
-    loop_delay_.AddSample(clock_.GetTime() - now - kCallInterval, clock_.GetTime());
+    due_time = std::max(now, due_time + kCallInterval);
+  }
+}
+
+Task<> HostMonitor::MonitorLoopDelay() {
+  while (true) {
+    const TimePoint deadline = clock_.GetTime() + kTimerInterval;
+    co_await SleepUntil(clock_, deadline);
+    loop_delay_.AddSample(clock_.GetTime() - deadline, clock_.GetTime());
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "coordinator/host_selection.h"
@@ -23,6 +24,7 @@ class HostMonitor {
   HostMonitor(Clock& clock, RpcClient& rpc, std::string address, ReportSource fill_report);
 
   void AddMethods(RpcServer& server);
+  void Start() { tasks_.Spawn(MonitorLoopDelay()); }
   void ObserveTopology(const proto::Topology& topology);
 
   // This host, followed by those that have reported recently.
@@ -41,9 +43,11 @@ class HostMonitor {
     TaskScope calls;
   };
 
+  std::optional<proto::LatencyRange> ComputeNetworkLatency() const;
   proto::ControlHostReport MakeReport() const;
   Task<StatusOr<proto::ControlHostReport>> HandleReportRequest() const;
   Task<> MonitorPeer(Peer& peer);
+  Task<> MonitorLoopDelay();
   void RecordLoss(Peer& peer);
 
   Clock& clock_;
@@ -53,6 +57,7 @@ class HostMonitor {
   NodeId own_id_ = 0;
   ProbeLatency loop_delay_;
   std::map<NodeId, Peer> peers_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

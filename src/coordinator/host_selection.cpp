@@ -1,7 +1,6 @@
 #include "coordinator/host_selection.h"
 
 #include <algorithm>
-#include <optional>
 #include <vector>
 
 namespace waybill {
@@ -29,13 +28,27 @@ std::vector<Duration> ListMemberLatencies(const ControlHost& host, ControlHosts 
   return latencies;
 }
 
-// A round trip to the slower of the two processes of host, and a sync. Unknown stages count as 0.
-Duration ComputeLatency(const ControlHost& host, ControlHosts hosts, Estimator estimator) {
-  Duration round_trip = 1us * (host.report.network().*estimator)();
-  // The lowest latency bypasses the network, and the highest may be that of a slow observer.
-  const std::vector<Duration> member_latencies = ListMemberLatencies(host, hosts, estimator);
-  if (member_latencies.size() > 1) round_trip = std::max(round_trip, member_latencies[1]);
-  return round_trip + Duration(1us * (host.report.sync().*estimator)());
+// Each stage is 0 if it is unknown.
+using StageReader = Duration (*)(const ControlHost& host, ControlHosts hosts, Estimator estimator);
+
+Duration GetNetworkLatency(const ControlHost& host, ControlHosts /*hosts*/, Estimator estimator) {
+  return 1us * (host.report.network().*estimator)();
+}
+
+Duration GetSyncLatency(const ControlHost& host, ControlHosts /*hosts*/, Estimator estimator) {
+  return 1us * (host.report.sync().*estimator)();
+}
+
+// The lowest latency bypasses the network, and the highest may be that of a slow observer.
+Duration GetMemberLatency(const ControlHost& host, ControlHosts hosts, Estimator estimator) {
+  const std::vector<Duration> latencies = ListMemberLatencies(host, hosts, estimator);
+  return latencies.size() > 1 ? latencies[1] : Duration();
+}
+
+Duration ComputeTotalLatency(const ControlHost& host, ControlHosts hosts, Estimator estimator) {
+  return std::max(GetNetworkLatency(host, hosts, estimator),
+                  GetMemberLatency(host, hosts, estimator)) +
+         GetSyncLatency(host, hosts, estimator);
 }
 
 bool HasMeasuredMember(const ControlHost& host, ControlHosts hosts) {
@@ -43,34 +56,40 @@ bool HasMeasuredMember(const ControlHost& host, ControlHosts hosts) {
          ListMemberLatencies(host, hosts, &LatencyRange::recent_us).size() > 1;
 }
 
-// Nothing if host could look fast only because less is known about it than about the own host.
-std::optional<AlternativeLatency> AssessAlternative(const ControlHost& host, ControlHosts hosts) {
+// Otherwise host could look fast only because less is known about it than about the own host.
+bool IsComparable(const ControlHost& host, ControlHosts hosts) {
   const proto::ControlHostReport& own_report = hosts.front().report;
   const bool needs_member = own_report.has_sync() || own_report.member_id() != 0;
-  if (!host.report.has_network() || (needs_member && !HasMeasuredMember(host, hosts))) {
-    return std::nullopt;
-  }
-  return AlternativeLatency{ComputeLatency(host, hosts, &LatencyRange::recent_us),
-                            1us * host.report.loaded_latency_us()};
+  return host.report.has_network() && (!needs_member || HasMeasuredMember(host, hosts));
 }
 
 }  // namespace
 
-Slowness UpdateHostSlowness(const Slowness& slowness, ControlHosts hosts, TimePoint now) {
-  std::vector<AlternativeLatency> alternatives;
-  for (const ControlHost& host : hosts.subspan(1)) {
-    if (const auto alternative = AssessAlternative(host, hosts)) {
-      alternatives.push_back(*alternative);
+// In a sum, the noise of all the stages would hide a slow one.
+Slowness UpdateHostSlowness(Slowness slowness, ControlHosts hosts, TimePoint now) {
+  for (const StageReader get_latency : {GetMemberLatency, GetNetworkLatency, GetSyncLatency}) {
+    std::vector<AlternativeLatency> alternatives;
+    for (const ControlHost& host : hosts.subspan(1)) {
+      if (!IsComparable(host, hosts)) continue;
+      alternatives.push_back({get_latency(host, hosts, &LatencyRange::recent_us),
+                              1us * host.report.loaded_latency_us()});
     }
+    const TimePoint previous_end_time = slowness.end_time;
+    slowness =
+        UpdateSlowness(slowness, get_latency(hosts.front(), hosts, &LatencyRange::sustained_us),
+                       alternatives, kSlownessMargin, now);
+    if (slowness.end_time == previous_end_time || slowness.loaded_latency == Duration()) continue;
+    // The roles leave before the low estimate has reached the full latency.
+    slowness.loaded_latency = std::max(slowness.loaded_latency,
+                                       get_latency(hosts.front(), hosts, &LatencyRange::recent_us));
   }
-  return UpdateSlowness(slowness, ComputeLatency(hosts.front(), hosts, &LatencyRange::sustained_us),
-                        alternatives, kSlownessMargin, now);
+  return slowness;
 }
 
 // A starved process lengthens every stage, and a slow disk lengthens the calls to its member.
 proto::SlowStage FindSlowStage(ControlHosts hosts) {
   const ControlHost& host = hosts.front();
-  const Duration min_latency = ComputeLatency(host, hosts, &LatencyRange::sustained_us) / 3;
+  const Duration min_latency = ComputeTotalLatency(host, hosts, &LatencyRange::sustained_us) / 3;
   if (1us * host.report.loop_delay().recent_us() > min_latency) return proto::SLOW_STAGE_CPU;
   if (1us * host.report.sync().recent_us() > min_latency) return proto::SLOW_STAGE_DISK;
   const std::vector<Duration> local_calls =
@@ -83,9 +102,12 @@ const ControlHost* SelectSuccessor(ControlHosts hosts) {
   const ControlHost* successor = nullptr;
   Duration min_latency = Duration::max();
   for (const ControlHost& host : hosts.subspan(1)) {
-    const std::optional<AlternativeLatency> alternative = AssessAlternative(host, hosts);
-    if (!alternative || !host.report.can_append() || host.report.has_slowness()) continue;
-    const Duration latency = std::max(alternative->recent_latency, alternative->loaded_latency);
+    if (!IsComparable(host, hosts) || !host.report.can_append() || host.report.has_slowness()) {
+      continue;
+    }
+    const auto latency =
+        std::max<Duration>(ComputeTotalLatency(host, hosts, &LatencyRange::recent_us),
+                           1us * host.report.loaded_latency_us());
     if (latency >= min_latency) continue;
     min_latency = latency;
     successor = &host;
@@ -97,7 +119,7 @@ bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts) {
   const auto get_member_id = [](const ControlHost& other) { return other.report.member_id(); };
   // If several coordinators list one member first, its host is unknown.
   return HasMeasuredMember(host, hosts) &&
-         ComputeLatency(host, hosts, &LatencyRange::recent_us) <= kMaxTransfereeLatency &&
+         ComputeTotalLatency(host, hosts, &LatencyRange::recent_us) <= kMaxTransfereeLatency &&
          std::ranges::count(hosts, get_member_id(host), get_member_id) == 1;
 }
 

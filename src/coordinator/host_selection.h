@@ -19,7 +19,7 @@ struct ControlHost {
 using ControlHosts = std::span<const ControlHost>;
 
 // Compares what the own host would add to a commit with what the others would.
-Slowness UpdateHostSlowness(const Slowness& slowness, ControlHosts hosts, TimePoint now);
+Slowness UpdateHostSlowness(Slowness slowness, ControlHosts hosts, TimePoint now);
 // The stage that contributes most to the latency of the own host.
 proto::SlowStage FindSlowStage(ControlHosts hosts);
 
