@@ -40,7 +40,7 @@ Duration ReplicaReader::GetMeanLatency(const Recipient& replica) {
 
 Duration ReplicaReader::GetHedgeDelay(const Recipient& alternative) {
   return std::max(latencies_[alternative.node_id].GetUpperBound(runtime_.clock.GetTime()),
-                  kHedgeDelay);
+                  GetMeanLatency(alternative) + kHedgeDelay);
 }
 
 void ReplicaReader::AddHedgeCredit() {

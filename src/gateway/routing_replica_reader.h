@@ -25,8 +25,8 @@ inline constexpr ReadPolicy kScanPolicy{kExportPageTimeout, false};
 class ReplicaReader {
  public:
   // A point read also goes to a second replica once that one would have answered, and at the
-  // earliest after this long.
-  static constexpr Duration kHedgeDelay = 15ms;
+  // earliest this long after its mean latency.
+  static constexpr Duration kHedgeDelay = 5ms;
   // Apart from a burst of kMaxHedgeBurst, one in kReadsPerHedge reads may be hedged, so that
   // hedging does not amplify overload.
   static constexpr size_t kReadsPerHedge = 10;

@@ -63,7 +63,7 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   HolderPoll poll(context_.runtime.clock, votes_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(link->part, link->head_version)));
   for (Peer* peer : peers_.GetPeers()) {
-    if (!peers_.IsReachable(*peer)) continue;
+    if (!peers_.ShouldSendParts(*peer)) continue;
     proto::ReplicateRequest request;
     request.mutable_part()->assign(link->part->GetMemoryBytes());
     request.set_expected_head_version(link->head_version);

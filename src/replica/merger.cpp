@@ -11,7 +11,7 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPlanInterval = 100ms;
-// For a replica that is not the merger.
+// For a replica that is not the merger, unless it may have to take over an insert merge.
 constexpr Duration kStandbyPlanInterval = 5 * kPlanInterval;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kCommitRetryDelay = 50ms;
@@ -113,7 +113,10 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
       // Aligned, so that the loops share one wake-up.
       const TimePoint now = clock.GetTime();
       const Duration phase = now.time_since_epoch() + 1ms * context_.node_id * 7;
-      const Duration interval = should_merge ? kPlanInterval : kStandbyPlanInterval;
+      const bool has_waiting_parts =
+          merge_class == MergeClass::kInsert && !state_.GetIndex().GetInsertParts().empty();
+      const Duration interval =
+          should_merge || has_waiting_parts ? kPlanInterval : kStandbyPlanInterval;
       co_await SleepUntil(clock, now + interval - phase % interval);
       continue;
     }
@@ -218,7 +221,7 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   // Reads avoid a replica that is seeding, catching up or slow, so the commit never waits for it.
   HolderPoll unawaited_copies(context_.runtime.clock, tasks_);
   for (Peer* peer : peers_.GetPeers()) {
-    if (peers_.IsReachable(*peer) && !checkers.empty() && peer != checkers.front()) {
+    if (peers_.ShouldSendParts(*peer) && !checkers.empty() && peer != checkers.front()) {
       (peer->is_caught_up && peer->health != proto::HEALTH_DEGRADED ? copies : unawaited_copies)
           .AddVote(peers_.RequestVote(kAdoptMergeMethod, *peer, request, timeout));
     }

@@ -14,6 +14,8 @@ constexpr Duration kMinHeartbeatInterval = 2ms;
 // A replica that no coordinator has confirmed for this long starts to rely on agreements.
 constexpr Duration kMaxConfirmationAge = 400ms;
 constexpr Duration kHeartbeatTimeout = 1s;
+// A longer round trip is a queue, in which all other messages to the peer wait too.
+constexpr Duration kMaxRoundTrip = 250ms;
 constexpr Duration kSuspensionDuration = 500ms;
 
 }  // namespace
@@ -70,6 +72,16 @@ bool PeerGroup::IsReachable(const Peer& peer) const {
 
 bool PeerGroup::IsUsable(const Peer& peer) const {
   return peer.state == proto::REPLICA_STATE_ACTIVE && peer.is_caught_up && IsReachable(peer);
+}
+
+bool PeerGroup::ShouldSendParts(const Peer& peer) const {
+  if (!IsReachable(peer)) return false;
+  return !HasYielded(peer) || context_.slowness->GetRoundTrip(peer.node_id) < kMaxRoundTrip ||
+         std::ranges::none_of(
+             peers_,
+             [this](const Peer* other) {
+               return other->health == proto::HEALTH_NORMAL && IsUsable(*other);
+             });
 }
 
 Status PeerGroup::CheckCanCommit() const {

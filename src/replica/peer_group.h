@@ -52,6 +52,9 @@ class PeerGroup {
   bool IsReachable(const Peer& peer) const;
   // Whether the peer is active, and can be expected to become a holder.
   bool IsUsable(const Peer& peer) const;
+  // False if the peer is unreachable, or its link has a backlog and a quorum exists without it. It
+  // then fetches what it lacks at its own pace.
+  bool ShouldSendParts(const Peer& peer) const;
 
   // Why this replica cannot commit now, or OK.
   Status CheckCanCommit() const;

@@ -122,6 +122,21 @@ TEST_F(WriterRoleTest, ASlowNodeGetsItsRoleBackOnlyAfterItsProbation) {
   EXPECT_EQ(GetWriterName(), node.GetName());
 }
 
+TEST_F(WriterRoleTest, AFollowerBelowTheWriteRateDelaysNoCommitAndCatchesUp) {
+  Server& node = GetReplica(2);
+  StartLoad(kFullLoadInterval, kFullLoadRowCount);
+  const Latencies steady = MeasureLatencies(kMeasuredDuration);
+  node.process.SetSlowness({.bytes_per_second = 400'000});
+  world_.RunFor(kMeasuredDuration);
+  EXPECT_LE(MeasureLatencies(kMeasuredDuration).write_p99 / 1us, steady.write_p99 * 3 / 2 / 1us);
+  EXPECT_THAT(ListSlowNodes(), ElementsAre(Pair(node.GetName(), proto::SLOW_STAGE_NETWORK)));
+  node.process.SetSlowness({});
+  world_.RunFor(3 * kSlownessHoldDuration);
+  ExpectStableRoles(1s);
+  GetReplica(1).process.Crash();
+  EXPECT_LT(MeasureLatencies(1s).longest_wait / 1ms, 200);
+}
+
 TEST_F(WriterRoleTest, ReturnsToTheFirstReplicaWithoutAConflict) {
   Server& node = GetReplica(0);
   node.process.Crash();
