@@ -8,6 +8,7 @@
 namespace waybill {
 namespace {
 
+constexpr size_t kMaxTinyInsertParts = 160;
 // Slicing rarely cuts an output below this fraction of the target size.
 constexpr uint64_t kSmallPartDivisor = 8;
 
@@ -101,6 +102,11 @@ MergePlanner::MergePlanner(const MergePolicy& policy, ShardId shard_id)
     : policy_(policy), delay_percent_(60 + int64_t{shard_id} * 50 % 81) {}
 
 Duration MergePlanner::GetInsertMergeDelay(const PartIndex& index) const {
+  // Each part slows every lookup, and these are too small for a longer delay to save a rewrite.
+  if (index.GetInsertParts().size() >= kMaxTinyInsertParts &&
+      index.GetInsertPartBytes() < policy_.min_busy_bytes / 2) {
+    return {};
+  }
   const bool is_busy = index.GetInsertPartBytes() >= policy_.min_busy_bytes;
   return (is_busy ? policy_.busy_insert_merge_delay : policy_.insert_merge_delay) * delay_percent_ /
          100;

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMaxHopCount = 2;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kForwardTimeout = 4s;
+constexpr Duration kHandoverTimeout = 100ms;
+constexpr Duration kHandoverPollInterval = 5ms;
 constexpr Duration kConfirmTimeout = 500ms;
 constexpr Duration kClientIdleDelay = 1s;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
@@ -17,6 +19,16 @@ constexpr size_t kMaxInlineBytes = 256 * kKiB;
 constexpr size_t kMinBacklogBytes = 2 * kMiB;
 // Half of what the store keeps in memory, so that followers with a backlog still accept parts.
 constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
+
+// A slow writer's refusal can bring a request here before its announcement arrives. A forward would
+// then cross the slow link four times, so it is worth waiting one round trip first.
+Task<> WaitForHandover(NodeContext& context, PeerGroup& peers, NodeId writer) {
+  const TimePoint deadline =
+      context.GetTime() + std::min(context.slowness->GetRoundTrip(writer), kHandoverTimeout);
+  while (context.GetTime() + kHandoverPollInterval <= deadline && peers.ChooseWriter() == writer) {
+    co_await SleepFor(context.runtime.clock, kHandoverPollInterval);
+  }
+}
 
 }  // namespace
 
@@ -31,6 +43,10 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
   peers_.UpdateStanding();
   NodeId writer = peers_.ChooseWriter();
+  if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
+    co_await WaitForHandover(context_, peers_, writer);
+    writer = peers_.ChooseWriter();
+  }
   if (Peer* peer = peers_.FindPeer(writer)) {
     if (request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
       co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
