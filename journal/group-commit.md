@@ -90,7 +90,8 @@ instead of the second of three.
 Ticks apply from 32 shards on, and only while a shard's mean sync takes over 2 ms. A small cluster
 commits in 4 ms, and a tick would double its latency. The commit duration was rejected as the signal
 (reasoned): aligned commits wait for the append interval, so a cluster would never leave the mode.
-The threshold of 32 lies between the two sizes that were measured.
+The threshold of 32 lies between the two sizes that were measured. [The commit pipeline](commit-pipeline.md)
+later replaced this rule with a setting.
 
 With the independent driver, for 120 s, alternately with the commit tagged `baseline`:
 
