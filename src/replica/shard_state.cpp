@@ -266,7 +266,9 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_is_caught_up(is_caught_up_);
   report->set_is_seeded(is_seeded_ && IsSeeding() && !is_seeded_report_blocked_);
   report->set_complete_version(ComputeCompleteVersion());
-  report->set_unrestored_entry_count(unrestored_entry_count_);
+  // `recover` times out unless this count or that of the restored rows changes.
+  report->set_unrestored_entry_count(unrestored_entry_count_ +
+                                     context_.store.GetPendingQuarantineMoveCount());
   report->set_unmergeable_part_count(unmergeable_part_count_);
   report->set_restored_row_count(restored_row_count_);
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);

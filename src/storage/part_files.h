@@ -69,6 +69,7 @@ class PartFiles {
   Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
   // Returns whether the requests that were scheduled before the call are complete by deadline.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
+  size_t GetPendingQuarantineMoveCount() const { return pending_request_numbers_.size(); }
 
   // Until this call, scheduled quarantine requests only wait.
   void StartMaintenance();

@@ -244,6 +244,10 @@ Task<StatusOr<QuarantineEntry>> PartStore::FindQuarantineEntry(std::string entry
   return files_->FindQuarantineEntry(std::move(entry_id));
 }
 
+size_t PartStore::GetPendingQuarantineMoveCount() const {
+  return files_->GetPendingQuarantineMoveCount();
+}
+
 Task<bool> PartStore::WaitForQuarantineMoves(TimePoint deadline) {
   return files_->WaitForQuarantineMoves(deadline);
 }

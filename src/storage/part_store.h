@@ -135,6 +135,7 @@ class PartStore {
   // Returns whether every move that was scheduled before the call, including those of the damage
   // that Open found, is durable by deadline. No move runs before StartMaintenance.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
+  size_t GetPendingQuarantineMoveCount() const;
   // entry_id may be any text. Fails with kNotFound.
   Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
   // Returns a reader for a quarantine entry that is an intact copy of expected, or null.

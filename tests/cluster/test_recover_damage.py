@@ -1,5 +1,7 @@
 """`waybill recover` with replicas that are damaged, lagging or late."""
 
+import collections
+import re
 import shutil
 
 import pytest
@@ -9,6 +11,7 @@ from harness.commands import start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch
 from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
+from harness.slow_processes import delay_syncs
 from harness.waiting import wait_until
 
 HOLDER_NAMES = NODE_NAMES[:2]
@@ -97,6 +100,29 @@ def test_late_replica_inserts_its_rows_without_an_operator(cluster, tmp_path, lo
     cluster.wait_until_healthy()
     cluster.run_command("quarantine", "purge", "--all")
     assert list_entries(cluster) == []
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_recover_counts_moves_to_the_quarantine_as_progress(cluster):
+    events = make_batch(20)
+    settings_path = cluster.directory / "node.toml"
+    stop_nodes(cluster, *NODE_NAMES)
+    settings_path.write_text("insert_merge_delay_ms = 60000\n")
+    cluster.bring_up()
+    for event in events:
+        cluster.get_api().save_events([event])
+    stop_nodes(cluster, *NODE_NAMES)
+    settings_path.unlink()
+    cluster.start_processes(*HOLDER_NAMES)
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    wait_until(lambda: len(cluster.list_parts(0, "node-0")) < 10, "a merge of the insert parts")
+    erase_etcd(cluster)
+    cluster.start_processes("node-2")
+    with delay_syncs([cluster.get_pids()["node-2"]], delay_us=100_000):
+        progress = cluster.run_command("recover").stderr
+    counts = set(re.findall(r"(\d+) events done, (\d+) quarantine entries left", progress))
+    # The entry count falls several times before node-2 inserts an event.
+    assert max(collections.Counter(event_count for event_count, _ in counts).values()) >= 4
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
