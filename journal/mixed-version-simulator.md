@@ -39,3 +39,14 @@ Each release has its own queue of ready coroutines, so every adapter callback en
   is now CPU time, and batches have at most 10 events, because the checkers' cost is quadratic.
 - A segment was quarantined with an unsynced write, and a later power loss tore that write. The checker
   allowed the old and the new bytes, but no mixture of them (1 seed).
+
+## Runs
+
+| commit | flags | mixed-version time | CPU time | failed seeds |
+|---|---|---|---|---|
+| 226e0e3 or just before | `--seed 4 --min-seconds 21600` | 21,726 s | 237 s | 0 |
+| a478509 | `--seeds 90 --min-seconds 240` | 79,898 s | 1,313 s | 0 |
+| e6586ce | `--seeds 200 --require-counters` | 2,492 s | 622 s | 0 |
+
+Seed 4 drew only crashes, disk wipes and log disconnections, besides its 6,208 release changes. Seeds 1
+to 3 of the same command were stopped unfinished after 10 minutes of CPU time each, with no violation.
