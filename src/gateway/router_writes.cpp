@@ -52,35 +52,6 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
   co_return co_await RunOnWorker(workers, Lane::kCompute, std::move(partition));
 }
 
-Task<> RecordWrite(Task<StatusOr<proto::WriteResponse>> call, std::vector<StatusOr<proto::WriteResponse>>& results, Signal& done) {
-  auto result = co_await call;
-  results.push_back(std::move(result));
-  done.NotifyAll();
-}
-
-// Prototype: after SN_HEDGE ms, a second replica gets the rows and takes over.
-Task<StatusOr<proto::WriteResponse>> CallHedged(Clock& clock, RpcClient& rpc, Recipient first, Recipient second, proto::WriteRequest request) {
-  std::vector<StatusOr<proto::WriteResponse>> results;
-  Signal done;
-  TaskScope calls;
-  calls.Spawn(RecordWrite(rpc.Call(kWriteMethod, first, request, kCallTimeout), results, done));
-  if (co_await done.WaitUntil(clock, clock.GetTime() + 1ms * atoi(getenv("SN_HEDGE")), [&] { return !results.empty(); })) co_return results[0];
-  // With SN_SOFT the second replica accepts the rows only once it is the writer.
-  while (getenv("SN_SOFT")) {
-    request.set_hop_count(2);
-    auto hedge = co_await rpc.Call(kWriteMethod, second, request, kCallTimeout);
-    if (hedge.ok() && hedge->duplicate_count() == 0) co_return hedge;
-    if (co_await done.WaitUntil(clock, clock.GetTime() + 50ms, [&] { return !results.empty(); })) co_return results[0];
-  }
-  request.set_hop_count(100 + first.node_id);
-  calls.Spawn(RecordWrite(rpc.Call(kWriteMethod, second, request, kCallTimeout), results, done));
-  while (results.empty()) co_await done.Wait();
-  if (results[0].ok() && results[0]->duplicate_count() == 0) co_return results[0];
-  // Only the other call knows whether it inserted the duplicates.
-  while (results.size() < 2) co_await done.Wait();
-  co_return results[results[1].ok() ? 1 : 0];
-}
-
 }  // namespace
 
 struct WriteRouter::ShardWrite {
@@ -267,7 +238,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       request_.set_is_first_attempt(last_error.ok());
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
-      auto response = co_await (getenv("SN_HEDGE") && last_error.ok() && replicas.size() > 1 ? CallHedged(clock, rpc_, recipient, replicas[1], request_) : rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout));
+      auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
       WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
         // A slow writer's last responses may arrive after its successor's first one.

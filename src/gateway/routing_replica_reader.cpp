@@ -39,7 +39,6 @@ Duration ReplicaReader::GetMeanLatency(const Recipient& replica) {
 }
 
 Duration ReplicaReader::GetHedgeDelay(const Recipient& alternative) {
-  if (getenv("SN_READ15")) return std::max<Duration>(15ms, latencies_[alternative.node_id].GetUpperBound(runtime_.clock.GetTime()));
   return std::max(latencies_[alternative.node_id].GetUpperBound(runtime_.clock.GetTime()),
                   GetMeanLatency(alternative) + kHedgeDelay);
 }

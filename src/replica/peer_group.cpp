@@ -76,7 +76,7 @@ bool PeerGroup::IsUsable(const Peer& peer) const {
 
 bool PeerGroup::ShouldSendParts(const Peer& peer) const {
   if (!IsReachable(peer)) return false;
-  return getenv("SN_NOFLOW") || !HasYielded(peer) || context_.slowness->GetRoundTrip(peer.node_id) < kMaxRoundTrip ||
+  return !HasYielded(peer) || context_.slowness->GetRoundTrip(peer.node_id) < kMaxRoundTrip ||
          std::ranges::none_of(
              peers_,
              [this](const Peer* other) {

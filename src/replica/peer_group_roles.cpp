@@ -6,7 +6,6 @@
 #include "replica/peer_group.h"
 
 namespace waybill {
-std::map<NodeId, TimePoint> g_forced;  // Prototype: for the simulator only.
 namespace {
 
 // Covers RpcClient's longest delay between probes of an unreachable address.
@@ -62,7 +61,6 @@ std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
 
 NodeId PeerGroup::ChooseWriter() {
   const NodeId last_writer = state_.GetManifest().GetHead().GetCreator();
-  if (context_.GetTime() < g_forced[context_.node_id]) return context_.node_id;
   const Peer* writer_peer = FindPeer(last_writer);
   const bool is_returned = writer_peer == nullptr ? standing_.is_returning_writer_role
                                                   : writer_peer->is_returning_writer_role;
@@ -92,8 +90,7 @@ bool PeerGroup::HasYielded(const Peer& peer) const {
 Task<> PeerGroup::RefreshPeers() {
   PeerList recipients;
   for (Peer* peer : peers_) {
-    if (context_.GetTime() < g_forced[context_.node_id] && peer->node_id == state_.GetManifest().GetHead().GetCreator()) continue;
-    if (getenv("SN_REFRESH") || !HasYielded(*peer)) recipients.push_back(peer);
+    if (!HasYielded(*peer)) recipients.push_back(peer);
   }
   co_await RunHeartbeatRound(std::move(recipients));
 }

@@ -62,7 +62,6 @@ void SlownessMonitor::AcceptLatencies(NodeId sender, const proto::PeerLatencies&
 }
 
 bool SlownessMonitor::IsSlow() const {
-  if (getenv("SN_NOMOVE")) return false;
   const TimePoint now = runtime_.clock.GetTime();
   return std::ranges::any_of(stages_, [&](const Slowness& stage) { return stage.IsSlow(now); });
 }
@@ -100,7 +99,7 @@ Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
                       sync_latencies.GetCount() - earlier_syncs.GetCount());
     syncs_.FinishInterval(now);
     const LossCounts losses = count_losses();
-    loss_penalties_.AddSamples(kLossPenalty * !getenv("SN_NOLOSS") * (losses.loss_count - earlier_losses.loss_count),
+    loss_penalties_.AddSamples(kLossPenalty * (losses.loss_count - earlier_losses.loss_count),
                                losses.message_count - earlier_losses.message_count);
     loss_penalties_.FinishInterval(now, kMinLossMessageCount);
 

@@ -4,7 +4,6 @@
 #include "manifest/retention.h"
 
 namespace waybill {
-extern std::map<NodeId, TimePoint> g_forced;
 namespace {
 
 // Each forward goes to a replica that is earlier in the takeover order.
@@ -43,18 +42,13 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
 
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
   peers_.UpdateStanding();
-  if (request.hop_count() >= 100) {
-    if (peers_.ChooseWriter() == request.hop_count() - 100 && !context_.slowness->IsSlow())
-      g_forced[context_.node_id] = context_.GetTime() + 100ms;
-    request.set_hop_count(0);
-  }
   NodeId writer = peers_.ChooseWriter();
   if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
     co_await WaitForHandover(context_, peers_, writer);
     writer = peers_.ChooseWriter();
   }
   if (Peer* peer = peers_.FindPeer(writer)) {
-    if (!getenv("SN_FORWARD") && request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
+    if (request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
       co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
                           state_.GetShardId());
     }

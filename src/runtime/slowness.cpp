@@ -30,9 +30,9 @@ void LatencyWindow::FinishInterval(TimePoint now, uint64_t min_sample_count) {
 
 Duration LatencyWindow::GetSustainedLatency() const {
   const Duration lower_quartile = GetRankedMean(kIntervalCount * 3 / 4 - 1);
-  if (getenv("SN_NOSEVERE") || means_.size() < kSevereIntervalCount) return lower_quartile;
+  if (means_.size() < kSevereIntervalCount) return lower_quartile;
   const Duration latest = std::ranges::min(std::span(means_).first(kSevereIntervalCount));
-  return latest > (getenv("SN_SEVERE") ? Duration(25ms) : kSevereLatency) ? std::max(latest, lower_quartile) : lower_quartile;
+  return latest > kSevereLatency ? std::max(latest, lower_quartile) : lower_quartile;
 }
 
 std::optional<Duration> LatencyWindow::GetRecentLatency() const {
