@@ -16,6 +16,8 @@ constexpr Duration kInterval = 100ms;
 // only two of three syncs, so a disk may be slower.
 constexpr auto kStageMargins = std::to_array<Duration>({5ms, 20ms, 5ms});
 constexpr auto kStageNames = std::to_array<std::string_view>({"network", "disk", "cpu"});
+// The queue of a saturated link grows until the writer has moved, so it must be found early.
+constexpr Duration kSevereRoundTrip = 25ms;
 // Makes a loss of 1%, from which on retransmission timeouts set the p99, count as 10 ms.
 constexpr Duration kLossPenalty = 1s;
 constexpr uint64_t kMinLossMessageCount = 64;
@@ -52,8 +54,13 @@ void SlownessMonitor::AcceptLatencies(NodeId sender, const proto::PeerLatencies&
   if (message.echo_time_us() != 0) {
     // Clock drift can make it negative, and an echo from before a reboot can be anything.
     const auto round_trip_us = int64_t(ToMicroseconds(link.arrival_time) - message.echo_time_us());
-    link.round_trips.AddSample(
-        1us * std::clamp<int64_t>(round_trip_us, 0, LatencyWindow::kLifetime / 1us));
+    link.round_trip = 1us * std::clamp<int64_t>(round_trip_us, 0, LatencyWindow::kLifetime / 1us);
+    link.round_trips.AddSample(link.round_trip);
+    // The writer must learn of a shared slowdown before its own intervals show it.
+    Duration shortest = link.round_trip;
+    for (const auto& [node_id, other] : links_) shortest = std::min(shortest, other.round_trip);
+    uint64_t& reported_us = recent_latencies_us_[proto::SLOW_STAGE_NETWORK];
+    reported_us = std::max<uint64_t>(reported_us, shortest / 1us);
   }
   for (int stage = 0; stage < std::ssize(stages_); ++stage) {
     link.latencies[stage] = {1us * message.recent_latencies_us(stage),
@@ -130,7 +137,8 @@ void SlownessMonitor::UpdateNetworkStage(TimePoint now) {
   std::optional<Duration> recent_latency;
   for (auto& [node_id, link] : links_) {
     link.round_trips.FinishInterval(now);
-    sustained_latency = std::min(sustained_latency, link.round_trips.GetSustainedLatency());
+    sustained_latency =
+        std::min(sustained_latency, link.round_trips.GetSustainedLatency(kSevereRoundTrip));
     if (const auto latency = link.round_trips.GetRecentLatency()) {
       recent_latency = std::min(*latency, recent_latency.value_or(*latency));
     }

@@ -45,6 +45,7 @@ class SlownessMonitor {
     // Of the last message from the peer.
     TimePoint arrival_time;
     uint64_t send_time_us = 0;
+    Duration round_trip{};
     StageArray<AlternativeLatency> latencies{};
   };
 

@@ -7,8 +7,8 @@
 namespace waybill {
 namespace {
 
-// Above the pauses of a healthy machine, so kSevereIntervalCount intervals in a row suffice.
-constexpr Duration kSevereLatency = 50ms;
+// The samples of severe intervals must total this, because one pause can raise a few of them.
+constexpr Duration kSevereLatencySum = 300ms;
 constexpr size_t kSevereIntervalCount = 3;
 constexpr Duration kMaxProbationDuration = 32 * kMinProbationDuration;
 
@@ -20,31 +20,38 @@ void LatencyWindow::AddSamples(Duration latency_sum, uint64_t sample_count) {
 }
 
 void LatencyWindow::FinishInterval(TimePoint now, uint64_t min_sample_count) {
-  if (now >= expiry_time_) means_.clear();
+  if (now >= expiry_time_) intervals_.clear();
   if (sample_count_ < min_sample_count) return;
-  means_.insert(means_.begin(),
-                std::exchange(latency_sum_, {}) / int64_t(std::exchange(sample_count_, 0)));
-  if (means_.size() > kIntervalCount) means_.pop_back();
+  const auto sample_count = int64_t(std::exchange(sample_count_, 0));
+  intervals_.insert(intervals_.begin(),
+                    {std::exchange(latency_sum_, {}) / sample_count, sample_count});
+  if (intervals_.size() > kIntervalCount) intervals_.pop_back();
   expiry_time_ = now + kLifetime;
 }
 
-Duration LatencyWindow::GetSustainedLatency() const {
+Duration LatencyWindow::GetSustainedLatency(Duration severe_latency) const {
   const Duration lower_quartile = GetRankedMean(kIntervalCount * 3 / 4 - 1);
-  if (means_.size() < kSevereIntervalCount) return lower_quartile;
-  const Duration latest = std::ranges::min(std::span(means_).first(kSevereIntervalCount));
-  return latest > kSevereLatency ? std::max(latest, lower_quartile) : lower_quartile;
+  if (intervals_.size() < kSevereIntervalCount) return lower_quartile;
+  Duration latest = Duration::max();
+  int64_t sample_count = 0;
+  for (const Interval& interval : std::span(intervals_).first(kSevereIntervalCount)) {
+    latest = std::min(latest, interval.mean);
+    sample_count += interval.sample_count;
+  }
+  const bool is_severe = latest > severe_latency && latest * sample_count > kSevereLatencySum;
+  return is_severe ? std::max(latest, lower_quartile) : lower_quartile;
 }
 
 std::optional<Duration> LatencyWindow::GetRecentLatency() const {
-  if (means_.empty()) return std::nullopt;
-  return std::max(means_.front(), GetRankedMean((means_.size() - 1) / 2));
+  if (intervals_.empty()) return std::nullopt;
+  return std::max(intervals_.front().mean, GetRankedMean((intervals_.size() - 1) / 2));
 }
 
 Duration LatencyWindow::GetRankedMean(size_t rank) const {
-  if (rank >= means_.size()) return {};
-  std::vector<Duration> means = means_;
-  std::ranges::sort(means, std::greater());
-  return means[rank];
+  if (rank >= intervals_.size()) return {};
+  std::vector<Interval> intervals = intervals_;
+  std::ranges::sort(intervals, std::greater(), &Interval::mean);
+  return intervals[rank].mean;
 }
 
 Slowness UpdateSlowness(Slowness slowness, Duration latency,

@@ -24,15 +24,21 @@ class LatencyWindow {
   // An interval with fewer than min_sample_count samples continues.
   void FinishInterval(TimePoint now, uint64_t min_sample_count = 1);
 
-  // A low estimate, by which the machine is judged: no short disturbance raises it.
-  Duration GetSustainedLatency() const;
+  // A low estimate, by which the machine is judged: no short disturbance raises it. It needs nine
+  // intervals, or three in a row above severe_latency.
+  Duration GetSustainedLatency(Duration severe_latency = 50ms) const;
   // A high estimate, against which others are judged: it follows a shared slowdown at once.
   std::optional<Duration> GetRecentLatency() const;
   // The mean that rank others exceed, or zero if there are too few.
   Duration GetRankedMean(size_t rank) const;
 
  private:
-  std::vector<Duration> means_;  // Newest first.
+  struct Interval {
+    Duration mean{};
+    int64_t sample_count = 0;
+  };
+
+  std::vector<Interval> intervals_;  // Newest first.
   Duration latency_sum_{};
   uint64_t sample_count_ = 0;
   TimePoint expiry_time_ = TimePoint::min();

@@ -11,9 +11,9 @@ class LatencyWindowTest : public testing::Test {
  protected:
   LatencyWindowTest() { AddIntervals(LatencyWindow::kIntervalCount, 2ms); }
 
-  void AddIntervals(size_t interval_count, Duration latency) {
+  void AddIntervals(size_t interval_count, Duration latency, int sample_count = 10) {
     for (size_t index = 0; index < interval_count; ++index) {
-      window_.AddSample(latency);
+      window_.AddSamples(latency * sample_count, sample_count);
       window_.FinishInterval(now_ += 100ms);
     }
   }
@@ -37,6 +37,11 @@ TEST_F(LatencyWindowTest, AHigherLatencyIsSustainedSooner) {
   EXPECT_EQ(window_.GetSustainedLatency(), 20ms);
   AddIntervals(3, 100ms);
   EXPECT_EQ(window_.GetSustainedLatency(), 100ms);
+}
+
+TEST_F(LatencyWindowTest, AFewSlowSamplesAreNotSustained) {
+  AddIntervals(3, 60ms, /*sample_count=*/1);
+  EXPECT_EQ(window_.GetSustainedLatency(), 2ms);
 }
 
 TEST_F(LatencyWindowTest, ExpiresWithoutSamples) {
