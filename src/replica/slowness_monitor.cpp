@@ -109,6 +109,8 @@ Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
     loss_penalties_.AddSamples(kLossPenalty * (losses.loss_count - earlier_losses.loss_count),
                                losses.message_count - earlier_losses.message_count);
     loss_penalties_.FinishInterval(now, kMinLossMessageCount);
+    lossless_message_count_ += losses.message_count - earlier_losses.message_count;
+    if (losses.loss_count > earlier_losses.loss_count) lossless_message_count_ = 0;
 
     UpdateNetworkStage(now);
     UpdateStage(proto::SLOW_STAGE_DISK, syncs_.GetSustainedLatency(), syncs_.GetRecentLatency(),
@@ -144,8 +146,11 @@ void SlownessMonitor::UpdateNetworkStage(TimePoint now) {
     }
   }
   if (recent_latency) *recent_latency += loss_penalties_.GetRecentLatency().value_or(Duration());
-  UpdateStage(proto::SLOW_STAGE_NETWORK, sustained_latency + loss_penalties_.GetSustainedLatency(),
-              recent_latency, now);
+  // The windows of quiet nodes are longer, so they outlast a loss that has ended everywhere.
+  if (lossless_message_count_ < kMinLossMessageCount) {
+    sustained_latency += loss_penalties_.GetSustainedLatency();
+  }
+  UpdateStage(proto::SLOW_STAGE_NETWORK, sustained_latency, recent_latency, now);
 }
 
 void SlownessMonitor::UpdateStage(proto::SlowStage stage, Duration sustained_latency,
@@ -153,8 +158,12 @@ void SlownessMonitor::UpdateStage(proto::SlowStage stage, Duration sustained_lat
   recent_latencies_us_[stage] = recent_latency ? *recent_latency / 1us + 1 : 0;
   std::vector<AlternativeLatency> alternatives;
   for (const auto& [node_id, link] : links_) {
-    const AlternativeLatency& alternative = link.latencies[stage];
-    if (alternative.recent_latency > Duration()) alternatives.push_back(alternative);
+    AlternativeLatency alternative = link.latencies[stage];
+    if (alternative.recent_latency == Duration()) continue;
+    // Two peers that are throttled at the same times have a short round trip between them.
+    alternative.recent_latency =
+        std::max(alternative.recent_latency, link.latencies[proto::SLOW_STAGE_CPU].recent_latency);
+    alternatives.push_back(alternative);
   }
   Slowness& slowness = stages_[stage];
   const TimePoint earlier_end_time = slowness.end_time;

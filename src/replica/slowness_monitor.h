@@ -58,6 +58,7 @@ class SlownessMonitor {
   Runtime& runtime_;
   std::map<NodeId, Link> links_;
   LatencyWindow loss_penalties_;
+  uint64_t lossless_message_count_ = 0;  // Since the last loss.
   LatencyWindow syncs_;
   LatencyWindow loop_delays_;
   StageArray<uint64_t> recent_latencies_us_{};

@@ -19,6 +19,8 @@ constexpr size_t kDisconnectQueueLimit = kResponseQueueLimit + kMaxFramePayloadS
 // A probe cannot overtake a large request on a slow link, so the server sends unsolicited probe
 // replies at this interval while one arrives.
 constexpr Duration kProgressReportInterval = 25ms;
+// A first read of this size may be a full TCP window, after which the next takes a round trip.
+constexpr size_t kMinWindowByteCount = 12 * kKiB;
 constexpr Duration kDrainPollInterval = 1ms;
 
 FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
@@ -64,7 +66,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
         decoder_.DecodeFrames(bytes, [this](const FrameHeader& header, std::string_view payload) {
           return HandleFrame(header, payload);
         });
-    if (status.ok()) return ReportProgress();
+    if (status.ok()) return ReportProgress(bytes.size());
     LogWarning("closing an RPC connection", {{"error", status}});
     HandleClose(status);
   }
@@ -92,11 +94,11 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     return OkStatus();
   }
 
-  void ReportProgress() {
+  void ReportProgress(size_t byte_count) {
     if (!decoder_.HasPartialFrame()) return progress_report_time_.reset();
     const TimePoint now = server_.runtime_.clock.GetTime();
-    if (progress_report_time_) {
-      if (now < *progress_report_time_) return;
+    if (progress_report_time_ && now < *progress_report_time_) return;
+    if (progress_report_time_ || byte_count >= kMinWindowByteCount) {
       SendFrame(*connection_, {.message_version = GetFormatNumbers(kMinClusterVersion).message,
                                .kind = FrameKind::kProbeReply});
     }

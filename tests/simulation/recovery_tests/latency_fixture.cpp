@@ -55,7 +55,7 @@ Task<> LatencyFixture::RunLoad(Duration mean_interval, size_t batch_row_count) {
   }
 }
 
-// A row has about 200 bytes, of which a part keeps about a quarter.
+// A row has about 200 bytes.
 Task<> LatencyFixture::WriteBatch(size_t row_count) {
   std::string rows;
   for (size_t index = 0; index < row_count; ++index) {

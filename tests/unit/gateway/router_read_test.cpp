@@ -55,6 +55,27 @@ TEST_F(RouterTest, ReadsAvoidASlowReplicaUntilItIsFastAgain) {
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(20, 0, 0));
 }
 
+TEST_F(RouterTest, NoReadWaitsForTheTrialOfASlowReplica) {
+  router_.SetLocalNodeId(replicas_[0].node_id);
+  replicas_[0].delay = 5s;
+  ASSERT_EQ(ReadTimeline(), OkStatus());
+  const auto read_for = [this](Duration duration) {
+    for (int count = 0; count < duration / 20ms; ++count) {
+      world_.RunFor(20ms);
+      ASSERT_EQ(ReadTimeline(), OkStatus());
+      ASSERT_LT(elapsed_, ReplicaReader::kHedgeDelay);
+    }
+  };
+  read_for(3 * LatencyEstimate::kLifetime);
+  EXPECT_LE(TakeRequestCounts()[0], 11);
+
+  replicas_[0].delay = {};
+  read_for(2 * ReplicaReader::kProbeInterval);
+  TakeRequestCounts();
+  read_for(400ms);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(20, 0, 0));
+}
+
 TEST_F(RouterTest, EquallySlowReplicasGetAlmostNoHedges) {
   for (FakeReplica& replica : replicas_) replica.delay = 40ms;
   for (int count = 0; count < 1000; ++count) ASSERT_EQ(ReadTimeline(), OkStatus());
