@@ -146,7 +146,7 @@ def test_verify_fails_without_an_intact_copy_until_one_is_supplied(cluster):
 
 def test_verify_and_the_quarantine_follow_a_split_and_a_replacement(cluster):
     events, part_id, paths = save_part(cluster)
-    flip_bit(paths[0], 100)
+    flip_bit(paths[0], paths[0].stat().st_size // 2)  # In a block.
     run_verify(cluster)
     [entry] = [entry for entry in list_entries(cluster) if entry["part"] == part_id]
     shard_id = entry["shard"]

@@ -2,13 +2,11 @@
 
 import datetime
 import json
-import pty
-import subprocess
 import time
 from pathlib import Path
 
 from harness import disk_faults
-from harness.commands import BINARY_PATH, COMMAND_TIMEOUT_SECONDS, start_waybill
+from harness.commands import BINARY_PATH, run_on_terminal, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, sort_events
 from harness.operations import run_operation
@@ -47,17 +45,6 @@ def assert_only_stored(cluster, events):
     assert sum(row["count"] for row in rows) == len(events)
 
 
-def run_on_terminal(cluster, answer, *arguments):
-    """Return the exit code of a command whose standard input and error are a terminal."""
-    controller, terminal = pty.openpty()
-    with open(controller, "wb", buffering=0) as keyboard, open(terminal, "rb") as device:
-        keyboard.write(answer.encode() + b"\n")
-        command_line = [BINARY_PATH, *arguments, "--dir", cluster.directory]
-        return subprocess.run(
-            command_line, stdin=device, stderr=device, timeout=COMMAND_TIMEOUT_SECONDS
-        ).returncode
-
-
 def list_files_with(cluster, events):
     """Return the files of all nodes that hold the description of one of events."""
     texts = [event["description"].encode() for event in events]
@@ -94,7 +81,15 @@ def check_guards(cluster):
     )
     plan = cluster.run_json_command("retention", "set", "3d", "--dry-run", "--yes")["plan"]
     assert plan["min_expired_events"] <= 100 <= plan["max_expired_events"]
-    assert run_on_terminal(cluster, "no", "retention", "set", "3d") == 1
+    run_on_terminal(
+        "retention",
+        "set",
+        "3d",
+        "--dir",
+        cluster.directory,
+        input_text="no\n",
+        expected_exit_code=1,
+    )
 
 
 def check_old_events_are_invalid(cluster, old_event):
@@ -139,7 +134,7 @@ def test_commands_reads_writes_and_cleanup(cluster):
     assert_only_stored(cluster, old_events + kept_events)
 
     start_time = get_current_time()
-    assert run_on_terminal(cluster, "yes", "retention", "set", "3d") == 0
+    run_on_terminal("retention", "set", "3d", "--dir", cluster.directory, input_text="yes\n")
     cutoff = get_cutoff(cluster)
     assert start_time - 4 * DAY < cutoff <= get_current_time() - 3 * DAY
     assert "Retention is 3d" in cluster.run_command("status").stdout

@@ -20,7 +20,8 @@ def make_aged_events(event_count, age, random_byte_count=16):
         make_event(
             make_shipment_id(),
             event_time=event_time,
-            description=os.urandom(random_byte_count).hex(),
+            # A part stores text verbatim unless it ends with digits.
+            description=os.urandom(random_byte_count).hex() + ".",
         )
         for _ in range(event_count)
     ]
