@@ -10,7 +10,7 @@ from harness.recorded_load import record_load
 from harness.units import MIB
 from harness.waiting import wait_until
 
-CHECKPOINT_RECORD_COUNT = 2000
+CHECKPOINT_RECORD_COUNT = 500
 FILLER_SIZE = MIB // 4
 FILLER_PREFIX = "test/filler/"
 
@@ -52,6 +52,8 @@ def restart_members(cluster, members, quota_mib):
 def test_size_levels_off(new_cluster, members):
     cluster = new_cluster
     configure_quota(cluster, 64)
+    config_text = f"checkpoint_records = {CHECKPOINT_RECORD_COUNT}\n"
+    (cluster.directory / "coordinator.toml").write_text(config_text)
     cluster.bring_up("--shards", 2)
     with record_load(cluster):
         # Records are trimmed, and the history of the trimmed and overwritten keys is compacted.

@@ -132,6 +132,11 @@ void AddCoordinatorCommand(CommandSet& commands) {
                   "Most unanswered appends to etcd")
       ->check(CLI::Range(1, 8))
       ->capture_default_str();
+  command
+      .add_option("--checkpoint-records", options.checkpoint_interval_records,
+                  "Log records between two checkpoints")
+      ->check(CLI::Range(100, 100'000))
+      ->capture_default_str();
   AddListFlag(command, "--etcd", config.etcd_endpoints,
               "Client URL of each etcd member, the co-located one first");
   command.add_option("--listen", options.listen_address, "HOST:PORT for internal traffic")
