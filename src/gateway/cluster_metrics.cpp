@@ -61,11 +61,12 @@ void AddNodeMetrics(const Json& document, MetricSet& metrics) {
 
 void AddSlownessMetrics(const Json& processes, MetricSet& metrics) {
   for (const Json& process : processes) {
-    if (process.at("slow_stage").is_null()) continue;
-    metrics.AddGauge(
-        "waybill_cluster_machine_slow",
-        "1 for a node or a coordinator's host that is much slower than its peers.", 1,
-        {{"machine", GetText(process, "name")}, {"stage", GetText(process, "slow_stage")}});
+    const bool is_slow = !process.at("slow_stage").is_null();
+    metrics.AddGauge("waybill_cluster_machine_slow",
+                     "1 for a node or a coordinator's host that is much slower than its peers.",
+                     is_slow,
+                     {{"machine", GetText(process, "name")},
+                      {"stage", is_slow ? GetText(process, "slow_stage") : "none"}});
   }
 }
 
