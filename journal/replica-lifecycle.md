@@ -39,7 +39,8 @@ insert part must go to quarantine, so nearly every split would have left three e
 |---|---|
 | Hold the reply to the shard's next commit, and cut over meanwhile | My first design. It needs an idle timeout, and the writer of an idle shard then learns of the split up to 200 ms late. Dropped before it was built. |
 | Let the old part commit into the successors | Needs holders and heads mapped across shards, and loses the test for an unknown outcome. Not built. |
-| The coordinator asks the replicas to pause, for at most 150 ms | Chosen. Safety does not depend on it. |
+| The coordinator asks the replicas to pause, for at most 150 ms | Safety does not depend on it. With commits of 100 ms on an overloaded machine, a split left three entries, and `test_manual_rebalancing` failed. |
+| The same, but the coordinator waits for the writer's parts in flight, and after a pause the writer syncs before its next part | Chosen. The sync follows the cutover in the log, however slow that is. |
 
 A leaving writer likewise announces itself only between two commits.
 

@@ -5,8 +5,10 @@
 namespace waybill {
 namespace {
 
-// Several insert commits take less. The replicas that have answered are paused meanwhile.
-constexpr Duration kPauseTimeout = 50ms;
+// The replicas that have answered are paused meanwhile, so a slow follower is not awaited.
+constexpr Duration kFollowerPauseTimeout = 50ms;
+// The writer answers once its parts in flight have committed, which they cannot after the cutover.
+constexpr Duration kWriterPauseTimeout = 1s;
 // By then the node's periodic sync has fetched the topology.
 constexpr Duration kAnnouncementTimeout = 200ms;
 
@@ -87,9 +89,12 @@ Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change, bool shou
     proto::PauseCommitsRequest request;
     request.set_shard_id(shard->id());
     request.set_should_resume(should_resume);
+    const NodeId writer_id = state_.FindShard(shard->id())->GetManifest().GetHead().GetCreator();
     for (const proto::ReplicaAssignment& replica : shard->replicas()) {
+      const Duration timeout =
+          replica.node_id() == writer_id ? kWriterPauseTimeout : kFollowerPauseTimeout;
       auto call = CallNode(rpc_, *state_.GetTopology(), replica.node_id(), kPauseCommitsMethod,
-                           request, kPauseTimeout);
+                           request, timeout);
       if (call) calls.push_back(*std::move(call));
     }
   }

@@ -117,7 +117,10 @@ Task<Status> GroupCommitter::PrepareToCommit() {
   const bool is_takeover = !IsLastWriter();
   if (is_takeover && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
-  if (is_takeover || std::max(state_.GetFreshTime(), commit_time_) < now - kMaxManifestAge) {
+  // The cutover may still be on its way into the log, and a sync is appended after it.
+  const bool follows_pause = pause_end_ <= now && state_.GetCurrentTime() < pause_end_;
+  if (is_takeover || follows_pause ||
+      std::max(state_.GetFreshTime(), commit_time_) < now - kMaxManifestAge) {
     const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
         context_.runtime.clock, now + kSyncTimeout, [&] {
           if (state_.GetCurrentTime() >= now || !peers_.CheckCanCommit().ok()) return true;

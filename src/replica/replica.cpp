@@ -50,9 +50,13 @@ void Replica::SucceedReplicas(std::span<Replica* const> predecessors, const prot
 }
 
 Task<> Replica::PauseCommits(bool should_resume) {
-  const TimePoint end_time = context_.GetTime() + (should_resume ? Duration() : kPauseDuration);
-  writer_.GetCommitter().PauseCommits(end_time);
-  return writer_.GetCommitter().WaitForCommit(end_time);
+  GroupCommitter& committer = writer_.GetCommitter();
+  if (!should_resume) {
+    const TimePoint deadline = context_.GetTime() + kHandOverTimeout;
+    committer.PauseCommits(deadline);
+    co_await committer.WaitForCommit(deadline);
+  }
+  committer.PauseCommits(context_.GetTime() + (should_resume ? Duration() : kPauseDuration));
 }
 
 Task<> Replica::HandOverRoles() {
