@@ -1,3 +1,5 @@
+#include <cstdlib>
+
 #include "cli/flags/command_line.h"
 #include "cli/system.h"
 #include "runtime/file_modes.h"
@@ -48,5 +50,7 @@ int main(int argc, char** argv) {
   MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator);
 #endif
   waybill::RestrictUmask();
+  // gRPC's default resolver waits for DNS even if /etc/hosts has the name. No thread runs yet.
+  setenv("GRPC_DNS_RESOLVER", "native", 0);
   return waybill::RunCommandLine(argc, argv);
 }

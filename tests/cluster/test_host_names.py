@@ -1,13 +1,16 @@
 """A cluster that is configured with a host name, which resolves slowly or to a dead address."""
 
 import contextlib
+import itertools
 
 import pytest
 
 from harness.commands import BINARY_PATH, build_environment, run_tool, start_command
+from harness.etcd import send_request
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
 from harness.name_server import serve_names
 from harness.network import enter_network_namespace
+from harness.waiting import wait_until
 
 HOST_NAME = "waybill.test"
 # Resolvers sort the addresses by the prefix that they share with the source, 127.0.0.1.
@@ -51,6 +54,12 @@ def build_server_arguments(directory, index):
     }
 
 
+def wait_until_members_vote():
+    # A learner refuses this linearizable read.
+    urls = [f"http://{LIVE_ADDRESS}:{ETCD_PORT + index}" for index in HOST_INDEXES]
+    wait_until(lambda: all(send_request(url, "get", "absent") for url in urls), "three etcd voters")
+
+
 @pytest.mark.parametrize(
     ("addresses", "delay_seconds"),
     [([LIVE_ADDRESS], 3), ([DEAD_ADDRESS, LIVE_ADDRESS], 0)],
@@ -67,10 +76,15 @@ def test_every_client_connects(tmp_path, addresses, delay_seconds):
             "nft", "--file", "-", input_text=f"table ip dead {{ chain input {{ {rule} }}; }}\n"
         )
         program = [*command_prefix, BINARY_PATH]
-        for index in HOST_INDEXES:
-            for role, flags in build_server_arguments(tmp_path, index).items():
-                command_line = [*program, role, f"--name={role}-{index}", *flags]
-                servers.enter_context(start_command(tmp_path / f"{role}-{index}", command_line))
+
+        def start_server(role, index):
+            flags = build_server_arguments(tmp_path, index)[role]
+            command_line = [*program, role, f"--name={role}-{index}", *flags]
+            return servers.enter_context(start_command(tmp_path / f"{role}-{index}", command_line))
+
+        members = [start_server("etcd", index) for index in HOST_INDEXES]
+        for role, index in itertools.product(("coordinator", "node"), HOST_INDEXES):
+            start_server(role, index)
 
         environment = build_environment({"WAYBILL_ENDPOINT": f"http://{HOST_NAME}:{HTTP_PORT}"})
         run_tool(
@@ -86,3 +100,10 @@ def test_every_client_connects(tmp_path, addresses, delay_seconds):
         )
         exported = run_tool(*program, "export", "--consistency=strong", env=environment)
         assert_stored_once(decode_ndjson(exported), events)
+
+        # A restarting member first compares its log with the leader's.
+        wait_until_members_vote()
+        members[0].process.terminate()
+        members[0].process.wait()
+        start_server("etcd", 0)
+        wait_until_members_vote()

@@ -16,6 +16,7 @@
 #include "cli/servers.h"
 #include "common/large_buffer.h"
 #include "common/log.h"
+#include "coordinator/etcd_log.h"
 #include "gateway/http_server.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls_runtime.h"
@@ -36,13 +37,13 @@ constexpr Duration kPeerTailLifetime = 3s;
 class Launcher {
  public:
   // The connections of runtime use tls, unless that is null.
-  Launcher(Runtime& runtime, const EtcdConfig& config, std::shared_ptr<TlsContext> tls)
+  Launcher(Runtime& runtime, const EtcdConfig& config, std::shared_ptr<TlsContext> tls,
+           EtcdAdmin& admin)
       : runtime_(runtime),
         config_(config),
         tls_(std::move(tls)),
         input_{.peer_url = config.GetPeerUrl(), .should_force_start = config.should_force_start},
-        client_(runtime, {}, tls_),
-        admin_(client_),
+        admin_(admin),
         verifier_(runtime),
         server_(runtime, std::bind_front(&Launcher::AnswerRequest, this)) {
     for (const std::string& address : config.member_addresses) {
@@ -154,9 +155,14 @@ class Launcher {
     CO_ASSIGN_OR_RETURN(const auto current, co_await admin_.ListMembersAfterCommit(endpoint));
     LaunchPlan plan = PlanLaunchWithQuorum(input_, current);
     if (plan.action == LaunchAction::kResume) {
+      if (!leader_log_ || endpoint != leader_log_endpoint_) {
+        leader_log_.emplace(runtime_, std::vector{endpoint}, EtcdLogOptions{.tls = tls_});
+        leader_log_endpoint_ = endpoint;
+      }
       CO_ASSIGN_OR_RETURN(
           const bool is_in_log,
-          co_await IsPositionInLog(runtime_, tls_, endpoint, own_tail_.committed_position()));
+          co_await IsPositionInLog(runtime_, *leader_log_, own_tail_.committed_position()));
+      leader_log_.reset();  // It has learned of the followers, whose logs may lag.
       input_.has_diverged = !is_in_log;
       plan = PlanLaunchWithQuorum(input_, current);
     }
@@ -209,8 +215,10 @@ class Launcher {
   Status proof_status_;
   TimePoint next_proof_time_ = TimePoint::min();
 
-  internal::EtcdClient client_;
-  EtcdAdmin admin_;
+  EtcdAdmin& admin_;
+  // Outlives a failed round, because a name lookup may take longer than a call's timeout.
+  std::optional<EtcdLog> leader_log_;
+  std::string leader_log_endpoint_;
   LogVerifier verifier_;
   HttpServer server_;
   std::optional<HttpServer> coordinator_server_;
@@ -227,9 +235,12 @@ Status LaunchAndSupervise(const EtcdConfig& config) {
                    reloader.LoadInternalContext(config.security, std::move(policy)));
   TlsRuntime tls_runtime(loop.GetRuntime(), tls);
   Runtime& runtime = tls_runtime.GetRuntime();
+  // Shared, because the supervisor would take a new channel's slow name lookup for a lost leader.
+  internal::EtcdClient client(runtime, {}, tls);
+  EtcdAdmin admin(client);
   // The temporary releases etcd's ports.
   ASSIGN_OR_RETURN(EtcdInitialCluster initial_cluster,
-                   loop.RunTask(Launcher(runtime, config, tls).PrepareStart()));
+                   loop.RunTask(Launcher(runtime, config, tls, admin).PrepareStart()));
   TrimHeap();
   FlushLog();
   // Go's monitor thread polls with sleeps of 20 us while etcd works. A child inherits the setting.
@@ -237,7 +248,7 @@ Status LaunchAndSupervise(const EtcdConfig& config) {
   const Future<bool> stop_request;
   loop.SetTerminationHandler([stop_request] { stop_request.SetValue(true); });
   return loop.RunTask(
-      SuperviseEtcd(runtime, tls, config, std::move(initial_cluster), stop_request));
+      SuperviseEtcd(runtime, tls, admin, config, std::move(initial_cluster), stop_request));
 }
 
 Status ResolveAddresses(EtcdConfig& config) {

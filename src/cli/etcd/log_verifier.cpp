@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cli/etcd/log_proof.h"
-#include "coordinator/etcd_log.h"
 #include "coordinator/log_follower.h"
 
 namespace waybill {
@@ -48,10 +47,9 @@ Task<std::vector<proto::LogEvidence>> LogVerifier::CollectEvidence() {
   co_return answers;
 }
 
-Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, std::shared_ptr<TlsContext> tls,
-                                     std::string endpoint, proto::LogPosition position) {
+Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, CoordinationLog& log,
+                                     proto::LogPosition position) {
   if (position.index() == 0) co_return true;
-  EtcdLog log(runtime, {std::move(endpoint)}, {.tls = std::move(tls)});
   CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
                       co_await log.ReadRecords(position.index()));
   if (!records.empty()) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/coordination_log.h"
 #include "proto/etcd_directory.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -29,9 +30,9 @@ class LogVerifier {
   std::set<std::string> node_addresses_;
 };
 
-// Returns whether the log at the etcd client URL endpoint contains position. It does not if the
-// other members have resumed without a record that this one has applied.
-Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, std::shared_ptr<TlsContext> tls,
-                                     std::string endpoint, proto::LogPosition position);
+// Returns whether log contains position. It does not if the other members have resumed without a
+// record that this one has applied.
+Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, CoordinationLog& log,
+                                     proto::LogPosition position);
 
 }  // namespace waybill

@@ -42,13 +42,13 @@ Status ConvertWaitStatus(int wait_status) {
 
 class Supervisor {
  public:
-  Supervisor(Runtime& runtime, std::shared_ptr<TlsContext> tls, const EtcdConfig& config)
+  Supervisor(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
+             const EtcdConfig& config)
       : runtime_(runtime),
         tls_(std::move(tls)),
         config_(config),
         endpoint_(config.MakeMemberUrl(config.client_advertised_address)),
-        client_(runtime, {}, tls_),
-        admin_(client_) {
+        admin_(admin) {
     if (const char* path = std::getenv(kPidFileVariable)) pid_path_ = path;
     for (const std::string& address : config.member_addresses) {
       peer_urls_.insert(config.MakeMemberUrl(address));
@@ -196,15 +196,15 @@ class Supervisor {
   std::string pid_path_;
   std::set<std::string> peer_urls_;
   ElectionTimeout election_timeout_;
-  internal::EtcdClient client_;
-  EtcdAdmin admin_;
+  EtcdAdmin& admin_;
 };
 
 }  // namespace
 
-Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdConfig config,
-                           EtcdInitialCluster initial_cluster, Future<bool> stop_request) {
-  Supervisor supervisor(runtime, std::move(tls), config);
+Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
+                           EtcdConfig config, EtcdInitialCluster initial_cluster,
+                           Future<bool> stop_request) {
+  Supervisor supervisor(runtime, std::move(tls), admin, config);
   co_return co_await supervisor.RunEtcd(initial_cluster, std::move(stop_request));
 }
 
