@@ -30,6 +30,7 @@ class CoordinatorClient {
     }
     if (result.ok() && !result->header().rpc_address().empty()) {
       preferred_address_ = result->header().rpc_address();
+      rpc_.SetCriticalAddress(preferred_address_);
     }
     co_return result;
   }

@@ -85,6 +85,10 @@ void Peer::Preconnect() {
   GetOrOpenConnection();
 }
 
+void Peer::StartCheck() {
+  if (check_time_ == TimePoint::max()) ScheduleCheck(context_.runtime.clock.GetTime());
+}
+
 TimePoint Peer::HandleTimeouts(TimePoint now) {
   if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
   TimePoint next_time = check_time_;
@@ -181,6 +185,7 @@ void Peer::CheckReachablePeer(TimePoint now) {
   if (probe_wait_ == Duration::zero()) {
     SendFrame(GetOrOpenConnection(), MakeHeader(FrameKind::kProbe));
     probe_time_ = now;
+    context_.on_silence();
   }
   const Duration interval = context_.options.probe_timeout / kChecksPerProbeTimeout;
   probe_wait_ += interval;

@@ -55,6 +55,8 @@ struct PeerContext {
   uint16_t message_version = 0;
   // Arranges a call of Peer::HandleTimeouts no later than the given time.
   absl::AnyInvocable<void(TimePoint)> schedule_timeouts;
+  // Called when a reachable peer has been silent for so long that it is probed.
+  absl::AnyInvocable<void()> on_silence;
   // The peers that have a check scheduled, which includes all with a pending call.
   boost::intrusive::list<Peer, boost::intrusive::base_hook<AutoUnlinkHook>,
                          boost::intrusive::constant_time_size<false>>
@@ -79,6 +81,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Status StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                    const google::protobuf::MessageLite& request, Duration timeout);
   void Preconnect();
+  // Probes at once, unless the peer is being checked already.
+  void StartCheck();
   void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
 
   // Handles whatever is due at now, and returns the time at which something is next due.

@@ -14,7 +14,8 @@ RpcClient::RpcClient(Runtime& runtime, ProbeOptions options)
     : context_{.runtime = runtime,
                .options = options,
                .message_version = GetFormatNumbers(kMinClusterVersion).message,
-               .schedule_timeouts = [this](TimePoint time) { ScheduleTimeouts(time); }} {}
+               .schedule_timeouts = [this](TimePoint time) { ScheduleTimeouts(time); },
+               .on_silence = [this] { CheckCriticalPeer(); }} {}
 
 RpcClient::~RpcClient() {
   if (timer_.sequence != 0) context_.runtime.clock.CancelTimer(timer_);
@@ -55,6 +56,11 @@ internal::Peer& RpcClient::GetOrAddPeer(std::string_view address) {
   internal::Peer& peer = *peers_.emplace_back(std::make_unique<internal::Peer>(context_, address));
   peers_by_address_.emplace(peer.GetAddress(), &peer);
   return peer;
+}
+
+void RpcClient::CheckCriticalPeer() {
+  const auto entry = peers_by_address_.find(critical_address_);
+  if (entry != peers_by_address_.end()) entry->second->StartCheck();
 }
 
 void RpcClient::ScheduleTimeouts(TimePoint time) {

@@ -53,6 +53,10 @@ class RpcClient {
   // Starts to connect, ahead of the first call. Returns false if address is known already.
   bool Preconnect(std::string_view address);
 
+  // Whenever another peer falls silent, address is probed too. If both have failed together, a call
+  // to address that replaces the failed one then does not wait for a second detection.
+  void SetCriticalAddress(std::string_view address) { critical_address_ = address; }
+
   // True for an address that has not been called yet.
   bool IsReachable(std::string_view address) const;
   // For a process that has left: closes the connection, stops probing, and fails the pending calls
@@ -79,10 +83,12 @@ class RpcClient {
   internal::Peer& GetOrAddPeer(std::string_view address);
   void ScheduleTimeouts(TimePoint time);
   void HandleTimeouts();
+  void CheckCriticalPeer();
 
   internal::PeerContext context_;
   std::vector<std::unique_ptr<internal::Peer>> peers_;  // Gives a deterministic order.
   absl::flat_hash_map<std::string_view, internal::Peer*> peers_by_address_;
+  std::string critical_address_;
   // One timer serves every deadline and probe, and a call that completes leaves it alone.
   TimerId timer_;
   TimePoint timer_deadline_ = TimePoint::max();

@@ -1,6 +1,7 @@
 // Failures of coordinators and of the log. Every duration is simulated, and so deterministic.
 #include <gmock/gmock.h>
 
+#include "rpc/rpc_server.h"
 #include "unit/coordinator/coordinator_fixture.h"
 
 namespace waybill {
@@ -38,6 +39,27 @@ TEST_P(FailoverTest, PausedAppenderIsReplacedOnceAndStaysAFollower) {
   StopLoad();
   EXPECT_EQ(log_state_.GetHistoryRunCount(), 2);
   EXPECT_LT(longest_commit_, 250ms);
+}
+
+// An idle follower becomes the writer, and only then calls the appender of the same rack.
+TEST_P(FailoverTest, FailuresOfAWriterAndOfTheAppenderAreDetectedTogether) {
+  SimulatedProcess& writer = world_.AddProcess("writer");
+  RpcServer writer_server(writer.GetRuntime());
+  ASSERT_EQ(writer_server.Listen("writer:1"), OkStatus());
+  Runtime& runtime = world_.AddProcess("follower").GetRuntime();
+  RpcClient rpc(runtime);
+  CoordinatorClient client(runtime, rpc, {hosts_[0].address, hosts_[1].address, hosts_[2].address});
+  const proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  ASSERT_EQ(world_.RunTask(client.Call(kSyncMethod, request)).status(), OkStatus());
+
+  writer.Pause();
+  GetAppender().process.Pause();
+  const Duration start_time = world_.GetElapsedTime();
+  EXPECT_FALSE(world_.RunTask(rpc.Call(kWriteMethod, {"writer:1"}, {}, 10s)).ok());
+  EXPECT_EQ(world_.RunTask(client.Call(kSyncMethod, request)).status(), OkStatus());
+  RecordProperty("failover_ms", int((world_.GetElapsedTime() - start_time) / 1ms));
+  EXPECT_LT(world_.GetElapsedTime() - start_time, 250ms);
+  StopLoad();
 }
 
 TEST_P(FailoverTest, NewAppenderMayFailAtOnce) {
