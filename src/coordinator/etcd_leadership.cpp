@@ -8,12 +8,17 @@ namespace waybill {
 namespace {
 
 // The mean of a random delay. A fixed one could keep its phase within a CPU quota's period.
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPollInterval = 100ms;
 // Whoever has moved the leadership away, to stop or remove a member, has finished by then.
 constexpr Duration kMinLeaderAge = 1500ms;
 // Appends wait for a transfer.
 constexpr Duration kTransferTimeout = 250ms;
 constexpr Duration kTransferPollInterval = 1ms;
+constexpr Duration kTransferRequestInterval = 20ms;
+
+Task<> RequestTransfer(EtcdAdmin& admin, std::string leader_endpoint, uint64_t member_id) {
+  (co_await admin.MoveLeader(std::move(leader_endpoint), member_id)).IgnoreError();
+}
 
 }  // namespace
 
@@ -38,7 +43,7 @@ Task<> EtcdLeadership::FollowEndpoints() {
       Member& member = members_[endpoint];
       if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
     }
-    co_await SleepFor(clock_, 2 * kPollInterval);
+    co_await SleepFor(clock_, kPollInterval);
   }
 }
 
@@ -102,7 +107,7 @@ Task<Status> EtcdLeadership::MoveLeader(uint64_t member_id) {
     co_return MakeError(StatusCode::kUnavailable, "etcd member {:x} does not answer", member_id);
   }
   TaskScope transfer;
-  transfer.Spawn(RequestTransfer(members_.at(endpoint).status.leader_id(), member_id));
+  transfer.Spawn(RepeatTransferRequest(members_.at(endpoint).status.leader_id(), member_id));
   const TimePoint deadline = clock_.GetTime() + kTransferTimeout;
   while (clock_.GetTime() < deadline) {
     const auto status = co_await admin_.GetStatus(endpoint, deadline - clock_.GetTime());
@@ -117,9 +122,13 @@ Task<Status> EtcdLeadership::MoveLeader(uint64_t member_id) {
                       endpoint, kTransferTimeout / 1ms);
 }
 
-Task<> EtcdLeadership::RequestTransfer(uint64_t leader_id, uint64_t member_id) {
+// etcd abandons a transfer after an election timeout without a reply, and ignores a duplicate.
+Task<> EtcdLeadership::RepeatTransferRequest(uint64_t leader_id, uint64_t member_id) {
   const std::string endpoint = FindEndpoint(leader_id);
-  if (!endpoint.empty()) (co_await admin_.MoveLeader(endpoint, member_id)).IgnoreError();
+  for (TaskScope requests; !endpoint.empty();) {
+    requests.Spawn(RequestTransfer(admin_, endpoint, member_id));
+    co_await SleepFor(clock_, kTransferRequestInterval);
+  }
 }
 
 }  // namespace waybill

@@ -40,7 +40,7 @@ class EtcdLeadership {
   Task<> PollMember(std::string endpoint, Member& member);
   // Empty if no such member answers.
   std::string FindEndpoint(uint64_t member_id) const;
-  Task<> RequestTransfer(uint64_t leader_id, uint64_t member_id);
+  Task<> RepeatTransferRequest(uint64_t leader_id, uint64_t member_id);
 
   Clock& clock_;
   std::mt19937_64& random_;

@@ -109,6 +109,9 @@ Task<> RoleMover::MoveLeaderToOwnHost(ControlHosts hosts) {
 
 // Whatever this host sends may be delayed, so no step waits for the reply to an earlier one.
 Task<> RoleMover::HandOverRoles(const ControlHost& successor, ControlHosts hosts) {
+  // etcd itself lets the transfer wait for the appends in flight.
+  TaskScope leader_move;
+  leader_move.Spawn(MoveLeader(successor, hosts));
   co_await appender_.SuspendAppends(kDrainTimeout);
   if (appender_.CanChangeCluster()) {
     ++handover_count_;
@@ -116,8 +119,6 @@ Task<> RoleMover::HandOverRoles(const ControlHost& successor, ControlHosts hosts
     proto::AnnounceSuccessorRequest request;
     request.set_history_id(follower_.GetState().GetHistoryId());
     request.set_successor_address(successor.address);
-    TaskScope leader_move;
-    leader_move.Spawn(MoveLeader(successor, hosts));
     TaskGroup announcements;
     for (const ControlHost& host : hosts.subspan(1)) {
       announcements.Spawn(AnnounceSuccessor(host.address, request));

@@ -93,8 +93,9 @@ Task<StatusOr<Result>> SimulatedLog::SendRequest(absl::AnyInvocable<Result()> ex
   const Future<Result> response;
   if (IsConnected() && !process_.IsHalted()) {
     store_.world_.ScheduleAfter(
-        DrawLatency(), [&store = store_, &process = process_, response_latency = DrawLatency(),
-                        response, execute = std::move(execute)]() mutable {
+        DrawLatency() + process_.GetSlowness().send_delay,
+        [&store = store_, &process = process_, response_latency = DrawLatency(), response,
+         execute = std::move(execute)]() mutable {
           if (!store.is_available_) return;
           process.PostEvent(
               [response, result = execute()]() mutable { response.SetValue(std::move(result)); },
