@@ -119,7 +119,7 @@ bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts) {
   const auto get_member_id = [](const ControlHost& other) { return other.report.member_id(); };
   // If several coordinators list one member first, its host is unknown.
   return HasMeasuredMember(host, hosts) &&
-         ComputeTotalLatency(host, hosts, &LatencyRange::recent_us) <= kMaxTransfereeLatency &&
+         ComputeTotalLatency(host, hosts, &LatencyRange::sustained_us) <= kMaxTransfereeLatency &&
          std::ranges::count(hosts, get_member_id(host), get_member_id) == 1;
 }
 

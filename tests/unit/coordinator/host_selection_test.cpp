@@ -78,6 +78,11 @@ TEST_F(HostSelectionTest, MemberOfTwoCoordinatorsDoesNotReceiveTheLeadership) {
   EXPECT_FALSE(CanReceiveLeadership(hosts_[0], hosts_));
 }
 
+TEST_F(HostSelectionTest, BriefDisturbanceDoesNotLeaveTheLeaderOnTheSlowHost) {
+  hosts_[1].report.mutable_network()->set_recent_us(40'000);
+  EXPECT_TRUE(CanReceiveLeadership(hosts_[1], hosts_));
+}
+
 TEST(ProbeLatencyTest, ShowsRepeatedStallsButNotOnePause) {
   ProbeLatency latency;
   TimePoint now = kStartTime;
