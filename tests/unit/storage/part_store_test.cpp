@@ -336,7 +336,7 @@ TEST_F(PartStoreTest, FullDiskFailsWritesUntilSpaceReturns) {
     ASSERT_FALSE(store->HasPart(id));
     world.RunFor(100ms);
   }
-  EXPECT_THAT(ListFiles("segments"), SizeIs(1));
+  EXPECT_THAT(ListFiles("segments"), SizeIs(2)) << "the active segment and the empty spare";
   disk.GetOptions() = {};
   ASSERT_OK(AddDurably(part));
   EXPECT_THAT(sync_failures, IsEmpty());
