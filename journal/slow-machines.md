@@ -38,7 +38,7 @@ Messages echo timestamps, which excludes handler time and needs no probe.
 | A takeover does not wait for a replica that has yielded | 100 ms: longest wait 451 | 415 |
 | A slow replica refuses instead of forwarding | 20 Mbit/s: 4 batches counted as duplicates | None; the same latency |
 | Its successor waits for the announcement instead of forwarding | 20 Mbit/s, longest wait, three seeds: 407, 572, 492 | 402, 450, 437 (with the next row) |
-| No parts for a follower with a backlog | Follower at 3 Mbit/s: no clean measurement | p99 45, against 43 |
+| No parts for a follower with a backlog | Follower at 3 Mbit/s: p99 43 | 44: no gain. It only bounds the send queue. |
 | A server reports progress at the first large read | 100 ms, worst seed: probe timeouts, longest wait 1,344 | 603 |
 | Lookups test a slow replica with a copy | Lookup p99 11 to 17 ms (rarer pauses) | 3 ms |
 | Lookups hedge 5 ms after the mean, not after 15 ms | Lookup p99 16.0 | 13.7 |
@@ -62,10 +62,14 @@ Commit c13f11e has two prototypes, and the switches behind these tables.
 - I expected loss to show in the round trips. A busy connection repairs a loss within one round trip,
   so the replicas see almost nothing, while a gateway's quiet connection stalls until its probe.
 - On 48 x 3 separate machines, an idle node was once judged slow at 52 ms. Probably one pause was echoed
-  by three heartbeats. Severe intervals now need more samples or a higher latency.
+  by three heartbeats. Severe intervals now need more samples or a higher latency. Another node was
+  judged slow at 10.6 ms against 2.7; I do not know whether it was.
+- With 48 x 3 on one busy machine, a CPU margin of 5 ms gave 14 false verdicts in 15 s, one of them at a
+  delay of 6 ms. It is now 12 ms, also for round trips that the event loop explains. That run was not
+  repeated.
 - Two followers that are throttled in the same phase have a short round trip, which made an equally
   throttled writer look slow. A peer's event loop delay now counts for each of its stages.
-- With a pause only every 4 s, the steady p99 was 18 to 27 ms and depended on a single pause, and 14 of
+- With a pause only every 4 s, the steady p99 was 18 to 27 ms and depended on a single pause, and 12 of
   18 cases missed a ratio. The profile now matches the 40 ms of separate machines. On so quiet a cluster,
   3% loss still raised that shard's lookup p99 from 3 to 12 ms, before the shorter hedge delay.
 - One of six seeds misses the 500 ms at 100 ms of delay, with 603 ms. The chain fills within 30 ms, and

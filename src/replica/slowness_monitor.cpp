@@ -13,8 +13,8 @@ namespace {
 // The mean of a random length. A fixed one could keep its phase within a CPU quota's period.
 constexpr Duration kInterval = 100ms;
 // Below these, a slow stage adds less than half to the p99 of an acknowledgement. A commit needs
-// only two of three syncs, so a disk may be slower.
-constexpr auto kStageMargins = std::to_array<Duration>({5ms, 20ms, 5ms});
+// only two of three syncs, so a disk may be slower. A busy host delays any process by a few ms.
+constexpr auto kStageMargins = std::to_array<Duration>({5ms, 20ms, 12ms});
 constexpr auto kStageNames = std::to_array<std::string_view>({"network", "disk", "cpu"});
 // The queue of a saturated link grows until the writer has moved, so it must be found early.
 constexpr Duration kSevereRoundTrip = 25ms;
@@ -167,11 +167,13 @@ void SlownessMonitor::UpdateStage(proto::SlowStage stage, Duration sustained_lat
   }
   Slowness& slowness = stages_[stage];
   const TimePoint earlier_end_time = slowness.end_time;
-  slowness = UpdateSlowness(slowness, sustained_latency, alternatives, kStageMargins[stage], now);
-  if (slowness.end_time == earlier_end_time) return;
   // A starved event loop lengthens the other stages too.
   const Duration loop_delay = loop_delays_.GetRankedMean(LatencyWindow::kIntervalCount / 4 - 1);
-  report_.set_stage(4 * loop_delay > slowness.latency ? proto::SLOW_STAGE_CPU : stage);
+  const proto::SlowStage cause = 4 * loop_delay > sustained_latency ? proto::SLOW_STAGE_CPU : stage;
+  const Duration margin = std::max(kStageMargins[stage], kStageMargins[cause]);
+  slowness = UpdateSlowness(slowness, sustained_latency, alternatives, margin, now);
+  if (slowness.end_time == earlier_end_time) return;
+  report_.set_stage(cause);
   report_.set_latency_us(slowness.latency / 1us);
   report_.set_peer_latency_us(slowness.alternative_latency / 1us);
 }
