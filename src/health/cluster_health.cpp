@@ -133,8 +133,13 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
       replica.state = HealthState::kCatchingUp;
     }
   }
-  health.is_writable =
-      CanAppend() && shard.restoring_replica_ids().empty() && HasConnectedQuorum(health.replicas);
+  health.is_blocked_by_merges =
+      std::ranges::any_of(health.replicas, [](const ReplicaHealth& replica) {
+        return replica.report->is_merge_backlog_full() &&
+               replica.report->unmergeable_part_count() > 0;
+      });
+  health.is_writable = CanAppend() && !health.is_blocked_by_merges &&
+                       shard.restoring_replica_ids().empty() && HasConnectedQuorum(health.replicas);
   return health;
 }
 

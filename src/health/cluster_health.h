@@ -73,6 +73,8 @@ struct ReplicaHealth {
 struct ShardHealth {
   const proto::Shard* message = nullptr;
   std::vector<ReplicaHealth> replicas;
+  // The merge backlog is full because merges fail. Overload alone fills it only briefly.
+  bool is_blocked_by_merges = false;
   bool is_writable = false;
 };
 

@@ -90,7 +90,7 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   for (const ShardHealth& shard : health.GetShards()) {
     if (!shard.message->restoring_replica_ids().empty()) {
       restoring.AddShard(shard);
-    } else if (!shard.is_writable && health.CanAppend()) {
+    } else if (!shard.is_writable && !shard.is_blocked_by_merges && health.CanAppend()) {
       unwritable.AddShard(shard);
     }
     if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
@@ -129,11 +129,14 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
                                              incomplete.ids.front()))});
   }
   if (!unmergeable.ids.empty()) {
+    const bool is_outage =
+        std::ranges::any_of(health.GetShards(), &ShardHealth::is_blocked_by_merges);
     problems.push_back(
-        {"merges_failing", Severity::kNotice,
+        {"merges_failing", is_outage ? Severity::kOutage : Severity::kNotice,
          fmt::format("{} cannot merge some parts", FormatQuantity(unmergeable.ids.size(), "shard")),
          FormatShardIds(unmergeable.ids) +
-             ": the inputs of a failing merge are excluded from the others.",
+             (is_outage ? ": writes fail where too many parts wait for a merge."
+                        : ": the inputs of a failing merge are excluded from the others."),
          "Find \"a merge failed\" in the logs of the replicas, and run `waybill verify`."});
   }
 }

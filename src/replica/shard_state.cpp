@@ -259,6 +259,13 @@ LogIndex ShardState::ComputeCompleteVersion() const {
   return version;
 }
 
+bool ShardState::IsMergeBacklogFull() const {
+  // Half of what the store keeps in memory, so that followers with a backlog still accept parts.
+  constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
+  return index_.GetInsertParts().size() >= context_.options.write.max_unmerged_parts ||
+         index_.GetInsertPartBytes() >= kMaxUnmergedBytes;
+}
+
 void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_shard_id(shard_id_);
   report->set_replica_id(replica_id_);
@@ -270,6 +277,7 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_unrestored_entry_count(unrestored_entry_count_ +
                                      context_.store.GetPendingQuarantineMoveCount());
   report->set_unmergeable_part_count(unmergeable_part_count_);
+  report->set_is_merge_backlog_full(IsMergeBacklogFull());
   report->set_restored_row_count(restored_row_count_);
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));

@@ -165,6 +165,8 @@ class ShardState {
   void MarkQuarantineRestored() { has_restored_quarantine_ = true; }
   // The node that last merged insert parts, or 0 if this process has seen no recent one.
   NodeId GetLastMerger() const;
+  // Whether writes must be refused until insert parts have been merged.
+  bool IsMergeBacklogFull() const;
   void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
   void FillReport(proto::ReplicaReport* report) const;
 

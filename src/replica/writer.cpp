@@ -17,8 +17,6 @@ constexpr Duration kClientIdleDelay = 1s;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
 // Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
 constexpr size_t kMinBacklogBytes = 2 * kMiB;
-// Half of what the store keeps in memory, so that followers with a backlog still accept parts.
-constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
 
 // A slow writer's refusal can bring a request here before its announcement arrives. A forward would
 // then cross the slow link four times, so it is worth waiting one round trip first.
@@ -104,9 +102,8 @@ Status Writer::CheckCapacity(size_t byte_count) const {
     return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
                      state_.GetShardId(), admitted_bytes_);
   }
-  const PartIndex& index = state_.GetIndex();
-  if (index.GetInsertParts().size() >= options.max_unmerged_parts ||
-      index.GetInsertPartBytes() >= kMaxUnmergedBytes) {
+  if (state_.IsMergeBacklogFull()) {
+    const PartIndex& index = state_.GetIndex();
     ++context_.counters.merge_backlog_refusal_count;
     return MakeError(StatusCode::kResourceExhausted,
                      "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),

@@ -104,6 +104,17 @@ TEST_F(ClusterHealthTest, NamesAFullDiskAndMissingParts) {
                                            "degraded: 1 replica is missing parts"));
 }
 
+TEST_F(ClusterHealthTest, FailingMergesAreAnOutageOnceTheBacklogIsFull) {
+  proto::ReplicaReport& report = *GetNode(1).mutable_reports(0);
+  report.set_is_merge_backlog_full(true);
+  EXPECT_THAT(ListSummaries(), IsEmpty());
+  report.set_unmergeable_part_count(8);
+  EXPECT_THAT(ListSummaries(), ElementsAre("outage: 1 shard cannot merge some parts"));
+  EXPECT_FALSE(ClusterHealth(status_).GetShards().front().is_writable);
+  report.set_is_merge_backlog_full(false);
+  EXPECT_THAT(ListSummaries(), ElementsAre("notice: 1 shard cannot merge some parts"));
+}
+
 TEST_F(ClusterHealthTest, PromotedReplicaIsSeedingUntilItHasCaughtUp) {
   GetAssignment(1).set_state_version(9);
   GetNode(1).mutable_reports(0)->set_is_caught_up(false);
