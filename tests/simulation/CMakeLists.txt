@@ -29,9 +29,12 @@ target_link_libraries(waybill_commit_latency PRIVATE waybill_simulated_cluster C
 add_executable(simulator_replay_test replay_test.cpp)
 target_link_libraries(simulator_replay_test PRIVATE waybill_simulated_cluster GTest::gtest_main)
 add_test(NAME simulator_replay_test COMMAND simulator_replay_test)
-add_test(NAME simulator_replay_across_processes
-  COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:waybill_simulator>
-          -P ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.cmake)
+# Verbose seeds run one at a time.
+foreach(seed RANGE 1 31 10)
+  add_test(NAME simulator_replay_across_processes_${seed}
+    COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:waybill_simulator> -DFIRST_SEED=${seed}
+            -P ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.cmake)
+endforeach()
 
 # Passes only if one of the seeds makes the named safety check fail. Any further arguments are
 # mutations of a second safeguard.
