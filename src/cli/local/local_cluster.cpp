@@ -75,6 +75,25 @@ std::string FormatLogTail(const std::string& path) {
   return tail;
 }
 
+constexpr size_t kMinLargeClusterProcessCount = 96;
+
+// That many processes saturate one machine, where fewer and larger commits are faster than
+// overlapping ones. See WriteOptions::commit_tick and journal/one-machine-load.md.
+void AppendLargeClusterFlags(const LocalProcess& process, const std::string& config_path,
+                             std::vector<std::string>& arguments) {
+  const auto add_default = [&](ProcessRole role, std::string key, int value) {
+    if (process.role != role || HasConfigKey(config_path, key)) return;
+    std::ranges::replace(key, '_', '-');
+    arguments.push_back(fmt::format("--{}={}", key, value));
+  };
+  add_default(ProcessRole::kNode, "commit_tick_ms", 20);
+  // Another binary may be release 1, which has the following values but not their flags.
+  if (FindWaybill(process.binary_path) != FindWaybill("")) return;
+  add_default(ProcessRole::kNode, "parts_in_flight", 1);
+  add_default(ProcessRole::kCoordinator, "appends_in_flight", 1);
+  add_default(ProcessRole::kCoordinator, "append_interval_ms", 5);
+}
+
 }  // namespace
 
 StatusOr<std::string> FindWaybill(const std::string& binary_path) {
@@ -398,10 +417,8 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
   if (process.role == ProcessRole::kNode && !HasConfigKey(config_path, "backup_root")) {
     arguments.emplace_back("--backup-root=/");
   }
-  constexpr size_t kMinTickProcessCount = 96;  // See WriteOptions::commit_tick.
-  if (process.role == ProcessRole::kNode && layout_.processes.size() >= kMinTickProcessCount &&
-      !HasConfigKey(config_path, "commit_tick_ms")) {
-    arguments.emplace_back("--commit-tick-ms=20");
+  if (layout_.processes.size() >= kMinLargeClusterProcessCount) {
+    AppendLargeClusterFlags(process, config_path, arguments);
   }
   return arguments;
 }

@@ -1,0 +1,1 @@
+# The standard load on one machine
