@@ -113,15 +113,24 @@ class WindowReporter:
         self.sample_time = 0.0
         self.sample_cores()
 
+    def find_server_pid(self, name: str) -> int:
+        """`waybill etcd` runs etcd as its child process."""
+        pid = self.hosts.processes[name].pid
+        if name not in MEMBER_NAMES:
+            return pid
+        [child_pid] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return int(child_pid)
+
     def sample_cores(self) -> dict[str, float]:
         elapsed_seconds = time.monotonic() - self.sample_time
         self.sample_time += elapsed_seconds
         cores = {}
-        for name, process in self.hosts.processes.items():
-            cpu_seconds = read_cpu_seconds(process.pid)
-            previous_seconds = self.cpu_seconds_by_pid.get(process.pid, 0)
+        for name in self.hosts.processes:
+            pid = self.find_server_pid(name)
+            cpu_seconds = read_cpu_seconds(pid)
+            previous_seconds = self.cpu_seconds_by_pid.get(pid, 0)
             cores[name] = (cpu_seconds - previous_seconds) / elapsed_seconds
-            self.cpu_seconds_by_pid[process.pid] = cpu_seconds
+            self.cpu_seconds_by_pid[pid] = cpu_seconds
         return cores
 
     def print_window(self, second: int, window: dict[str, Any]) -> None:
@@ -133,7 +142,7 @@ class WindowReporter:
         cores = self.sample_cores()
         for role, all_names in (("coordinators", COORDINATOR_NAMES), ("etcd", MEMBER_NAMES)):
             names = [name for name in all_names if name in cores]
-            rss_mib = max(read_peak_rss_mib(self.hosts.processes[name].pid) for name in names)
+            rss_mib = max(read_peak_rss_mib(self.find_server_pid(name)) for name in names)
             core_counts = "+".join(f"{cores[name]:.2f}" for name in names)
             columns.append(f"{role} {core_counts} cores {rss_mib:.0f} MiB")
         columns.append(f"database {self.hosts.get_database_mib():.0f} MiB")
