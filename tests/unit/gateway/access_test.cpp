@@ -50,10 +50,10 @@ class AccessTest : public testing::Test {
  protected:
   AccessTest() { StartGateway({.allowed_hosts = {"store.example:7400", "0.0.0.0:7400"}}); }
 
-  void StartGateway(AccessOptions options) {
+  void StartGateway(const AccessOptions& options) {
     gateway_.emplace(
         runtime_, router_, topology_, [] { return true; },
-        AccessPolicy(std::move(options), [this] { return currency_; }));
+        AccessPolicy(options, [this] { return currency_; }));
     WAYBILL_CHECK(gateway_->Listen("gateway:80").ok());
   }
 
