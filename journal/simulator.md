@@ -262,3 +262,15 @@ Neither lost an acknowledged copy.
   only that did not help. The store now runs no job at all after a failed sync.
 
 With those two fixes, all 20,000 seeds pass and reach every required counter.
+
+## 20,150 seeds with pipelines and slow machines
+
+Two seeds failed, both with a `recover` that a power loss interrupted. Neither lost an event.
+
+- **5412, fixed.** The second `recover` asked a coordinator that had not yet loaded the first one's epoch.
+  That epoch held a change of retention that no node had synced, so the change was lost. Such a coordinator
+  now answers with a retryable error.
+- **9187, open.** The first run made a seeding replica active, because its node was intact for a part of a
+  merged shard's range. For the rest of the range, the second run counted it as emptied. With another node
+  absent, it refused. The refusal is safe but needless. A fix must tell such a replica from one that was
+  emptied after it voted, which the survey cannot.

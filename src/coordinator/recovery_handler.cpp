@@ -95,6 +95,11 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   CO_ASSIGN_OR_RETURN(const LogTail tail, co_await ReadTail());
   // A state that has advanced meanwhile may rightly be beyond the tail.
   if (follower_.GetHead() == own_head) follower_.CheckHead(tail.head);
+  // The epoch of an interrupted recovery may hold a change of retention that no node has stored.
+  if (!follower_.IsLoaded() && follower_.GetStopStatus().ok() && GetEpoch(tail.head.index) > 1 &&
+      tail.record.first_retained_index() == GetFirstIndex(GetEpoch(tail.head.index))) {
+    co_return absl::UnavailableError("the coordinator has not yet loaded its state from etcd");
+  }
 
   const SharedTopology topology = follower_.GetState().GetTopology();
   if (!tail.NeedsRecovery()) {
