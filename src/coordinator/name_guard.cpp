@@ -32,9 +32,16 @@ Task<Status> NameGuard::CheckNameIsFree(const proto::RegisterRequest& request) {
   if (absl::IsUnimplemented(answer) && holder->rpc_address() != process.rpc_address()) {
     co_await SleepUntil(runtime_.clock, start_time + kProbeTimeout);
   }
-  const NodeTracker::Heartbeat* const heartbeat = node_tracker_.FindRecentHeartbeat(*holder);
-  if (!answer.ok() && (heartbeat == nullptr || heartbeat->time < start_time + kProbeTimeout / 2)) {
-    co_return OkStatus();
+  const auto has_late_heartbeat = [&](TimePoint period_start) {
+    const NodeTracker::Heartbeat* const heartbeat = node_tracker_.FindRecentHeartbeat(*holder);
+    return heartbeat != nullptr && heartbeat->time >= period_start + kProbeTimeout / 2;
+  };
+  if (!answer.ok()) {
+    if (!has_late_heartbeat(start_time)) co_return OkStatus();
+    // A partition that heals delivers the heartbeats of an exited process too, but only once.
+    const TimePoint second_start_time = runtime_.clock.GetTime();
+    co_await SleepFor(runtime_.clock, kProbeTimeout);
+    if (!has_late_heartbeat(second_start_time)) co_return OkStatus();
   }
   co_return MakeError(StatusCode::kFailedPrecondition,
                       "the name {:?} is in use by the running process at {}; stop that process "
