@@ -4,6 +4,8 @@ On one machine, every process shares a disk, and a round trip is nearly free. Th
 throughput grows with the shard count, and whether the fault bounds hold, when each node has its own
 machine.
 
+The runs of release 1 come first, and [those of release 2](#release-2) last.
+
 Every answer was right. The best write rate grew almost linearly to 16 shards, and less than
 linearly to 48. **The run with faults missed its longest-wait bounds.**
 
@@ -170,3 +172,34 @@ setting, at 2 shards on separate machines:
 The settings ran once each, one after the other. The members logged 49 and 47 new leaders. With 100 ms,
 the 4-, 16- and 48-shard clusters had no election without a fault, even past saturation. A machine that
 stalls the leader for over 100 ms will have more; an oversubscribed single machine was not measured.
+
+## Release 2
+
+[Performance](../docs/performance.md#separate-machines) has the figures. Every run formed a new cluster of
+48 x 3 with default settings, and preloaded a million events. No request failed, and no answer was wrong.
+
+**Steady load.** The goal of half the median and 0.4 of the p99 is missed: the means of three runs give
+0.78 and 0.80, and release 1 won the first pair. [The commit pipeline](commit-pipeline.md) has the
+bottleneck.
+
+- The mean append took 5.8 to 12.1 ms with release 1, and 8.9 to 11.1 with release 2. The control hosts
+  changed more between runs than the releases differ.
+- The waits of 705 and 668 ms coincide with one and the same writer, which measured its own round trips or
+  event loop at 25 to 30 ms and gave up its role. Its total steal time was below the median, so the cause
+  is not established.
+- An earlier pair gave medians of 66 and 49, and p99s of 207 and 157. One driver was short of CPU time and
+  set both p99s; the others had 115 to 156, and 74 to 86. I replaced that machine.
+
+**Slow machines.** All eight were named, and no other in that run; two runs with failures had one and
+three further verdicts, at 10 to 14 ms. The verdict took 0.4 to 1.1 s, but 3.1 s for packet loss, which
+therefore missed the goal. On an earlier build, a delay of 60 to 100 ms at the appender cost 541 ms. A
+seventh of a CPU was not run on these machines.
+
+**Failures.** The rack with the appender cost 498 ms, which leaves no margin. On an earlier build, a rack
+without the appender cost 446.
+
+**The first rolling upgrade stalled twice for 1.5 s.** A restarted etcd member
+[never started](host-names.md), and my script went on to the next member without `safe-to-stop`. The second
+run had the fix, and asked `safe-to-stop`. Its longest wait, 261 ms, came while nodes of release 1 stopped
+in the second rack; I did not separate their stop from the new binary's start. The median stayed at 71 until
+finalize, and then fell to 47.
