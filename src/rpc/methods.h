@@ -93,6 +93,11 @@ inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageM
 inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineResponse>
     kPurgeQuarantineMethod{303};
 inline constexpr Method<proto::FindRowsRequest, proto::FindRowsResponse> kFindRowsMethod{310};
+inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageLossMethod{311};
+inline constexpr Method<proto::DescribeLossesRequest, proto::DescribeLossesResponse>
+    kDescribeLossesMethod{312};
+inline constexpr Method<proto::PrepareRemovalRequest, proto::PrepareRemovalResponse>
+    kPrepareRemovalMethod{313};
 
 // Served by coordinators, for a recovery.
 inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{
