@@ -6,9 +6,11 @@
 #include <array>
 #include <condition_variable>
 #include <deque>
+#include <system_error>
 #include <thread>
 #include <tuple>
 
+#include "common/log.h"
 #include "runtime/uring_writer.h"
 
 namespace waybill::internal {
@@ -35,11 +37,15 @@ constexpr std::array kLaneSettings = {
     LaneSettings{"wb-metadata", 2},
     LaneSettings{"wb-scan", 4, 10, ReadClass::kYielding},
     LaneSettings{"wb-query", 2, 10, ReadClass::kYielding},
+    LaneSettings{"wb-query-result", 2, 10},
     LaneSettings{"wb-background", 4, 10},
+    LaneSettings{"wb-tier-merge", 4, 10},
     LaneSettings{"wb-transfer", 4, 10, ReadClass::kYielding},
-    LaneSettings{"wb-backup", 8, 10},
+    LaneSettings{"wb-backup", 64, 10},  // DirectoryWorker gives each directory eight.
 };
 static_assert(kLaneSettings.size() == size_t(Lane::kBackup) + 1);
+
+constexpr Duration kThreadRetryDelay = 100ms;
 
 }  // namespace
 
@@ -53,9 +59,22 @@ class ThreadPool::LaneThreads {
     jobs_.push_back(std::move(job));
     lock.unlock();
     if (++unfinished_job_count_ > threads_.size() && threads_.size() < settings_.max_thread_count) {
-      threads_.emplace_back([this] { RunJobs(); });
+      TryStartThread();
     }
     condition_.notify_one();
+  }
+
+  bool HasThread() const { return !threads_.empty(); }
+
+  // At a limit on threads, the jobs stay queued for those that the lane has.
+  void TryStartThread() {
+    try {
+      threads_.emplace_back([this] { RunJobs(); });
+    } catch (const std::system_error& error) {
+      if (std::exchange(has_logged_failure_, true)) return;
+      LogWarning("cannot start a worker thread; raise the limit on threads",
+                 {{"lane", settings_.thread_name}, {"error", error.what()}});
+    }
   }
 
   LaneLoad GetLoad() const { return {settings_.thread_name, unfinished_job_count_}; }
@@ -99,6 +118,7 @@ class ThreadPool::LaneThreads {
   ThreadPool& pool_;
   const LaneSettings settings_;
   std::vector<std::thread> threads_;
+  bool has_logged_failure_ = false;
   std::atomic<size_t> unfinished_job_count_ = 0;
   std::mutex mutex_;
   std::condition_variable condition_;
@@ -114,6 +134,7 @@ ThreadPool::ThreadPool(Reactor& reactor)
 }
 
 ThreadPool::~ThreadPool() {
+  reactor_.GetClock().CancelTimer(retry_timer_);
   for (const auto& lane : lanes_) lane->RequestStop();
   for (const auto& lane : lanes_) lane->JoinThreads();
   // A job's captures may submit another job when they are destroyed.
@@ -124,6 +145,19 @@ ThreadPool::~ThreadPool() {
 void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {
   if (lanes_.empty()) return;
   lanes_[size_t(lane)]->SubmitJob(std::make_unique<Job>(std::move(work), std::move(on_done)));
+  if (!std::exchange(has_requested_threads_, true)) StartFirstThreads();
+}
+
+void ThreadPool::StartFirstThreads() {
+  bool is_complete = true;
+  for (const auto& lane : lanes_) {
+    if (!lane->HasThread()) lane->TryStartThread();
+    is_complete &= lane->HasThread();
+  }
+  if (is_complete) return;
+  Clock& clock = reactor_.GetClock();
+  retry_timer_ =
+      clock.StartTimer(clock.GetTime() + kThreadRetryDelay, [this] { StartFirstThreads(); });
 }
 
 Task<DurableWriteResult> ThreadPool::TryWriteDurably(const std::shared_ptr<File>& file,

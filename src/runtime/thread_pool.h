@@ -32,11 +32,15 @@ class ThreadPool final : public WorkerPool {
   };
   class LaneThreads;
 
+  // Gives each lane one thread, and retries while the system refuses one.
+  void StartFirstThreads();
   // Called on a worker thread.
   void QueueCompletion(std::unique_ptr<Job> job);
   void RunCompletions();
 
   Reactor& reactor_;
+  bool has_requested_threads_ = false;
+  TimerId retry_timer_;
   ReadPriority read_priority_;
   std::unique_ptr<UringWriter> uring_writer_;  // Created on first use.
   Notifier completion_notifier_;

@@ -22,7 +22,9 @@ enum class Lane : uint8_t {
   kMetadata,        // Journals, deletions and directory operations.
   kScan,            // Exports, at a low CPU priority.
   kQuery,           // Short slices of filtered scans and aggregates, at a low CPU priority.
-  kBackground,      // Merges, live transfers and verification, at a low CPU priority.
+  kQueryResult,     // Combines and renders the replies of a query. It never waits for a disk.
+  kBackground,      // Insert merges, live transfers and verification, at a low CPU priority.
+  kTierMerge,       // The other merges and their checks, which take long, at a low CPU priority.
   kTransfer,        // The reads and writes of bulk transfers, at a low CPU priority.
   kBackup,          // Calls to the backup file system, which may hang, at a low CPU priority.
 };
