@@ -1,3 +1,4 @@
+import os
 import signal
 import threading
 
@@ -8,6 +9,7 @@ pytest.register_assert_rewrite("harness")
 from harness.cluster import reserve_cluster  # noqa: E402
 from harness.commands import BINARY_PATH  # noqa: E402
 from harness.etcd import EtcdMembers  # noqa: E402
+from harness.mount_namespace import enter_mount_namespace  # noqa: E402
 from harness.network import start_isolated_cluster  # noqa: E402
 from harness.ports import reserve_ports  # noqa: E402
 
@@ -26,6 +28,15 @@ def pytest_addoption(parser):
     )
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """In CI a skipped test fails, so that a runner without root cannot pass without the faults."""
+    report = (yield).get_result()
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"skipped although CI is set: {report.longrepr}"
+
+
 def pytest_generate_tests(metafunc):
     if "seed" in metafunc.fixturenames:
         seeds = metafunc.config.getoption("--fault-seeds").split(",")
@@ -39,6 +50,17 @@ def pytest_configure():
     # On a loaded machine, pytest-xdist may run a worker in a thread that cannot set a handler.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def mount_namespace():
+    enter_mount_namespace()
+
+
+@pytest.fixture(params=[1, 2], ids="release_{}".format)
+def old_version(request):
+    """The cluster version of each earlier release."""
+    return request.param
 
 
 @pytest.fixture

@@ -97,29 +97,30 @@ def test_finalize_names_outdated_processes_that_are_up_or_down(cluster):
     assert "waybill upgrade finalize" in cluster.run_command("status").stdout
     assert b"waybill_cluster_finalize_pending 1" in api.get_response("/metrics/cluster").body
     for _ in range(2):
-        assert finalize_upgrade(cluster)["cluster_version"] == 2
+        assert finalize_upgrade(cluster)["cluster_version"] == 3
     assert "finalize" not in cluster.run_command("status").stdout
 
 
-def test_release_1_refuses_to_start_after_finalize_and_changes_nothing(cluster):
+def test_old_release_refuses_to_start_after_finalize_and_changes_nothing(cluster, old_version):
+    old_binary = get_release_binary(old_version)
     with record_load(cluster) as load:
         cluster.run_command("local", "stop", "node-2")
         finalize_upgrade(cluster)
         pids = cluster.get_pids()
-        arguments = ("local", "upgrade", "--binary", get_release_binary(1))
+        arguments = ("local", "upgrade", "--binary", old_binary)
         assert "cannot roll back" in cluster.run_command(*arguments, expected_exit_code=1).stderr
         assert cluster.get_pids() == pids
         topology_path = cluster.get_data_directory("node-1") / "TOPOLOGY"
-        wait_until(lambda: read_metadata_formats(topology_path) == [2], "a stored finalize")
+        wait_until(lambda: read_metadata_formats(topology_path) == [3], "a stored finalize")
 
         for name, expected_message in [
-            ("node-2", "supports cluster versions 1 to 1, but the cluster has version 2"),
-            ("node-1", "has format 2; this binary reads up to 1"),
-            ("coordinator-0", "format version 2, but this binary reads versions up to 1"),
+            ("node-2", f"versions 1 to {old_version}, but the cluster has version 3"),
+            ("node-1", f"has format 3; this binary reads up to {old_version}"),
+            ("coordinator-0", f"version 3, but this binary reads versions up to {old_version}"),
         ]:
             cluster.run_command("local", "stop", name)
             files = disk_faults.describe_directory(cluster.get_data_directory(name))
-            start_release_1(cluster, name)
+            cluster.run_command("local", "start", name, "--binary", old_binary)
             assert expected_message in wait_for_refusal(cluster, name)
             assert disk_faults.describe_directory(cluster.get_data_directory(name)) == files
             assert list_outdated_processes(cluster) == set()
@@ -136,9 +137,9 @@ def test_running_node_adopts_the_new_metadata_format(cluster):
     for pattern in ("TOPOLOGY", "manifests/*[0-9]", "quarantine/*.record"):
         wait_until(
             lambda pattern=pattern: any(
-                2 in read_metadata_formats(path) for path in directory.glob(pattern)
+                3 in read_metadata_formats(path) for path in directory.glob(pattern)
             ),
-            f"format 2 in {pattern}",
+            f"format 3 in {pattern}",
         )
 
 
@@ -158,14 +159,14 @@ def test_either_finalize_or_a_rollback_wins(cluster, tmp_path, name):
             start_release_1(cluster, name)
             has_finalized = finalize.result().returncode == 0
             load.add_note(f"round {round_index}: has_finalized={has_finalized}")
-            assert cluster.get_status()["cluster_version"] == (2 if has_finalized else 1)
+            assert cluster.get_status()["cluster_version"] == (3 if has_finalized else 1)
             if has_finalized:
                 break
             assert name in finalize.result().stderr
             wait_for_registration(cluster, name, is_outdated=True)
             cluster.wait_until_healthy()
             restart_processes(cluster, BINARY_PATH, name)
-        assert "version 2" in wait_for_refusal(cluster, name)
+        assert "version 3" in wait_for_refusal(cluster, name)
         cluster.bring_up("--binary", BINARY_PATH)
 
 
@@ -186,7 +187,7 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
             versions = {get_node_version(cluster, name) for name in load.nodes}
             load.add_note(f"cluster versions {versions} after a crash at {delay_seconds:.3f} s")
             delay_seconds *= 2
-        assert versions == {2}
+        assert versions == {3}
         wait_until(lambda: 2 in list_part_formats(cluster), "a part of format 2")
 
 
@@ -210,7 +211,7 @@ def test_recover_keeps_the_cluster_version(cluster):
         erase_etcd(cluster)
         cluster.start_processes("node-2")
         cluster.run_command("recover")
-        assert cluster.get_status()["cluster_version"] == 2
+        assert cluster.get_status()["cluster_version"] == 3
 
 
 def test_release_1_does_not_call_a_format_2_part_corrupt(new_cluster, tmp_path):

@@ -24,17 +24,18 @@ def test_random_faults_during_operations(isolated_cluster_with_spares, seed, pyt
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
 
 
-def test_random_faults_with_mixed_versions(tmp_path, seed, pytestconfig):
-    flags = ("--spare-nodes=3", "--binary", get_release_binary(1))
+def test_random_faults_with_mixed_versions(tmp_path, seed, old_version, pytestconfig):
+    old_binary = get_release_binary(old_version)
+    flags = ("--spare-nodes=3", "--binary", old_binary)
     with (
         start_isolated_cluster(tmp_path / "cluster", 2, *flags) as cluster,
         record_load(cluster, seed) as load,
     ):
         snapshot_directory = cluster.directory / "snapshots"
         snapshot_directory.mkdir()
-        injector = MixedVersionFaultInjector(load, seed, snapshot_directory)
+        injector = MixedVersionFaultInjector(load, seed, snapshot_directory, old_binary)
         injector.upgrade_processes(sorted(injector.roles)[::2])
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
-        assert list_part_formats(cluster) == {1}
+        assert list_part_formats(cluster) == {old_version}
         injector.upgrade_processes(injector.roles)
         finalize_upgrade(cluster)

@@ -1,4 +1,4 @@
-"""What release 1 has stored opens whole, and equal events stay equal in every format."""
+"""What an earlier release has stored opens whole, and equal events stay equal in every format."""
 
 import shutil
 
@@ -14,6 +14,7 @@ from harness.upgrades import (
     list_part_formats,
     replace_binary,
     start_release_1_cluster,
+    start_release_cluster,
 )
 from harness.waiting import wait_until
 
@@ -33,13 +34,15 @@ def assert_holds_the_golden_events(cluster):
 
 
 @pytest.fixture
-def backup_directory(tmp_path):
-    return shutil.copytree(GOLDEN_DIRECTORY / "backup", tmp_path / "backup")
+def backup_directory(tmp_path, old_version):
+    return shutil.copytree(GOLDEN_DIRECTORY / f"../{old_version}/backup", tmp_path / "backup")
 
 
-def test_resending_what_release_1_stored_adds_nothing(new_cluster, backup_directory):
+def test_resending_what_an_old_release_stored_adds_nothing(
+    new_cluster, old_version, backup_directory
+):
     cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
+    start_release_cluster(cluster, old_version, "--shards", 1)
     for offset in range(3):
         send_input(cluster, INPUT_LINES[offset::3])
     replace_binary(cluster)
@@ -54,7 +57,7 @@ def test_resending_what_release_1_stored_adds_nothing(new_cluster, backup_direct
     cluster.run_command("verify")
 
 
-def test_backup_of_release_1_restores_whole(cluster, backup_directory):
+def test_backup_of_an_old_release_restores_whole(cluster, backup_directory):
     assert run_waybill_json("backup", "verify", backup_directory)["ok"]
     run_operation(cluster, "restore", backup_directory)
     assert_holds_the_golden_events(cluster)

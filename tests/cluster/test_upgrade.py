@@ -1,4 +1,4 @@
-"""Rolling upgrades from release 1, and rollbacks to it."""
+"""Rolling upgrades from the earlier releases, and rollbacks to them."""
 
 import json
 import shutil
@@ -25,6 +25,7 @@ from harness.upgrades import (
     restart_processes,
     run_rolling_restart,
     start_release_1_cluster,
+    start_release_cluster,
     submit_maintenance,
 )
 from harness.waiting import wait_until
@@ -37,9 +38,10 @@ def list_quarantine_entries(cluster):
     return cluster.run_json_command("quarantine", "list")["entries"]
 
 
-def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
-    cluster, old_binary, backup_directory = new_cluster, get_release_binary(1), tmp_path / "backups"
-    start_release_1_cluster(cluster, "--shards", 2, "--spare-nodes", 1)
+def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_version):
+    cluster, backup_directory = new_cluster, tmp_path / "backups"
+    old_binary = get_release_binary(old_version)
+    start_release_cluster(cluster, old_version, "--shards", 2, "--spare-nodes", 1)
     all_names = list_outdated_processes(cluster)
     some_names = ["coordinator-0", "node-0", "node-4"]
     phases = [
@@ -68,14 +70,14 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
             assert list_outdated_processes(cluster) == expected_outdated_names
             if expected_outdated_names:
                 cluster.run_command("upgrade", "finalize", expected_exit_code=1)
-            assert list_part_formats(cluster) == {1}
+            assert list_part_formats(cluster) == {old_version}
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
 
         pids = cluster.get_pids()
         with limit_transfers(cluster, "256KiB/s"):
             operation_ids = submit_maintenance(cluster, backup_directory / "finalize")
-            assert finalize_upgrade(cluster)["cluster_version"] == 2
+            assert finalize_upgrade(cluster)["cluster_version"] == 3
         for operation_id in operation_ids:
             wait_for_operation(cluster, operation_id)
         run_tool(BINARY_PATH, "backup", "verify", backup_directory / "finalize")
@@ -84,9 +86,9 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
         assert {entry["id"] for entry in list_quarantine_entries(cluster)} == initial_ids
 
 
-def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster):
+def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster, old_version):
     cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
+    start_release_cluster(cluster, old_version, "--shards", 1)
     # The new binary writes every file of node-1, including a quarantine record.
     cluster.run_command("local", "down")
     disk_faults.wipe_directory(cluster.get_data_directory("node-1"))
@@ -98,7 +100,7 @@ def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster):
         [entry] = wait_until(lambda: list_quarantine_entries(cluster), "a quarantine entry")
         cluster.run_command("local", "stop", "node-2")
         disk_faults.wipe_directory(cluster.get_data_directory("node-2"))
-        run_rolling_restart(cluster, get_release_binary(1))
+        run_rolling_restart(cluster, get_release_binary(old_version))
         load.wait_for_service()
         assert len(list_outdated_processes(cluster)) == 6
         [old_entry] = list_quarantine_entries(cluster)
@@ -107,13 +109,15 @@ def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster):
 
 
 @pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
-def test_release_1_starts_after_a_power_loss_of_the_new_binary(new_cluster, tmp_path):
+def test_old_release_starts_after_a_power_loss_of_the_new_binary(
+    new_cluster, tmp_path, old_version
+):
     cluster = new_cluster
     names = [f"{role}-{index}" for role in ("node", "etcd") for index in range(3)]
     mount_points = [cluster.directory / name / "data" for name in names]
     with mount_disks(tmp_path / "disks", mount_points) as disks:
         try:
-            start_release_1_cluster(cluster, "--shards", 1)
+            start_release_cluster(cluster, old_version, "--shards", 1)
             with record_load(cluster) as load:
                 for seed in range(2):
                     replace_binary(cluster)
@@ -121,7 +125,7 @@ def test_release_1_starts_after_a_power_loss_of_the_new_binary(new_cluster, tmp_
                     disks.cut_power(cluster.get_pids().values())
                     disks.power_on(seed=seed)
                     load.record_quarantine(*load.nodes)
-                    cluster.bring_up("--binary", get_release_binary(1))
+                    cluster.bring_up("--binary", get_release_binary(old_version))
                     load.wait_for_service()
             # Any release keeps a part that was synced but not yet committed at a power loss.
             for entry in list_quarantine_entries(cluster):

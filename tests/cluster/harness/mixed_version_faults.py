@@ -1,19 +1,19 @@
-"""Random faults in a cluster whose processes move between release 1 and the current binary."""
+"""Random faults in a cluster whose processes move between an old and the current binary."""
 
 import contextlib
 
 from harness.commands import BINARY_PATH
 from harness.random_faults import OperationFaultInjector
-from harness.releases import get_release_binary
 
 BINARY_CHANGE_PROBABILITY = 0.3
 
 
 class MixedVersionFaultInjector(OperationFaultInjector):
-    """Upgrades and rollbacks are among the faults. Every process must start as release 1."""
+    """Upgrades and rollbacks are among the faults. Every process must start as old_binary."""
 
-    def __init__(self, load, seed, snapshot_directory):
+    def __init__(self, load, seed, snapshot_directory, old_binary):
         super().__init__(load, seed, snapshot_directory)
+        self.old_binary = old_binary
         self.upgraded_names = set()
 
     @contextlib.contextmanager
@@ -33,7 +33,7 @@ class MixedVersionFaultInjector(OperationFaultInjector):
 
     def inject_rollback(self, name):
         self.upgraded_names.remove(name)
-        return self.change_binary(name, get_release_binary(1))
+        return self.change_binary(name, self.old_binary)
 
     def choose_fault(self, name):
         if self.rng.random() >= BINARY_CHANGE_PROBABILITY:

@@ -1,4 +1,4 @@
-"""Starts a cluster with release 1, and moves it between releases."""
+"""Starts a cluster with an earlier release, and moves it between releases."""
 
 from pathlib import Path
 from typing import Any
@@ -12,7 +12,11 @@ from harness.waiting import wait_until
 
 def start_release_1_cluster(cluster: Cluster, *flags: object) -> None:
     """Create the cluster at cluster version 1. flags go to `local up`."""
-    cluster.bring_up("--binary", get_release_binary(1), *flags)
+    start_release_cluster(cluster, 1, *flags)
+
+
+def start_release_cluster(cluster: Cluster, cluster_version: int, *flags: object) -> None:
+    cluster.bring_up("--binary", get_release_binary(cluster_version), *flags)
 
 
 def replace_binary(cluster: Cluster, binary_path: Path = BINARY_PATH) -> None:
