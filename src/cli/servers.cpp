@@ -4,9 +4,11 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "cli/addresses.h"
 #include "cli/etcd/etcd_monitor.h"
@@ -66,6 +68,17 @@ void StopOnSignal(EventLoop& loop, Server& server, TaskScope& stop_task, bool& i
     LogInfo("stopping on a signal");
     stop_task.Spawn(StopServer(loop, server));
   });
+}
+
+// Returns false if a job remains after the timeout.
+bool WaitForIdleWorkers(const EventLoop& loop) {
+  constexpr Duration kTimeout = 500ms;
+  constexpr Duration kPollInterval = 5ms;
+  for (Duration elapsed{}; elapsed < kTimeout; elapsed += kPollInterval) {
+    if (std::ranges::none_of(loop.ListLaneLoads(), &LaneLoad::job_count)) return true;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return false;
 }
 
 Status CheckNodeSecurity(const NodeConfig& config) {
@@ -144,7 +157,8 @@ Status RunNode(NodeConfig config) {
   StopOnSignal(loop, node, stop_task, is_stopping);
   if (const Status status = node.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
-  if (node.IsUsingBackupFileSystem()) {
+  // The destructors would wait for a large merge or a hung disk, and no longer handle a signal.
+  if (!WaitForIdleWorkers(loop)) {
     FlushLog();
     std::_Exit(EXIT_SUCCESS);
   }

@@ -9,6 +9,7 @@ namespace {
 
 // Only a status's code and message cross the network.
 constexpr std::string_view kMisroutedMessage = "the topology has changed";
+constexpr std::string_view kSaturatedMessage = "the recipient is overloaded";
 
 }  // namespace
 
@@ -30,6 +31,14 @@ Status MakeMisroutedError(std::string_view detail) {
 bool IsMisrouted(const Status& status) {
   return status.code() == StatusCode::kUnavailable &&
          GetMessage(status).starts_with(kMisroutedMessage);
+}
+
+Status MakeSaturatedError(std::string_view detail) {
+  return MakeError(StatusCode::kResourceExhausted, "{}: {}", kSaturatedMessage, detail);
+}
+
+bool IsSaturated(const Status& status) {
+  return absl::IsResourceExhausted(status) && GetMessage(status).starts_with(kSaturatedMessage);
 }
 
 void AbortOnFailedCheck(const char* expression, const char* file, int line) {

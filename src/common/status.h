@@ -51,6 +51,11 @@ bool IsRetryable(const Status& status);
 Status MakeMisroutedError(std::string_view detail);
 bool IsMisrouted(const Status& status);
 
+// A kResourceExhausted of the RPC layer. No handler saw the request, so another replica may serve
+// it.
+Status MakeSaturatedError(std::string_view detail);
+bool IsSaturated(const Status& status);
+
 inline Status MakeWouldBlockError() { return absl::CancelledError(); }
 inline bool IsWouldBlock(const Status& status) { return status.code() == StatusCode::kCancelled; }
 

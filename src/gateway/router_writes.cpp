@@ -261,7 +261,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
         co_return last_error;
       }
       // Another replica would only forward the rows to the same overloaded writer.
-      if (last_error.code() == StatusCode::kResourceExhausted) {
+      if (absl::IsResourceExhausted(last_error) && !IsSaturated(last_error)) {
         RecordCongestion(window);
         co_return MakeShardError(assignment->id(), last_error);
       }
@@ -270,6 +270,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       topology_.RequestRefresh(*topology);
       if (co_await topology_.WaitForChange(*topology, clock.GetTime() + kTopologyTimeout)) break;
     }
+    if (IsSaturated(last_error)) RecordCongestion(shard.lease->GetWindow());
     if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);
     const TimePoint retry_time =
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);

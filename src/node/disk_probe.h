@@ -6,8 +6,8 @@
 
 namespace waybill {
 
-// Creates a file and syncs a block in the data directory once a second, so that a disk which is
-// read-only or hangs is noticed without any write from a client.
+// Creates a file, and syncs and reads a block, in the data directory once a second. So a disk that
+// is read-only, unreadable or hung is noticed without any request from a client.
 class DiskProbe {
  public:
   DiskProbe(Runtime& runtime, const std::string& data_directory);

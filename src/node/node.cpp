@@ -156,7 +156,6 @@ class Node::Implementation {
   }
 
   bool IsReady() const { return replicas_.IsReady(); }
-  bool IsUsingBackupFileSystem() const { return backups_.IsUsingFileSystem(); }
   Router& GetRouter() { return router_; }
 
  private:
@@ -272,6 +271,7 @@ class Node::Implementation {
     if (!heartbeat.disk().is_full()) {
       health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
     }
+    context_->is_disk_failed = !health.disk_error().empty();
     if (!replicas_.GetCoordinatorError().ok()) {
       heartbeat.set_rpc_address(options_.rpc_advertised_address);
     }
@@ -410,8 +410,6 @@ Status Node::Start() { return implementation_->Start(); }
 Task<> Node::Stop() { return implementation_->Stop(); }
 
 bool Node::IsReady() const { return implementation_->IsReady(); }
-
-bool Node::IsUsingBackupFileSystem() const { return implementation_->IsUsingBackupFileSystem(); }
 
 Router& Node::GetRouter() { return implementation_->GetRouter(); }
 

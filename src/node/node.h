@@ -60,8 +60,6 @@ class Node {
 
   // True once the node is registered and each of its replicas has caught up.
   bool IsReady() const;
-  // If so, destruction may wait forever for a backup file system that hangs.
-  bool IsUsingBackupFileSystem() const;
   Router& GetRouter();
 
  private:

@@ -17,6 +17,8 @@ struct LivePart {
   // While a merge output is being fetched: retired parts, all stored, that include all of its rows.
   std::vector<LivePart> merge_inputs;
   TimePoint attach_time;  // When stored was set.
+  // The entry committed after this time, at which the replica's manifest was last known as current.
+  TimePoint min_commit_time;
 
   VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
 };

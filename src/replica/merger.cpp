@@ -18,6 +18,12 @@ constexpr Duration kCommitRetryDelay = 50ms;
 // The replica of rank N in the order of preference takes over when an insert merge is overdue by
 // N times this.
 constexpr Duration kTakeoverDelay = 4s;
+// For writing or checking an insert merge, which usually takes milliseconds.
+constexpr Duration kStallDelay = 1500ms;
+
+Lane SelectLane(bool is_insert_merge) {
+  return is_insert_merge ? Lane::kBackground : Lane::kTierMerge;
+}
 
 // How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.
 Duration ComputeTransferTimeout(Duration fixed_time, uint64_t byte_count, uint64_t mib_per_second) {
@@ -44,6 +50,10 @@ Status CheckStamps(std::span<const VisiblePart> inputs, std::span<const VisibleP
 }
 
 }  // namespace
+
+bool Merger::Merge::HasOnlyInsertParts() const {
+  return std::ranges::all_of(inputs, [](const ManifestEntry& input) { return input.level == 0; });
+}
 
 Merger::Merger(NodeContext& context, ShardState& state, CoordinatorSession& session,
                PeerGroup& peers, PartFetcher& fetcher, Reconciler& reconciler)
@@ -146,12 +156,15 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
     pinned_inputs.push_back(input->Pin());
     busy_parts_.insert(input->entry.part.id);
   }
+  std::optional<TaskScope> monitor;
+  monitor.emplace().Spawn(MonitorProgress(merge));
   auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge.cutoff_us);
   reservation.reset();
   Status status = outputs.status();
   if (status.ok()) {
     merge.outputs = *std::move(outputs);
     status = co_await context_.store.PublishParts(merge.outputs);
+    monitor.reset();
     // Also after a failure, which may have published some of the outputs.
     state_.AddPendingMerge(merge.inputs, merge.outputs);
     if (status.ok()) status = co_await CommitMerge(merge);
@@ -177,7 +190,7 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
                                                 : policy.min_day_row_count,
                        .cutoff_us = cutoff_us};
   auto [outputs, failed_part] = co_await RunOnWorker(
-      context_.runtime.workers, Lane::kBackground,
+      context_.runtime.workers, SelectLane(merge_class == MergeClass::kInsert),
       [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
        part_ids = context_.part_ids]() mutable {
         std::vector<PartId> created_ids;
@@ -233,7 +246,9 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
   for (size_t index = 0; index < checkers.size() && !has_quorum; ++index) {
     poll.AddVote(peers_.RequestVote(kAdoptMergeMethod, *checkers[index], request, timeout));
     const Peer* next_checker = index + 1 < checkers.size() ? checkers[index + 1] : nullptr;
-    has_quorum = co_await WaitForChecker(poll, *checkers[index], next_checker, timeout);
+    const bool should_hedge = next_checker != nullptr && merge.HasOnlyInsertParts();
+    has_quorum = co_await WaitForChecker(poll, *checkers[index], next_checker,
+                                         should_hedge ? kStallDelay : timeout);
   }
   if (!has_quorum) {
     const bool is_refused =
@@ -274,6 +289,16 @@ Task<bool> Merger::WaitForChecker(HolderPoll& poll, const Peer& checker, const P
   co_return true;
 }
 
+Task<> Merger::MonitorProgress(const Merge& merge) {
+  if (!merge.HasOnlyInsertParts()) co_return;
+  while (true) {
+    co_await SleepFor(context_.runtime.clock, kStallDelay);
+    state_.ReportMergeStallUntil(context_.GetTime() + 2 * kStallDelay);
+    // The writer is the last choice for a merge already, and would lose only its other role.
+    if (peers_.ChooseWriter() != context_.node_id) peers_.MarkDegraded("a merge has stalled");
+  }
+}
+
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
   Merge merge{.cutoff_us = ReadCutoff(request)};
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
@@ -291,6 +316,8 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
   if (!state_.IsCaughtUp() && !HoldsMostInputBytes(merge)) {
     co_return MakeError(StatusCode::kUnavailable, "the outputs are left to the backfill");
   }
+  TaskScope monitor;
+  monitor.Spawn(MonitorProgress(merge));
   CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
   if (!request.should_check_rows()) {
     co_return MakeError(StatusCode::kUnavailable, "the rows were not checked");
@@ -379,7 +406,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
     outputs.push_back({state_.FindStoredPart(output.id)->part, output.hash_range});
   }
   co_return co_await RunOnWorker(
-      context_.runtime.workers, Lane::kBackground,
+      context_.runtime.workers, SelectLane(merge.HasOnlyInsertParts()),
       [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,

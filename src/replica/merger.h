@@ -30,6 +30,8 @@ class Merger {
     std::vector<ManifestEntry> inputs;
     std::vector<PartInfo> outputs;  // Empty if no row of the inputs is visible.
     int64_t cutoff_us = kNoCutoff;  // The outputs omit the rows below it.
+
+    bool HasOnlyInsertParts() const;
   };
 
   // A lower rank is preferred, for merging and for checking rows.
@@ -48,6 +50,9 @@ class Merger {
   // the healthier one.
   Task<bool> WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,
                             Duration timeout);
+  // Runs beside the local steps of a merge. Writes stop unless insert parts are merged, so a
+  // replica that takes too long for them leaves that work to its peers.
+  Task<> MonitorProgress(const Merge& merge);
   bool HoldsMostInputBytes(const Merge& merge) const;
   Task<Status> FetchOutputs(const Merge& merge);
   // Returns whether one of the local copies that CheckOutputRows reads was damaged.

@@ -52,6 +52,7 @@ struct NodeContext {
   std::vector<ShardState*> shard_states;
   // Whether a part from an earlier run is neither known to a replica nor quarantined yet.
   bool has_unassigned_parts = false;
+  bool is_disk_failed = false;  // According to the node's disk probe.
   ReplicaCounters counters;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }

@@ -97,7 +97,8 @@ Task<> PeerGroup::RefreshPeers() {
 
 PeerGroup::Standing PeerGroup::ComputeStanding() const {
   if (is_stopping_ || state_.IsLeaving()) return {proto::HEALTH_LEAVING};
-  if (context_.GetTime() < degradation_end_ || context_.slowness->IsSlow()) {
+  if (context_.GetTime() < degradation_end_ || context_.slowness->IsSlow() ||
+      context_.is_disk_failed) {
     return {proto::HEALTH_DEGRADED};
   }
   return {.is_returning_writer_role =

@@ -11,6 +11,9 @@ constexpr Duration kFreshnessTimeout = 700ms;
 // Ends the pause if the coordinator that asked for it fails.
 constexpr Duration kPauseDuration = 150ms;
 constexpr Duration kHandOverTimeout = 1s;
+// The writer has stopped waiting by then. Behind a hung disk, the handlers would otherwise take
+// every slot of the RPC server.
+constexpr Duration kInsertSyncTimeout = 3s;
 
 }  // namespace
 
@@ -189,7 +192,8 @@ Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
   }
   CO_ASSIGN_OR_RETURN(auto stored,
                       state_.AddInsertPart(std::move(part), request.expected_head_version()));
-  co_return co_await context_.store.WaitUntilDurable(std::move(stored));
+  co_return co_await context_.store.WaitUntilDurable(std::move(stored),
+                                                     context_.GetTime() + kInsertSyncTimeout);
 }
 
 }  // namespace waybill

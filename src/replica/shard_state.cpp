@@ -270,7 +270,9 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_shard_id(shard_id_);
   report->set_replica_id(replica_id_);
   report->set_membership_version(membership_version_);
-  report->set_is_caught_up(is_caught_up_);
+  const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
+  // A replica that was cut off does not know yet what it lacks.
+  report->set_is_caught_up(is_caught_up_ && (is_retired_ || GetFreshTime() >= cutoff));
   report->set_is_seeded(is_seeded_ && IsSeeding() && !is_seeded_report_blocked_);
   report->set_complete_version(ComputeCompleteVersion());
   // `recover` times out unless this count or that of the restored rows changes.
@@ -281,12 +283,12 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_restored_row_count(restored_row_count_);
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));
-  const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
+  report->set_has_stalled_merge(context_.GetTime() < merge_stall_end_time_);
   uint64_t missing_part_count = 0;
   uint64_t missing_byte_count = 0;
   for (const auto& element : incomplete_parts_by_version_) {
     const LivePart& part = *element.second;
-    if (!is_caught_up_ || part.is_unavailable || part.listed_time < cutoff) {
+    if (!is_caught_up_ || part.is_unavailable || part.min_commit_time < cutoff) {
       ++missing_part_count;
       missing_byte_count += part.entry.part.byte_count;
     }

@@ -167,6 +167,7 @@ class ShardState {
   NodeId GetLastMerger() const;
   // Whether writes must be refused until insert parts have been merged.
   bool IsMergeBacklogFull() const;
+  void ReportMergeStallUntil(TimePoint time) { merge_stall_end_time_ = time; }
   void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
   void FillReport(proto::ReplicaReport* report) const;
 
@@ -216,6 +217,7 @@ class ShardState {
   NodeId last_merger_ = 0;
   TimePoint last_merge_time_ = TimePoint::min();
   uint64_t unmergeable_part_count_ = 0;
+  TimePoint merge_stall_end_time_ = TimePoint::min();
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;

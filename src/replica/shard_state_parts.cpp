@@ -11,7 +11,9 @@ namespace waybill {
 void ShardState::ListPart(const ManifestEntry& entry) {
   entry_digest_ += HashPartId(entry.part.id);
   unlisted_parts_.erase(entry.part.id);
-  AttachStoredPart(index_.InsertPart(entry, context_.GetTime()));
+  LivePart& part = index_.InsertPart(entry, context_.GetTime());
+  part.min_commit_time = GetFreshTime();
+  AttachStoredPart(part);
 }
 
 void ShardState::RetirePart(PartId id) {

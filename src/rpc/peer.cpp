@@ -60,9 +60,9 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   Connection& connection = GetOrOpenConnection();
   if (connection.GetQueuedByteCount() >= kMaxQueuedByteCount ||
       calls_.size() >= kMaxPendingCallCount) {
-    return MakeError(StatusCode::kResourceExhausted,
-                     "the send queue for {} is full: {} bytes, {} pending calls", address_,
-                     connection.GetQueuedByteCount(), calls_.size());
+    return MakeSaturatedError(
+        fmt::format("the send queue for {} is full: {} bytes, {} pending calls", address_,
+                    connection.GetQueuedByteCount(), calls_.size()));
   }
   FrameHeader header = MakeHeader(FrameKind::kRequest);
   header.method_id = method_id;

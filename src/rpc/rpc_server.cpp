@@ -177,9 +177,8 @@ Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) 
   }
   if (running_call_count_ >= kMaxRunningCallCount ||
       running_request_byte_count_ >= kMaxRunningRequestByteCount) {
-    return MakeError(StatusCode::kResourceExhausted,
-                     "the recipient is overloaded: {} requests of {} bytes in all are running",
-                     running_call_count_, running_request_byte_count_);
+    return MakeSaturatedError(fmt::format("{} requests of {} bytes in all are running",
+                                          running_call_count_, running_request_byte_count_));
   }
   ++running_call_count_;
   running_request_byte_count_ += header.payload_size;

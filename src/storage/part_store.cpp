@@ -180,9 +180,13 @@ Status PartStore::CheckMemoryLimit() const {
                    options_.max_memory_bytes);
 }
 
-Task<Status> PartStore::WaitUntilDurable(std::shared_ptr<const StoredPart> part) {
+Task<Status> PartStore::WaitUntilDurable(std::shared_ptr<const StoredPart> part,
+                                         TimePoint deadline) {
   const auto& state = static_cast<const PartState&>(*part);
-  while (!state.is_durable && !state.is_removed) co_await state.changed.Wait();
+  if (!co_await state.changed.WaitUntil(runtime_.clock, deadline,
+                                        [&] { return state.is_durable || state.is_removed; })) {
+    co_return MakeError(StatusCode::kDeadlineExceeded, "part {} is not synced yet", state.id);
+  }
   if (state.is_durable) co_return OkStatus();
   co_return state.write_error.ok() ? MakeNotStoredError(state.id) : state.write_error;
 }

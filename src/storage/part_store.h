@@ -102,8 +102,10 @@ class PartStore {
   StatusOr<std::shared_ptr<const StoredPart>> AddPart(std::shared_ptr<const Part> part);
   // Fails as AddPart would for a lack of memory.
   Status CheckMemoryLimit() const;
-  // Returns part->write_error if the write fails, and kNotFound if the part is removed first.
-  Task<Status> WaitUntilDurable(std::shared_ptr<const StoredPart> part);
+  // Returns part->write_error if the write fails, kNotFound if the part is removed first, and
+  // kDeadlineExceeded at deadline. The write continues in that case.
+  Task<Status> WaitUntilDurable(std::shared_ptr<const StoredPart> part,
+                                TimePoint deadline = TimePoint::max());
 
   StagingArea GetStagingArea() const;
   // The sizes of the partial files that Open found. The caller resumes or discards them.

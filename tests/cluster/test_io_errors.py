@@ -1,34 +1,15 @@
 """System calls that fail although no byte is damaged."""
 
-import errno
-
 import pytest
 
-from harness.commands import REPOSITORY_ROOT
 from harness.events import assert_stored_once, make_batch
+from harness.failing_io import FailingIo
 from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
 from harness.waiting import wait_until
-
-LIBRARY_PATH = REPOSITORY_ROOT / "build/libwaybill_failing_io.so"
-
-
-class FailingIo:
-    """Controls tests/failing_io in the processes that have its environment."""
-
-    def __init__(self, rule_path):
-        self.rule_path = rule_path
-        self.environment = {"LD_PRELOAD": LIBRARY_PATH, "WAYBILL_FAILING_IO": rule_path}
-
-    def start_failures(self, call, error_name, pattern):
-        self.rule_path.write_text(f"{call} {getattr(errno, error_name)} {pattern}\n")
-
-    def stop_failures(self):
-        self.rule_path.unlink()
 
 
 @pytest.fixture
 def failing_io(tmp_path):
-    assert LIBRARY_PATH.exists()
     return FailingIo(tmp_path / "rule")
 
 

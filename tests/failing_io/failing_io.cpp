@@ -1,32 +1,48 @@
 // With LD_PRELOAD, fails the calls that the file in $WAYBILL_FAILING_IO selects, while it exists.
-// The file has three words: "open", "open_direct" or "read", an errno, and a pattern of paths.
+// The file has three words: "open", "open_direct", "read" or "sync", an errno, and a pattern of
+// paths. With an errno of 0, the calls hang until the file no longer selects them.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdarg>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <thread>
 
 namespace {
 
-// Sets errno if the call must fail.
-bool ShouldFail(std::string_view call, const char* path) {
+std::optional<int> FindError(std::string_view call, const char* path) {
   const char* const rule_path = secure_getenv("WAYBILL_FAILING_IO");
   std::string selected_call;
   int error = 0;
   std::string pattern;
   if (rule_path == nullptr || !(std::ifstream(rule_path) >> selected_call >> error >> pattern) ||
       selected_call != call || fnmatch(pattern.c_str(), path, 0) != 0) {
-    return false;
+    return std::nullopt;
   }
-  errno = error;
-  return true;
+  return error;
+}
+
+// Sets errno if the call must fail.
+bool ShouldFail(std::string_view call, const char* path) {
+  std::optional<int> error;
+  while ((error = FindError(call, path)) == 0)
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  if (error) errno = *error;
+  return error.has_value();
+}
+
+std::filesystem::path GetPath(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
 }
 
 }  // namespace
@@ -45,7 +61,13 @@ extern "C" int open(const char* path, int flags, ...) {
 extern "C" ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset,
                            int flags) {
   static const auto kNext = reinterpret_cast<decltype(&preadv2)>(dlsym(RTLD_NEXT, "preadv2"));
-  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-  return ShouldFail("read", path.c_str()) ? -1 : kNext(descriptor, buffers, count, offset, flags);
+  return ShouldFail("read", GetPath(descriptor).c_str())
+             ? -1
+             : kNext(descriptor, buffers, count, offset, flags);
+}
+
+extern "C" int fdatasync(int descriptor) {
+  static const auto kNext = reinterpret_cast<decltype(&fdatasync)>(dlsym(RTLD_NEXT, "fdatasync"));
+  return ShouldFail("sync", GetPath(descriptor).c_str()) ? -1 : kNext(descriptor);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -111,6 +111,12 @@ TEST_F(RouterTest, OverloadAndInvalidWritesAreNotRetried) {
   }
 }
 
+TEST_F(RouterTest, WriteSkipsAReplicaWhoseRpcServerIsSaturated) {
+  replicas_[0].error = absl::ResourceExhaustedError("the recipient is overloaded: 8192 requests");
+  ExpectSaved(batch_);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 0));
+}
+
 TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
   replicas_[0].delay = 300ms;
   ExpectSaved(batch_);

@@ -57,6 +57,7 @@ class TestNode {
   PartStore& GetStore() { return *store_; }
   std::deque<Replica>& GetReplicas() { return replicas_; }
   TransferPacer& GetPacer() { return context_.transfers->GetPacer(); }
+  TimePoint GetTime() const { return context_.GetTime(); }
   uint64_t GetSentBytes() const { return sent_bytes_; }
 
   proto::ReplicaReport GetReport() {
@@ -131,8 +132,8 @@ class SeedingTest : public testing::Test {
   }
 
   // Each part has a day of its own, so that no replica merges it.
-  PartPointer MakePart(int64_t row_count) {
-    const PartId id = part_ids_.GenerateId(PartOrigin::kMerge);
+  PartPointer MakePart(int64_t row_count, PartOrigin origin = PartOrigin::kMerge) {
+    const PartId id = part_ids_.GenerateId(origin);
     std::string rows;
     for (int64_t index = 0; index < row_count; ++index) {
       AppendRow({.shipment_id = "A", .time_us = next_day_ * kMicrosecondsPerDay + index}, rows);
@@ -403,6 +404,46 @@ TEST_F(SeedingTest, AdoptsAMergeUnpacedOnlyIfItHoldsMostOfTheInputs) {
   const PartPointer adopted_output = MakePart(20'000);
   OfferMerge(parts_, *adopted_output);
   EXPECT_TRUE(GetRecipient().GetStore().HasPart(adopted_output->GetInfo().id));
+}
+
+TEST_F(SeedingTest, ReplicaThatWasCutOffReportsItsWholeBacklogAtOnce) {
+  StartDonors(1, kMiB);
+  TestNode& node = *nodes_[0];
+  ShardState& state = node.GetReplicas().front().GetState();
+  state.MarkCaughtUp();
+  state.MarkCurrent(node.GetTime());
+  EXPECT_TRUE(node.GetReport().is_caught_up());
+  const auto add_missing_part = [&] {
+    parts_.push_back(MakePart(10));
+    ++version_;
+    ApplyManifest(node);
+    state.MarkCurrent(node.GetTime());
+  };
+
+  world_.RunFor(3s);
+  EXPECT_FALSE(node.GetReport().is_caught_up());
+  add_missing_part();
+  EXPECT_TRUE(node.GetReport().is_caught_up());
+  EXPECT_EQ(node.GetReport().missing_part_count(), 1);
+  // A part that has just committed is still exempt.
+  add_missing_part();
+  EXPECT_EQ(node.GetReport().missing_part_count(), 1);
+}
+
+TEST_F(SeedingTest, InsertPartOnAHungDiskDoesNotHoldItsRequest) {
+  StartDonors(1, kMiB);
+  processes_[0]->GetWorkerOptions().sync_delay = {1h, 1h};
+  proto::ReplicateRequest request;
+  request.mutable_state()->set_shard_id(1);
+  request.mutable_state()->set_replica_id(2);
+  request.mutable_state()->set_incarnation(kIncarnation);
+  request.set_part(std::string(MakePart(10, PartOrigin::kInsert)->GetMemoryBytes()));
+  const TimePoint start_time = nodes_[0]->GetTime();
+  const auto response = world_.RunTask(
+      nodes_[0]->GetReplicas().front().HandlePeerRequest<proto::HoldResponse>(request));
+  EXPECT_FALSE(response.value().is_holder());
+  EXPECT_GT(nodes_[0]->GetTime() - start_time, 2s);
+  EXPECT_LT(nodes_[0]->GetTime() - start_time, 1min);
 }
 
 }  // namespace
