@@ -1125,7 +1125,7 @@ components:
         disk_full: {type: boolean}
         disk_error: {$ref: "#/components/schemas/OptionalString"}
         slow_stage: {$ref: "#/components/schemas/SlowStage"}
-        quarantined_parts: {$ref: "#/components/schemas/Count"}
+        quarantined_parts: {$ref: "#/components/schemas/OptionalCount"}
         disk_available_bytes: {$ref: "#/components/schemas/OptionalCount"}
         disk_capacity_bytes: {$ref: "#/components/schemas/OptionalCount"}
         down_seconds: {$ref: "#/components/schemas/OptionalCount"}
@@ -1157,9 +1157,9 @@ components:
           properties:
             first: {$ref: "#/components/schemas/Hex64"}
             last: {$ref: "#/components/schemas/Hex64"}
-        part_count: {$ref: "#/components/schemas/Count"}
-        row_count: {$ref: "#/components/schemas/Count"}
-        bytes: {$ref: "#/components/schemas/Count"}
+        part_count: {$ref: "#/components/schemas/OptionalCount"}
+        row_count: {$ref: "#/components/schemas/OptionalCount"}
+        bytes: {$ref: "#/components/schemas/OptionalCount"}
         writable: {type: boolean}
         restoring: {$ref: "#/components/schemas/Strings"}
         writer: {$ref: "#/components/schemas/OptionalString"}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 
 #include "common/log.h"
 
@@ -49,6 +50,9 @@ void EtcdMaintenance::RecordAppendResult(const Status& status) {
 
 Task<> EtcdMaintenance::FollowMembers() {
   AdaptiveTimeout timeout(EtcdAdmin::kTimeout, kMaxTimeout);
+  // Raft drops a promotion without a reply while another is pending, so the list does not wait for
+  // it.
+  std::optional<TaskScope> promotion;
   while (true) {
     etcd::MemberListResponse list;
     if ((co_await client_.CallMethod(kEtcdMemberListMethod, etcd::Empty(), list, timeout)).ok()) {
@@ -59,7 +63,11 @@ Task<> EtcdMaintenance::FollowMembers() {
       client_.SetEndpoints(endpoints);
     }
     const bool is_degraded = CountVoters(list.members()) < kEtcdVoterCount;
-    if (is_degraded) co_await PromoteCaughtUpLearner(list.members());
+    if (!is_degraded) {
+      promotion.reset();
+    } else if (!promotion || promotion->IsEmpty()) {
+      promotion.emplace().Spawn(PromoteCaughtUpLearner(list.members()));
+    }
     co_await SleepFor(runtime_.clock, is_degraded ? kDegradedPollInterval : kMemberPollInterval);
   }
 }
@@ -77,7 +85,7 @@ void EtcdMaintenance::UseVoters(const EtcdMembers& members) {
   }
 }
 
-Task<> EtcdMaintenance::PromoteCaughtUpLearner(const EtcdMembers& members) {
+Task<> EtcdMaintenance::PromoteCaughtUpLearner(EtcdMembers members) {
   const auto learner = std::ranges::find(members, true, &etcd::Member::is_learner);
   if (learner == members.end() || GetClientUrl(*learner).empty()) co_return;
   if (!(co_await admin_.GetStatus(GetClientUrl(*learner))).ok()) co_return;

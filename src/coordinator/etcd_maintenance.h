@@ -21,7 +21,7 @@ class EtcdMaintenance {
  private:
   Task<> FollowMembers();
   void UseVoters(const EtcdMembers& members);
-  Task<> PromoteCaughtUpLearner(const EtcdMembers& members);
+  Task<> PromoteCaughtUpLearner(EtcdMembers members);
 
   Task<> RunCompaction();
   Task<Status> CompactHistory(int64_t revision, bool should_wait);

@@ -27,7 +27,9 @@ class StatusUpdater {
     // etcd has just confirmed the status, so a coordinator that reaches no member is at fault.
     if (up_etcd_endpoints_.empty()) co_return;
     for (proto::EtcdMemberStatus& member : *status_.mutable_etcd_members()) {
-      if (!up_etcd_endpoints_.contains(member.endpoint())) member.set_is_up(false);
+      if (up_etcd_endpoints_.contains(member.endpoint())) continue;
+      member.set_is_up(false);
+      member.set_is_unknown(false);
     }
   }
 
@@ -52,7 +54,6 @@ class StatusUpdater {
   Task<> UpdateNode(const proto::Process& process) {
     proto::NodeStatus& node =
         *std::ranges::find(*status_.mutable_nodes(), process.id(), &proto::NodeStatus::node_id);
-    if (!node.is_up()) co_return;
     const auto response = co_await CallProcess(kNodeStatusMethod, process);
     if (response.ok()) {
       *node.mutable_reports() = response->reports();
@@ -97,15 +98,18 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
                                                    StopRequest request) {
   CO_RETURN_IF_ERROR(CheckStopRequest(status, request));
   std::vector<const proto::Process*> processes;
+  std::vector<std::string> cached_obstacles;
   {
     const ClusterHealth health(status);
-    if (auto obstacles = ListStopObstacles(health, request); !obstacles.empty())
-      co_return obstacles;
+    cached_obstacles = ListStopObstacles(health, request);
+    if (!health.CanAppend()) co_return cached_obstacles;
     processes = ListRequiredProcesses(health, request);
   }
   StatusUpdater updater(clock, rpc, status);
   co_await updater.UpdateProcesses(std::move(processes));
-  co_return ListStopObstacles(ClusterHealth(status), request);
+  // The answers give the present reasons, but never lift a refusal.
+  std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);
+  co_return obstacles.empty() ? cached_obstacles : obstacles;
 }
 
 }  // namespace waybill

@@ -100,7 +100,10 @@ Json RenderNodes(const ClusterHealth& health) {
         capacity == 0 ? Json() : Json(node.disk().available_byte_count());
     uint64_t entry_count = node.disk().unowned_entry_count();
     for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
-    entry["quarantined_parts"] = entry_count;
+    // A node that starts without a coordinator has not opened its data directory.
+    const bool is_waiting = node.is_up() && !status.coordinator_error().empty() && capacity == 0 &&
+                            node.reports().empty();
+    entry["quarantined_parts"] = is_waiting ? Json() : Json(entry_count);
     entry["coordinator_requests"] = MakeOptionalCount(node.sent_request_count());
   }
   return nodes;
@@ -138,6 +141,10 @@ Json RenderReplica(const ReplicaHealth& replica) {
 
 Json RenderShard(const ClusterHealth& health, const ShardHealth& shard,
                  const proto::ShardStatus& totals) {
+  // Without a coordinator, the totals come from the shard's running replicas, if it has any.
+  const auto render_total = [&](uint64_t value) {
+    return totals.shard_id() == 0 ? Json() : Json(value);
+  };
   Json replicas = Json::array();
   Json restoring_nodes = Json::array();
   for (const ReplicaHealth& replica : shard.replicas) {
@@ -150,9 +157,9 @@ Json RenderShard(const ClusterHealth& health, const ShardHealth& shard,
           {"hash_range",
            {{"first", FormatHex(shard.message->hash_range().first())},
             {"last", FormatHex(shard.message->hash_range().last())}}},
-          {"part_count", totals.part_count()},
-          {"row_count", totals.row_count()},
-          {"bytes", totals.byte_count()},
+          {"part_count", render_total(totals.part_count())},
+          {"row_count", render_total(totals.row_count())},
+          {"bytes", render_total(totals.byte_count())},
           {"writable", shard.is_writable},
           {"restoring", std::move(restoring_nodes)},
           {"writer", RenderProcessName(health.GetStatus().topology(), totals.writer_node_id())},

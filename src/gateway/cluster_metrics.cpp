@@ -31,6 +31,7 @@ void AddShardMetrics(const Json& shard, MetricSet& metrics) {
                    labels);
   metrics.AddGauge("waybill_shard_writable", "1 if the shard can commit.",
                    shard.at("writable").get<bool>(), labels);
+  if (shard.at("row_count").is_null()) return;
   metrics.AddGauge("waybill_shard_parts", "Parts in the manifest.", shard.at("part_count"), labels);
   metrics.AddGauge("waybill_shard_rows", "Events in the manifest.", shard.at("row_count"), labels);
   metrics.AddGauge("waybill_shard_bytes", "Size of one replica.", shard.at("bytes"), labels);

@@ -20,7 +20,7 @@ const proto::ReplicaReport& FindReport(const proto::NodeStatus& node, const prot
   return report == node.reports().end() ? proto::ReplicaReport::default_instance() : *report;
 }
 
-HealthState ComputeReplicaState(const ReplicaHealth& replica) {
+HealthState ComputeReplicaState(const ReplicaHealth& replica, bool has_current_topology) {
   const NodeHealth& node = *replica.node;
   if (node.state != HealthState::kUp) return node.state;
   if (!node.status->health().disk_error().empty()) return HealthState::kDiskFailed;
@@ -28,7 +28,8 @@ HealthState ComputeReplicaState(const ReplicaHealth& replica) {
   if (!IsActive(*replica.assignment)) return HealthState::kLeaving;
   if (replica.report->is_caught_up()) return HealthState::kReady;
   // A promoted replica's seeding ends with a short catch-up, which is no failure.
-  const bool is_promoted = replica.assignment->state_version() > node.process->incarnation();
+  const bool is_promoted =
+      has_current_topology && replica.assignment->state_version() > node.process->incarnation();
   return is_promoted ? HealthState::kSeeding : HealthState::kCatchingUp;
 }
 
@@ -48,6 +49,12 @@ HealthState GetMemberState(const proto::EtcdMemberStatus& member) {
 
 const std::string& GetMemberName(const proto::EtcdMemberStatus& member) {
   return member.name().empty() ? member.endpoint() : member.name();
+}
+
+bool AreMembersConnected(const proto::EtcdMemberStatus& first,
+                         const proto::EtcdMemberStatus& second) {
+  return std::ranges::count(first.disconnected_endpoints(), second.endpoint()) == 0 &&
+         std::ranges::count(second.disconnected_endpoints(), first.endpoint()) == 0;
 }
 
 ClusterHealth::ClusterHealth(const proto::ClusterStatusResponse& status) : status_(status) {
@@ -117,7 +124,7 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
   for (const proto::ReplicaAssignment& assignment : shard.replicas()) {
     const NodeHealth& node = nodes_.at(assignment.node_id());
     ReplicaHealth replica{&assignment, &node, &FindReport(*node.status, shard)};
-    replica.state = ComputeReplicaState(replica);
+    replica.state = ComputeReplicaState(replica, status_.coordinator_error().empty());
     health.replicas.push_back(replica);
   }
   // Of two nodes that have yet to confirm their link, the one that started later is not ready.
@@ -133,10 +140,12 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
       replica.state = HealthState::kCatchingUp;
     }
   }
+  const bool has_stalled_merge = std::ranges::any_of(
+      health.replicas, &proto::ReplicaReport::has_stalled_merge, &ReplicaHealth::report);
   health.is_blocked_by_merges =
-      std::ranges::any_of(health.replicas, [](const ReplicaHealth& replica) {
+      std::ranges::any_of(health.replicas, [&](const ReplicaHealth& replica) {
         return replica.report->is_merge_backlog_full() &&
-               replica.report->unmergeable_part_count() > 0;
+               (has_stalled_merge || replica.report->unmergeable_part_count() > 0);
       });
   health.is_writable = CanAppend() && !health.is_blocked_by_merges &&
                        shard.restoring_replica_ids().empty() && HasConnectedQuorum(health.replicas);

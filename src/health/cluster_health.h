@@ -33,6 +33,8 @@ std::string_view GetStateName(HealthState state);
 HealthState GetMemberState(const proto::EtcdMemberStatus& member);
 // Its endpoint, if the name is unknown.
 const std::string& GetMemberName(const proto::EtcdMemberStatus& member);
+bool AreMembersConnected(const proto::EtcdMemberStatus& first,
+                         const proto::EtcdMemberStatus& second);
 
 struct NodeHealth {
   // Null unless it is up and slow.
@@ -73,7 +75,7 @@ struct ReplicaHealth {
 struct ShardHealth {
   const proto::Shard* message = nullptr;
   std::vector<ReplicaHealth> replicas;
-  // The merge backlog is full because merges fail. Overload alone fills it only briefly.
+  // The merge backlog is full because merges fail or stall. Overload alone fills it only briefly.
   bool is_blocked_by_merges = false;
   bool is_writable = false;
 };

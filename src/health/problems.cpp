@@ -98,7 +98,8 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
         })) {
       incomplete.AddShard(shard);
     }
-    if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
+    if (shard.is_blocked_by_merges ||
+        std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
           return replica.report->unmergeable_part_count() > 0;
         })) {
       unmergeable.AddShard(shard);
@@ -137,7 +138,8 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
          FormatShardIds(unmergeable.ids) +
              (is_outage ? ": writes fail where too many parts wait for a merge."
                         : ": the inputs of a failing merge are excluded from the others."),
-         "Find \"a merge failed\" in the logs of the replicas, and run `waybill verify`."});
+         "Find \"a merge failed\" in the logs of the replicas, check their disks, and run `waybill "
+         "verify`."});
   }
 }
 
@@ -268,7 +270,14 @@ void AddEtcdProblems(const ClusterHealth& health, ProblemList& problems) {
   const auto& members = health.GetStatus().etcd_members();
   std::map<HealthState, NameList> names;
   for (const auto& member : members) names[GetMemberState(member)].push_back(GetMemberName(member));
-  if (const NameList& down_names = names[HealthState::kDown]; !down_names.empty()) {
+  const NameList& down_names = names[HealthState::kDown];
+  // Without a quorum, a member that runs cannot commit either.
+  if (members.size() > 1 && std::ssize(down_names) == members.size()) {
+    problems.push_back({"etcd_member_down", Severity::kDegraded, "etcd has no quorum", "",
+                        fmt::format("Start those of the etcd members {} that do not run. If most "
+                                    "of them run, check their disks and their network.",
+                                    FormatNames(down_names))});
+  } else if (!down_names.empty()) {
     problems.push_back(
         {"etcd_member_down", Severity::kDegraded,
          fmt::format("{} of {} {} down", down_names.size(),
@@ -291,8 +300,9 @@ void AddEtcdProblems(const ClusterHealth& health, ProblemList& problems) {
 void AddMissingHostProblems(const ClusterHealth& health, ProblemList& problems) {
   if (!health.CanAppend()) return;
   const size_t voter_count = health.GetStatus().etcd_members_size();
-  if (voter_count == 2) {
-    problems.push_back({"etcd_voter_missing", Severity::kDegraded, "etcd has only 2 voters", "",
+  if (voter_count == 1 || voter_count == 2) {
+    problems.push_back({"etcd_voter_missing", Severity::kDegraded,
+                        "etcd has only " + FormatQuantity(voter_count, "voter"), "",
                         "Start the member that is rejoining, and stop no other until it votes."});
   }
   const size_t coordinator_count = health.GetCoordinators().size();
@@ -333,6 +343,15 @@ void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
           std::ranges::count(coordinator.status->down_etcd_endpoints(), member.endpoint()) > 0) {
         descriptions.insert(process.name() + " cannot reach the etcd member " +
                             GetMemberName(member));
+      }
+    }
+  }
+  const auto& members = health.GetStatus().etcd_members();
+  for (auto first = members.begin(); first != members.end(); ++first) {
+    for (auto second = std::next(first); second != members.end(); ++second) {
+      if (first->is_up() && second->is_up() && !AreMembersConnected(*first, *second)) {
+        descriptions.insert(fmt::format("the etcd members {} and {} cannot reach each other",
+                                        GetMemberName(*first), GetMemberName(*second)));
       }
     }
   }

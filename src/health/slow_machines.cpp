@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 namespace waybill {
@@ -46,6 +47,11 @@ void AddSlowMachineProblems(const ClusterHealth& health, std::vector<Problem>& p
   for (const auto& [id, node] : health.GetNodes()) {
     if (const proto::SlownessReport* report = node.FindSlowness()) {
       problems.push_back(DescribeSlowness("node_slow", *node.process, *report));
+    } else if (std::ranges::any_of(node.status->reports(),
+                                   &proto::ReplicaReport::has_stalled_merge)) {
+      problems.push_back({"node_slow", Severity::kNotice, node.process->name() + " merges slowly",
+                          "A merge of new parts has stalled on it, so its peers take over.",
+                          std::string(GetStageText(proto::SLOW_STAGE_DISK).remedy)});
     }
   }
 }

@@ -136,6 +136,22 @@ std::string FindCoordinatorDefect(const ClusterHealth& health, const Coordinator
   return "";
 }
 
+// The size of the largest group of the members at endpoints that one of them could lead.
+int CountConnectedMembers(const proto::ClusterStatusResponse& status, const NameList& endpoints) {
+  const auto is_included = [&](const proto::EtcdMemberStatus& member) {
+    return std::ranges::count(endpoints, member.endpoint()) > 0;
+  };
+  int max_count = 0;
+  for (const proto::EtcdMemberStatus& leader : status.etcd_members()) {
+    if (!is_included(leader)) continue;
+    const auto count = std::ranges::count_if(status.etcd_members(), [&](const auto& member) {
+      return is_included(member) && AreMembersConnected(leader, member);
+    });
+    max_count = std::max(max_count, int(count));
+  }
+  return max_count;
+}
+
 void AddLogObstacles(const ClusterHealth& health, const StopRequest& request,
                      std::vector<std::string>& obstacles) {
   const proto::ClusterStatusResponse& status = health.GetStatus();
@@ -154,15 +170,33 @@ void AddLogObstacles(const ClusterHealth& health, const StopRequest& request,
   if (!status.etcd_members().empty() && member_count < quorum_size) {
     obstacles.push_back(fmt::format("etcd would keep {} of the {} members that it needs{}",
                                     std::max(member_count, 0), quorum_size, details));
+  } else if (!endpoints.empty() && CountConnectedMembers(status, endpoints) < quorum_size) {
+    obstacles.push_back(fmt::format("the remaining etcd members, at {}, cannot reach each other",
+                                    FormatNames(endpoints)));
   }
   details.clear();
+  bool can_commit = false;
+  bool stops_coordinator = false;
+  size_t running_count = 0;
   for (const CoordinatorHealth& coordinator : health.GetCoordinators()) {
-    if (IsSelected(request, *coordinator.process)) continue;
+    if (IsSelected(request, *coordinator.process)) {
+      stops_coordinator = true;
+      continue;
+    }
+    running_count += coordinator.state == HealthState::kUp;
     const std::string defect = FindCoordinatorDefect(health, coordinator, request, endpoints);
-    if (defect.empty()) return;
-    details += fmt::format("; {} {}", coordinator.process->name(), defect);
+    can_commit |= defect.empty();
+    if (!defect.empty()) details += fmt::format("; {} {}", coordinator.process->name(), defect);
   }
-  obstacles.push_back("no coordinator could commit" + details);
+  // A node resolves a local time only with offsets that a majority of the coordinators confirm.
+  const size_t majority_size = health.GetCoordinators().size() / 2 + 1;
+  if (!can_commit) {
+    obstacles.push_back("no coordinator could commit" + details);
+  } else if (stops_coordinator && running_count < majority_size) {
+    obstacles.push_back(
+        fmt::format("events with local times need {} coordinators, but {} would remain{}",
+                    majority_size, running_count, details));
+  }
 }
 
 }  // namespace
@@ -190,11 +224,14 @@ std::vector<const proto::Process*> ListRequiredProcesses(const ClusterHealth& he
   std::vector<const proto::Process*> processes;
   for (const ShardHealth& shard : health.GetShards()) {
     if (!AffectsShard(request, shard)) continue;
-    for (const ReplicaHealth& replica : shard.replicas) processes.push_back(replica.node->process);
+    for (const ReplicaHealth& replica : shard.replicas) {
+      if (replica.node->state == HealthState::kUp) processes.push_back(replica.node->process);
+    }
   }
   if (AffectsLog(request, health)) {
-    for (const auto& coordinator : health.GetCoordinators())
-      processes.push_back(coordinator.process);
+    for (const auto& coordinator : health.GetCoordinators()) {
+      if (coordinator.state <= HealthState::kUnknown) processes.push_back(coordinator.process);
+    }
   }
   std::erase_if(processes, [&](const auto* process) { return IsSelected(request, *process); });
   std::ranges::sort(processes, {}, &proto::Process::id);

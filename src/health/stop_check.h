@@ -19,7 +19,7 @@ struct StopRequest {
 
 // Fails with kNotFound if a name or a rack selects nothing, and kInvalidArgument if there is none.
 Status CheckStopRequest(const proto::ClusterStatusResponse& status, const StopRequest& request);
-// The remaining nodes and coordinators on whose state ListStopObstacles depends.
+// The remaining nodes and coordinators on which ListStopObstacles may rely.
 std::vector<const proto::Process*> ListRequiredProcesses(const ClusterHealth& health,
                                                          const StopRequest& request);
 // Why the stop would end writes. Empty if it would not.

@@ -96,3 +96,27 @@ def test_page_under_another_host_name_does_not_link_to_its_own_node(cluster, bro
     browser.wait_for_text("h1", "does not answer")
     links = browser.evaluate_for_each("#verdict a", "element.href")
     assert len(links) == 3 and f"{url}/ui" not in links
+    assert links[-1] == f"{cluster.get_api('node-3').url}/ui"  # The other node of that rack.
+
+
+def test_counts_are_unknown_while_the_nodes_wait_for_a_coordinator(cluster, browser):
+    api = cluster.get_api()
+    api.save_events(make_batch(100))
+    cluster.run_command("local", "down")
+    cluster.start_processes(*cluster.list_processes("node"))
+    wait_until(lambda: api.check_probe("/healthz"), "the start of node-0")
+    browser.open_page(api.url)
+    browser.wait_for_text("#summary", "size unknown")
+    assert "Unknown until a coordinator answers" in browser.get_text("#panels")
+    assert [shard["row_count"] for shard in fetch_status(api)["shards"]] == [None, None]
+    assert "SHARD" in cluster.run_command("status", expected_exit_code=None).stdout
+    assert b"waybill_shard_rows" not in api.get_response("/metrics/cluster").body
+
+
+def test_page_advises_a_reload_after_a_rollback_of_its_node(cluster, browser):
+    api = cluster.get_api()
+    browser.open_page(api.url)
+    status = fetch_status(api)
+    del status["problems"]  # Release 1 has no such member.
+    browser.run_script("window.replacedStatus = arguments[0]", status)
+    browser.wait_for_text("#verdict", "reload this page")

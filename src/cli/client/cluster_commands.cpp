@@ -37,7 +37,8 @@ std::string FormatShards(const Json& shards) {
     rows.push_back({FormatCell(shard, "id"), FormatHashRange(shard.value("hash_range", Json())),
                     shard.at("writable").get<bool>() ? "yes" : "no",
                     FormatCell(shard, "part_count"), FormatCell(shard, "row_count"),
-                    FormatByteCount(shard.at("bytes")), fmt::to_string(fmt::join(replicas, " "))});
+                    shard.at("bytes").is_null() ? "-" : FormatByteCount(shard.at("bytes")),
+                    fmt::to_string(fmt::join(replicas, " "))});
   }
   return FormatTable(rows);
 }
@@ -54,8 +55,8 @@ std::string FormatNodes(const Json& nodes) {
     if (IsTrue(node, "drained")) row.emplace_back("drained");
     if (HasString(node, "halt_reason")) row.push_back(FormatCell(node, "halt_reason"));
     if (node.value("disk_full", false)) row.emplace_back("the disk is full");
-    if (const uint64_t count = node.value("quarantined_parts", uint64_t{0}); count > 0) {
-      row.push_back(fmt::format("{} in quarantine", count));
+    if (const Json count = node.value("quarantined_parts", Json()); count > 0) {
+      row.push_back(fmt::format("{} in quarantine", count.get<uint64_t>()));
     }
   }
   return FormatTable(rows);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "cli/http_client.h"
 #include "coordinator/etcd_admin.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 750ms;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kLinkPollInterval = 2s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kSyncsPerCommitTimeout = 10;
 // A shorter series of failures can be a leader election.
@@ -70,7 +72,9 @@ Task<> EtcdMonitor::FollowEndpoints() {
     });
     for (const std::string& endpoint : endpoints) {
       Member& member = members_[endpoint];
-      if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
+      if (!member.poll.IsEmpty()) continue;
+      member.poll.Spawn(PollMember(endpoint, member));
+      member.poll.Spawn(PollPeerLinks(endpoint, member));
     }
     co_await SleepFor(runtime_.clock, kRetryDelay);
   }
@@ -94,6 +98,29 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
       if (clock.GetTime() >= down_time) member.is_up = false;
     }
     co_await SleepFor(clock, list.ok() ? kPollInterval : kRetryDelay);
+  }
+}
+
+// A commit through a follower proves only its link to the leader.
+Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
+  const auto client = CreateClient(runtime_, endpoint, tls_);
+  // A single sample may precede the first connection of a member that starts.
+  for (std::vector<std::string> suspected_endpoints; client.ok();) {
+    co_await SleepFor(runtime_.clock, kLinkPollInterval);
+    const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/metrics"});
+    const std::vector<std::string> previous_endpoints = std::exchange(suspected_endpoints, {});
+    member.disconnected_endpoints.clear();
+    if (!text.ok() || member.id == 0) continue;
+    for (const auto& [peer_endpoint, peer] : members_) {
+      if (&peer == &member || peer.id == 0 || peer.is_up != true) continue;
+      const std::string name = fmt::format(
+          R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}})", member.id, peer.id);
+      if (ParseMetric(*text, name).value_or(0) > 0) continue;
+      suspected_endpoints.push_back(peer_endpoint);
+      if (std::ranges::count(previous_endpoints, peer_endpoint) > 0) {
+        member.disconnected_endpoints.push_back(peer_endpoint);
+      }
+    }
   }
 }
 
@@ -123,7 +150,9 @@ void EtcdMonitor::AddLatencies(proto::ControlHostReport& report) const {
 void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {
   for (auto& [endpoint, member] : members_) {
     for (const etcd::Member& listed : list.members()) {
-      if (GetClientUrl(listed).ends_with("//" + endpoint)) member.name = listed.name();
+      if (!GetClientUrl(listed).ends_with("//" + endpoint)) continue;
+      member.name = listed.name();
+      member.id = listed.id();
     }
   }
 }
@@ -135,6 +164,8 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
     entry.set_name(member.name);
     entry.set_is_up(member.is_up.value_or(false));
     entry.set_is_unknown(!member.is_up.has_value());
+    entry.mutable_disconnected_endpoints()->Add(member.disconnected_endpoints.begin(),
+                                                member.disconnected_endpoints.end());
   }
 }
 

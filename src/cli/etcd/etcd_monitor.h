@@ -34,12 +34,15 @@ class EtcdMonitor {
 
   struct Member {
     std::string name;
+    uint64_t id = 0;
     std::optional<bool> is_up;
+    std::vector<std::string> disconnected_endpoints;
     TaskScope poll;
   };
 
   Task<> FollowEndpoints();
   Task<> PollMember(std::string endpoint, Member& member);
+  Task<> PollPeerLinks(std::string endpoint, Member& member);
   Task<> PollSyncLatency();
   void RecordNames(const etcd::MemberListResponse& list);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);

@@ -42,6 +42,10 @@ export function sumBy(items, getValue) {
   return items.reduce((sum, item) => sum + getValue(item), 0);
 }
 
+export function hasReported(node) {
+  return node.state === "up" && node.quarantined_parts !== null;
+}
+
 // Null until the node has measured its disk.
 export function getUsedDiskFraction(node) {
   if (!node.disk_capacity_bytes) return null;
@@ -70,6 +74,9 @@ function findOutageEndTimeMs(status, previousCluster) {
 
 // Links each replica to its node and shard. A key identifies a cell of the map across refreshes.
 export function buildCluster(status, previousCluster) {
+  if (status.nodes && !status.problems) {
+    throw new Error("the node now runs an earlier release; reload this page");
+  }
   const nodes = sortByName(status.nodes).map((node) => ({ ...node, replicaCount: 0 }));
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const shards = status.shards.map((entry) => {

@@ -1,6 +1,6 @@
 // The table of the selected shard's replicas.
 
-import { describeCondition } from "./cluster.js";
+import { describeCondition, hasReported } from "./cluster.js";
 import { describeElement as element } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatInteger, formatList } from "./format.js";
 
@@ -20,7 +20,7 @@ function renderState(replica) {
 
 // A node that is down reports nothing, which is not the same as zero.
 function formatIfUp(formatValue) {
-  return (replica) => (replica.node.state === "up" ? formatValue(replica) : "–");
+  return (replica) => (hasReported(replica.node) ? formatValue(replica) : "–");
 }
 
 const COLUMNS = new Map([
@@ -43,9 +43,13 @@ function listNotes({ node, unavailable_parts }) {
 
 export function renderDetails(shard, selectedKey) {
   const facts = [
-    formatCount(shard.row_count, "event"),
-    formatCount(shard.part_count, "part"),
-    formatBytes(shard.bytes),
+    ...(shard.row_count === null
+      ? ["size unknown"]
+      : [
+          formatCount(shard.row_count, "event"),
+          formatCount(shard.part_count, "part"),
+          formatBytes(shard.bytes),
+        ]),
     `hashes ${shard.hash_range.first.slice(0, 4)}–${shard.hash_range.last.slice(0, 4)}`,
   ];
   const header = element(

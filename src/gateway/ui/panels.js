@@ -139,13 +139,15 @@ function renderQuarantine({ nodes }) {
   const renderNode = (node) =>
     renderRow(node.name, formatCount(node.quarantined_parts, "entry", "entries"));
   const areAllUp = nodes.every((node) => node.state === "up");
+  const emptyText = areAllUp ? "Empty on every node." : "Empty on every node that is up.";
+  const isUnknown = nodes.some((node) => node.quarantined_parts === null);
   return renderPanel(
     "quarantine",
     "Quarantine",
     renderLimitedRows(affected, renderNode),
     affected.length > 0
       ? renderNote(element("code", {}, "waybill quarantine list"), " gives the reasons.")
-      : renderNote(areAllUp ? "Empty on every node." : "Empty on every node that is up."),
+      : renderNote(isUnknown ? "Unknown until a coordinator answers." : emptyText),
   );
 }
 
@@ -203,15 +205,17 @@ export function renderPanels(cluster) {
   ].map((render) => render(cluster));
 }
 
+function formatTotals(shards) {
+  if (shards.some((shard) => shard.row_count === null)) return ["size unknown"];
+  const rowCount = sumBy(shards, (shard) => shard.row_count);
+  return [formatCount(rowCount, "event"), formatBytes(sumBy(shards, (shard) => shard.bytes))];
+}
+
 export function formatSummary({ cluster_id, nodes, shards }) {
   return [
     `cluster ${cluster_id}`,
     formatCount(shards.length, "shard"),
     formatCount(nodes.length, "node"),
-    formatCount(
-      sumBy(shards, (shard) => shard.row_count),
-      "event",
-    ),
-    formatBytes(sumBy(shards, (shard) => shard.bytes)),
+    ...formatTotals(shards),
   ].join(" · ");
 }

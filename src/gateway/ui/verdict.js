@@ -46,12 +46,14 @@ function findPageUrl({ http_url }) {
   return isUsable ? `${origin}/ui` : null;
 }
 
-// One node of each rack, because this node's whole rack may be down.
+// One node of each rack, and this node's rack last, because that whole rack may be down.
 function renderAlternativeNodes(cluster) {
   const candidates = cluster.nodes.filter(
     (node) => node.state === "up" && node.name !== cluster.served_by && findPageUrl(node),
   );
   const racks = [...groupByName(candidates, (node) => node.rack).values()];
+  const ownRack = cluster.nodes.find((node) => node.name === cluster.served_by)?.rack;
+  racks.sort(([left], [right]) => (left.rack === ownRack) - (right.rack === ownRack));
   const links = racks.slice(0, MAX_ALTERNATIVE_NODE_COUNT).map(([node]) => {
     const label = `${shortenName(node.name)} (${shortenName(node.rack)})`;
     return [" ", element("a", { href: findPageUrl(node) }, label)];

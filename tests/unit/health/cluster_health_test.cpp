@@ -158,5 +158,40 @@ TEST_F(ClusterHealthTest, RemainingCoordinatorMustBeReachableFromEveryNode) {
               ElementsAre(HasSubstr("control-2 is down; control-3 is unreachable from node-2")));
 }
 
+TEST_F(ClusterHealthTest, SingleEtcdVoterIsNotHealthy) {
+  status_.mutable_etcd_members()->RemoveLast();
+  EXPECT_THAT(ListSummaries(), ElementsAre("degraded: etcd has only 2 voters"));
+  status_.mutable_etcd_members()->RemoveLast();
+  EXPECT_THAT(ListSummaries(), ElementsAre("degraded: etcd has only 1 voter"));
+}
+
+TEST_F(ClusterHealthTest, EtcdWithoutAQuorumDoesNotCallEveryMemberDown) {
+  for (auto& member : *status_.mutable_etcd_members()) member.set_is_up(false);
+  EXPECT_THAT(ListSummaries(), ElementsAre("degraded: etcd has no quorum"));
+}
+
+TEST_F(ClusterHealthTest, RemainingEtcdMembersMustReachEachOther) {
+  status_.mutable_etcd_members(2)->add_disconnected_endpoints("host-2:1");
+  EXPECT_THAT(ListSummaries(), ElementsAre(HasSubstr("control-2 and control-3 cannot reach")));
+  EXPECT_THAT(ListObstacles({.racks = {"r1"}}), ElementsAre(HasSubstr("cannot reach each other")));
+  EXPECT_THAT(ListObstacles({.racks = {"r2"}}), IsEmpty());
+}
+
+TEST_F(ClusterHealthTest, MajorityOfTheCoordinatorsMustRemain) {
+  status_.add_down_coordinator_ids(5);
+  EXPECT_THAT(ListObstacles({.names = {"control-1"}}),
+              ElementsAre(HasSubstr("local times need 2 coordinators, but 1 would remain")));
+  EXPECT_THAT(ListObstacles({.names = {"control-2"}}), IsEmpty());
+  EXPECT_THAT(ListObstacles({.names = {"host-1:1"}}), IsEmpty());
+}
+
+TEST_F(ClusterHealthTest, StalledMergeIsAnOutageOnceTheBacklogIsFull) {
+  GetNode(2).mutable_reports(0)->set_has_stalled_merge(true);
+  EXPECT_THAT(ListSummaries(), ElementsAre("notice: node-2 merges slowly"));
+  GetNode(1).mutable_reports(0)->set_is_merge_backlog_full(true);
+  EXPECT_EQ(ListSummaries().front(), "outage: 1 shard cannot merge some parts");
+  EXPECT_FALSE(ClusterHealth(status_).GetShards().front().is_writable);
+}
+
 }  // namespace
 }  // namespace waybill

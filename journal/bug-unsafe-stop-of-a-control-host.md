@@ -1,0 +1,13 @@
+# `safe-to-stop` approved stops that ended writes
+
+- **Found by:** an independent model tester.
+- **Symptom:** It approved the host of etcd's leader while the other two members could not reach each
+  other. It approved two of three coordinators, after which every event with a local time got a 503.
+- **Cause:** A commit through a follower proves only its link to the leader. The check asked for one
+  coordinator, but the offsets of a zone need a majority.
+- **Fix:** Coordinators read `etcd_network_active_peers` from each member every 2 s. A link that is
+  inactive twice is `link_down`, and the remaining members must include a connected majority. A majority
+  of the coordinators must remain.
+- **Cost:** etcd notices a silent link after 5 s, so the report follows the fault by up to about 9 s.
+- **Tests:** `test_remaining_etcd_members_must_reach_each_other`,
+  `ClusterHealthTest.MajorityOfTheCoordinatorsMustRemain`.
