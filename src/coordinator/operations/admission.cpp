@@ -110,13 +110,25 @@ Status CheckHasNoReplicas(const ClusterView& view, NodeId node_id) {
 Status CheckAllHostsAreUp(const ClusterView& view) {
   for (const ShardView& shard : view.shards) {
     for (const ReplicaView& replica : shard.replicas) {
-      if (view.nodes[replica.GetNodeId()].is_up) continue;
+      const NodeView& node = view.nodes[replica.GetNodeId()];
+      if (node.is_up) continue;
       return MakeError(StatusCode::kInvalidArgument,
-                       "node {:?} has replicas and is down; start, drain or replace it first",
-                       view.nodes.GetName(replica.GetNodeId()));
+                       "node {:?} has replicas and {}; restore, drain or replace it first",
+                       node.process->name(), node.DescribeOutage());
     }
   }
   return OkStatus();
+}
+
+// With swapped names, a replacement would move nothing, drain the new node and report success.
+Status CheckReplacementOrder(const ClusterView& view, NodeId old_id, NodeId new_id) {
+  if (!view.nodes[old_id].is_up || view.nodes[old_id].is_drained ||
+      !view.ListShardsOfNode(old_id).empty() || view.ListShardsOfNode(new_id).empty()) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "node {:?} has no replica to move, but node {:?} has; name the old node first",
+                   view.nodes.GetName(old_id), view.nodes.GetName(new_id));
 }
 
 // Adds the checks and the immediate effects that are particular to the kind of the operation.
@@ -132,7 +144,7 @@ Status AdmitKind(const ClusterView& view, NodeId node_id, proto::TopologyCommand
       if (view.nodes[target_id].is_drained && HasReplicasToEvacuate(view, spec)) {
         command.set_undrained_node_id(target_id);
       }
-      return OkStatus();
+      return CheckReplacementOrder(view, node_id, target_id);
     }
     case proto::OPERATION_KIND_UNDRAIN_NODE:
       command.set_undrained_node_id(node_id);

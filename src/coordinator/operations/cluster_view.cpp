@@ -46,9 +46,13 @@ size_t NodeTable::GetRackSpread(const NodeSet& nodes) const {
   return std::min(rack_count, kReplicasPerShard);
 }
 
-bool NodeTable::KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target) const {
+bool NodeTable::KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target,
+                                const NodeSet& assigned_nodes) const {
   const NodeSet during = ReplaceNode(ReplaceNode(nodes, 0, source), 0, target);
-  return GetRackSpread(ReplaceNode(during, source, 0)) == GetRackSpread(during);
+  const size_t earlier_spread = std::max(GetRackSpread(ReplaceNode(during, target, 0)),
+                                         GetRackSpread(ReplaceNode(assigned_nodes, target, 0)));
+  return GetRackSpread(ReplaceNode(during, source, 0)) >=
+         std::min(GetRackSpread(during), earlier_spread);
 }
 
 const ReplicaView* ShardView::FindReplica(NodeId node_id) const {
@@ -81,6 +85,8 @@ void ClusterView::SetNodeUp(
     NodeId id, const proto::DiskReport& disk,
     const google::protobuf::RepeatedPtrField<proto::ReplicaReport>& reports) {
   NodeView& node = nodes[id];
+  if (!links.FindUnreachableError(*node.process).empty()) node.fault = "is unreachable";
+  if (!node.fault.empty()) return;
   node.is_up = true;
   node.is_lost = false;
   node.is_disk_full = disk.is_full();
@@ -98,7 +104,7 @@ void ClusterView::SetNodeUp(
 }
 
 void ClusterView::SetNodeHealth(NodeId id, const proto::HealthReport& report) {
-  nodes[id].is_disk_failed = !report.disk_error().empty();
+  if (!report.disk_error().empty()) nodes[id].fault = "has a failed disk";
   links.AddReport(id, report);
 }
 

@@ -27,16 +27,20 @@ NodeSet ReplaceNode(NodeSet nodes, NodeId source, NodeId target);
 struct NodeView {
   // Whether byte_count more bytes leave the node's reserve free.
   bool HasSpaceFor(uint64_t byte_count) const;
+  // Why it is not up, as in "is down".
+  std::string_view DescribeOutage() const { return fault.empty() ? "is down" : fault; }
   bool AcceptsReplicas() const { return process != nullptr && !is_drained && !is_lost; }
 
   const proto::Process* process = nullptr;  // Null unless the id belongs to a storage node.
   size_t rack_index = 0;
+  // It sends heartbeats and has no fault.
   bool is_up = false;
+  // Set if it sends heartbeats but cannot hold a replica.
+  std::string_view fault;
   // Down and not expected back, according to the OutageMonitor.
   bool is_lost = false;
   bool is_drained = false;
   bool is_disk_full = false;
-  bool is_disk_failed = false;
   uint64_t available_byte_count = std::numeric_limits<uint64_t>::max();
   uint64_t stored_byte_count = 0;
 };
@@ -61,8 +65,10 @@ class NodeTable {
   // The number of racks that nodes span, up to kReplicasPerShard.
   size_t GetRackSpread(const NodeSet& nodes) const;
   // The rack rule: a replica may be added in any rack, but the removal of source must not lower the
-  // spread that nodes have together with source and target.
-  bool KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target) const;
+  // spread that nodes have together with source and target. A shard whose assigned_nodes span fewer
+  // racks without target only has to keep that spread.
+  bool KeepsRackSpread(const NodeSet& nodes, NodeId source, NodeId target,
+                       const NodeSet& assigned_nodes = {}) const;
 
  private:
   SharedTopology topology_;
@@ -97,6 +103,9 @@ struct ShardView {
     }
     return nodes;
   }
+  NodeSet ListAssignedNodes() const {
+    return ListNodes([](const ReplicaView&) { return true; });
+  }
 
   const proto::Shard* message;
   ShardTotals totals;
@@ -110,6 +119,7 @@ struct ClusterView {
   ClusterView(const SharedTopology& topology, const OperationMap& operations);
 
   void SetShardTotals(size_t shard_index, const ShardTotals& totals);
+  // Leaves a node with a fault down, so SetNodeHealth must have been called for all nodes.
   void SetNodeUp(NodeId id, const proto::DiskReport& disk,
                  const google::protobuf::RepeatedPtrField<proto::ReplicaReport>& reports);
   void SetNodeHealth(NodeId id, const proto::HealthReport& report);

@@ -66,7 +66,7 @@ Layout::Layout(const ClusterView& view) : nodes_(view.nodes), loads_(nodes_.GetI
                                               total_byte_count, view.shards.size()),
                       .creation_version = shard.message->creation_version(),
                       .nodes = shard.ListNodes(std::not_fn(&ReplicaView::IsSeeding)),
-                      .assigned_nodes = shard.ListNodes([](const ReplicaView&) { return true; })};
+                      .assigned_nodes = shard.ListAssignedNodes()};
     AddLoad(entry, 1);
     shards_.emplace_hint(shards_.end(), range.first, std::move(entry));
   }
@@ -96,7 +96,7 @@ double Layout::ComputeMeanLoad() const {
 bool Layout::CanMove(const LayoutShard& shard, NodeId source, NodeId target) const {
   return nodes_[target].AcceptsReplicas() && !ContainsNode(shard.nodes, target) &&
          nodes_[target].HasSpaceFor(shard.byte_count) &&
-         nodes_.KeepsRackSpread(shard.nodes, source, target);
+         nodes_.KeepsRackSpread(shard.nodes, source, target, shard.assigned_nodes);
 }
 
 void Layout::AddLoad(const LayoutShard& shard, double factor) {

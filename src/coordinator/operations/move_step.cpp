@@ -1,5 +1,7 @@
 #include "coordinator/operations/move_step.h"
 
+#include <functional>
+
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -24,18 +26,25 @@ proto::ShardChange MakeChangeWithEvidence(const ClusterView& view, proto::ShardC
   return change;
 }
 
+StepDecision MakeWaitForRepair(const ShardView& shard, std::string_view defect) {
+  return {.activity =
+              fmt::format("waiting for the replicas of shard {}: {}", shard.GetId(), defect)};
+}
+
 StepDecision MakeWaitForReplica(const ClusterView& view, const ShardView& shard, NodeId node_id) {
-  return {.activity = fmt::format("waiting for the replica of shard {} on {}, which is {}",
-                                  shard.GetId(), view.nodes.GetName(node_id),
-                                  view.nodes[node_id].is_up ? "catching up" : "down")};
+  const NodeView& node = view.nodes[node_id];
+  if (!node.fault.empty()) {
+    return MakeWaitForRepair(shard, fmt::format("{} {}", node.process->name(), node.fault));
+  }
+  return {.activity =
+              fmt::format("waiting for the replica of shard {} on {}, which is {}", shard.GetId(),
+                          view.nodes.GetName(node_id), node.is_up ? "catching up" : "down")};
 }
 
 // Why the node could not commit together with any of peer_ids, although it is up. Empty if it
 // could.
 std::string FindCommitDefect(const ClusterView& view, NodeId node_id, const NodeSet& peer_ids) {
   const proto::Process& process = *view.nodes[node_id].process;
-  if (view.nodes[node_id].is_disk_failed) return process.name() + " has a failed disk";
-  if (!view.links.FindUnreachableError(process).empty()) return process.name() + " is unreachable";
   const auto is_linked = [&](NodeId id) {
     return view.links.GetMutualState(process, *view.nodes[id].process) == LinkState::kUp;
   };
@@ -55,11 +64,6 @@ std::string FindRedundancyDefect(const ClusterView& view, const NodeSet& node_id
   return "";
 }
 
-StepDecision MakeWaitForRepair(const ShardView& shard, std::string_view defect) {
-  return {.activity =
-              fmt::format("waiting for the replicas of shard {}: {}", shard.GetId(), defect)};
-}
-
 StepDecision MakeUnmarking(const ClusterView& view, const ShardView& shard,
                            const ReplicaView& replica) {
   return {.change =
@@ -69,7 +73,7 @@ StepDecision MakeUnmarking(const ClusterView& view, const ShardView& shard,
 }
 
 StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
-                             const ReplicaView& seed, StepOutcome outcome) {
+                             const ReplicaView& seed) {
   if (!view.nodes[seed.GetNodeId()].is_up) return MakeWaitForReplica(view, shard, seed.GetNodeId());
   StepDecision decision{.activity = fmt::format("copying shard {} to {}", shard.GetId(),
                                                 view.nodes.GetName(seed.GetNodeId()))};
@@ -82,16 +86,22 @@ StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
         FindCommitDefect(view, seed.GetNodeId(), shard.ListNodes(&ReplicaView::IsReady));
     if (!defect.empty()) return MakeWaitForRepair(shard, defect);
     decision.change = MakeChangeWithEvidence(view, proto::SHARD_CHANGE_KIND_PROMOTE, shard, seed);
-    decision.outcome = outcome;
   }
   return decision;
 }
 
-// Marks and then releases subject.
+// A replica on a full disk cannot fetch the parts that it lacks.
+bool CanBeComplete(const ClusterView& view, const ReplicaView& replica) {
+  return view.nodes[replica.GetNodeId()].is_disk_full ? replica.IsComplete() : replica.IsReady();
+}
+
+// Marks and then releases subject. successor_id is the node that takes over, or 0.
 StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
-                              const ReplicaView& subject, StepOutcome outcome) {
+                              const ReplicaView& subject, NodeId successor_id,
+                              StepOutcome outcome) {
   const NodeId node_id = subject.GetNodeId();
-  const NodeSet ready_nodes = ReplaceNode(shard.ListNodes(&ReplicaView::IsReady), node_id, 0);
+  const NodeSet ready_nodes =
+      ReplaceNode(shard.ListNodes(std::bind_front(CanBeComplete, std::cref(view))), node_id, 0);
   const std::string defect = FindRedundancyDefect(view, ready_nodes);
   const bool has_full_redundancy = ready_nodes.size() >= kReplicasPerShard && defect.empty();
   // At the first failure, because detecting the one that costs the quorum would stall the writes.
@@ -103,12 +113,13 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
     const bool is_behind =
         subject.IsLeaving() ? replica.report == nullptr || replica.report->complete_version() <
                                                                subject.assignment->state_version()
-                            : !has_full_redundancy && !replica.IsReady();
+                            : !has_full_redundancy && !CanBeComplete(view, replica);
     if (is_behind) return MakeWaitForReplica(view, shard, replica.GetNodeId());
   }
   if (!defect.empty()) return MakeWaitForRepair(shard, defect);
   const NodeSet active_nodes = shard.ListNodes(&ReplicaView::IsActive);
-  if (!has_full_redundancy || !view.nodes.KeepsRackSpread(active_nodes, node_id, 0)) {
+  if (!has_full_redundancy ||
+      !view.nodes.KeepsRackSpread(active_nodes, node_id, successor_id, shard.ListAssignedNodes())) {
     return {.activity = fmt::format("waiting for another replica of shard {}", shard.GetId())};
   }
   std::string activity = fmt::format("removing the replica of shard {} from {}", shard.GetId(),
@@ -121,9 +132,10 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
           std::move(activity)};
 }
 
-bool IsRemovable(const ClusterView& view, const NodeSet& nodes, NodeId node_id) {
+bool IsRemovable(const ClusterView& view, const ShardView& shard, const NodeSet& nodes,
+                 NodeId node_id, NodeId successor_id = 0) {
   return ReplaceNode(nodes, node_id, 0).size() >= kReplicasPerShard &&
-         view.nodes.KeepsRackSpread(nodes, node_id, 0);
+         view.nodes.KeepsRackSpread(nodes, node_id, successor_id, shard.ListAssignedNodes());
 }
 
 // Whether a rollback would leave the shard worse off than completing the move.
@@ -131,8 +143,8 @@ bool IsTargetBetter(const ClusterView& view, const ShardView& shard, const Repli
                     const ReplicaView& target) {
   const NodeSet nodes = ReplaceNode(ReplaceNode(ListStayingNodes(shard), 0, source.GetNodeId()), 0,
                                     target.GetNodeId());
-  return target.IsCaughtUp() && IsRemovable(view, nodes, source.GetNodeId()) &&
-         (!source.IsCaughtUp() || !IsRemovable(view, nodes, target.GetNodeId()));
+  return target.IsCaughtUp() && IsRemovable(view, shard, nodes, source.GetNodeId()) &&
+         (!source.IsCaughtUp() || !IsRemovable(view, shard, nodes, target.GetNodeId()));
 }
 
 // Whether the rollback of a move from a lost node would wait for that node, or for another lost
@@ -175,7 +187,8 @@ bool IsMoveFeasible(const ClusterView& view, const proto::OperationStep& step) {
       return false;
     }
   }
-  return IsRemovable(view, ReplaceNode(ListStayingNodes(shard), 0, target_id), source_id);
+  return IsRemovable(view, shard, ReplaceNode(ListStayingNodes(shard), 0, target_id), source_id,
+                     target_id);
 }
 
 StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& step,
@@ -188,8 +201,7 @@ StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& ste
       return {MakeShardChange(proto::SHARD_CHANGE_KIND_RELEASE, shard, target->GetNodeId()),
               StepOutcome::kRolledBack, "removing an incomplete replica"};
     }
-    return DecidePromotion(view, shard, *target,
-                           source == nullptr ? StepOutcome::kDone : StepOutcome::kUnchanged);
+    return DecidePromotion(view, shard, *target);
   }
 
   const bool is_forward = !should_roll_back || (source != nullptr && target != nullptr &&
@@ -198,15 +210,20 @@ StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& ste
   const ReplicaView* removed = is_forward ? source : target;
   if (kept != nullptr && kept->IsLeaving()) return MakeUnmarking(view, shard, *kept);
   if (removed == nullptr) {
+    // The removal of another replica may follow at once, and needs this one to be complete.
+    if (is_forward && kept != nullptr && !kept->IsComplete()) {
+      return MakeWaitForReplica(view, shard, kept->GetNodeId());
+    }
     return {.outcome = is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack};
   }
   // Both replicas stay. A rebuild removes a lost one once the shard can do without it.
-  if (!IsRemovable(view, ListStayingNodes(shard), removed->GetNodeId()) ||
+  const NodeId successor_id = !should_roll_back && kept != nullptr ? kept->GetNodeId() : 0;
+  if (!IsRemovable(view, shard, ListStayingNodes(shard), removed->GetNodeId(), successor_id) ||
       (should_roll_back && IsRollbackBlocked(view, shard, step, *removed))) {
     if (removed->IsLeaving()) return MakeUnmarking(view, shard, *removed);
     return {.outcome = StepOutcome::kRolledBack};
   }
-  return DecideRetirement(view, shard, *removed,
+  return DecideRetirement(view, shard, *removed, successor_id,
                           is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack);
 }
 

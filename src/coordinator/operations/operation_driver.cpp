@@ -74,9 +74,11 @@ ClusterView OperationDriver::MakeView() const {
   }
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
-    if (heartbeat == nullptr) continue;
-    view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
-    if (heartbeat->health) view.SetNodeHealth(id, *heartbeat->health);
+    if (heartbeat != nullptr && heartbeat->health) view.SetNodeHealth(id, *heartbeat->health);
+  }
+  for (const NodeId id : view.nodes.GetIds()) {
+    const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
+    if (heartbeat != nullptr) view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
   }
   return view;
 }
@@ -93,9 +95,10 @@ Task<> OperationDriver::RunLoop() {
     if (run_.history_id != state_.GetHistoryId()) run_ = {.history_id = state_.GetHistoryId()};
     if (clock.GetTime() >= run_.next_observation_time) {
       run_.next_observation_time = clock.GetTime() + kObservationInterval;
+      const NodeTable nodes = MakeView().nodes;
       run_.outage_monitor.ObserveNodes(
           *state_.GetTopology(), clock.GetTime(),
-          [&](const proto::Process& node) { return node_tracker_.FindRecentHeartbeat(node); });
+          [&](const proto::Process& node) { return nodes[node.id()].is_up; });
       co_await StartRebuilds();
     } else if (HasUnfinishedOperations()) {
       const bool has_appended = co_await AdvanceOperations();

@@ -12,7 +12,8 @@ bool EvacuatesNode(const proto::OperationSpec& spec) {
 }
 
 bool IsUrgent(const ClusterView& view, const proto::OperationSpec& spec) {
-  return EvacuatesNode(spec) && !view.nodes[view.nodes.FindId(spec.node_name())].is_up;
+  const NodeView& node = view.nodes[view.nodes.FindId(spec.node_name())];
+  return EvacuatesNode(spec) && (!node.is_up || node.is_disk_full);
 }
 
 bool HasReplicasToEvacuate(const ClusterView& view, const proto::OperationSpec& spec) {

@@ -126,7 +126,8 @@ class Scheduler {
     const NodeId id = view_.nodes.FindId(operation.spec().node_name());
     return FindRebuildSuccessor(view_, operation) != nullptr ||
            std::ranges::all_of(view_.ListShardsOfNode(id), [&](const ShardView* shard) {
-             return shard->FindReplica(id)->IsCaughtUp();
+             return shard->FindReplica(id)->IsCaughtUp() &&
+                    shard->FindReplica(id)->report->missing_part_count() == 0;
            });
   }
 
@@ -247,11 +248,12 @@ class Scheduler {
       return !ContainsNode(shard_usages_[&shard - view_.shards.data()].departing_nodes,
                            replica.GetNodeId());
     });
-    if (!view_.nodes.KeepsRackSpread(future_nodes, step.source_node_id(), target_id))
+    if (!view_.nodes.KeepsRackSpread(future_nodes, step.source_node_id(), target_id,
+                                     shard.ListAssignedNodes()))
       return std::nullopt;
     const std::string& name = view_.nodes.GetName(target_id);
-    if (!view_.nodes[target_id].is_up) {
-      return MakeWait(operation, "waiting for {}, which is down", name);
+    if (const NodeView& target = view_.nodes[target_id]; !target.is_up) {
+      return MakeWait(operation, "waiting for a target: {} {}", name, target.DescribeOutage());
     }
     if (seeding_node_ids_.contains(target_id) ||
         (!is_urgent && stalled_node_ids_.contains(target_id))) {
@@ -289,6 +291,10 @@ class Scheduler {
                                      &ReplicaView::GetNodeId)) {
       return std::nullopt;
     }
+    // A successor is ready only where all of its predecessors are.
+    const NodeSet ready_nodes = lower.ListNodes([&](const ReplicaView& replica) {
+      return replica.IsReady() && upper.FindReplica(replica.GetNodeId())->IsReady();
+    });
     for (const ShardView* shard : {&lower, &upper}) {
       // The new plan of an earlier operation may have split a shard that this one names.
       const auto& named_ids = operation.spec().shard_ids();
@@ -299,6 +305,10 @@ class Scheduler {
           !std::ranges::all_of(shard->replicas, &ReplicaView::IsActive) ||
           !HasWriteQuorum(shard->ListNodes(&ReplicaView::IsReady).size())) {
         return MakeWait(operation, "waiting for shard {} to be writable", shard->GetId());
+      }
+      if (!HasWriteQuorum(ready_nodes.size())) {
+        return MakeWait(operation, "waiting for two nodes on which shards {} and {} are both ready",
+                        lower.GetId(), upper.GetId());
       }
       if (is_merge && shard->totals.partly_visible_count > 0) {
         return MakeRewriteWait(operation, *shard);

@@ -35,11 +35,11 @@ Status CheckMove(const Layout& layout, const LayoutShard& shard, NodeId source, 
   const NodeView& node = nodes[target];
   const std::string& name = nodes.GetName(target);
   if (node.is_drained) return MakeRefusal("node {:?} is drained; undrain it first", name);
-  if (node.is_lost) return MakeRefusal("node {:?} is down", name);
+  if (node.is_lost) return MakeRefusal("node {:?} {}", name, node.DescribeOutage());
   if (ContainsNode(shard.nodes, target)) {
     return MakeRefusal("node {:?} already has a replica of {}", name, DescribeShard(shard));
   }
-  if (!nodes.KeepsRackSpread(shard.nodes, source, target)) {
+  if (!nodes.KeepsRackSpread(shard.nodes, source, target, shard.assigned_nodes)) {
     return MakeRefusal("{} would have two replicas in one rack: node {:?} is in rack {:?}",
                        DescribeShard(shard), name, node.process->rack());
   }
@@ -261,7 +261,11 @@ Layout ProjectLayout(const ClusterView& view, const proto::OperationSpec& spec,
                      uint64_t operation_id) {
   Layout layout(view);
   for (const NodeId id : view.nodes.GetIds()) {
-    if (operation_id == 0 && !view.nodes[id].is_up) layout.GetMutableNode(id).is_lost = true;
+    // A replacement waits for a running target, whose fault may end with its start.
+    const bool is_awaited =
+        !view.nodes[id].fault.empty() && view.nodes.GetName(id) == spec.target_node_name();
+    if (operation_id == 0 && !view.nodes[id].is_up && !is_awaited)
+      layout.GetMutableNode(id).is_lost = true;
   }
   if (operation_id == 0 && spec.kind() == proto::OPERATION_KIND_REPLACE_NODE) {
     layout.GetMutableNode(view.nodes.FindId(spec.target_node_name())).is_drained = false;

@@ -53,9 +53,16 @@ ClusterView OperationModel::MakeView() {
   ClusterView view(state.GetTopology(), state.GetOperations());
   for (size_t index = 0; index < view.shards.size(); ++index) view.SetShardTotals(index, totals);
   for (const NodeId id : lost_ids) view.nodes[id].is_lost = true;
+  for (const auto& [id, report] : health_reports) view.SetNodeHealth(id, report);
   for (const NodeId id : view.nodes.GetIds()) {
     if (down_ids.contains(id)) continue;
     reports_[id] = MakeReports(state, id, are_seeds_finished);
+    for (proto::ReplicaReport& report : reports_[id]) {
+      if (catching_up_replicas.contains({report.shard_id(), id})) report.set_is_caught_up(false);
+      if (!incomplete_ids.contains(id)) continue;
+      report.set_missing_part_count(1);
+      report.set_complete_version(0);
+    }
     view.SetNodeUp(id, disks[id], reports_[id]);
   }
   return view;

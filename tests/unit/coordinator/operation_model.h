@@ -45,6 +45,9 @@ class OperationModel {
   std::set<NodeId> down_ids;
   std::set<NodeId> lost_ids;  // Only those that are also down count.
   std::map<NodeId, proto::DiskReport> disks;
+  std::map<NodeId, proto::HealthReport> health_reports;
+  std::set<NodeId> incomplete_ids;  // Their replicas lack a part.
+  std::set<std::pair<ShardId, NodeId>> catching_up_replicas;
   ShardTotals totals{.byte_count = 100 * kMiB};  // Of each shard.
   bool are_seeds_finished = true;
 

@@ -48,6 +48,36 @@ TEST(SchedulerTest, MergeFailsIfOneOfItsShardsIsSplitMeanwhile) {
   EXPECT_EQ(model.GetTopology().GetMessage().shards_size(), 3);
 }
 
+TEST(SchedulerTest, AdditionEndsOnceTheNewReplicaIsComplete) {
+  OperationModel model(1, 3, 1);
+  const uint64_t id = model.SubmitOperation(MakeSpec(OPERATION_KIND_ADD_REPLICA, {1}, 4)).value();
+  AppendCommands(model, 2);
+  model.incomplete_ids = {4};
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_RUNNING);
+  model.incomplete_ids.clear();
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_DONE);
+}
+
+TEST(SchedulerTest, ShardMergeWaitsForAQuorumThatIsReadyInBothShards) {
+  OperationModel model(2, 3, 0);
+  model.catching_up_replicas = {{1, 1}, {2, 2}};
+  const uint64_t id = model.SubmitOperation(MakeSpec(OPERATION_KIND_MERGE_SHARDS, {1, 2})).value();
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_RUNNING);
+  model.catching_up_replicas = {{1, 1}};
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_DONE);
+}
+
+TEST(SchedulerTest, RefusesAReplacementWithSwappedNames) {
+  OperationModel model(1, 3, 1);
+  EXPECT_THAT(
+      GetMessage(model.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 4, 1)).status()),
+      HasSubstr("name the old node first"));
+}
+
 TEST(SchedulerTest, GrowsShrinksMergesAndReplacesEveryNode) {
   OperationModel model(4, 12, 6);
   const auto created_ids =

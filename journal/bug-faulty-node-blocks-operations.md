@@ -1,0 +1,11 @@
+# A node with a failed disk or port was never replaced
+
+- **Found by:** an independent model tester.
+- **Symptom:** It was never rebuilt, was chosen as a spare, and its replacement waited for a move that
+  waited for it.
+- **Cause:** Operations knew only one failure, the absence of heartbeats.
+- **Fix:** Their view counts a node with a failed disk or an unreachable address as down, so every rule
+  for a dead node applies. The evacuation of a full disk is urgent too, and a replica that lacks parts
+  on a full disk no longer counts toward a move's redundancy.
+- **Cost:** Backups no longer use a node whose disk fails the probe.
+- **Tests:** `FaultyNodeTest`, `test_node_that_cannot_read_its_disk_is_reported_and_rebuilt`.

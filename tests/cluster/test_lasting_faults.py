@@ -1,0 +1,100 @@
+"""Faults that last, and that leave a process running."""
+
+import contextlib
+import re
+import signal
+
+import pytest
+
+from harness.events import assert_stored_once, make_batch
+from harness.failing_io import FailingIo
+from harness.health import (
+    get_problems,
+    get_stop_refusal,
+    wait_until_safe_to_stop,
+)
+from harness.operations import (
+    add_node,
+    count_replicas,
+    run_operation,
+    set_settings,
+)
+from harness.single_shard import NODE_NAMES, save_merged_part
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def failing_io(tmp_path):
+    return FailingIo(tmp_path / "rule")
+
+
+@pytest.fixture
+def faulty_cluster(new_cluster, failing_io):
+    """One shard, and a spare node in each rack. failing_io controls the processes."""
+    new_cluster.bring_up("--shards=1", "--spare-nodes=3", environment=failing_io.environment)
+    yield new_cluster
+    with contextlib.suppress(FileNotFoundError):
+        failing_io.stop_failures()
+
+
+def test_node_that_cannot_read_its_disk_is_reported_and_rebuilt(faulty_cluster, failing_io):
+    cluster, events = faulty_cluster, make_batch(100)
+    cluster.get_api().save_events(events)
+    failing_io.start_failures("read", "EIO", "*/node-1/data/*")
+    wait_until(lambda: "disk_failed" in get_problems(cluster), "a failed disk")
+    assert "node-1 has a failed disk" in get_stop_refusal(cluster, "node-2")
+    set_settings(cluster, rebuild_delay="3s")
+    wait_until(lambda: count_replicas(cluster)["node-1"] == 0, "the rebuild of node-1")
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+@pytest.mark.parametrize("name", ["node-1", "node-2"])
+def test_follower_with_a_hung_merge_is_reported_and_stops_on_a_signal(
+    faulty_cluster, failing_io, name
+):
+    """One follower writes the merge, and the other checks it."""
+    cluster = faulty_cluster
+    failing_io.start_hanging("sync", f"*/{name}/data/staging/0*")
+
+    def write_until_reported():
+        cluster.get_api().save_events(make_batch(10))
+        return f"{name} merges slowly" in [
+            row["summary"] for row in cluster.get_status()["problems"]
+        ]
+
+    wait_until(write_until_reported, "the report of the stalled merge")
+    wait_until(lambda: any(part["level"] for part in cluster.list_parts(0)), "a peer's merge")
+    cluster.send_signal(signal.SIGTERM, name)
+    wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
+
+
+def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
+    cluster = isolated_cluster
+    [active_name] = [row["name"] for row in cluster.get_status()["coordinators"] if row["active"]]
+    leader_name = active_name.replace("coordinator", "etcd")
+    first_name, second_name = sorted(cluster.list_processes("etcd").keys() - {leader_name})
+    with cluster.network.partition_two_way([first_name], [second_name]):
+        wait_until(lambda: not cluster.get_status()["healthy"], "an unhealthy status")
+        assert "etcd" in get_stop_refusal(cluster, leader_name)
+    wait_until_safe_to_stop(cluster, leader_name)
+
+
+def test_shard_on_two_racks_moves_to_a_third(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards=1", "--racks=2")
+    name = add_node(cluster, "rack-2")
+    run_operation(cluster, "node", "replace", "node-1", name)
+    assert count_replicas(cluster).keys() == {"node-0", "node-2", name}
+
+
+def test_tier_merges_have_their_own_threads(faulty_cluster, failing_io):
+    cluster = faulty_cluster
+    save_merged_part(cluster)
+    failing_io.start_hanging("sync", "*/data/staging/0*")
+    run_operation(cluster, "shard", "split", 1)  # The halves rewrite that part.
+
+    def has_tier_merge_job(name):
+        metrics = cluster.get_api(name).get_response("/metrics").body
+        return re.search(rb'waybill_worker_jobs{lane="wb-tier-merge"} [1-9]', metrics)
+
+    wait_until(lambda: any(map(has_tier_merge_job, NODE_NAMES)), "a job in the lane")

@@ -1,0 +1,63 @@
+// Operations around a node that sends heartbeats but cannot hold a replica.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/coordinator/operation_model.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using enum proto::OperationKind;
+using enum proto::OperationState;
+
+enum class Fault : uint8_t { kFailedDisk, kClosedPort, kFullDisk };
+
+// Shard 1 is on nodes 1 to 3. Nodes 4 and 7 are the spares in the rack of node 1.
+class FaultyNodeTest : public testing::TestWithParam<Fault> {
+ protected:
+  void InjectFault(NodeId id) {
+    model_.incomplete_ids.insert(id);
+    if (GetParam() == Fault::kFullDisk) {
+      model_.disks[id].set_is_full(true);
+      return;
+    }
+    proto::HealthReport& report = model_.health_reports[id];
+    if (GetParam() == Fault::kFailedDisk) {
+      report.set_disk_error("Input/output error");
+      return;
+    }
+    proto::LinkReport& link = *report.add_links();
+    link.set_process_id(id);
+    link.set_incarnation(model_.GetTopology().FindProcess(id)->incarnation());
+    link.set_error("Connection refused");
+  }
+
+  OperationModel model_{1, 3, 6};
+};
+
+TEST_P(FaultyNodeTest, IsNotChosenAsASpare) {
+  InjectFault(4);
+  model_.down_ids = model_.lost_ids = {1};
+  model_.RunOperation(MakeSpec(OPERATION_KIND_REBUILD_NODE, {}, 1));
+  EXPECT_THAT(model_.ListNodes(1), ElementsAre(2, 3, 7));
+}
+
+TEST_P(FaultyNodeTest, IsReplacedAheadOfTheMoveThatWaitsForIt) {
+  const uint64_t id =
+      model_.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4)).value();
+  ASSERT_TRUE(model_.AppendNextCommand());
+  InjectFault(2);
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(id).state(), OPERATION_STATE_RUNNING);
+  EXPECT_EQ(model_.CountReplicas(proto::REPLICA_STATE_LEAVING), 0);
+  model_.RunOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 2, 5));
+  EXPECT_EQ(model_.GetOperation(id).state(), OPERATION_STATE_DONE);
+  EXPECT_THAT(model_.ListNodes(1), ElementsAre(3, 4, 5));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FaultyNodeTest,
+                         testing::Values(Fault::kFailedDisk, Fault::kClosedPort, Fault::kFullDisk));
+
+}  // namespace
+}  // namespace waybill
