@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -20,6 +21,8 @@ struct Operator {
 // A symbol precedes its prefixes.
 constexpr auto kOperators = std::to_array<Operator>(
     {{">=", "gte"}, {"<=", "lte"}, {">", "gt"}, {"<", "lt"}, {"==", ""}, {"=", ""}});
+// Each would otherwise be a valid condition on a value that starts with its second character.
+constexpr auto kMistypedOperators = std::to_array<std::string_view>({"<>", "=>", "=<"});
 
 // The JSON elements or members for one field.
 struct FieldCondition {
@@ -52,9 +55,26 @@ std::vector<std::string> SplitValues(std::string_view text) {
   return values;
 }
 
+// False for text such as the hexadecimal id 53e1234567890, whose exponent no event can store.
+bool IsStorableNumber(std::string_view text) {
+  const auto number = ParseJsonNumber(text);
+  std::string canonical_text;
+  return number && AppendDecimal(NormalizeNumber(*number), canonical_text);
+}
+
+// Whether text, such as .5, +1 or 0,5, is meant as a number although JSON has no such spelling.
+bool IsMisspelledNumber(std::string_view text) {
+  if (ParseJsonNumber(text)) return false;
+  const bool has_plus_sign = text.starts_with('+');
+  if (has_plus_sign || text.starts_with('-')) text.remove_prefix(1);
+  return text.find_first_not_of("0123456789.,") == std::string_view::npos &&
+         std::ranges::any_of(text, absl::ascii_isdigit) &&
+         (has_plus_sign || std::ranges::count(text, ',') > 0 || std::ranges::count(text, '.') == 1);
+}
+
 std::string FormatValue(FieldKind kind, std::string_view text) {
   const bool may_be_number = kind == FieldKind::kNumber || kind == FieldKind::kExtra;
-  return may_be_number && ParseJsonNumber(text) ? std::string(text) : QuoteString(text);
+  return may_be_number && IsStorableNumber(text) ? std::string(text) : QuoteString(text);
 }
 
 void AddValue(FieldKind kind, std::string_view text, std::vector<std::string>& values) {
@@ -65,7 +85,7 @@ void AddValue(FieldKind kind, std::string_view text, std::vector<std::string>& v
   } else {
     // The same extra field is a string if it came from CSV.
     values.push_back(QuoteString(text));
-    if (ParseJsonNumber(text) || text == "true" || text == "false") values.emplace_back(text);
+    if (IsStorableNumber(text) || text == "true" || text == "false") values.emplace_back(text);
   }
 }
 
@@ -74,7 +94,8 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   const auto* const match = std::ranges::find_if(kOperators, [&](const Operator& candidate) {
     return text.substr(index).starts_with(candidate.symbol);
   });
-  if (match == kOperators.end() || text.substr(index).starts_with("<>")) {
+  if (match == kOperators.end() ||
+      std::ranges::count(kMistypedOperators, text.substr(index, 2)) > 0) {
     return absl::InvalidArgumentError(
         "expected FIELD=VALUE, FIELD>=BOUND, FIELD>BOUND, FIELD<BOUND or FIELD<=BOUND");
   }
@@ -83,9 +104,17 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   const std::string_view operand = TrimSpaces(text.substr(index + match->symbol.size()));
   FieldCondition& condition = conditions[field.quoted_name];
   if (match->bound_name.empty()) {
+    // Flags are ANDed, which one list of values cannot express.
+    if (!condition.values.empty()) {
+      return absl::InvalidArgumentError(
+          "the field already has values; write FIELD=A,B to match any of several");
+    }
     for (const std::string& value : SplitValues(operand)) {
       AddValue(field.kind, TrimSpaces(value), condition.values);
     }
+  } else if (field.kind == FieldKind::kExtra && IsMisspelledNumber(operand)) {
+    return absl::InvalidArgumentError(
+        "write a numeric bound as 0.5 or 1250; to compare strings, pass the condition as JSON");
   } else {
     condition.bounds.push_back(
         fmt::format("\"{}\":{}", match->bound_name, FormatValue(field.kind, operand)));

@@ -14,17 +14,24 @@ TEST(WhereFlagTest, TypesEachValueByItsField) {
 }
 
 TEST(WhereFlagTest, CombinesValuesAndBounds) {
-  EXPECT_EQ(FormatWhereJson(Flags{R"(city = a\,"b", c=d)", "city="}).value(),
+  EXPECT_EQ(FormatWhereJson(Flags{R"(city = a\,"b", c=d,)"}).value(),
             R"({"city":["a,\"b\"","c=d",null]})");
   EXPECT_EQ(FormatWhereJson(Flags{"x>=1", "x<2.5", "city>1", "city<=b"}).value(),
             R"({"city":{"gt":"1","lte":"b"},"x":{"gte":1,"lt":2.5}})");
+  EXPECT_EQ(FormatWhereJson(Flags{"x>=007", "x<2026-03-05"}).value(),
+            R"({"x":{"gte":"007","lt":"2026-03-05"}})");
   EXPECT_EQ(FormatWhereJson(Flags{R"({"x":[1]})"}).value(), R"({"x":[1]})");
+}
+
+TEST(WhereFlagTest, SendsAnIdWithAHugeExponentOnlyAsAString) {
+  EXPECT_EQ(FormatWhereJson(Flags{"ref=53e1234567890"}).value(), R"({"ref":["53e1234567890"]})");
 }
 
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
   for (const Flags& flags :
-       {Flags{"status"}, Flags{"status!=lost"}, Flags{"status<>lost"}, Flags{"=1"},
-        Flags{"x=1", "x>0"}, Flags{"{}", "x=1"}, Flags{R"({},"limit":1)"}}) {
+       {Flags{"status"}, Flags{"status!=lost"}, Flags{"status<>lost"}, Flags{"=1"}, Flags{"x=>5"},
+        Flags{"x=<5"}, Flags{"x=1", "x=2"}, Flags{"x>=.5"}, Flags{"x>0,5"}, Flags{"x=1", "x>0"},
+        Flags{"{}", "x=1"}, Flags{R"({},"limit":1)"}}) {
     EXPECT_EQ(FormatWhereJson(flags).status().code(), StatusCode::kInvalidArgument) << flags[0];
   }
 }
