@@ -2,6 +2,7 @@
 
 #include "event/json_number.h"
 #include "event/json_text.h"
+#include "event/json_tokens.h"
 #include "event/timestamp.h"
 
 namespace waybill {
@@ -45,7 +46,7 @@ void AppendEventJson(RowView row, std::string& output) {
       end = StoreJsonDouble(StoreKey(end, kNumberFieldNames[index]), fields.numbers[index]);
     }
   }
-  if (extra_size != 0) end = StoreText(StoreText(end, ","), fields.extra_fields);
+  if (extra_size != 0) end = StoreSortedMembers(StoreText(end, ","), fields.extra_fields);
   *end++ = '}';
   output.resize(end - output.data());
 }

@@ -1,7 +1,5 @@
 #include "query/json_cell.h"
 
-#include <absl/strings/escaping.h>
-
 #include <limits>
 #include <tuple>
 
@@ -9,26 +7,6 @@
 
 namespace waybill {
 namespace {
-
-// Returns the size of the key or the value at the start of text.
-size_t MeasureToken(std::string_view text) {
-  int depth = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char character = text[index];
-    if (character == '"') {
-      for (++index; index < text.size() && text[index] != '"'; ++index) {
-        if (text[index] == '\\') ++index;
-      }
-    } else if (character == '{' || character == '[') {
-      ++depth;
-    } else if (character == '}' || character == ']') {
-      --depth;
-    } else if (depth == 0 && (character == ',' || character == ':')) {
-      return index;
-    }
-  }
-  return text.size();
-}
 
 Decimal ParseDecimal(std::string_view cell) {
   return NormalizeNumber(ParseJsonNumber(cell).value_or(JsonNumber()));
@@ -65,20 +43,6 @@ JsonType GetJsonType(std::string_view cell) {
     default:
       return JsonType::kNumber;
   }
-}
-
-std::string_view ConsumeJsonToken(std::string_view& text) {
-  const std::string_view token = text.substr(0, MeasureToken(text));
-  text.remove_prefix(std::min(token.size() + 1, text.size()));
-  return token;
-}
-
-std::string_view UnquoteString(std::string_view cell, std::string& buffer) {
-  const std::string_view text = GetJsonContents(cell);
-  // Every escape of canonical JSON is also one of C.
-  const bool is_unescaped = text.find('\\') != std::string_view::npos &&
-                            absl::CUnescape({text.data(), text.size()}, &buffer);
-  return is_unescaped ? buffer : text;
 }
 
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell) {

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "event/json_number.h"
+#include "event/json_tokens.h"
 
 namespace waybill {
 
@@ -17,17 +18,6 @@ enum class JsonType : uint8_t { kBoolean, kNumber, kString, kArray, kObject };
 
 // cell must not be empty.
 JsonType GetJsonType(std::string_view cell);
-
-// Removes a key, a value or an element, and its separator, from the start of text.
-std::string_view ConsumeJsonToken(std::string_view& text);
-
-// Returns the text between the quotes, brackets or braces of cell.
-constexpr std::string_view GetJsonContents(std::string_view cell) {
-  return cell.size() < 2 ? std::string_view() : cell.substr(1, cell.size() - 2);
-}
-
-// cell is a string. The result refers to it or to buffer.
-std::string_view UnquoteString(std::string_view cell, std::string& buffer);
 
 // Returns the number that cell is, or that its string spells exactly.
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
