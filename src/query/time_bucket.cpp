@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "event/timestamp.h"
 
@@ -49,7 +50,23 @@ int64_t TimeBuckets::FindStart(int64_t time_us) const {
   const absl::CivilSecond start = TruncateTime(absl::ToCivilSecond(time, time_zone_));
   const absl::TimeZone::TimeInfo info = time_zone_.At(start);
   if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) return absl::ToUnixMicros(info.trans);
-  return absl::ToUnixMicros(unit_ < Unit::kDay && info.post <= time ? info.post : info.pre);
+  if (unit_ >= Unit::kDay) return absl::ToUnixMicros(info.pre);
+  absl::Time start_time = info.post <= time ? info.post : info.pre;
+  // If the clock was set back within the bucket, the rest is a bucket of its own.
+  const int offset = time_zone_.At(time).offset;
+  const auto precedes_transition = [&](int64_t second) {
+    return time_zone_.At(absl::FromUnixSeconds(second)).offset > offset;
+  };
+  int64_t low_second = absl::ToUnixSeconds(start_time);
+  if (precedes_transition(low_second)) {
+    int64_t high_second = absl::ToUnixSeconds(time);
+    while (high_second - low_second > 1) {
+      const int64_t middle_second = std::midpoint(low_second, high_second);
+      (precedes_transition(middle_second) ? low_second : high_second) = middle_second;
+    }
+    start_time = absl::FromUnixSeconds(high_second);
+  }
+  return absl::ToUnixMicros(start_time);
 }
 
 bool TimeBuckets::IsWithinOneBucket(TimeRange time_range) const {
@@ -60,9 +77,11 @@ bool TimeBuckets::IsWithinOneBucket(TimeRange time_range) const {
 
 std::string TimeBuckets::FormatStart(int64_t start_us) const {
   const absl::Time start = absl::FromUnixMicros(start_us);
-  const int offset_seconds = time_zone_.At(start).offset;
-  // RFC 3339 cannot express the seconds that some historical offsets have.
-  if (offset_seconds == 0 || offset_seconds % 60 != 0) return FormatTimestamp(start_us);
+  const absl::TimeZone::CivilInfo local = time_zone_.At(start);
+  // RFC 3339 cannot express the seconds that some historical offsets have, or the year 10000.
+  if (local.offset == 0 || local.offset % 60 != 0 || local.cs.year() > 9999) {
+    return FormatTimestamp(start_us);
+  }
   return absl::FormatTime("%E4Y-%m-%dT%H:%M:%E6S%Ez", start, time_zone_);
 }
 

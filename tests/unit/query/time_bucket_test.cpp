@@ -47,6 +47,22 @@ TEST(TimeBucketTest, RepeatedHourIsTwoBucketsOfOneDay) {
             "2023-11-05T00:00:00.000000-04:00");
 }
 
+TEST(TimeBucketTest, RepeatedPartOfAnHourIsABucketOfItsOwn) {
+  EXPECT_EQ(FormatBucket("hour", "Australia/Lord_Howe", "2023-04-01T14:59:59Z"),
+            "2023-04-02T01:00:00.000000+11:00");
+  EXPECT_EQ(FormatBucket("hour", "Australia/Lord_Howe", "2023-04-01T15:00:00Z"),
+            "2023-04-02T01:30:00.000000+10:30");
+  EXPECT_EQ(FormatBucket("hour", "Pacific/Chatham", "2023-04-01T14:14:59Z"),
+            "2023-04-02T02:45:00.000000+12:45");
+  EXPECT_EQ(FormatBucket("hour", "Pacific/Chatham", "2023-04-01T14:15:00Z"),
+            "2023-04-02T03:00:00.000000+12:45");
+}
+
+TEST(TimeBucketTest, Year10000IsFormattedInUtc) {
+  EXPECT_EQ(FormatBucket("day", "Europe/Berlin", "9999-12-31T23:59:59Z"),
+            "9999-12-31T23:00:00.000000Z");
+}
+
 TEST(TimeBucketTest, SkippedStartMovesToTheOffsetChange) {
   EXPECT_EQ(FormatBucket("day", "America/Sao_Paulo", "2018-11-04T12:00:00Z"),
             "2018-11-04T01:00:00.000000-02:00");
