@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
-#include <locale>
 #include <optional>
 
 #include "common/integer_text.h"
 #include "query/json_cell.h"
+#include "query/letter_case.h"
 
 namespace waybill {
 namespace {
@@ -22,9 +22,7 @@ uint32_t ConsumeFoldedCodePoint(std::string_view& text) {
   const uint32_t code_point = boost::locale::utf::utf_traits<char>::decode(position, text.end());
   text = {position, text.end()};
   if (code_point < 0x80) return uint32_t(absl::ascii_tolower(uint8_t(code_point)));
-  static const std::locale unicode_locale("C.UTF-8");
-  // Some capitals have two lower-case forms, as the Greek sigma does.
-  return std::tolower(std::toupper(wchar_t(code_point), unicode_locale), unicode_locale);
+  return FoldLetterCase(code_point);
 }
 
 // Removes [] or [*].
