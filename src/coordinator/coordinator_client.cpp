@@ -14,9 +14,9 @@ void AppendCoordinatorAddresses(const proto::Topology& topology,
 
 }  // namespace
 
-CoordinatorClient::CoordinatorClient(Runtime& /*runtime*/, RpcClient& rpc,
+CoordinatorClient::CoordinatorClient(Runtime& runtime, RpcClient& rpc,
                                      std::vector<std::string> addresses)
-    : rpc_(rpc), configured_addresses_(std::move(addresses)) {
+    : rpc_(rpc), configured_addresses_(std::move(addresses)), cluster_clock_(runtime.clock) {
   WAYBILL_CHECK(!configured_addresses_.empty());
   preferred_address_ = configured_addresses_.front();
 }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/cluster_clock.h"
 #include "rpc/rpc_client.h"
 
 namespace waybill {
@@ -43,6 +44,8 @@ class CoordinatorClient {
   void AddFallbackAddresses(const proto::Topology& topology);
 
   uint64_t GetSentRequestCount() const { return sent_request_count_; }
+  // The node's syncs keep it up to date.
+  ClusterClock& GetClusterClock() { return cluster_clock_; }
 
  private:
   // A failed coordinator is detected by probes. This only has to outlast a forward that times out
@@ -60,6 +63,7 @@ class CoordinatorClient {
   std::vector<std::string> registered_addresses_;
   std::string preferred_address_;
   uint64_t sent_request_count_ = 0;
+  ClusterClock cluster_clock_;
 };
 
 }  // namespace waybill

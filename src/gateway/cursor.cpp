@@ -14,6 +14,7 @@ namespace waybill {
 namespace {
 
 constexpr size_t kHexWordSize = 16;
+constexpr char kTokenSeparator = '-';
 
 // A cursor starts with its kind and its format version.
 constexpr std::string_view kExportPrefix = "e1";
@@ -72,6 +73,30 @@ StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id) {
                      QuoteText(token), token_cluster_id, cluster_id);
   }
   return index;
+}
+
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version) {
+  return kTokenSeparator + FormatToken(cluster_id, manifest_version);
+}
+
+StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
+  const size_t separator_index = cursor.find(kTokenSeparator);
+  if (separator_index == std::string_view::npos) return LogIndex{0};
+  std::string_view token = cursor.substr(separator_index + 1);
+  const auto words = ConsumeHexWords<2>(token, "");
+  if (!words || !token.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "cursor {} is not a next_cursor",
+                     QuoteText(cursor));
+  }
+  const auto [cursor_cluster_id, version] = *words;
+  if (cursor_cluster_id != cluster_id) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cursor {} belongs to cluster {:016x}, but this is cluster {:016x}; start "
+                     "again without a cursor",
+                     QuoteText(cursor), cursor_cluster_id, cluster_id);
+  }
+  cursor = cursor.substr(0, separator_index);
+  return version;
 }
 
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {

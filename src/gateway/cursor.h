@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/version.h"
 #include "event/row.h"
 #include "proto/node.pb.h"
 #include "query/scan_order.h"
@@ -15,6 +16,16 @@ namespace waybill {
 std::string FormatToken(ClusterId cluster_id, LogIndex index);
 // Fails if another cluster issued token.
 StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id);
+
+// Older releases refuse a cursor with a token.
+inline constexpr Feature kCursorTokenFeature{"a cursor with a token", 3};
+
+// The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
+// version. Returns that suffix.
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
+// Removes the suffix from cursor, and returns its version, or 0 if there is none. Fails if another
+// cluster issued it, since a restore changes the positions of equal times.
+StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
 
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);

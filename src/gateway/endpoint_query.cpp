@@ -4,6 +4,10 @@
 #include "gateway/endpoints.h"
 #include "gateway/query_body.h"
 #include "gateway/query_field_check.h"
+#include "gateway/read_continuation.h"
+#include "gateway/read_request.h"
+#include "query/query_job.h"
+#include "query/query_scheduler.h"
 
 namespace waybill {
 namespace {
@@ -20,7 +24,8 @@ std::string_view GetCursorPrefix(const QueryBody& body) {
   return body.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE ? kFlexibleCursorPrefix : "";
 }
 
-StatusOr<proto::ScanRequest> MakeScanRequest(const Parameters& parameters, const QueryBody& body) {
+StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body) {
+  const Parameters& parameters = call.parameters;
   auto request = MakeRequest<proto::ScanRequest>(body);
   ASSIGN_OR_RETURN(const bool is_descending, parameters.GetChoice("order", {"asc", "desc"}));
   request.set_is_descending(is_descending);
@@ -28,9 +33,11 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const Parameters& parameters, const
   request.set_max_row_count(limit.value_or(kDefaultPageRowCount));
   request.set_max_byte_count(kMaxPageBytes);
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
-    const std::string position = cursor->substr(GetCursorPrefix(body).size());
+    std::string_view position = std::string_view(*cursor).substr(GetCursorPrefix(body).size());
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
     ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
     ToProto(after, request.mutable_after());
+    RequireNewestVersion(version, *request.mutable_options());
   }
   return request;
 }
@@ -49,7 +56,8 @@ StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& paramet
   return request;
 }
 
-std::string RenderPage(const RowPage& page, std::string_view cursor_prefix) {
+StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_prefix,
+                                 std::string_view cursor_suffix) {
   std::string json = R"({"events":[)";
   for (const auto& [key, row] : page.GetRows()) {
     if (json.back() != '[') json += ',';
@@ -58,20 +66,14 @@ std::string RenderPage(const RowPage& page, std::string_view cursor_prefix) {
   json += ']';
   if (page.IsTruncated()) {
     const ScanKey& last_key = page.GetRows().rbegin()->first;
-    json += fmt::format(R"(,"next_cursor":"{}{}")", cursor_prefix,
-                        FormatScanCursor(last_key, page.GetOrder().is_descending));
+    json += fmt::format(R"(,"next_cursor":"{}{}{}")", cursor_prefix,
+                        FormatScanCursor(last_key, page.GetOrder().is_descending), cursor_suffix);
   }
   json += "}\n";
   return json;
 }
 
-}  // namespace
-
-EndpointResult QueryEvents(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(QueryBody body, ReadQueryBody(call));
-  CO_ASSIGN_OR_RETURN(const auto timeout_ms,
-                      call.parameters.GetInteger("timeout_ms", 1, kMaxQueryTimeout.count()));
-  const std::chrono::milliseconds timeout(timeout_ms.value_or(kDefaultQueryTimeout.count()));
+EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration timeout) {
   QueryRouter& queries = call.router.GetQueryRouter();
   ServerResponse response;
   if (body.grouping) {
@@ -84,19 +86,45 @@ EndpointResult QueryEvents(EndpointCall& call) {
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await queries.ComputeAggregates(std::move(request), timeout));
     if (MayLackValues(response.body)) {
+      CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
   } else {
-    CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call.parameters, body));
+    CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body));
     CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(std::move(request), timeout));
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
-    response.body = co_await RunOnWorker(
-        call.runtime.workers, Lane::kQuery,
-        [page, prefix = GetCursorPrefix(body)] { return RenderPage(*page, prefix); });
+    auto render_page = [page, prefix = GetCursorPrefix(body),
+                        suffix = MakeCursorSuffix(call, page->GetManifestVersion())] {
+      return RenderPage(*page, prefix, suffix);
+    };
+    CO_ASSIGN_OR_RETURN(
+        response.body,
+        co_await RunQueryJob(call.runtime.workers, Lane::kQueryResult, std::move(render_page)));
   }
   co_return response;
+}
+
+Task<> StoreResponse(EndpointResult task, Future<StatusOr<ServerResponse>> response) {
+  response.SetValue(co_await task);
+}
+
+}  // namespace
+
+EndpointResult QueryEvents(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const QueryBody body, ReadQueryBody(call));
+  CO_ASSIGN_OR_RETURN(const auto timeout_ms,
+                      call.parameters.GetInteger("timeout_ms", 1, kMaxQueryTimeout.count()));
+  const std::chrono::milliseconds timeout(timeout_ms.value_or(kDefaultQueryTimeout.count()));
+  // One deadline covers every step. Leaving the scope cancels the current one.
+  Clock& clock = call.runtime.clock;
+  const TimePoint deadline = clock.GetTime() + timeout;
+  const Future<StatusOr<ServerResponse>> response;
+  TaskScope scope;
+  scope.Spawn(StoreResponse(AnswerQuery(call, body, timeout), response));
+  if (!co_await response.WaitUntil(clock, deadline)) co_return MakeQueryTimeoutError(timeout);
+  co_return co_await response.TakeValue();
 }
 
 }  // namespace waybill

@@ -5,6 +5,7 @@
 #include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
+#include "gateway/read_continuation.h"
 #include "gateway/read_request.h"
 
 namespace waybill {
@@ -26,13 +27,17 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   ASSIGN_OR_RETURN(const auto limit, call.parameters.GetInteger("limit", 1, kMaxTimelineLimit));
   request.set_limit(limit.value_or(kDefaultTimelineLimit));
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    std::string_view position = *cursor;
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
     ASSIGN_OR_RETURN(*request.mutable_after(),
-                     ParseTimelineCursor(*cursor, request.shipment_id(), is_descending));
+                     ParseTimelineCursor(position, request.shipment_id(), is_descending));
+    RequirePreviousVersion(version, *request.mutable_options());
   }
   return OkStatus();
 }
 
-StatusOr<ServerResponse> RenderTimeline(const proto::TimelineResponse& page, bool is_descending) {
+StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
+                                        const proto::TimelineResponse& page, bool is_descending) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
   if (page.has_more() && rows.empty()) {
     return MakeError(StatusCode::kInternal, "a replica returned has_more without any row");
@@ -45,9 +50,9 @@ StatusOr<ServerResponse> RenderTimeline(const proto::TimelineResponse& page, boo
   }
   body += ']';
   if (page.has_more()) {
-    body +=
-        fmt::format(R"(,"next_cursor":"{}")",
-                    FormatTimelineCursor(rows.back(), page.last_order_version(), is_descending));
+    body += fmt::format(R"(,"next_cursor":"{}{}")",
+                        FormatTimelineCursor(rows.back(), page.last_order_version(), is_descending),
+                        MakeCursorSuffix(call, page.manifest_version()));
   }
   body += "}\n";
   return ServerResponse{.body = std::move(body)};
@@ -109,7 +114,7 @@ EndpointResult ReadShipmentEvents(EndpointCall& call) {
   const bool is_descending = request.is_descending();
   const auto page = co_await call.router.ReadTimeline(std::move(request));
   if (!page.ok()) co_return page.status();
-  co_return RenderTimeline(*page, is_descending);
+  co_return RenderTimeline(call, *page, is_descending);
 }
 
 EndpointResult ReadLatestEvents(EndpointCall& call) {
@@ -117,7 +122,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
-    const int64_t to_us = call.runtime.clock.GetWallTimeUs() + kLatestHorizon.count();
+    const int64_t to_us = call.router.GetClusterTimeUs() + kLatestHorizon.count();
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);

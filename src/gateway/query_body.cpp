@@ -16,6 +16,10 @@ namespace {
 // checked later; this one only bounds the work for a large body.
 constexpr int kMaxParsedCount = 2 * kMaxConditionValueCount;
 
+// An older replica ignores Condition::extra_condition, and would find nothing for such a value.
+constexpr Feature kExtraTimeFieldFeature{
+    "a value of another spelling of event_time that is no time", 3};
+
 Status CheckParsedCount(int count) {
   if (count < kMaxParsedCount) return OkStatus();
   return MakeError(StatusCode::kOutOfRange, "a query has at most {} values in one list",
@@ -173,26 +177,60 @@ class QueryBodyReader {
 
   Status ResolveTimeConditions() {
     const bool is_flexible = body_.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE;
-    const auto find_field = is_flexible ? FindEventFieldInAnySpelling : FindEventField;
     auto& conditions = *body_.filter.mutable_conditions();
     for (auto condition = conditions.begin(); condition != conditions.end();) {
-      const bool is_time = find_field(condition->field()) == kEventTimeIndex;
-      if (is_time) RETURN_IF_ERROR(ResolveTimeCondition(*condition));
+      const bool is_time = condition->field() == "event_time";
+      if (is_time) {
+        RETURN_IF_ERROR(ResolveTimeCondition(*condition));
+      } else if (is_flexible &&
+                 FindEventFieldInAnySpelling(condition->field()) == kEventTimeIndex) {
+        RETURN_IF_ERROR(ResolveAmbiguousTimeCondition(*condition));
+      }
       // The read's time range replaces a range of times.
       condition = is_time && IsRange(*condition) ? conditions.erase(condition) : condition + 1;
     }
     return OkStatus();
   }
 
+  // A name such as Event_Time is the extra field in the events that have it, and otherwise
+  // event_time.
+  Status ResolveAmbiguousTimeCondition(proto::Condition& condition) {
+    ASSIGN_OR_RETURN(const auto time_zone, call_.parameters.GetTimeZone());
+    Status parse_status;
+    // The values were read as those of an extra field.
+    const auto convert_cell = [&](std::string& cell) {
+      const StatusOr<int64_t> time_us = call_.parameters.ParseTime(
+          cell.starts_with('"') ? GetJsonContents(cell) : std::string_view(cell), time_zone);
+      parse_status.Update(time_us.status());
+      if (time_us.ok()) cell = EncodeTimeCell(*time_us);
+      return time_us.ok();
+    };
+    proto::Condition time_condition;
+    time_condition.set_field("event_time");
+    for (std::string cell : condition.cells()) {
+      if (convert_cell(cell)) time_condition.add_cells(std::move(cell));
+    }
+    proto::Bound lower = condition.lower();
+    proto::Bound upper = condition.upper();
+    if ((!condition.has_lower() || convert_cell(*lower.mutable_cell())) &&
+        (!condition.has_upper() || convert_cell(*upper.mutable_cell()))) {
+      if (condition.has_lower()) *time_condition.mutable_lower() = std::move(lower);
+      if (condition.has_upper()) *time_condition.mutable_upper() = std::move(upper);
+    }
+    if (!parse_status.ok()) {
+      if (!call_.router.GetTopology()->HasFeature(kExtraTimeFieldFeature)) return parse_status;
+      body_.time_errors[condition.field()] = parse_status;
+    }
+    *time_condition.mutable_extra_condition() = std::move(condition);
+    condition = std::move(time_condition);
+    return OkStatus();
+  }
+
   // Converts the times of a condition on event_time to cells, and narrows the read to them.
   Status ResolveTimeCondition(proto::Condition& condition) {
     ASSIGN_OR_RETURN(const auto time_zone, call_.parameters.GetTimeZone());
-    // Under another spelling of the name, the values were read as those of an extra field.
-    const bool has_json_cells = condition.field() != "event_time";
-    condition.set_field("event_time");
     const auto parse_time = [&](std::string_view cell) {
-      const bool is_quoted = has_json_cells && cell.starts_with('"');
-      return call_.parameters.ParseTime(is_quoted ? GetJsonContents(cell) : cell, time_zone);
+      return call_.parameters.ParseTime(cell, time_zone);
     };
     TimeRange times = IsRange(condition) ? TimeRange{} : TimeRange::MakeEmpty();
     for (std::string& cell : *condition.mutable_cells()) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "gateway/endpoints.h"
@@ -16,6 +18,8 @@ struct QueryBody {
   proto::ReadOptions options;
   proto::Filter filter;
   std::optional<proto::Grouping> grouping;  // Absent for a scan.
+  // The other spellings of event_time that have a value which is no time, each with the reason.
+  std::map<std::string, Status> time_errors;
 };
 
 // Reads the body of POST /v1/query. Its scalar members are added to call.parameters.

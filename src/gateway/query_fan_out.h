@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <list>
 
@@ -12,7 +13,8 @@ namespace waybill {
 // One request's share of a query.
 struct RangeCall {
   HashRange hash_range;
-  std::optional<ScanKey> after;  // For a scan.
+  // Of the shard's earlier reply to this query, if there is one.
+  std::optional<LogIndex> previous_version;
 };
 
 // The calls of one query. Every hash of an added call is answered exactly once, however the shards
@@ -38,10 +40,7 @@ class QueryRouter::FanOut {
   FanOut(const FanOut&) = delete;
   FanOut& operator=(const FanOut&) = delete;
   ~FanOut() {
-    for (const HashRange range : pending_ranges_) {
-      cancellations_->calls.emplace_back(query_id_, range);
-    }
-    cancellations_->call_added.NotifyAll();
+    for (const PendingCall& call : pending_calls_) CancelCall(call);
   }
 
   Status AdmitQuery() {
@@ -58,7 +57,7 @@ class QueryRouter::FanOut {
     for (const HashRange range : PartitionHashRange(*router_.topology_, call.hash_range)) {
       const auto is_within_range = [range](uint64_t hash) { return range.Contains(hash); };
       if (!shipment_hashes_ || std::ranges::any_of(*shipment_hashes_, is_within_range)) {
-        queued_calls_.push_back({range, call.after});
+        queued_calls_.push_back({range, call.previous_version});
       }
     }
   }
@@ -68,11 +67,11 @@ class QueryRouter::FanOut {
   Task<StatusOr<std::optional<Reply>>> WaitForReply() {
     while (true) {
       CO_RETURN_IF_ERROR(error_);
-      if (queued_calls_.empty() && pending_ranges_.empty() && replies_.empty()) {
+      if (queued_calls_.empty() && pending_calls_.empty() && replies_.empty()) {
         co_return std::nullopt;
       }
-      if (clock_.GetTime() >= deadline_) co_return MakeTimeoutError();
-      if (!queued_calls_.empty() && pending_ranges_.size() + replies_.size() < max_call_count_) {
+      if (clock_.GetTime() >= deadline_) co_return MakeQueryTimeoutError(timeout_);
+      if (!queued_calls_.empty() && pending_calls_.size() + replies_.size() < max_call_count_) {
         calls_.Spawn(RunNextCall());
       } else if (replies_.empty()) {
         co_await call_finished_.WaitUntil(clock_, deadline_);
@@ -86,39 +85,62 @@ class QueryRouter::FanOut {
   }
 
  private:
-  Status MakeTimeoutError() const {
-    return MakeError(StatusCode::kDeadlineExceeded,
-                     R"(the query did not finish within {} ms; narrow "from" and "to", )"
-                     R"(or raise "timeout_ms" (up to {}))",
-                     timeout_ / 1ms, kMaxQueryTimeout.count());
+  // A long query is no sign of a fault, and asking a second replica doubles its cost.
+  static constexpr Duration kMaxStallDelay = 10s;
+
+  struct PendingCall {
+    uint64_t id = 0;
+    HashRange hash_range;
+    bool has_overlapped = false;  // With another call of this query.
+  };
+
+  void CancelCall(const PendingCall& call) {
+    cancellations_->calls.emplace_back(call.id, call.hash_range);
+    cancellations_->call_added.NotifyAll();
   }
 
-  Task<StatusOr<Response>> CallShard(const RangeCall& call) {
+  Task<StatusOr<Response>> CallShard(const RangeCall& call, uint64_t call_id,
+                                     Duration stall_delay) {
     // The margin lets the deadline here pass first, since only its error advises the client.
     const Duration timeout = deadline_ - clock_.GetTime() + 100ms;
     Request request = request_;
     ToProto(call.hash_range, request.mutable_hash_range());
-    request.mutable_control()->set_query_id(query_id_);
+    request.mutable_control()->set_query_id(call_id);
+    request.mutable_control()->set_client_query_id(query_id_);
     request.mutable_control()->set_timeout_ms(uint32_t(timeout / 1ms));
-    if constexpr (requires { request.after(); }) {
-      if (call.after) ToProto(*call.after, request.mutable_after());
+    if (call.previous_version) {
+      RequirePreviousVersion(*call.previous_version, *request.mutable_options());
     }
     const proto::Shard& shard = GetShardForHash(*router_.topology_, call.hash_range.first);
     return router_.reader_.ReadShard(method_, call.hash_range, std::move(request),
                                      {.call_timeout = timeout,
                                       .should_hedge = false,
                                       .avoided_node_id = router_.writer_.GetKnownWriter(shard),
-                                      .affinity = uint32_t(affinity_)});
+                                      .affinity = uint32_t(affinity_),
+                                      .stall_delay = stall_delay});
   }
 
   Task<> RunNextCall() {
     const RangeCall call = queued_calls_.front();
     queued_calls_.pop_front();
-    const auto pending_range = pending_ranges_.insert(pending_ranges_.end(), call.hash_range);
-    StatusOr<Response> response = co_await CallShard(call);
-    pending_ranges_.erase(pending_range);
+    for (PendingCall& other_call : pending_calls_) other_call.has_overlapped = true;
+    const auto pending_call = pending_calls_.insert(
+        pending_calls_.end(),
+        {router_.runtime_.random(), call.hash_range, !pending_calls_.empty()});
+    const TimePoint start_time = clock_.GetTime();
+    const Duration stall_delay = std::min((deadline_ - start_time) / 4, kMaxStallDelay);
+    StatusOr<Response> response = co_await CallShard(call, pending_call->id, stall_delay);
+    // A second replica may still be working on it.
+    if (clock_.GetTime() - start_time >= stall_delay) CancelCall(*pending_call);
+    const bool has_overlapped = pending_call->has_overlapped;
+    pending_calls_.erase(pending_call);
     call_finished_.NotifyAll();
     if (IsMisrouted(response.status())) co_return AddCalls(call);
+    if (absl::IsResourceExhausted(response.status()) && has_overlapped) {
+      // The query's own calls may have taken the memory of a node with several shards.
+      max_call_count_ = std::clamp<size_t>(pending_calls_.size(), 1, max_call_count_);
+      co_return AddCalls(call);
+    }
     if (!response.ok()) co_return error_.Update(response.status());
 
     const size_t byte_count = response->ByteSizeLong();
@@ -150,7 +172,7 @@ class QueryRouter::FanOut {
   Reservation memory_;
   size_t max_call_count_ = router_.ComputeMaxCallCount();
   std::deque<RangeCall> queued_calls_;
-  std::list<HashRange> pending_ranges_;
+  std::list<PendingCall> pending_calls_;
   std::deque<Reply> replies_;
   size_t reply_byte_count_ = 0;
   size_t result_byte_count_ = 0;

@@ -6,9 +6,11 @@
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "event/json_text.h"
+#include "gateway/read_continuation.h"
 #include "query/field_path.h"
 #include "query/time_bucket.h"
 
@@ -60,21 +62,99 @@ std::map<std::string, DoubtfulName> ListDoubtfulNames(const QueryBody& body,
   return names;
 }
 
-// request has no grouping yet.
-Task<Status> CheckFieldName(QueryRouter& queries, proto::AggregateRequest request,
-                            const std::string& name, const DoubtfulName& doubt, Duration timeout) {
-  request.mutable_grouping()->set_matching(request.filter().matching());
-  for (const std::string& field : {name, doubt.alternative_name}) {
-    request.mutable_grouping()->add_aggregates()->set_field(field);
+using FieldNames = std::set<std::string>;
+
+// Returns those of fields that some selected event has. The empty name stands for any event.
+// request has no aggregates yet.
+Task<StatusOr<FieldNames>> FindPresentFields(QueryRouter& queries, proto::AggregateRequest request,
+                                             const FieldNames& fields, Duration timeout) {
+  FieldNames present_fields;
+  proto::Grouping& grouping = *request.mutable_grouping();
+  for (auto field = fields.begin(); field != fields.end();) {
+    grouping.clear_aggregates();
+    while (field != fields.end() && size_t(grouping.aggregates_size()) < kMaxAggregateCount) {
+      grouping.add_aggregates()->set_field(*field++);
+    }
+    CO_ASSIGN_OR_RETURN(const std::string json,
+                        co_await queries.ComputeAggregates(request, timeout));
+    const nlohmann::json counts = nlohmann::json::parse(json).at("rows").at(0);
+    for (const proto::Aggregate& aggregate : grouping.aggregates()) {
+      const std::string& name = aggregate.field();
+      if (counts.at(name.empty() ? "count" : "count:" + name) != 0) present_fields.insert(name);
+    }
   }
-  CO_ASSIGN_OR_RETURN(const std::string json,
-                      co_await queries.ComputeAggregates(std::move(request), timeout));
-  const nlohmann::json counts = nlohmann::json::parse(json).at("rows").at(0);
-  const auto has_field = [&](const std::string& field) { return counts.at("count:" + field) != 0; };
-  if (has_field(name) || (!doubt.alternative_name.empty() && !has_field(doubt.alternative_name))) {
-    co_return OkStatus();
+  co_return present_fields;
+}
+
+Status FindRefusal(const std::map<std::string, DoubtfulName>& names, const FieldNames& fields) {
+  for (const auto& [name, doubt] : names) {
+    if (fields.contains(name)) continue;
+    if (doubt.alternative_name.empty() || fields.contains(doubt.alternative_name)) {
+      return AddContext(doubt.refusal, "field " + QuoteText(name));
+    }
   }
-  co_return AddContext(doubt.refusal, "field " + QuoteText(name));
+  return OkStatus();
+}
+
+Task<Status> CheckDoubtfulNames(QueryRouter& queries, const QueryBody& body,
+                                std::map<std::string, DoubtfulName> names,
+                                proto::FieldMatching matching, Duration timeout) {
+  if (names.empty()) co_return OkStatus();
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  request.mutable_grouping()->set_matching(matching);
+  request.mutable_filter()->set_matching(body.filter.matching());
+  for (const proto::Condition& condition : body.filter.conditions()) {
+    if (!names.contains(condition.field()) &&
+        !names.contains(condition.extra_condition().field())) {
+      *request.mutable_filter()->add_conditions() = condition;
+    }
+  }
+  FieldNames fields;
+  for (const auto& [name, doubt] : names) {
+    fields.insert(name);
+    if (!doubt.alternative_name.empty()) fields.insert(doubt.alternative_name);
+  }
+  CO_ASSIGN_OR_RETURN(FieldNames present_fields,
+                      co_await FindPresentFields(queries, request, fields, timeout));
+  if (FindRefusal(names, present_fields).ok()) co_return OkStatus();
+  // A refusal is final, so it must not come from a replica that is older than the query's.
+  RequirePreviousVersion(kUnknownVersion, *request.mutable_options());
+  CO_ASSIGN_OR_RETURN(present_fields,
+                      co_await FindPresentFields(queries, request, fields, timeout));
+  co_return FindRefusal(names, present_fields);
+}
+
+// For cluster version 1: fails with refusal if only flexible matching finds an event, or a value of
+// an aggregate or a key. A replica of release 1 counts literally both times.
+Task<Status> CompareMatchings(QueryRouter& queries, const QueryBody& body, Status refusal,
+                              Duration timeout) {
+  FieldNames fields = {""};
+  if (body.grouping) {
+    for (const auto& aggregate : body.grouping->aggregates()) fields.insert(aggregate.field());
+    for (const std::string& key : body.grouping->keys()) {
+      if (!TimeBuckets::IsUnitName(key, proto::FIELD_MATCHING_LITERAL)) fields.insert(key);
+    }
+  }
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  *request.mutable_filter() = body.filter;
+  // Each pass keeps the suspects. The last excludes the events that were written after the first.
+  for (const auto matching : {proto::FIELD_MATCHING_LITERAL, proto::FIELD_MATCHING_FLEXIBLE,
+                              proto::FIELD_MATCHING_LITERAL}) {
+    const bool is_flexible = matching == proto::FIELD_MATCHING_FLEXIBLE;
+    request.mutable_filter()->set_matching(matching);
+    request.mutable_grouping()->set_matching(matching);
+    CO_ASSIGN_OR_RETURN(const FieldNames present_fields,
+                        co_await FindPresentFields(queries, request, fields, timeout));
+    std::erase_if(fields, [&](const std::string& name) {
+      return present_fields.contains(name) != is_flexible;
+    });
+    if (is_flexible) RequirePreviousVersion(kUnknownVersion, *request.mutable_options());
+  }
+  if (fields.empty()) co_return OkStatus();
+  const std::string& name = *fields.begin();
+  co_return AddContext(refusal, name.empty() ? R"(member "where")" : "field " + QuoteText(name));
 }
 
 }  // namespace
@@ -82,26 +162,22 @@ Task<Status> CheckFieldName(QueryRouter& queries, proto::AggregateRequest reques
 bool MayLackValues(std::string_view rows_json) {
   // Such a column has no value in any row, so the first row decides.
   const std::string_view first_row = rows_json.substr(0, rows_json.find("},{"));
-  return std::ranges::any_of(std::array{":[]", ":null", ":0"}, [&](std::string_view value) {
+  return std::ranges::any_of(std::array{"\":[]", "\":null", "\":0"}, [&](std::string_view value) {
     return first_row.find(value) != std::string_view::npos;
   });
 }
 
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout) {
-  const auto names =
-      ListDoubtfulNames(body, router.GetTopology()->CheckFeature(kFieldMatchingFeature));
-  if (names.empty()) co_return OkStatus();
-  proto::AggregateRequest request;
-  *request.mutable_options() = body.options;
-  request.mutable_filter()->set_matching(body.filter.matching());
-  for (const proto::Condition& condition : body.filter.conditions()) {
-    if (!names.contains(condition.field())) *request.mutable_filter()->add_conditions() = condition;
-  }
-  for (const auto& [name, doubt] : names) {
-    CO_RETURN_IF_ERROR(
-        co_await CheckFieldName(router.GetQueryRouter(), request, name, doubt, timeout));
-  }
-  co_return OkStatus();
+  QueryRouter& queries = router.GetQueryRouter();
+  const Status feature_status = router.GetTopology()->CheckFeature(kFieldMatchingFeature);
+  CO_RETURN_IF_ERROR(co_await CheckDoubtfulNames(
+      queries, body, ListDoubtfulNames(body, feature_status), body.filter.matching(), timeout));
+  std::map<std::string, DoubtfulName> time_names;
+  for (const auto& [name, error] : body.time_errors) time_names[name].refusal = error;
+  CO_RETURN_IF_ERROR(co_await CheckDoubtfulNames(queries, body, std::move(time_names),
+                                                 proto::FIELD_MATCHING_LITERAL, timeout));
+  if (feature_status.ok()) co_return OkStatus();
+  co_return co_await CompareMatchings(queries, body, feature_status, timeout);
 }
 
 }  // namespace waybill

@@ -12,7 +12,7 @@ bool MayLackValues(std::string_view rows_json);
 
 // Any name may be that of an extra field, also "day" in "where" or, in cluster version 1,
 // "recipient.zip". So only the events show whether the name asks for something unsupported. Fails
-// if none that the rest of the query selects has such a field. It runs a query for each such name,
+// if none that the rest of the query selects has such a field. It runs further queries,
 // so call it only after a result without values.
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
 

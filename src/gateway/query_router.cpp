@@ -6,15 +6,13 @@
 #include "gateway/read_request.h"
 #include "manifest/crowded_host.h"
 #include "query/group_table.h"
+#include "query/query_job.h"
 
 namespace waybill {
 namespace {
 
-// For one query. They bound the answers in memory, and the cores that the query occupies.
-constexpr size_t kMaxCallCount = 16;
+// Replaces kMaxQueryCallCount.
 constexpr size_t kMaxCrowdedHostCallCount = 2;
-// What a shard may return grows by this factor with each round of calls for one page.
-constexpr size_t kShareGrowthFactor = 4;
 
 // Rows are spread over the shards at random, so the mean and three standard deviations mostly fill
 // a page in one round. The extra row shows whether more remain.
@@ -23,13 +21,14 @@ size_t EstimateRowShare(size_t page_row_count, size_t shard_count) {
   return std::min(size_t(mean + 3 * std::sqrt(mean)), page_row_count) + 1;
 }
 
-// Returns the key from which the shard has to continue, if it has more rows.
+// Returns the key of the last row, if the shard has more rows.
 StatusOr<std::optional<ScanKey>> MergeRows(const proto::ScanResponse& response, RowPage& page) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(response.rows()));
   std::vector<uint64_t> versions(response.order_versions().begin(),
                                  response.order_versions().end());
   versions.resize(rows.size());
   for (size_t index = 0; index < rows.size(); ++index) page.OfferRow(rows[index], versions[index]);
+  page.AddManifestVersion(response.manifest_version());
   if (!response.has_more()) return std::nullopt;
   if (rows.empty()) return absl::InternalError("a replica returned has_more without any row");
   return page.GetOrder().ComputeKey(rows.back(), versions.back());
@@ -54,12 +53,12 @@ Task<StatusOr<std::string>> QueryRouter::ComputeAggregates(proto::AggregateReque
     CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
     if (!reply) break;
     std::string& groups = *reply->response.mutable_groups();
-    CO_RETURN_IF_ERROR(co_await RunOnWorker(
-        runtime_.workers, Lane::kQuery,
+    CO_RETURN_IF_ERROR(co_await RunQueryJob(
+        runtime_.workers, Lane::kQueryResult,
         [table, groups = std::move(groups)] { return table->MergeGroups(groups); }));
     fan_out.SetResultSize(table->GetMemoryBytes());
   }
-  co_return co_await RunOnWorker(runtime_.workers, Lane::kQuery, [table] {
+  co_return co_await RunQueryJob(runtime_.workers, Lane::kQueryResult, [table] {
     const GroupTable final_table = std::move(*table);  // Freed here, not on the event loop.
     return final_table.RenderJson();
   });
@@ -85,33 +84,49 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
     byte_share = std::min(byte_share, page_byte_count);
     request.set_max_row_count(uint32_t(row_share));
     request.set_max_byte_count(uint32_t(byte_share));
-    std::vector<RangeCall> unfinished_calls;
+    const bool has_full_shares = row_share > page_row_count && byte_share == page_byte_count;
+    std::vector<std::pair<RangeCall, ScanKey>> unfinished_calls;  // With their last keys.
     while (true) {
       if (page->GetEndKey()) ToProto(*page->GetEndKey(), request.mutable_before());
       CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
       if (!reply) break;
-      CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> after,
-                          co_await RunOnWorker(runtime_.workers, Lane::kQuery,
+      const RangeCall next_call{reply->call.hash_range, reply->response.manifest_version()};
+      CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> last_key,
+                          co_await RunQueryJob(runtime_.workers, Lane::kQueryResult,
                                                [page, response = std::move(reply->response)] {
                                                  return MergeRows(response, *page);
                                                }));
       fan_out.SetResultSize(page->GetByteCount());
-      if (after) unfinished_calls.push_back({reply->call.hash_range, after});
+      if (last_key) unfinished_calls.emplace_back(next_call, *last_key);
     }
-    for (const RangeCall& call : unfinished_calls) {
-      if (!page->GetEndKey() || *call.after < *page->GetEndKey()) fan_out.AddCalls(call);
+    for (const auto& [call, last_key] : unfinished_calls) {
+      if (page->GetEndKey() && last_key >= *page->GetEndKey()) continue;
+      if (has_full_shares) {
+        page->TruncateAfter(last_key);
+      } else {
+        // Continuing from last_key could return only the later rows of a new commit. So the shard
+        // starts again, at a version that includes its earlier rows, and the page drops the
+        // repeats.
+        fan_out.AddCalls(call);
+      }
     }
-    row_share *= kShareGrowthFactor;
-    byte_share *= kShareGrowthFactor;
+    row_share = page_row_count + 1;
+    byte_share = page_byte_count;
   }
   co_return page;
 }
 
+StatusOr<Reservation> QueryRouter::ReserveMemory(size_t byte_count) {
+  Reservation reservation;
+  if (!reservation.TryGrow(memory_budget_, byte_count)) return MakeQueryMemoryError();
+  return reservation;
+}
+
 size_t QueryRouter::ComputeMaxCallCount() const {
-  if (!CheckTopology(topology_).ok() || !writer_.HasRecentWrites()) return kMaxCallCount;
+  if (!CheckTopology(topology_).ok() || !writer_.HasRecentWrites()) return kMaxQueryCallCount;
   const NodeId node_id = topology_->GetMessage().shards(0).replicas(0).node_id();
   const bool is_crowded = CountNodesOnSameHost(*topology_, node_id) > kMaxUncrowdedNodeCount;
-  return is_crowded ? kMaxCrowdedHostCallCount : kMaxCallCount;
+  return is_crowded ? kMaxCrowdedHostCallCount : kMaxQueryCallCount;
 }
 
 // A lost cancellation costs only time: the replica stops at the query's deadline.

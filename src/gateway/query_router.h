@@ -26,6 +26,8 @@ class QueryRouter {
   // More rows follow the page exactly if it is truncated.
   Task<StatusOr<std::shared_ptr<const RowPage>>> ReadPage(proto::ScanRequest request,
                                                           Duration timeout);
+  // For a result that waits for another query.
+  StatusOr<Reservation> ReserveMemory(size_t byte_count);
 
  private:
   template <typename Request, typename Response>

@@ -55,6 +55,11 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
   return LoadTimeRange(call.parameters, options);
 }
 
+std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
+  if (!call.router.GetTopology()->HasFeature(kCursorTokenFeature)) return "";
+  return FormatCursorToken(call.cluster_id, manifest_version);
+}
+
 Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text) {
   if (value.IsString()) return reader.ReadString(value, text);
   text = value.token;

@@ -14,6 +14,9 @@ namespace waybill {
 // Reads token, consistency, from, to and timezone.
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
 
+// Returns what follows the position in the next_cursor of a page of manifest_version.
+std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version);
+
 // Sets text to the contents of a string, or to the spelling of a number.
 Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text);
 

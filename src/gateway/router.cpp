@@ -4,11 +4,15 @@
 
 #include "coordinator/stop_survey.h"
 #include "gateway/direct_status.h"
+#include "gateway/read_continuation.h"
 
 namespace waybill {
 namespace {
 
 constexpr size_t kMaxLatestResponseBytes = 64 * kMiB;
+// Latest requests with up to this many bytes of rows have an allowance of their own.
+constexpr size_t kSmallLatestResponseBytes = kMiB;
+constexpr size_t kSmallLatestAllowanceBytes = 16 * kMiB;
 
 // Runs one task for each shard concurrently. Destroying it cancels the unfinished ones.
 class FanOut {
@@ -54,7 +58,9 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       writer_(runtime, rpc, topology),
       reader_(runtime, rpc, topology),
       queries_(runtime, rpc, topology_, reader_, writer_),
-      zone_verifier_(runtime, rpc, topology_) {}
+      zone_verifier_(runtime, rpc, topology_),
+      latest_budget_(kMaxLatestResponseBytes, kSmallLatestResponseBytes,
+                     kSmallLatestAllowanceBytes) {}
 
 Router::~Router() = default;
 
@@ -75,12 +81,12 @@ Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequ
 
 Task<StatusOr<std::string>> Router::ReadLatestRows(proto::LatestRequest request) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
-  std::string rows;
+  CollectedRows rows;
   CO_RETURN_IF_ERROR(co_await AppendLatestRows(std::move(request), rows));
-  co_return rows;
+  co_return std::move(rows.bytes);
 }
 
-Task<Status> Router::AppendLatestRows(proto::LatestRequest request, std::string& rows) {
+Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRows& rows) {
   std::map<size_t, proto::LatestRequest> shard_requests;
   for (std::string& shipment_id : *request.mutable_shipment_ids()) {
     const size_t shard_index = topology_->GetShardIndex(HashShipmentId(shipment_id));
@@ -94,7 +100,7 @@ Task<Status> Router::AppendLatestRows(proto::LatestRequest request, std::string&
   co_return co_await fan_out.WaitForAll();
 }
 
-Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows) {
+Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, CollectedRows& rows) {
   while (request.shipment_ids_size() > 0) {
     auto result = co_await reader_.ReadShard(kLatestMethod, ComputeHashRange(request), request,
                                              kPointReadPolicy);
@@ -105,12 +111,18 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, std::
       co_return MakeError(StatusCode::kUnavailable, "a replica answered {} of {} shipment_ids",
                           answered_count, request.shipment_ids_size());
     }
-    if (rows.size() + response.rows().size() > kMaxLatestResponseBytes) {
+    const size_t byte_count = rows.bytes.size() + response.rows().size();
+    if (byte_count > kMaxLatestResponseBytes) {
       co_return MakeError(StatusCode::kOutOfRange,
                           "the latest events exceed {} bytes; request fewer shipment_ids",
                           kMaxLatestResponseBytes);
     }
-    rows += response.rows();
+    if (!rows.memory.TryGrow(latest_budget_, byte_count)) {
+      co_return MakeError(StatusCode::kResourceExhausted,
+                          "the node's running latest requests would exceed their limit of {} MiB",
+                          kMaxLatestResponseBytes / kMiB);
+    }
+    rows.bytes += response.rows();
     request.mutable_shipment_ids()->DeleteSubrange(0, int(answered_count));
   }
   co_return OkStatus();
@@ -119,6 +131,11 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, std::
 Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportRequest request) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   const HashRange range = request.has_hash_range() ? FromProto(request.hash_range()) : HashRange{};
+  const proto::ReadOptions client_options = request.options();
+  // A client's cursor has no version.
+  if (request.has_previous_page_version() || !request.after_row().empty()) {
+    RequirePreviousVersion(request.previous_page_version(), *request.mutable_options());
+  }
   HashRange shard_range = range;
   StatusOr<proto::ExportResponse> result;
   // Each repeat follows a split, and narrows shard_range.
@@ -132,10 +149,14 @@ Task<StatusOr<proto::ExportResponse>> Router::ReadExportPage(proto::ExportReques
 
   if (response.has_next()) {
     response.mutable_next()->mutable_hash_range()->set_last(range.last);
+    response.mutable_next()->set_previous_page_version(response.manifest_version());
   } else if (shard_range.last < range.last) {
     ToProto(HashRange{shard_range.last + 1, range.last}, request.mutable_hash_range());
+    request.clear_after_row();
+    request.clear_previous_page_version();
     *response.mutable_next() = std::move(request);
   }
+  if (response.has_next()) *response.mutable_next()->mutable_options() = client_options;
   co_return response;
 }
 

@@ -37,6 +37,8 @@ class Router {
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
+  // The node's wall time, corrected by the other nodes' clocks.
+  int64_t GetClusterTimeUs() const { return coordinators_.GetClusterClock().GetWallTimeUs(); }
   QueryRouter& GetQueryRouter() { return queries_; }
   ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
   // request.hash_range may span shards, and covers all of them if it is absent. Follow
@@ -82,10 +84,15 @@ class Router {
     co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);
   }
 
+  struct CollectedRows {
+    std::string bytes;
+    Reservation memory;
+  };
+
   // Partitions request by the current topology. Its counterpart for one shard calls it again if
   // that shard is split meanwhile.
-  Task<Status> AppendLatestRows(proto::LatestRequest request, std::string& rows);
-  Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, std::string& rows);
+  Task<Status> AppendLatestRows(proto::LatestRequest request, CollectedRows& rows);
+  Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, CollectedRows& rows);
 
   Clock& clock_;
   RpcClient& rpc_;
@@ -97,6 +104,7 @@ class Router {
   ReplicaReader reader_;
   QueryRouter queries_;
   ZoneVerifier zone_verifier_;
+  Budget latest_budget_;  // For the rows of the latest requests that still wait for a reply.
 };
 
 }  // namespace waybill

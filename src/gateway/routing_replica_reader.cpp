@@ -22,6 +22,13 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
     if (local != replicas.end()) std::swap(*local, replicas.front());
     MoveSlowReplicasLast(replicas);
   }
+  if (!stall_expiry_times_.empty()) {
+    const TimePoint now = runtime_.clock.GetTime();
+    std::erase_if(stall_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+    std::stable_partition(replicas.begin(), replicas.end(), [this](const Recipient& replica) {
+      return !stall_expiry_times_.contains(replica.node_id);
+    });
+  }
   AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_LEAVING, 0, rpc_, replicas);
   return replicas;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "gateway/read_continuation.h"
 #include "gateway/routing.h"
 #include "query/read_context.h"
 #include "runtime/latency_estimate.h"
@@ -17,6 +18,8 @@ struct ReadPolicy {
   // If it is set, this replica is the last active one to be asked, and affinity selects the first.
   NodeId avoided_node_id = 0;
   uint32_t affinity = 0;
+  // Without should_hedge: after this long a second replica is asked too, and the first answer wins.
+  Duration stall_delay = 2s;
 };
 inline constexpr ReadPolicy kPointReadPolicy{kLookupTimeout, true};
 inline constexpr ReadPolicy kScanPolicy{kExportPageTimeout, false};
@@ -33,6 +36,8 @@ class ReplicaReader {
   static constexpr size_t kMaxHedgeBurst = 32;
   // A replica that is avoided as slow gets a copy of a point read this often.
   static constexpr Duration kProbeInterval = 1s;
+  // A replica that another has overtaken after ReadPolicy::stall_delay is asked last for this long.
+  static constexpr Duration kStallPenalty = 30s;
   // No new round of attempts starts this long after the read began.
   static constexpr Duration kRetryWindow = 1s;
 
@@ -53,6 +58,7 @@ class ReplicaReader {
   template <typename Response>
   struct Round {
     std::optional<StatusOr<Response>> result;
+    NodeId answering_node_id = 0;
     Status last_error;
     bool is_overloaded = false;
     size_t pending_count = 0;
@@ -61,7 +67,7 @@ class ReplicaReader {
   };
 
   template <typename Response>
-  Task<> RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
+  Task<> RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id, const Topology& topology,
                        Round<Response>& round);
 
   template <typename Response>
@@ -75,7 +81,7 @@ class ReplicaReader {
   Task<> RecordProbe(Task<StatusOr<Response>> call, NodeId node_id);
 
   // The local replica first, then the other active ones from a random one on, then slow ones, then
-  // leaving ones, unless policy says otherwise.
+  // stalled ones, then leaving ones, unless policy says otherwise.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard,
                               const ReadPolicy& policy);
   void MoveSlowReplicasLast(RecipientList& replicas);
@@ -92,6 +98,7 @@ class ReplicaReader {
   std::map<NodeId, LatencyEstimate> latencies_;  // Of point reads.
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
   std::map<NodeId, TimePoint> next_probe_times_;
+  std::map<NodeId, TimePoint> stall_expiry_times_;
   TaskScope probes_;
 };
 
@@ -138,14 +145,17 @@ Task<StatusOr<Response>> ReplicaReader::MeasureCall(Task<StatusOr<Response>> cal
 }
 
 template <typename Response>
-Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, const Topology& topology,
-                                    Round<Response>& round) {
+Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id,
+                                    const Topology& topology, Round<Response>& round) {
   ++round.pending_count;
   StatusOr<Response> response = co_await call;
   --round.pending_count;
   if (IsMisrouted(response.status())) topology_.RequestRefresh(topology);
   if (response.ok() || IsRequestError(response.status())) {
-    if (!round.result) round.result = std::move(response);
+    if (!round.result) {
+      round.result = std::move(response);
+      round.answering_node_id = node_id;
+    }
   } else if (!round.is_overloaded) {
     round.last_error = response.status();
     round.is_overloaded = round.last_error.code() == StatusCode::kResourceExhausted;
@@ -166,7 +176,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
 
   for (Backoff backoff = kRoundBackoff;;) {
     if constexpr (requires { request.options(); }) {
-      if (request.options().consistency() != proto::CONSISTENCY_STALE) {
+      if (!AllowsIsolation(request.options())) {
         CO_RETURN_IF_ERROR(topology_.GetIsolationError());
       }
     }
@@ -177,22 +187,31 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     Round<Response> round;
     size_t called_count = 0;
     size_t max_pending_count = 1;
+    NodeId stalled_node_id = 0;
     while (!round.result && (called_count < replicas.size() || round.pending_count > 0)) {
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
         const Recipient& replica = replicas[called_count++];
         auto call = rpc_.Call(method, replica, request, policy.call_timeout);
         if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
-        round.calls.Spawn(RecordOutcome(std::move(call), *topology, round));
+        round.calls.Spawn(RecordOutcome(std::move(call), replica.node_id, *topology, round));
       } else if (has_next_replica && can_hedge) {
         co_await round.call_finished.WaitUntil(
             clock, clock.GetTime() + GetHedgeDelay(replicas[called_count]));
         if (round.pending_count == 0) continue;
         can_hedge = false;
         if (TakeHedgeCredit()) ++max_pending_count;
+      } else if (has_next_replica && !policy.should_hedge && stalled_node_id == 0) {
+        co_await round.call_finished.WaitUntil(clock, clock.GetTime() + policy.stall_delay);
+        if (round.pending_count == 0) continue;
+        stalled_node_id = replicas[called_count - 1].node_id;
+        ++max_pending_count;
       } else {
         co_await round.call_finished.Wait();
       }
+    }
+    if (round.result && stalled_node_id != 0 && stalled_node_id != round.answering_node_id) {
+      stall_expiry_times_[stalled_node_id] = clock.GetTime() + kStallPenalty;
     }
     if (round.result) co_return std::move(*round.result);
     CO_RETURN_IF_ERROR(topology_.GetIsolationError());

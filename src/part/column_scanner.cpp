@@ -71,7 +71,7 @@ std::unique_ptr<BlockColumns> CreateColumns(uint16_t format_version) {
   return std::make_unique<Format2Columns>();
 }
 
-// Scans a section at a time.
+// Scans a block at a time, so that a query can stop after any of them.
 class BlockScanner final : public ColumnScanner {
  public:
   BlockScanner(const Part& part, const ScanRanges& ranges) : part_(part), ranges_(ranges) {
@@ -86,10 +86,15 @@ class BlockScanner final : public ColumnScanner {
       reader_.emplace(part_, ranges_.hash_range);
       if (reader_->uncached_source) cost_ += kOpenFileCost;
     }
-    const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
-    if (section.ok() && *section == nullptr) return false;
-    RETURN_IF_ERROR(reader_->source.AnnotateError(section.ok() ? ScanSection(**section, visitor)
-                                                               : section.status()));
+    if (next_block_index_ == blocks_.size()) {
+      const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
+      if (section.ok() && *section == nullptr) return false;
+      RETURN_IF_ERROR(reader_->source.AnnotateError(section.ok() ? SelectBlocks(**section, visitor)
+                                                                 : section.status()));
+    }
+    if (next_block_index_ < blocks_.size()) {
+      RETURN_IF_ERROR(reader_->source.AnnotateError(ScanNextBlock(visitor)));
+    }
     return true;
   }
 
@@ -143,26 +148,29 @@ class BlockScanner final : public ColumnScanner {
                                [&](uint64_t hash) { return filter.MayContain(hash); });
   }
 
-  Status ScanSection(const Section& section, ColumnVisitor& visitor) {
+  Status SelectBlocks(const Section& section, ColumnVisitor& visitor) {
     ++cost_;
     if (!ShouldRead(section.bounds, visitor)) return OkStatus();
     ASSIGN_OR_RETURN(const bool may_have_rows, PassesShipmentFilter(section));
     if (!may_have_rows) return OkStatus();
     cost_ += kIndexPageCost;
-    ASSIGN_OR_RETURN(BlockList blocks, reader_->source.ReadBlockList(section));
-    std::erase_if(blocks,
+    ASSIGN_OR_RETURN(blocks_, reader_->source.ReadBlockList(section));
+    std::erase_if(blocks_,
                   [&](const IndexEntry& block) { return !ShouldRead(block.bounds, visitor); });
-
-    // A read ends with the last of the adjacent blocks that are needed.
-    for (size_t index = 0, last_index = 0; index < blocks.size(); ++index) {
-      last_index = std::max(last_index, index);
-      while (last_index + 1 < blocks.size() &&
-             blocks[last_index + 1].page.offset == blocks[last_index].page.GetEndOffset()) {
-        ++last_index;
-      }
-      RETURN_IF_ERROR(ScanBlock(blocks[index], blocks[last_index].page.GetEndOffset(), visitor));
-    }
+    next_block_index_ = last_read_index_ = 0;
     return OkStatus();
+  }
+
+  Status ScanNextBlock(ColumnVisitor& visitor) {
+    // A read ends with the last of the adjacent blocks that are needed.
+    last_read_index_ = std::max(last_read_index_, next_block_index_);
+    while (last_read_index_ + 1 < blocks_.size() &&
+           blocks_[last_read_index_ + 1].page.offset ==
+               blocks_[last_read_index_].page.GetEndOffset()) {
+      ++last_read_index_;
+    }
+    return ScanBlock(blocks_[next_block_index_++], blocks_[last_read_index_].page.GetEndOffset(),
+                     visitor);
   }
 
   Status ScanBlock(const IndexEntry& block, uint64_t read_end_offset, ColumnVisitor& visitor) {
@@ -196,6 +204,9 @@ class BlockScanner final : public ColumnScanner {
   const Part& part_;
   ScanRanges ranges_;
   std::optional<Reader> reader_;  // Absent while the part's own bounds suffice.
+  BlockList blocks_;              // The needed ones of the current section.
+  size_t next_block_index_ = 0;
+  size_t last_read_index_ = 0;
   uint64_t cost_ = kPartCost;
 };
 

@@ -35,7 +35,7 @@ class ColumnScanner {
   static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges);
   virtual ~ColumnScanner() = default;
 
-  // Visits the rows of the next section, in row order. Returns false once the scan has ended.
+  // Visits the rows of the next block, in row order. Returns false once the scan has ended.
   virtual StatusOr<bool> ScanNextRows(ColumnVisitor& visitor) = 0;
   // The work so far, in rows, with a charge for each index page and for large rows.
   virtual uint64_t GetCost() const = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
+#include <vector>
 
 #include "query/json_cell.h"
 
@@ -28,7 +29,18 @@ constexpr int kMaxCarryDigits = 20;
 // A finite quotient by a 64-bit divisor has at most this many more decimals than the dividend.
 constexpr int kQuotientDigits = 64;
 
-Integer ComputePowerOfTen(int64_t exponent) { return pow(Integer(10), unsigned(exponent)); }
+// The greatest difference of two exponents, that of a quotient included.
+constexpr int kMaxShift = DecimalSum::kMaxIntegerDigits + kMaxCarryDigits +
+                          DecimalSum::kMaxFractionDigits + kQuotientDigits;
+
+const Integer& ComputePowerOfTen(int64_t exponent) {
+  static const auto powers = [] {
+    std::vector<Integer> table = {1};
+    while (table.size() <= kMaxShift) table.push_back(table.back() * 10);
+    return table;
+  }();
+  return powers.at(exponent);
+}
 
 std::string FormatDecimal(const Integer& coefficient, int64_t exponent) {
   const std::string digits = abs(coefficient).str();
@@ -123,7 +135,7 @@ std::optional<std::string> DecimalSum::FormatQuotient(uint64_t divisor) const {
   if (std::isinf(nearest_double)) return std::nullopt;
   if (quotient * divisor == dividend) return text;
   if (std::abs(nearest_double) >= 0x1p53) {
-    const Integer unit = ComputePowerOfTen(-exponent);
+    const Integer& unit = ComputePowerOfTen(-exponent);
     return FormatDecimal((quotient + quotient.sign() * unit / 2) / unit, 0);
   }
   char buffer[kMaxDoubleTextSize];

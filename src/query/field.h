@@ -49,6 +49,7 @@ class FieldReader {
   explicit FieldReader(Field field);
 
   FieldKind GetKind() const { return field_.kind; }
+  const std::string& GetQuotedName() const { return field_.quoted_name; }
   // Whether it is an extra field with FIELD_MATCHING_FLEXIBLE.
   bool IsFlexible() const { return field_.is_flexible && field_.kind == FieldKind::kExtra; }
   // Returns false only if no row of batch has cell.

@@ -6,6 +6,7 @@ namespace {
 // In the unit of ColumnScanner::GetCost.
 constexpr uint64_t kSliceCost = 32'768;
 constexpr uint64_t kAdvanceCost = 16;
+constexpr Duration kMaxSliceDuration = 20ms;
 
 }  // namespace
 
@@ -18,7 +19,8 @@ void QueryExecution::StartScan(const VisiblePart& part, ScanRanges ranges, Colum
   scan_cost_ = 0;
 }
 
-StatusOr<bool> QueryExecution::RunSlice() {
+StatusOr<bool> QueryExecution::RunSlice(const Clock* clock) {
+  const TimePoint start_time = clock != nullptr ? clock->GetTime() : TimePoint();
   for (uint64_t cost = 0; cost < kSliceCost;) {
     if (scanner_ == nullptr) {
       ASSIGN_OR_RETURN(const bool has_more, Advance());
@@ -34,6 +36,7 @@ StatusOr<bool> QueryExecution::RunSlice() {
     RETURN_IF_ERROR(status_);
     cost += scanner_->GetCost() - std::exchange(scan_cost_, scanner_->GetCost());
     if (!*has_more_rows) scanner_.reset();
+    if (clock != nullptr && clock->GetTime() - start_time >= kMaxSliceDuration) break;
   }
   return true;
 }

@@ -6,6 +6,7 @@
 
 #include "part/column_scanner.h"
 #include "query/row_filter.h"
+#include "runtime/clock.h"
 
 namespace waybill {
 
@@ -16,6 +17,7 @@ struct QueryInput {
   std::vector<VisiblePart> parts;
   RowFilter filter;
   std::vector<uint64_t> shipment_hashes;  // As ScanRanges::hashes.
+  LogIndex manifest_version = 0;          // Of parts.
 };
 
 // A query on one replica: a sequence of column scans, which can pause after any few thousand rows.
@@ -24,8 +26,9 @@ class QueryExecution {
  public:
   virtual ~QueryExecution() = default;
 
-  // Blocks for a few milliseconds of work. Returns false once the query has finished.
-  StatusOr<bool> RunSlice();
+  // Blocks for a few milliseconds of work. Returns false once the query has finished. With a clock,
+  // it also returns after the block in which its time ends, whatever the values cost.
+  StatusOr<bool> RunSlice(const Clock* clock = nullptr);
   virtual size_t GetMemoryBytes() const = 0;
   // The part whose read made RunSlice fail, if one did.
   const std::optional<PartId>& GetFailedPart() const { return failed_part_; }

@@ -27,6 +27,9 @@ inline constexpr std::chrono::milliseconds kMaxQueryTimeout = 300s;
 
 // A node has these twice: for the queries of its clients, and for those on its replicas.
 inline constexpr size_t kMaxRunningQueryCount = 16;
+// The shards that one query reads at a time. It bounds the answers in memory and the occupied
+// cores.
+inline constexpr size_t kMaxQueryCallCount = 16;
 inline constexpr size_t kQueryMemoryBytes = 48 * kMiB;
 
 }  // namespace waybill

@@ -1,6 +1,18 @@
 #include "query/query_scheduler.h"
 
+#include <algorithm>
+#include <set>
+
+#include "query/query_job.h"
+
 namespace waybill {
+namespace {
+
+uint64_t GetClientQueryId(const proto::QueryControl& control) {
+  return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
+}
+
+}  // namespace
 
 Status MakeQueryCountError() {
   return MakeError(StatusCode::kResourceExhausted,
@@ -13,9 +25,17 @@ Status MakeQueryMemoryError() {
                    kQueryMemoryBytes / kMiB);
 }
 
+Status MakeQueryTimeoutError(Duration timeout) {
+  return MakeError(StatusCode::kDeadlineExceeded,
+                   R"(the query did not finish within {} ms; narrow "from" and "to", )"
+                   R"(or raise "timeout_ms" (up to {}))",
+                   timeout / 1ms, kMaxQueryTimeout.count());
+}
+
 QueryScheduler::Slot::Slot(QueryScheduler& scheduler, const proto::QueryControl& control)
     : scheduler_(scheduler),
       query_id_(control.query_id()),
+      client_query_id_(GetClientQueryId(control)),
       deadline_(scheduler.runtime_.clock.GetTime() +
                 std::min(std::chrono::milliseconds(control.timeout_ms()), kMaxQueryTimeout)) {
   scheduler_.slots_.push_back(this);
@@ -24,9 +44,11 @@ QueryScheduler::Slot::Slot(QueryScheduler& scheduler, const proto::QueryControl&
 Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> execution) {
   Runtime& runtime = scheduler_.runtime_;
   while (runtime.clock.GetTime() < deadline_) {
-    CO_ASSIGN_OR_RETURN(const bool has_more,
-                        co_await RunOnWorker(runtime.workers, Lane::kQuery,
-                                             [execution] { return execution->RunSlice(); }));
+    CO_ASSIGN_OR_RETURN(
+        const bool has_more,
+        co_await RunQueryJob(runtime.workers, Lane::kQuery, [execution, clock = &runtime.clock] {
+          return execution->RunSlice(clock);
+        }));
     if (!has_more) co_return OkStatus();
     if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
       ++scheduler_.memory_refusal_count_;
@@ -39,7 +61,15 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
 
 StatusOr<std::unique_ptr<QueryScheduler::Slot>> QueryScheduler::AdmitQuery(
     const proto::QueryControl& control) {
-  if (slots_.size() >= kMaxRunningQueryCount) {
+  std::multiset<uint64_t> query_ids = {GetClientQueryId(control)};
+  size_t query_count = 1;
+  for (const Slot* const slot : slots_) {
+    // A request without an id is a query of its own.
+    query_count += slot->client_query_id_ == 0 || !query_ids.contains(slot->client_query_id_);
+    query_ids.insert(slot->client_query_id_);
+  }
+  if (query_count > kMaxRunningQueryCount ||
+      query_ids.count(GetClientQueryId(control)) > kMaxQueryCallCount) {
     ++slot_refusal_count_;
     return MakeQueryCountError();
   }

@@ -13,6 +13,8 @@ namespace waybill {
 // The retryable errors of a node that is at kMaxRunningQueryCount or at kQueryMemoryBytes.
 Status MakeQueryCountError();
 Status MakeQueryMemoryError();
+// For a client whose query has exceeded its timeout.
+Status MakeQueryTimeoutError(Duration timeout);
 
 // Admits the queries on a node's replicas, and interleaves their slices on Lane::kQuery. Each query
 // has one job at a time, so a short query waits for slices, not for whole queries.
@@ -34,13 +36,15 @@ class QueryScheduler {
 
     QueryScheduler& scheduler_;
     uint64_t query_id_;
+    uint64_t client_query_id_;
     TimePoint deadline_;
     Reservation memory_;
   };
 
   explicit QueryScheduler(Runtime& runtime) : runtime_(runtime) {}
 
-  // The slot must not outlive the scheduler.
+  // The slot must not outlive the scheduler. The requests for several shards of one client's query
+  // count as one query.
   StatusOr<std::unique_ptr<Slot>> AdmitQuery(const proto::QueryControl& control);
   // The query stops after its current slice.
   void CancelQuery(uint64_t query_id);

@@ -6,6 +6,7 @@
 
 #include "manifest/proto_conversion.h"
 #include "query/aggregate_execution.h"
+#include "query/query_job.h"
 #include "query/scan_execution.h"
 
 namespace waybill {
@@ -95,7 +96,7 @@ QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool has_par
   // Even a read that may not block makes the kernel load the page.
   if (has_part_files) CO_RETURN_IF_ERROR(lookup_jobs_.CheckCapacity());
   ReadContext context = ReadContext::ForEventLoop();
-  auto result = query(context);
+  auto result = CatchExceptions([&] { return query(context); });
   if (result.ok()) co_return result;
   if (!IsWouldBlock(result.status()))
     co_return HandleReadError(context.failed_part, result.status());
@@ -110,7 +111,7 @@ QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Lane lane, 
   CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await queue.AcquireSlot());
   auto [result, failed_part] =
       co_await RunOnWorker(runtime_.workers, lane, [context, query = std::move(query)]() mutable {
-        auto query_result = query(context);
+        auto query_result = CatchExceptions([&] { return query(context); });
         return std::pair(std::move(query_result), context.failed_part);
       });
   if (IsWouldBlock(result.status())) {
@@ -139,6 +140,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
   CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
+  CO_ASSIGN_OR_RETURN(const LogIndex version, snapshots_.GetManifestVersion(hash_range));
   const TimePoint start_time = runtime_.clock.GetTime();
   const bool has_part_files = HasPartFiles(lookup);
   auto response = co_await RunLookup(
@@ -147,6 +149,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
       },
       has_part_files);
   if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
+  if (response.ok()) response->set_manifest_version(version);
   co_return response;
 }
 
@@ -197,6 +200,7 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   CO_ASSIGN_OR_RETURN(const auto slot, scheduler_.AdmitQuery(request.control()));
   CO_ASSIGN_OR_RETURN(input.filter, RowFilter::Create(request.filter()));
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(input.hash_range, request.options()));
+  CO_ASSIGN_OR_RETURN(input.manifest_version, snapshots_.GetManifestVersion(input.hash_range));
   CO_RETURN_IF_ERROR(SelectQueryParts(request.filter(), input));
 
   auto execution =
@@ -260,6 +264,8 @@ Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRe
   if (remaining_range.IsEmpty()) co_return response;
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(remaining_range, request.options()));
   CO_ASSIGN_OR_RETURN(RangeScan scan, SelectExportWindow(remaining_range, time_range));
+  CO_ASSIGN_OR_RETURN(const LogIndex version, snapshots_.GetManifestVersion(remaining_range));
+  response.set_manifest_version(version);
 
   const uint64_t window_last = scan.hash_range.last;
   auto query = [scan = std::move(scan), after_row = request.after_row()](ReadContext& context) {

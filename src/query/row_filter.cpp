@@ -44,9 +44,8 @@ StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
   }
   RowFilter filter;
   for (const proto::Condition& condition : message.conditions()) {
-    ASSIGN_OR_RETURN(Field field, Field::FromName(condition.field(), message.matching()));
-    RETURN_IF_ERROR(CheckCondition(field.kind, condition));
-    filter.conditions_.emplace_back(std::move(field), condition);
+    ASSIGN_OR_RETURN(Condition parsed_condition, Condition::Create(condition, message.matching()));
+    filter.conditions_.push_back(std::move(parsed_condition));
   }
   // The kinds are in the order of their decoding cost.
   std::ranges::stable_sort(filter.conditions_, {}, &Condition::GetKind);
@@ -59,12 +58,42 @@ void RowFilter::FilterRows(ColumnBatch& batch, RowSelection& rows) {
   }
 }
 
+StatusOr<RowFilter::Condition> RowFilter::Condition::Create(const proto::Condition& message,
+                                                            proto::FieldMatching matching) {
+  ASSIGN_OR_RETURN(Field field, Field::FromName(message.field(), matching));
+  RETURN_IF_ERROR(CheckCondition(field.kind, message));
+  Condition condition(std::move(field), message);
+  if (message.has_extra_condition()) {
+    ASSIGN_OR_RETURN(Condition extra_condition, Create(message.extra_condition(), matching));
+    condition.extra_condition_ = std::make_unique<Condition>(std::move(extra_condition));
+  }
+  return condition;
+}
+
 RowFilter::Condition::Condition(Field field, proto::Condition message)
     : reader_(std::move(field)), message_(std::move(message)) {
   std::sort(message_.mutable_cells()->begin(), message_.mutable_cells()->end());
 }
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
+  if (!extra_condition_) return FilterRowsByOwnField(batch, rows);
+  const StringColumn members = batch.ReadExtraFields();
+  PathValues values;
+  RowSelection extra_rows;
+  KeepRows(rows, [&](size_t row_index) {
+    const bool has_extra_field =
+        FindPathValues(members.GetValue(row_index), extra_condition_->reader_.GetQuotedName(),
+                       LetterCase::kExact, values);
+    if (has_extra_field) extra_rows.push_back(uint16_t(row_index));
+    return !has_extra_field;
+  });
+  if (!rows.empty()) FilterRowsByOwnField(batch, rows);
+  if (!extra_rows.empty()) extra_condition_->FilterRows(batch, extra_rows);
+  const auto middle = rows.insert(rows.end(), extra_rows.begin(), extra_rows.end());
+  std::inplace_merge(rows.begin(), middle, rows.end());
+}
+
+void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows) {
   if (message_.cells_size() == 1 && !message_.accepts_absent() &&
       !reader_.MayContainCell(batch, message_.cells(0)))
     return rows.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,12 +31,15 @@ class RowFilter {
  private:
   class Condition {
    public:
+    static StatusOr<Condition> Create(const proto::Condition& message,
+                                      proto::FieldMatching matching);
     Condition(Field field, proto::Condition message);
 
     FieldKind GetKind() const { return reader_.GetKind(); }
     void FilterRows(ColumnBatch& batch, RowSelection& rows);
 
    private:
+    void FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows);
     bool AcceptsCell(std::string_view cell) const;
     // Also tries the number that a string spells, and the elements of an array.
     bool AcceptsFlexibleCell(std::string_view cell);
@@ -45,6 +49,7 @@ class RowFilter {
     proto::Condition message_;  // Its cells are sorted.
     std::vector<uint8_t> accepted_codes_;
     std::string number_buffer_;
+    std::unique_ptr<Condition> extra_condition_;  // See proto::Condition.
   };
 
   std::vector<Condition> conditions_;

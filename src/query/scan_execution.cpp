@@ -199,6 +199,7 @@ void ScanExecution::FillResponse() {
     response_.mutable_rows()->append(row);
     response_.add_order_versions(std::abs(key.order_version));
   }
+  response_.set_manifest_version(GetInput().manifest_version);
   response_.set_has_more(page_.IsTruncated() ||
                          page_positions_.GetLast() < requested_last_position_);
 }

@@ -37,12 +37,21 @@ void RowPage::OfferRow(RowView row, uint64_t order_version) {
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();
   while (rows_.size() > max_row_count_ || (byte_count_ > max_byte_count_ && rows_.size() > 1)) {
-    const auto last_row = std::prev(rows_.end());
-    end_key_ = last_row->first;
-    byte_count_ -= last_row->second.size();
-    rows_.erase(last_row);
-    is_truncated_ = true;
+    RemoveLastRow();
   }
+}
+
+void RowPage::TruncateAfter(const ScanKey& key) {
+  while (!rows_.empty() && rows_.rbegin()->first > key) RemoveLastRow();
+  is_truncated_ = true;
+}
+
+void RowPage::RemoveLastRow() {
+  const auto last_row = std::prev(rows_.end());
+  end_key_ = last_row->first;
+  byte_count_ -= last_row->second.size();
+  rows_.erase(last_row);
+  is_truncated_ = true;
 }
 
 }  // namespace waybill

@@ -2,10 +2,12 @@
 // changes it, so a cursor stays valid whichever parts, replicas and shards hold them.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
 
+#include "common/ids.h"
 #include "common/range.h"
 #include "part/row_stamp.h"
 #include "proto/query.pb.h"
@@ -53,6 +55,14 @@ class RowPage {
   explicit RowPage(const proto::ScanRequest& request);
 
   void OfferRow(RowView row, uint64_t order_version);
+  // Excludes every row after key, because one of them is known to exceed a limit.
+  void TruncateAfter(const ScanKey& key);
+  // Records that rows were offered from this version of a shard.
+  void AddManifestVersion(LogIndex version) {
+    manifest_version_ = std::max(manifest_version_, version);
+  }
+  // The highest of those versions.
+  LogIndex GetManifestVersion() const { return manifest_version_; }
 
   const std::map<ScanKey, std::string>& GetRows() const { return rows_; }
   size_t GetByteCount() const { return byte_count_; }
@@ -63,6 +73,8 @@ class RowPage {
   bool IsTruncated() const { return is_truncated_; }
 
  private:
+  void RemoveLastRow();
+
   ScanOrder order_;
   size_t max_row_count_;
   size_t max_byte_count_;
@@ -71,6 +83,7 @@ class RowPage {
   std::map<ScanKey, std::string> rows_;
   size_t byte_count_ = 0;
   bool is_truncated_ = false;
+  LogIndex manifest_version_ = 0;
 };
 
 }  // namespace waybill

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
 
 namespace waybill {
@@ -151,6 +152,9 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
 // The updates go first, so that a replaced shard has its final edit when its successors are
 // created.
 void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint send_time) {
+  if (response.has_median_wall_times()) {
+    client_.GetClusterClock().SetMedianTimes(FromProto(response.median_wall_times()));
+  }
   std::map<ShardId, const proto::ManifestUpdate*> updates;
   for (const proto::ManifestUpdate& update : response.updates()) {
     if (update.version() != 0) updates[update.shard_id()] = &update;

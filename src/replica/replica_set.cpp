@@ -175,6 +175,11 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash
   return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range));
 }
 
+StatusOr<LogIndex> ReplicaSet::GetManifestVersion(HashRange hash_range) const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
+  return replica->GetState().GetVersion();
+}
+
 void ReplicaSet::ReportReadError(PartId id, const Status& error) {
   for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
     if (replica->GetState().IsKnownPart(id)) replica->ReportReadError(id, error);

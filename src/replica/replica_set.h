@@ -52,6 +52,7 @@ class ReplicaSet : public SnapshotProvider {
                                                  TimeRange& time_range) override;
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
                                                          TimeRange& time_range) override;
+  StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
   void ReportReadError(PartId id, const Status& error) override;
 
   // Holding the result delays the disposal of a retired replica.

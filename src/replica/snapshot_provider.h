@@ -27,6 +27,9 @@ class SnapshotProvider {
   virtual StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
                                                                  TimeRange& time_range) = 0;
 
+  // The version that a selection within hash_range would see now.
+  virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;
+
   // Reports that reading the part failed with error, so that a corrupt copy is replaced.
   virtual void ReportReadError(PartId id, const Status& error) = 0;
 };

@@ -62,6 +62,24 @@ def find_rules(*records, final_events=(FIRST, SECOND, OTHER), **members):
     return {violation.rule for violation in find_violations(history)}
 
 
+@pytest.mark.parametrize("kind", ["timeline", "scan", "export"])
+def test_later_page_must_have_the_rest_of_a_batch(kind):
+    batch = [make_event("A", "t3"), make_event("A", "t4")]
+    events = [FIRST, SECOND, *batch]
+    members = {"shipment_ids": ["A"], "page_sizes": [3, 0]}
+    records = make_write(20, batch, "v3"), make_read(kind, 21, events[:3], **members)
+    final_events = [*events, OTHER]
+    assert find_rules(*records, final_events=final_events) == {"partial_version_read"}
+    assert find_rules(*records, final_events=final_events, has_older_release=True) == set()
+
+
+@pytest.mark.parametrize(("page_time", "expected_rules"), [(9, set()), (11, {"stale_scan_page"})])
+def test_later_scan_page_must_have_acknowledged_events(page_time, expected_rules):
+    exchanges = [make_exchange(5), make_exchange(page_time)]
+    members = {"shipment_ids": ["A"], "page_sizes": [1, 0], "exchanges": exchanges}
+    assert find_rules(make_read("scan", 5, [FIRST], "bounded", **members)) == expected_rules
+
+
 def test_complete_history_is_accepted():
     assert find_rules(manifest_row_count=3) == set()
 

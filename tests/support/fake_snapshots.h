@@ -96,10 +96,13 @@ class FakeSnapshots : public SnapshotProvider {
     return SelectParts({hash, hash}, time_range);
   }
 
+  StatusOr<LogIndex> GetManifestVersion(HashRange) const override { return manifest_version; }
+
   void ReportReadError(PartId id, const Status&) override { failed_parts.push_back(id); }
 
   Status freshness_status;
   Status selection_status;
+  LogIndex manifest_version = 1;
   std::vector<uint64_t> token_indexes;
   std::vector<PartId> failed_parts;
   size_t max_selected_count = 0;

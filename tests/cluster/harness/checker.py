@@ -26,6 +26,7 @@ class EventFacts:
     acknowledgement_time: float = math.inf
     observation_time: float = math.inf
     least_token: str = MAX_TOKEN
+    write_indexes: set[int] = dataclasses.field(default_factory=set)  # Of the writes that held it.
 
 
 def describe_read(read):
@@ -72,13 +73,14 @@ class HistoryChecker:
             self.events_by_shipment[event.shipment_id].append(event)
 
     def collect_facts(self):
-        for write in self.history.writes:
+        for write_index, write in enumerate(self.history.writes):
             exchange = write.exchange
             if not write.is_valid:
                 continue
             for event in write.events:
                 facts = self.facts[event]
                 facts.send_time = min(facts.send_time, exchange.start_time)
+                facts.write_indexes.add(write_index)
             for event in write.list_acknowledged_events():
                 facts = self.facts[event]
                 facts.acknowledgement_time = min(facts.acknowledgement_time, exchange.end_time)
@@ -159,7 +161,7 @@ class HistoryChecker:
 
     def list_events_in_scope(self, read):
         """Return the sent events that match the shipments and the time range of read."""
-        if read.kind in ("timeline", "latest"):
+        if read.kind in ("timeline", "scan", "latest"):
             return [
                 event
                 for shipment_id in read.shipment_ids
@@ -176,7 +178,7 @@ class HistoryChecker:
         for exchange in read.exchanges:
             self.check_failure(exchange)
         self.check_returned_events(read)
-        if read.kind == "timeline":
+        if read.kind in ("timeline", "scan"):
             self.check_timeline(read)
         elif read.kind == "export":
             self.check_export(read)
@@ -228,7 +230,8 @@ class HistoryChecker:
         if not read.page_sizes:
             return
         ascending_events = read.events if read.order == "asc" else read.events[::-1]
-        self.check_ascending_order(read, ascending_events)
+        if read.kind == "timeline":
+            self.check_ascending_order(read, ascending_events)
         if max(read.page_sizes) > read.limit:
             message = f"{describe_read(read)} with limit={read.limit} had pages {read.page_sizes}"
             self.report_violation("limit_exceeded", message)
@@ -239,8 +242,54 @@ class HistoryChecker:
         if not read.is_complete:
             absent_events = [event for event in absent_events if is_before_cursor(read, event)]
         self.check_absent_events(read, absent_events)
-        if len(read.page_sizes) == 1:
+        if read.kind == "timeline" and len(read.page_sizes) == 1:
             self.check_single_version(read, absent_events)
+        if self.history.has_older_release:
+            return
+        start_times = []  # For each event, the time of the last event before its page.
+        for page_index, page_size in enumerate(read.page_sizes):
+            start_time = read.events[len(start_times) - 1].event_time if start_times else None
+            start_times += [start_time] * page_size
+            if read.kind == "scan" and page_index > 0 and read.consistency != "stale":
+                self.check_continued_scan(
+                    read, read.exchanges[page_index], start_time, absent_events
+                )
+        self.check_implied_events(read, start_times, absent_events)
+
+    def check_continued_scan(self, read, exchange, start_time, absent_events):
+        """A later page has each event after its cursor that was acknowledged before its request."""
+        for event in absent_events:
+            is_acknowledged = self.facts[event].acknowledgement_time < exchange.start_time
+            if is_acknowledged and is_after_time(read, event, start_time):
+                self.report_violation(
+                    "stale_scan_page", f"{describe_read(read)} lacks {event.text}"
+                )
+                return
+
+    def is_implied_by(self, event, returned_event):
+        """Return whether each version with returned_event has event, of the same shipment."""
+        facts, returned_facts = self.facts[event], self.facts.get(returned_event)
+        return returned_facts is not None and (
+            facts.acknowledgement_time < returned_facts.send_time
+            or facts.write_indexes >= returned_facts.write_indexes
+        )
+
+    def check_implied_events(self, read, start_times, absent_events):
+        """The page of an event, and every later one, reflects a version that has that event."""
+        absent_by_shipment = collections.defaultdict(list)
+        for event in absent_events:
+            # check_absent_events reports those that the read had to see in any case.
+            is_sent = self.facts[event].send_time <= read.end_time
+            if is_sent and not self.find_requirement(read, event):
+                absent_by_shipment[event.shipment_id].append(event)
+        for returned_event, start_time in zip(read.events, start_times, strict=True):
+            for event in absent_by_shipment.get(returned_event.shipment_id, []):
+                if is_after_time(read, event, start_time) and self.is_implied_by(
+                    event, returned_event
+                ):
+                    message = f"{describe_read(read)} has {returned_event.text}, not {event.text}"
+                    self.report_violation("partial_version_read", message)
+                    return
 
     def check_single_version(self, read, absent_events):
         """A page reflects one version, which has all that was acknowledged before it was made."""
@@ -264,13 +313,17 @@ class HistoryChecker:
         if not read.is_complete and read.events:
             shipment_ids.remove(read.events[-1].shipment_id)
         returned_events = set(read.events)
-        absent_events = (
+        absent_events = [
             event
             for event in self.list_events_in_scope(read)
             if event not in returned_events
             and (read.is_complete or event.shipment_id in shipment_ids)
-        )
+        ]
         self.check_absent_events(read, absent_events)
+        if not self.history.has_older_release:
+            # A page of an export may start after any event.
+            start_times = [event.event_time for event in read.events]
+            self.check_implied_events(read, start_times, absent_events)
 
     def check_latest(self, read):
         latest_events = {event.shipment_id: event for event in read.events}
@@ -329,6 +382,15 @@ class HistoryChecker:
         if row_count is not None and row_count != len(self.final_events):
             message = f"manifests list {row_count} rows, the export has {len(self.final_events)}"
             self.report_violation("replica_mismatch", message)
+
+
+def is_after_time(read, event, start_time):
+    """Return whether event follows start_time in the order of read. None precedes every event."""
+    if start_time is None:
+        return True
+    if read.order == "asc" or read.kind == "export":
+        return event.event_time > start_time
+    return event.event_time < start_time
 
 
 def is_before_cursor(read, event):

@@ -52,9 +52,9 @@ class Write:
 
 @dataclasses.dataclass
 class Read:
-    """One logical read. A timeline has an exchange for each page."""
+    """One logical read. A timeline or a scan has an exchange for each page."""
 
-    kind: str  # "timeline", "latest", "count" or "export".
+    kind: str  # "timeline", "scan", "latest", "count" or "export".
     consistency: str = "bounded"
     token: str | None = None
     shipment_ids: list[str] = dataclasses.field(default_factory=list)
@@ -117,6 +117,7 @@ class History:
     quorum_outages: list[QuorumOutage] = dataclasses.field(default_factory=list)
     quarantine_snapshots: list[QuarantineSnapshot] = dataclasses.field(default_factory=list)
     notes: list[tuple[float, str]] = dataclasses.field(default_factory=list)
+    has_older_release: bool = False  # Releases 1 and 2 may answer a page from an older version.
     # The state at the end.
     replica_snapshots: list[ReplicaSnapshot] = dataclasses.field(default_factory=list)
     manifest_row_count: int | None = None  # None if the cluster also holds unrecorded events.

@@ -106,6 +106,7 @@ class RecordingClient:
 
         {
             "timeline": self.read_timeline,
+            "scan": self.read_scan,
             "latest": self.read_latest,
             "count": self.read_count,
             "export": self.read_export,
@@ -114,11 +115,17 @@ class RecordingClient:
         return read
 
     def read_timeline(self, read, send_read_request):
-        path = build_timeline_path(read.shipment_ids[0])
+        self.read_pages(read, send_read_request, build_timeline_path(read.shipment_ids[0]))
+
+    def read_scan(self, read, send_read_request):
+        query = {"where": {"shipment_id": read.shipment_ids}}
+        self.read_pages(read, send_read_request, "/v1/query", query)
+
+    def read_pages(self, read, send_read_request, path, query=None):
         cursors = [None]
         while not read.is_complete:
             status_code, payload = send_read_request(
-                path, order=read.order, limit=read.limit, cursor=cursors[-1]
+                path, query, order=read.order, limit=read.limit, cursor=cursors[-1]
             )
             if status_code != 200:
                 return

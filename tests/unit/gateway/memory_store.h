@@ -34,6 +34,8 @@ class MemoryStore {
   std::vector<std::string> rows;  // In row order.
   std::optional<HashRange> unavailable_range;
   Duration delay{};
+  LogIndex manifest_version = 0;  // 0 as from an older release.
+  size_t max_latest_count = SIZE_MAX;
   proto::ReadOptions last_options;
 
  private:
@@ -52,6 +54,9 @@ class MemoryStore {
     if (delay > 0s) co_await SleepFor(clock_, delay);
     Response response;
     FillResponse(request, response);
+    if constexpr (requires { response.manifest_version(); }) {
+      response.set_manifest_version(manifest_version);
+    }
     co_return response;
   }
 
@@ -105,8 +110,9 @@ class MemoryStore {
     for (const std::string& id : request.shipment_ids()) {
       const std::vector<RowView> selected = SelectShipment(request.options(), id);
       if (!selected.empty()) *response.mutable_rows() += selected.back().GetBytes();
+      response.set_answered_count(response.answered_count() + 1);
+      if (response.answered_count() == max_latest_count) break;
     }
-    response.set_answered_count(request.shipment_ids_size());
   }
 
   void FillResponse(const proto::AggregateRequest& request, proto::AggregateResponse& response) {

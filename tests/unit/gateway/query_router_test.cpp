@@ -47,6 +47,9 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& times) override {
     return snapshots_.SelectShipmentParts(hash, times);
   }
+  StatusOr<LogIndex> GetManifestVersion(HashRange hashes) const override {
+    return snapshots_.GetManifestVersion(hashes);
+  }
   void ReportReadError(PartId, const Status& error) override { ADD_FAILURE() << error; }
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override {
@@ -345,7 +348,8 @@ TEST_F(QueryRouterTest, TimeoutAndCancellationStopTheReplica) {
   EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
   EXPECT_THAT(GetMessage(status), HasSubstr("1500 ms"));
   world_.RunFor(20s);
-  EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
+  // The second replica was asked after a quarter of the timeout.
+  EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(0, 2, 2));
 
   std::optional<StatusOr<std::string>> result;
   TaskScope client;
@@ -354,6 +358,53 @@ TEST_F(QueryRouterTest, TimeoutAndCancellationStopTheReplica) {
   gateway_.PostEvent([&] { client.CancelTasks(); }, 0s);
   world_.RunFor(20s);
   EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
+}
+
+TEST_F(QueryRouterTest, OvertakesAStalledReplicaAndThenAvoidsIt) {
+  AddFilePart(1000);
+  nodes_[1].slice_delay = 1h;
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  for (int round = 0; round < 20; ++round)
+    EXPECT_EQ(ComputeAggregates(request).status(), OkStatus());
+  EXPECT_THAT(TakeCounts(&QueryNode::request_count), ElementsAre(0, 1, 20));
+}
+
+TEST_F(QueryRouterTest, CancelsTheReplicaThatWasOvertaken) {
+  AddFilePart(200'000);
+  nodes_[1].slice_delay = 2s;
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  while (nodes_[1].request_count == 0) ASSERT_EQ(ComputeAggregates(request).status(), OkStatus());
+  world_.RunFor(20s);
+  EXPECT_EQ(nodes_[1].slice_count, 2);
+}
+
+TEST_F(QueryRouterTest, CallsOfOneQueryCountOnceOnANode) {
+  AddFilePart(1000);
+  SetShardCount(16);
+  UpdateGateway();
+  for (QueryNode& node : nodes_) node.slice_delay = 100ms;
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  std::vector<std::optional<StatusOr<std::string>>> results(kMaxRunningQueryCount);
+  TaskScope clients;
+  for (auto& result : results) {
+    clients.Spawn(World::StoreResult(router_.ComputeAggregates(request, 10s), result));
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return clients.IsEmpty(); }));
+  for (const auto& result : results) EXPECT_EQ(result->status(), OkStatus());
+}
+
+TEST_F(QueryRouterTest, OnlyQueryIsNotRefusedForItsOwnMemory) {
+  // Each shard has about 9 MB of groups.
+  Rows rows;
+  for (int index = 0; index < 8 * 2000; ++index) {
+    rows.push_back(MakeEvent(std::to_string(index), 0, fmt::format("{:06000}", index % 3000)));
+  }
+  snapshots_.AddPart(rows);
+  SetShardCount(8);
+  UpdateGateway();
+  for (QueryNode& node : nodes_) node.slice_delay = 1ms;
+  nodes_[0].freshness_status = nodes_[1].freshness_status = absl::UnavailableError("stale");
+  EXPECT_EQ(ComputeAggregates(MakeAggregateRequest({"event_id"}, {"count"})).status(), OkStatus());
 }
 
 TEST_F(QueryRouterTest, RefusesQueriesPastTheConcurrencyLimitAndRecovers) {

@@ -215,7 +215,8 @@ TEST(Format2Test, BatchExcludesExactlyTheCustomersThatItLacks) {
     size_t match_count = 0;
   } checker;
   const auto part = OpenMemoryPart(MakeTrackingRows(500), kLargeLayout);
-  ASSERT_TRUE(ColumnScanner::Create(*part, {})->ScanNextRows(checker).ok());
+  const auto scanner = ColumnScanner::Create(*part, {});
+  while (scanner->ScanNextRows(checker).value()) continue;
   EXPECT_EQ(checker.match_count, 1);
 }
 

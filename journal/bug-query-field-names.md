@@ -1,0 +1,14 @@
+# Queries misread some field names
+
+- **Found:** By an independent model tester.
+- **Symptom:** In cluster version 1, most names in another letter case gave an empty result instead of a
+  400. A condition on an extra field `Event_Time` filtered by `event_time`. By reading, the check of a
+  name could give a 400 from a lagging replica.
+- **Cause:** The check tried only the lower-case spelling. The gateway rewrote the condition without
+  regard to the events.
+- **Fix:** An empty result of version 1 is counted again with flexible matching. The condition carries
+  both forms, and each event chooses one. A refusal is confirmed by a read that no replica is ahead of.
+- **Cost:** Further scans after an empty result in version 1. A condition on another spelling of
+  `event_time` no longer narrows the parts that are read. A replica of an older release still gives its
+  old answer.
+- **Test:** `test_query_names.py`.
