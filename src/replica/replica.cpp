@@ -73,7 +73,9 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
   if (state_.IsRestoring()) co_return MakeRestoringError();
   const proto::Consistency consistency = options.consistency();
   const LogIndex token_index = options.token_index();
-  const TimePoint arrival_time = context_.GetTime();
+  const proto::StrongFallback fallback = options.strong_fallback();
+  // On a coarse clock, a request with the current timestamp may have been sent before this read.
+  const TimePoint arrival_time = context_.GetTime() + 1ns;
   const TimePoint deadline = arrival_time + kFreshnessTimeout;
   while (true) {
     CO_RETURN_IF_ERROR(state_.CheckServing());
@@ -84,15 +86,18 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                           "the newest one, {:#x}",
                           token_index, state_.GetKnownIndex());
     }
-    const bool covers_token =
-        state_.GetKnownIndex() >= token_index || state_.GetFreshTime() >= arrival_time;
+    const TimePoint now = context_.GetTime();
+    const bool is_agreed = state_.GetFreshTime() >= arrival_time;
+    const bool covers_token = state_.GetKnownIndex() >= token_index || is_agreed;
+    const bool has_fallback = (fallback != proto::STRONG_FALLBACK_NONE && is_agreed) ||
+                              (fallback == proto::STRONG_FALLBACK_TOKEN &&
+                               (!session_.GetLastError().ok() || now >= deadline));
     const bool is_fresh = consistency == proto::CONSISTENCY_STRONG
-                              ? is_current
+                              ? is_current || has_fallback
                               : consistency == proto::CONSISTENCY_STALE ||
                                     state_.GetFreshTime() >= arrival_time - kMaxStaleness;
     if (covers_token && is_fresh) co_return OkStatus();
 
-    const TimePoint now = context_.GetTime();
     if (now >= deadline) {
       co_return MakeError(StatusCode::kUnavailable,
                           "the replica of shard {} cannot confirm that it is up to date: {}",
@@ -105,7 +110,7 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     } else {
       session_.RequestCurrentTime(arrival_time);
     }
-    if (consistency != proto::CONSISTENCY_STRONG &&
+    if ((consistency != proto::CONSISTENCY_STRONG || fallback != proto::STRONG_FALLBACK_NONE) &&
         (now >= arrival_time + kAgreementDelay || !session_.GetLastError().ok())) {
       peers_.RequestAgreement();
     }
