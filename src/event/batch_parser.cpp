@@ -9,6 +9,9 @@
 namespace waybill {
 namespace {
 
+// Formatting and reporting a rejection takes about as long as parsing this many bytes.
+constexpr size_t kRejectionWorkSize = 8 * kKiB;
+
 Status CheckBodySize(uint64_t decompressed_size) {
   if (decompressed_size <= kMaxBatchSize) return OkStatus();
   return MakeError(StatusCode::kOutOfRange,
@@ -55,6 +58,7 @@ StatusOr<bool> BatchParser::ParseStep() {
   RETURN_IF_ERROR(CheckBodySize(body_.size()));
   ReserveBuffer(batch_.rows, PlanRowCapacity());
   StatusOr<bool> is_complete = ParseRecords();
+  event_parser_.ReleaseLargeBuffers();
   // Damaged or oversized compressed data mostly shows as an invalid event first.
   if (options_.encoding != ContentEncoding::kIdentity &&
       is_complete.status().code() == StatusCode::kInvalidArgument) {
@@ -91,7 +95,8 @@ size_t BatchParser::PlanRowCapacity() const {
 
 StatusOr<bool> BatchParser::ParseRecords() {
   const auto count_bytes = [this] {
-    return parsed_size_ + batch_.rows.size() + reader_.GetDecompressedSize() +
+    return parsed_size_ + batch_.rows.size() + discarded_size_ +
+           batch_.rejected.size() * kRejectionWorkSize + reader_.GetDecompressedSize() +
            (options_.encoding == ContentEncoding::kIdentity ? 0
                                                             : body_.size() - unread_body_.size());
   };
@@ -130,31 +135,20 @@ Status BatchParser::ParseJsonRecord(const Record& record) {
 
 Status BatchParser::ParseCsvRecord(const Record& record) {
   const CsvHeader& header = reader_.GetCsvHeader();
-  if (record.size > kMaxEventSize) return RejectEvent(record, record.MakeSizeError());
-  if (const Status status = csv_cells_.SplitCells(record.text, header.delimiter); !status.ok()) {
-    if (record.line_count == 1) return RejectEvent(record, status);
-    // A stray quote may have joined valid rows, which one rejection would not account for.
-    return AddContext(record.AddLineCount(status), record.position.FormatText());
-  }
+  const auto cells = reader_.GetCsvCells();
+  if (!cells.ok()) return RejectEvent(record, cells.status());
   if (const Status status = ValidateUtf8(record.text); !status.ok()) {
     return RejectEvent(record, status);
   }
-  if (const size_t count = csv_cells_.GetCellCount(); count != header.columns.size()) {
-    const Status error = MakeError(
-        StatusCode::kInvalidArgument, "the row has {} cells, but the header has {} columns{}",
-        count, header.columns.size(),
-        count > header.columns.size() ? "; a cell that contains the delimiter needs quotes" : "");
-    return RejectEvent(record, record.AddLineCount(error));
-  }
   if (AssumedPointCheck::IsNeeded(header, options_.decimal_mark)) {
     // Earlier rows may have been misread, which one rejection would not account for.
-    if (const Status status = point_check_.AddRow(header, csv_cells_.GetCells()); !status.ok()) {
+    if (const Status status = point_check_.AddRow(header, *cells); !status.ok()) {
       return AddContext(status, record.position.FormatText());
     }
   }
   batch_.is_marked_csv = header.marker_index.has_value();
-  return FinishEvent(record, event_parser_.ParseCells(header, csv_cells_.GetCells(),
-                                                      options_.decimal_mark, batch_.rows));
+  return FinishEvent(record,
+                     event_parser_.ParseCells(header, *cells, options_.decimal_mark, batch_.rows));
 }
 
 // An export can spell an accepted event in more bytes, and must still be accepted again.
@@ -167,9 +161,14 @@ bool BatchParser::IsExportedEvent(std::string_view text) {
 }
 
 Status BatchParser::FinishEvent(const Record& record, const Status& status) {
-  if (!status.ok()) return RejectEvent(record, status, event_parser_.GetInvalidField());
-  ++batch_.row_count;
-  if (batch_.rows.size() <= kMaxBatchSize) return OkStatus();
+  if (status.ok()) {
+    ++batch_.row_count;
+  } else {
+    RETURN_IF_ERROR(RejectEvent(record, status, event_parser_.GetInvalidField()));
+    // A short CSV row expands to the names of its columns, even if it is then rejected.
+    discarded_size_ += event_parser_.GetExtraFieldsSize();
+  }
+  if (std::max<uint64_t>(batch_.rows.size(), discarded_size_) <= kMaxBatchSize) return OkStatus();
   return MakeError(StatusCode::kOutOfRange,
                    "line {}: the batch exceeds {} bytes in its stored form; send smaller batches",
                    record.position.line, kMaxBatchSize);

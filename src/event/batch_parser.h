@@ -11,7 +11,6 @@
 
 #include "common/range.h"
 #include "common/status.h"
-#include "event/csv_cells.h"
 #include "event/event_limits.h"
 #include "event/event_parser.h"
 #include "event/record_reader.h"
@@ -55,7 +54,8 @@ struct ParsedBatch {
 // Each event is parsed alone, which confines an error to its event.
 class BatchParser {
  public:
-  // A step ends once it has read and written this many bytes in total.
+  // A step ends once it has read and written this many bytes in total. A rejection counts as the
+  // bytes that take as long.
   static constexpr size_t kStepSize = 2 * kMiB;
 
   // body must outlive the parser.
@@ -84,11 +84,11 @@ class BatchParser {
   std::string_view unread_body_;
   BatchOptions options_;
   RecordReader reader_;
-  CsvCells csv_cells_;
   AssumedPointCheck point_check_;
   EventParser event_parser_;
   ParsedBatch batch_;
-  uint64_t parsed_size_ = 0;  // Of the records.
+  uint64_t parsed_size_ = 0;     // Of the records.
+  uint64_t discarded_size_ = 0;  // Of the extra fields that were built for rejected events.
 };
 
 // Runs every step of a BatchParser.

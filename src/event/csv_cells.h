@@ -27,6 +27,9 @@ class CsvCells {
   // At most kMaxCsvColumnCount of them, without quotes and padding.
   std::span<const std::string_view> GetCells() const { return cells_; }
   size_t GetCellCount() const { return cell_count_; }
+  size_t GetMemorySize() const {
+    return cells_.capacity() * sizeof(std::string_view) + unescaped_cells_.capacity();
+  }
 
  private:
   // offset is at the opening quote, and moves to the end of the cell.

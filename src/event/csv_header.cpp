@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "event/byte_search.h"
 #include "event/csv_cells.h"
 #include "event/event_parser.h"
 #include "event/marked_csv.h"
@@ -57,16 +56,36 @@ Status SortColumns(std::vector<CsvColumn>& columns) {
                    QuoteText(duplicate->name));
 }
 
-// Runs for every row, so it searches for the name's rarest letter.
-bool MayNameEventTime(std::string_view text) {
-  constexpr size_t kNameSize = kFieldNames[kEventTimeIndex].size();
-  for (size_t index = 0; (index = FindAnyByte(text, index + 1, 'v', 'V')) < text.size();) {
-    const std::string_view name = text.substr(index - 1, kNameSize);
-    if (absl::ascii_tolower(name.back()) == 'e' &&
-        FindEventFieldInAnySpelling(name) == kEventTimeIndex)
-      return true;
-  }
-  return false;
+// Whether cell is the name of a known field, or of one of header's columns.
+bool IsColumnName(std::string_view cell, const CsvHeader& header) {
+  if (cell.empty()) return false;
+  std::string name(cell);
+  const auto has_name = [&] {
+    return std::ranges::binary_search(header.columns, name, {}, &CsvColumn::name);
+  };
+  if (FindEventFieldInAnySpelling(name) != kExtraFieldIndex || has_name()) return true;
+  absl::AsciiStrToLower(&name);
+  return has_name();
+}
+
+// Another file's header may rename columns, and may have another encoding. One name suffices only
+// without any digit in the row, since an invalid event may have a name as a value.
+bool HasColumnNames(std::string_view text, std::span<const std::string_view> cells,
+                    const CsvHeader& header) {
+  if (cells.size() != header.columns.size() || cells[header.time_index].empty()) return false;
+  const auto name_count = std::ranges::count_if(
+      cells, [&](std::string_view cell) { return IsColumnName(cell, header); });
+  return name_count >= (std::ranges::any_of(text, absl::ascii_isdigit) ? 2 : 1);
+}
+
+// Runs for every row, so it mostly decides by the digits of a year or of epoch milliseconds.
+bool HasTime(std::span<const std::string_view> cells, const CsvHeader& header) {
+  constexpr size_t kYearSize = 4;
+  if (cells.size() <= header.time_index) return false;
+  const std::string_view cell = cells[header.time_index];
+  return (cell.size() > kYearSize &&
+          std::ranges::all_of(cell.substr(0, kYearSize), absl::ascii_isdigit)) ||
+         IsTimeCell(cell);
 }
 
 }  // namespace
@@ -105,6 +124,8 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
     if (has_id && has_time) {
       NormalizeExtraNames(row, header.columns);
       RETURN_IF_ERROR(SortColumns(header.columns));
+      header.time_index =
+          std::ranges::find(header.columns, kEventTimeIndex, &CsvColumn::field_index)->cell_index;
       const auto marker = std::ranges::find(header.columns, kCsvMarkerName, &CsvColumn::name);
       if (marker != header.columns.end()) header.marker_index = marker->cell_index;
       return header;
@@ -122,16 +143,17 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
       QuoteText(text));
 }
 
-StatusOr<bool> IsRepeatedHeader(std::string_view text, const CsvHeader& header) {
-  if (!MayNameEventTime(text)) return false;
+bool IsTimeCell(std::string_view cell) {
+  return !cell.empty() && absl::ascii_isdigit(cell[0]) &&
+         ParseTimestamp(cell, absl::UTCTimeZone()).ok();
+}
+
+StatusOr<bool> IsRepeatedHeader(std::string_view text, std::span<const std::string_view> cells,
+                                const CsvHeader& header) {
+  if (HasTime(cells, header)) return false;
   const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter);
-  if (!other.ok()) return false;
-  // An event may have the required names as values, but its time starts with a digit.
-  const size_t time_index =
-      std::ranges::find(header.columns, kEventTimeIndex, &CsvColumn::field_index)->cell_index;
-  const auto time = std::ranges::find(other->columns, time_index, &CsvColumn::cell_index);
-  if (time != other->columns.end() && absl::ascii_isdigit(time->name[0])) return false;
-  if (other->columns == header.columns) return true;
+  if (other.ok() && other->columns == header.columns) return true;
+  if (!other.ok() && !HasColumnNames(text, cells, header)) return false;
   return MakeError(
       StatusCode::kInvalidArgument,
       "the row is a second CSV header with other columns, {}; send each file separately",

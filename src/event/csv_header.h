@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,7 @@ struct CsvHeader {
   char delimiter = ',';
   // In the order of their names, which is about how a row stores extra fields.
   std::vector<CsvColumn> columns;
+  size_t time_index = 0;               // The cell of event_time.
   std::optional<size_t> marker_index;  // The cell of the column kCsvMarkerName.
   std::string text;
   uint64_t line_count = 1;  // Of text.
@@ -36,8 +38,13 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
 // Without a declared delimiter, uses the one of kCsvDelimiters that yields the required columns.
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter);
 
+// Whether cell has a valid time, if a time zone is given.
+bool IsTimeCell(std::string_view cell);
+
 // Concatenated files have a header each. Returns whether the row text is one, and fails if its
 // columns differ from those of header, since the next rows would then fill the wrong fields.
-StatusOr<bool> IsRepeatedHeader(std::string_view text, const CsvHeader& header);
+// cells are those of text, or those before a misplaced quote.
+StatusOr<bool> IsRepeatedHeader(std::string_view text, std::span<const std::string_view> cells,
+                                const CsvHeader& header);
 
 }  // namespace waybill

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <limits>
+#include <memory>
 
 #include "event/event_limits.h"
 #include "event/expiry.h"
@@ -99,6 +101,10 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
                                DecimalMark stated_mark, std::string& rows) {
   StartEvent();
   const DecimalMark mark = SelectDecimalMark(header, stated_mark);
+  uint32_t literal_mask = 0;
+  if (header.marker_index) {
+    ASSIGN_OR_RETURN(literal_mask, ParseMarkerCell(cells[*header.marker_index]));
+  }
   for (const CsvColumn& column : header.columns) {
     const std::string_view cell = cells[column.cell_index];
     if (column.name.empty()) {
@@ -107,12 +113,21 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
                        "column {} has the value {}, but no name in the CSV header",
                        column.cell_index + 1, QuoteText(cell));
     }
-    const Status status = header.marker_index
-                              ? ReadMarkedCell(column, cell, cells[*header.marker_index], mark)
-                              : ReadPlainCell(column, cell, mark);
+    const Status status = header.marker_index ? ReadMarkedCell(column, cell, literal_mask, mark)
+                                              : ReadPlainCell(column, cell, mark);
     if (!status.ok()) return AttributeError(column.name, status);
   }
   return FinishRow(rows);
+}
+
+void EventParser::ReleaseLargeBuffers() {
+  constexpr size_t kMaxRetainedSize = 16 * kKiB;
+  if (std::max(reader_.GetCapacity(), extra_fields_.GetCapacity()) <= kMaxRetainedSize) return;
+  // An assignment would keep the capacity of the strings.
+  std::destroy_at(&extra_fields_);
+  std::destroy_at(&reader_);
+  std::construct_at(&reader_);
+  std::construct_at(&extra_fields_, reader_);
 }
 
 void EventParser::StartEvent() {
@@ -137,7 +152,10 @@ Status EventParser::ReadField(std::string_view key, JsonValue& value) {
 Status EventParser::ReadKnownField(size_t field_index, JsonValue& value) {
   if (field_index == kShipmentIdIndex) {
     RETURN_IF_ERROR(ReadShipmentId(reader_, value, fields_.shipment_id));
-    return CheckId(field_index, fields_.shipment_id);
+    // A number that is written as a double, with more digits than one holds, has been rounded.
+    const bool is_long_number =
+        !value.IsString() && fields_.shipment_id.size() > std::numeric_limits<double>::digits10;
+    return CheckId(field_index, is_long_number ? value.token : fields_.shipment_id);
   }
   if (field_index == kEventTimeIndex) return ReadEventTime(value);
   if (field_index < kFirstNumberIndex) {
@@ -173,9 +191,9 @@ Status EventParser::ReadPlainCell(const CsvColumn& column, std::string_view cell
 }
 
 Status EventParser::ReadMarkedCell(const CsvColumn& column, std::string_view cell,
-                                   std::string_view marker_cell, DecimalMark mark) {
+                                   uint32_t literal_mask, DecimalMark mark) {
   if (column.name == kCsvMarkerName) return OkStatus();
-  if (IsLiteralCell(marker_cell, column.name)) return ReadLiteralCell(column, cell, mark);
+  if (literal_mask & (1U << column.field_index)) return ReadLiteralCell(column, cell, mark);
   if (IsEscapedFormula(cell)) return ReadLiteralCell(column, cell.substr(1), mark);
   if (column.name != kCsvExtraFieldsName || cell.empty()) return ReadPlainCell(column, cell, mark);
   return reader_.ReadDocument(cell, 0, [this](std::string_view key, JsonValue& value) {

@@ -68,6 +68,11 @@ class EventParser {
   Status ParseCells(const CsvHeader& header, std::span<const std::string_view> cells,
                     DecimalMark stated_mark, std::string& rows);
 
+  // Frees the buffers that a large event has left. Call it before this parser waits.
+  void ReleaseLargeBuffers();
+
+  // Of the last event, as far as it was parsed.
+  size_t GetExtraFieldsSize() const { return extra_fields_.GetSize(); }
   // The truncated name of the field that made the last event fail, if one field did.
   const std::optional<std::string>& GetInvalidField() const { return invalid_field_; }
   // The times that it has resolved in time_zone.
@@ -79,8 +84,8 @@ class EventParser {
   [[gnu::always_inline]] inline Status ReadKnownField(size_t field_index, JsonValue& value);
   Status ReadEventTime(JsonValue& value);
   Status ReadPlainCell(const CsvColumn& column, std::string_view cell, DecimalMark mark);
-  Status ReadMarkedCell(const CsvColumn& column, std::string_view cell,
-                        std::string_view marker_cell, DecimalMark mark);
+  Status ReadMarkedCell(const CsvColumn& column, std::string_view cell, uint32_t literal_mask,
+                        DecimalMark mark);
   Status ReadLiteralCell(const CsvColumn& column, std::string_view cell, DecimalMark mark);
   Status CheckId(size_t field_index, std::string_view text) const;
   Status SetEventTime(std::string_view text);

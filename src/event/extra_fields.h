@@ -22,6 +22,9 @@ class ExtraFieldsBuilder {
   void AddStringField(std::string_view key, std::string_view value);
   // Fails on a duplicate key. The view is valid until Clear.
   StatusOr<std::string_view> FinishFields();
+  // Of the text that was built since Clear.
+  size_t GetSize() const { return text_.size(); }
+  size_t GetCapacity() const { return text_.capacity(); }
 
  private:
   // A range of text_ that holds `"key":value,`.

@@ -71,6 +71,9 @@ class JsonReader {
     return MayHaveEscape(text) ? UnescapeString(raw_string, text) : OkStatus();
   }
 
+  // The size of the longest text so far. The buffers take several times as much.
+  size_t GetCapacity() const { return parser_.capacity(); }
+
  private:
   static Status MakeSyntaxError(simdjson::error_code error);
 

@@ -2,8 +2,6 @@
 
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
-
 #include "event/event_parser.h"
 #include "event/json_number.h"
 #include "event/spreadsheet_damage.h"
@@ -26,10 +24,21 @@ bool NeedsLiteralCell(size_t field_index, std::string_view value) {
          (IsIdField(field_index) && !IsFormula(value) && !CheckIdSpelling(value).ok());
 }
 
-bool IsLiteralCell(std::string_view marker_cell, std::string_view field_name) {
-  const auto names = absl::StrSplit(absl::string_view(marker_cell.data(), marker_cell.size()), ' ');
-  return std::find(names.begin(), names.end(),
-                   absl::string_view(field_name.data(), field_name.size())) != names.end();
+StatusOr<uint32_t> ParseMarkerCell(std::string_view marker_cell) {
+  uint32_t literal_mask = 0;
+  for (const absl::string_view piece :
+       absl::StrSplit(absl::string_view(marker_cell.data(), marker_cell.size()), ' ')) {
+    const std::string_view word(piece.data(), piece.size());
+    if (word == kCsvEscapedWord) {
+      return absl::InvalidArgumentError(
+          "the row was printed to a terminal, which replaces its control characters; print the "
+          "CSV to a file or a pipe, without ssh -t or docker -t");
+    }
+    if (const size_t index = FindEventField(word); index != kExtraFieldIndex) {
+      literal_mask |= 1U << index;
+    }
+  }
+  return literal_mask;
 }
 
 }  // namespace waybill

@@ -5,6 +5,11 @@
 namespace waybill {
 
 Status Record::MakeSizeError() const {
+  if (size > kMaxBatchSize) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "the event has no end within {} bytes; the limit is {}", kMaxBatchSize,
+                     kMaxEventSize);
+  }
   return AddLineCount(MakeError(StatusCode::kOutOfRange, "the event has {} bytes; the limit is {}",
                                 size, kMaxEventSize));
 }

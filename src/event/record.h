@@ -29,7 +29,7 @@ struct RecordPosition {
 // The text of one event, delimited but not parsed.
 struct Record {
   std::string_view text;     // Empty if the record is too large to be valid.
-  size_t size = 0;           // Also of a record without text.
+  size_t size = 0;           // Also of a record without text, but at most about kMaxBatchSize.
   size_t readable_size = 0;  // From the start of text.
   RecordPosition position;
   uint64_t line_count = 1;

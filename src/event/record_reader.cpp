@@ -1,9 +1,13 @@
 #include "event/record_reader.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "event/csv_cells.h"
 #include "event/event_limits.h"
+#include "event/joined_events.h"
 #include "event/json_text.h"
 #include "event/utf8.h"
 
@@ -18,10 +22,21 @@ bool IsBlankCsvRow(std::string_view text, std::string_view delimiters) {
   });
 }
 
+// Every spelling of a time has as many consecutive digits.
+bool HasYear(std::string_view text) {
+  constexpr int kYearSize = 4;
+  return !std::ranges::search_n(text, kYearSize, true, {}, absl::ascii_isdigit).empty();
+}
+
 // Returns whether any text remains. Concatenated files have byte order marks on later lines.
 bool TrimLine(Record& record) {
   if (record.text.empty()) return true;
-  const std::string_view text = RemoveByteOrderMark(record.text);
+  // What remains must not be blank to the node that `waybill ingest` sends it to.
+  std::string_view text = record.text;
+  for (size_t size = 0; std::exchange(size, text.size()) != text.size();) {
+    text = RemoveByteOrderMark(text);
+    while (!text.empty() && IsJsonWhitespace(text[0])) text.remove_prefix(1);
+  }
   record.readable_size -= record.text.size() - text.size();
   record.text = TrimTrailingWhitespace(text);
   record.size = record.text.size();
@@ -75,7 +90,7 @@ size_t RecordReader::GetMemorySize() const {
   const size_t header_size = csv_header_ ? 2 * csv_header_->text.size() +
                                                csv_header_->columns.capacity() * sizeof(CsvColumn)
                                          : 0;
-  return decoder_.GetMemorySize() + buffer_.capacity() + header_size;
+  return decoder_.GetMemorySize() + buffer_.capacity() + header_size + csv_cells_.GetMemorySize();
 }
 
 void RecordReader::DetectFormat() {
@@ -89,27 +104,67 @@ void RecordReader::DetectFormat() {
 }
 
 StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
+  if (csv_header_) return ClassifyCsvRow(record);
   if (record.size > kMaxEventSize) {
-    record.text = {};
-    if (csv_header_) return true;
     return MakeError(StatusCode::kOutOfRange, "the CSV header has {} bytes; the limit is {}",
                      record.size, kMaxEventSize);
   }
-  if (csv_header_) {
-    if (IsBlankCsvRow(record.text, {&csv_header_->delimiter, 1})) return false;
-    ASSIGN_OR_RETURN(const bool is_header,
-                     IsRepeatedHeader(RemoveByteOrderMark(record.text), *csv_header_));
-    return !is_header;
-  }
   if (IsBlankCsvRow(record.text, kCsvDelimiters)) return false;
+  if (is_at_end_ && text_.empty() && HasYear(record.text)) {
+    return absl::InvalidArgumentError(
+        "the CSV has no line end, so its rows would be read as its header; with curl, use "
+        "--data-binary instead of -d");
+  }
   if (!declared_delimiter_) {
     ASSIGN_OR_RETURN(declared_delimiter_, ParseDelimiterLine(record.text));
     if (declared_delimiter_) return false;
   }
   ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_));
   csv_header_->line_count = record.line_count;
+  if (record.line_count > 1) {
+    RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*is_header=*/true));
+  }
   splitter_->SetCsvDelimiter(csv_header_->delimiter);
   return false;
+}
+
+StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
+  const CsvHeader& header = *csv_header_;
+  if (record.size > (header.marker_index ? kMaxExportedEventSize : kMaxEventSize)) {
+    record.text = {};
+    csv_cells_error_ = record.MakeSizeError();
+  } else {
+    if (IsBlankCsvRow(record.text, {&header.delimiter, 1})) return false;
+    csv_cells_error_ = SplitCsvRow(record);
+    ASSIGN_OR_RETURN(const bool is_header, IsRepeatedHeader(RemoveByteOrderMark(record.text),
+                                                            csv_cells_.GetCells(), header));
+    if (is_header) return false;
+  }
+  if (record.line_count == 1) return true;
+  // A stray quote may have joined valid rows, which one rejection would not account for.
+  RETURN_IF_ERROR(csv_cells_error_);
+  // Waybill's own quotes are right, whatever text they enclose.
+  if (header.marker_index) return true;
+  const Status status = CheckSingleCsvRow(record.text, header, /*is_header=*/false);
+  if (!status.ok()) return record.AddLineCount(status);
+  return true;
+}
+
+Status RecordReader::SplitCsvRow(const Record& record) {
+  const Status status = csv_cells_.SplitCells(record.text, csv_header_->delimiter);
+  if (!status.ok()) return record.AddLineCount(status);
+  const size_t cell_count = csv_cells_.GetCellCount();
+  const size_t column_count = csv_header_->columns.size();
+  if (cell_count == column_count) return OkStatus();
+  return record.AddLineCount(MakeError(
+      StatusCode::kInvalidArgument, "the row has {} cells, but the header has {} columns{}",
+      cell_count, column_count,
+      cell_count > column_count ? "; a cell that contains the delimiter needs quotes" : ""));
+}
+
+StatusOr<std::span<const std::string_view>> RecordReader::GetCsvCells() const {
+  RETURN_IF_ERROR(csv_cells_error_);
+  return csv_cells_.GetCells();
 }
 
 }  // namespace waybill

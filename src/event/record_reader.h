@@ -1,9 +1,11 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "event/csv_cells.h"
 #include "event/csv_header.h"
 #include "event/input_decoder.h"
 #include "event/record_splitter.h"
@@ -33,6 +35,9 @@ class RecordReader {
   // These are valid once a record has been read.
   BatchFormat GetFormat() const { return *format_; }
   const CsvHeader& GetCsvHeader() const { return *csv_header_; }
+  // Of the last record, until the next ReadRecord or DecodeInput. Fails unless it is within the
+  // size limit and has a cell for each column.
+  StatusOr<std::span<const std::string_view>> GetCsvCells() const;
 
   uint64_t GetLine() const { return splitter_ ? splitter_->GetLine() : 1; }
   uint64_t GetDecompressedSize() const { return decoder_.GetDecompressedSize(); }
@@ -44,6 +49,8 @@ class RecordReader {
   void DetectFormat();
   // Returns whether record is an event.
   StatusOr<bool> ClassifyCsvRecord(Record& record);
+  StatusOr<bool> ClassifyCsvRow(Record& record);
+  Status SplitCsvRow(const Record& record);
 
   std::optional<BatchFormat> format_;
   bool can_borrow_input_;
@@ -55,6 +62,8 @@ class RecordReader {
   std::optional<RecordSplitter> splitter_;
   std::optional<char> declared_delimiter_;
   std::optional<CsvHeader> csv_header_;
+  CsvCells csv_cells_;
+  Status csv_cells_error_;
 };
 
 }  // namespace waybill

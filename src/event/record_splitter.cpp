@@ -19,6 +19,10 @@ Status MakeJsonError(uint64_t line, std::string_view expected, std::string_view 
 
 StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last, Record& record) {
   const bool is_json = format_ == BatchFormat::kJson;
+  if (is_skipping_line_) {
+    is_skipping_line_ = !ScanLine(text);
+    RemoveScannedText(text);
+  }
   if (!is_within_record_) {
     if (is_json) {
       ASSIGN_OR_RETURN(is_within_record_, SkipJsonPunctuation(text, is_last));
@@ -27,14 +31,24 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
     }
     if (!is_within_record_) return false;
     scan_ = {.position = {.line = line_}, .may_span_lines = is_json};
+    inner_event_finder_ = {};
     if (json_state_ != JsonState::kTopLevel) scan_.position.array_index = record_count_;
   }
+  const size_t start_offset = scan_.offset;
   const bool is_terminated = format_ == BatchFormat::kNdjson ? ScanLine(text)
                              : is_json                       ? ScanJsonValue(text)
                                                              : ScanCsvRow(text);
-  if (!is_terminated) {
-    RETURN_IF_ERROR(is_last ? CheckUnterminatedRecord(text) : DiscardIfTooLarge(text));
-    if (!is_last) return false;
+  if (is_json) inner_event_finder_.AddText(text.substr(start_offset, scan_.offset - start_offset));
+  if (!is_terminated && is_last) {
+    RETURN_IF_ERROR(CheckUnterminatedRecord(text));
+  } else if (!is_terminated) {
+    DiscardIfTooLarge(text);
+    if (scan_.discarded_size <= kMaxBatchSize) return false;
+    if (format_ != BatchFormat::kNdjson) {
+      return AddContext(Record{.size = scan_.discarded_size}.MakeSizeError(),
+                        scan_.position.FormatText());
+    }
+    is_skipping_line_ = true;
   }
   record.size = scan_.discarded_size + scan_.offset;
   record.text = text.substr(0, record.size <= kMaxExportedEventSize ? record.size : 0);
@@ -44,6 +58,8 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
   record.line_count = line_ - scan_.position.line + 1;
   is_within_record_ = false;
   ++record_count_;
+  const Status status = CheckSingleJsonValue(record.text, inner_event_finder_);
+  if (!status.ok()) return AddContext(record.AddLineCount(status), record.position.FormatText());
   return true;
 }
 
@@ -147,14 +163,10 @@ void RecordSplitter::NoteUnquotedCsvText(std::string_view text) {
                              : kCsvDelimiters.find(text.back()) != std::string_view::npos;
 }
 
-Status RecordSplitter::DiscardIfTooLarge(std::string_view& text) {
-  if (scan_.discarded_size + scan_.offset <= kMaxExportedEventSize) return OkStatus();
+void RecordSplitter::DiscardIfTooLarge(std::string_view& text) {
+  if (scan_.discarded_size + scan_.offset <= kMaxExportedEventSize) return;
   scan_.discarded_size += scan_.offset;
   RemoveScannedText(text);
-  if (scan_.discarded_size <= kMaxBatchSize) return OkStatus();
-  return MakeError(StatusCode::kOutOfRange,
-                   "line {}: the event has no end within {} bytes; the limit is {}",
-                   scan_.position.line, kMaxBatchSize, kMaxEventSize);
 }
 
 Status RecordSplitter::CheckUnterminatedRecord(std::string_view text) const {

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "event/joined_events.h"
 #include "event/record.h"
 
 namespace waybill {
@@ -47,7 +48,7 @@ class RecordSplitter {
   bool ScanCsvRow(std::string_view text);
   void NoteUnquotedCsvText(std::string_view text);
 
-  Status DiscardIfTooLarge(std::string_view& text);
+  void DiscardIfTooLarge(std::string_view& text);
   Status CheckUnterminatedRecord(std::string_view text) const;
   void RemoveScannedText(std::string_view& text);
   void CountLineEnds(std::string_view text);
@@ -59,7 +60,9 @@ class RecordSplitter {
   bool is_after_carriage_return_ = false;
   uint64_t record_count_ = 0;
   bool is_within_record_ = false;
+  bool is_skipping_line_ = false;  // Its record has been returned, because it has no end in sight.
   Scan scan_;
+  InnerEventFinder inner_event_finder_;  // For the current JSON record.
 };
 
 }  // namespace waybill

@@ -62,20 +62,13 @@ bool HasZeroFraction(std::string_view text) {
          (HasThousandsSeparators(integer) && text.find(text[mark_index]) == mark_index);
 }
 
-bool IsPlainId(std::string_view text) {
-  return !text.empty() && absl::ascii_isalnum(text[0]) &&
-         std::ranges::all_of(text, [](char character) {
-           return absl::ascii_isalnum(character) || character == '-' || character == '_';
-         });
-}
-
 bool HasInvisiblePadding(std::string_view id) {
   std::string_view text = id;
   for (const std::string_view character : kInvisibleCharacters) {
     while (text.starts_with(character)) text.remove_prefix(character.size());
     while (text.ends_with(character)) text.remove_suffix(character.size());
   }
-  return text.size() < id.size() && IsPlainId(text);
+  return text.size() < id.size() && !text.empty();
 }
 
 // Returns an empty text for an intact id.
@@ -84,7 +77,8 @@ std::string_view DescribeDamage(std::string_view id) {
   id = TrimTrailingWhitespace(id.substr(std::min(id.find_first_not_of(" \t"), id.size())));
   const bool has_apostrophe = id.starts_with('\'');
   id.remove_prefix(has_apostrophe ? 1 : 0);
-  if ((has_apostrophe && IsPlainId(id)) ||
+  // A pair of apostrophes is a quotation.
+  if ((has_apostrophe && !id.empty() && absl::ascii_isalnum(id[0]) && !id.ends_with('\'')) ||
       (id.starts_with("=\"") && id.find('"', 2) == id.size() - 1)) {
     return "has a spreadsheet's text marker";
   }

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <chrono>
-#include <filesystem>
 
 #include "common/range.h"
 #include "event/json_number.h"
 #include "event/json_text.h"
+#include "event/zone_loader.h"
 
 namespace waybill {
 namespace {
@@ -20,7 +20,6 @@ constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr size_t kDateAndTimeSize = 19;
 constexpr size_t kMaxFractionDigits = 9;
 constexpr size_t kMaxTimeZoneNameSize = 64;
-constexpr std::string_view kTimeZoneDirectory = "/usr/share/zoneinfo/";
 
 constexpr TimeRange MakeYearRange(int first_year, int last_year) {
   const auto get_start_us = [](int year) {
@@ -165,13 +164,9 @@ char* StoreDigitPair(char* destination, uint32_t value) {
 }  // namespace
 
 StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name) {
-  absl::TimeZone time_zone;
-  std::error_code error;
-  // Abseil caches every name for good, including unknown ones, so it gets only existing files.
-  if (IsTimeZoneName(name) &&
-      std::filesystem::is_regular_file(std::string(kTimeZoneDirectory).append(name), error) &&
-      absl::LoadTimeZone(std::string(name), &time_zone)) {
-    return time_zone;
+  if (IsTimeZoneName(name)) {
+    StatusOr<absl::TimeZone> time_zone = LoadZoneFile(std::string(name));
+    if (!absl::IsNotFound(time_zone.status())) return time_zone;
   }
   return MakeError(StatusCode::kInvalidArgument,
                    "unknown timezone {}; expected an IANA name such as Europe/Berlin or UTC",

@@ -15,7 +15,8 @@ namespace waybill {
 
 inline constexpr size_t kTimestampSize = 27;
 
-// Loads a zone of the system's IANA database, such as "Europe/Berlin".
+// Loads a zone of the system's IANA database, such as "Europe/Berlin". Fails with
+// kInvalidArgument for an unknown name, and with kUnavailable if its file cannot be read now.
 StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name);
 
 // Parses RFC 3339, or epoch milliseconds within the years 2000 to 2200, and truncates to

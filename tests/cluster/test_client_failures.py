@@ -28,7 +28,7 @@ def test_ingest_retries_refusals_and_broken_connections():
     text = encode_ndjson(make_batch(2))
     with serve_responses(handle_request) as url:
         result = run_waybill_json("ingest", "-", "--endpoint", url, input_text=text)
-    assert bodies == [text] * len(responses)
+    assert bodies == ["  " + text] * len(responses)
     assert (result["inserted"], result["token"]) == (2, "t")
 
 

@@ -188,7 +188,7 @@ def test_stalled_and_trickling_uploads_time_out(api):
     ("head", "template", "tail"),
     [
         ("[", '{"shipment_id":"%s","event_time":1772716680000,"city":"%s"},', "%s]"),
-        ("shipment_id,event_time,city\n", "%s,1772716680000,%s\n", "%s"),
+        ("shipment_id,event_time,city\n", "%s,1772716680000,%s\n", "%s\n"),
     ],
     ids=["json", "csv"],
 )

@@ -1,6 +1,7 @@
 #include "cli/client/batch_reader.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +20,8 @@ constexpr std::chrono::milliseconds kMaxBatchDelay(200);
 constexpr size_t kMaxFileWindowSize = 128 * kMiB;
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
+// A node selects the encoding by the first bytes of a body, which an invalid line must not supply.
+constexpr std::string_view kNdjsonPrefix = "  ";
 
 }  // namespace
 
@@ -86,6 +89,7 @@ Status BatchReader::FillBatch(InputBatch& batch) {
       batch.size_error = std::exchange(record_, std::nullopt)->MakeSizeError();
       break;
     }
+    RETURN_IF_ERROR(CheckRowEnd(*record_));
     RETURN_IF_ERROR(CheckDecimalMarks(*record_));
     AppendRecord(*record_, batch);
     record_.reset();
@@ -124,15 +128,28 @@ Status BatchReader::ReadFile(Deadline deadline) {
   return OkStatus();
 }
 
+// A pipe also ends when its producer dies, and a CSV row with a truncated last cell looks valid.
+Status BatchReader::CheckRowEnd(const Record& record) const {
+  const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
+  const bool is_compressed = reader_.GetDecompressedSize() != read_byte_count_;
+  struct stat status{};
+  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end || is_compressed ||
+      record.text.ends_with('"') || (fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode))) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{}: {}: the pipe has ended without a line end, so this row may be truncated; "
+                   "if it is complete, append a line end or pass the file by its name",
+                   name_, record.position.FormatText());
+}
+
 Status BatchReader::CheckDecimalMarks(const Record& record) {
   if (reader_.GetFormat() != BatchFormat::kCsv) return OkStatus();
   const CsvHeader& header = reader_.GetCsvHeader();
+  const auto cells = reader_.GetCsvCells();
   // The node reports a row that cannot be split.
-  if (!AssumedPointCheck::IsNeeded(header, decimal_mark_) ||
-      !csv_cells_.SplitCells(record.text, header.delimiter).ok()) {
-    return OkStatus();
-  }
-  const Status status = point_check_.AddRow(header, csv_cells_.GetCells());
+  if (!AssumedPointCheck::IsNeeded(header, decimal_mark_) || !cells.ok()) return OkStatus();
+  const Status status = point_check_.AddRow(header, *cells);
   return status.ok() ? status : AddContext(AddContext(status, record.position.FormatText()), name_);
 }
 
@@ -143,6 +160,7 @@ void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
     batch.body.reserve(last_body_size_ + last_body_size_ / 8);
     body_line_ = 1;
     if (batch.format == BatchFormat::kJson) batch.body += '[';
+    if (batch.format == BatchFormat::kNdjson) batch.body += kNdjsonPrefix;
     if (batch.format == BatchFormat::kCsv) {
       batch.is_marked_csv = reader_.GetCsvHeader().marker_index.has_value();
       batch.body += reader_.GetCsvHeader().FormatLines();

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cli/system.h"
-#include "event/csv_cells.h"
 #include "event/csv_values.h"
 #include "event/record_reader.h"
 
@@ -71,6 +70,7 @@ class BatchReader {
   Status ReadRecord(Deadline deadline);
   // Reads once, unless no input arrives before deadline.
   Status ReadFile(Deadline deadline);
+  Status CheckRowEnd(const Record& record) const;
   Status CheckDecimalMarks(const Record& record);
   void AppendRecord(const Record& record, InputBatch& batch);
   bool IsBatchFull(const InputBatch& batch) const;
@@ -80,7 +80,6 @@ class BatchReader {
   size_t max_event_count_;
   DecimalMark decimal_mark_;
   RecordReader reader_;
-  CsvCells csv_cells_;
   AssumedPointCheck point_check_;
   std::string bytes_;
   std::string_view undecoded_bytes_;  // A suffix of bytes_.

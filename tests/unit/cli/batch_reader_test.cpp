@@ -83,12 +83,30 @@ std::vector<std::string> ListBatches(BatchReader& reader) {
 }
 
 TEST(BatchReaderTest, OversizedEventsAreRefused) {
-  BatchReader reader = OpenText(
-      "a\n" + std::string(3 * kMiB, 'x') + "\nb\n" + std::string(kMaxBatchSize + kMiB, 'x'), 1,
-      BatchFormat::kNdjson);
+  const std::string endless_text(kMaxBatchSize + 2 * kMaxExportedEventSize, 'x');
+  BatchReader reader = OpenText("a\n" + std::string(7 * kMiB, 'x') + "\nb\n" + endless_text + "\nc",
+                                1, BatchFormat::kNdjson);
   EXPECT_THAT(ListBatches(reader),
-              ElementsAre("a\n", "the event has 3145728 bytes; the limit is 1048576", "b\n",
-                          StartsWith("input: line 4: the event has no end within")));
+              ElementsAre("  a\n", "the event has 7340032 bytes; the limit is 1048576", "  b\n",
+                          StartsWith("the event has no end within"), "  c\n"));
+  BatchReader json_reader = OpenText("[\"" + endless_text, 1);
+  EXPECT_THAT(ListBatches(json_reader),
+              ElementsAre(StartsWith("input: line 1, array index 0: the event has no end within")));
+}
+
+TEST(BatchReaderTest, InvalidFirstLineDoesNotSelectTheEncodingOfABatch) {
+  const std::string event = "{\"shipment_id\":1,\"event_time\":1772716680000}\n";
+  for (const std::string& line :
+       {EncodeUnicode("{}"), std::string("PK\3\4"), std::string("\x1f\x8b")}) {
+    BatchReader reader = OpenText(event + event + line + "\n" + event, 2);
+    const std::vector<std::string> bodies = ListBatches(reader);
+    ASSERT_FALSE(bodies.empty());
+    uint32_t row_count = 0;
+    for (const std::string& body : bodies) {
+      row_count += ParseBatch(body, {.should_report_invalid = true}).value().row_count;
+    }
+    EXPECT_EQ(row_count, 3);
+  }
 }
 
 TEST(BatchReaderTest, EventsPrecedeTheErrorThatFollowsThem) {
@@ -98,9 +116,9 @@ TEST(BatchReaderTest, EventsPrecedeTheErrorThatFollowsThem) {
 
 TEST(BatchReaderTest, IdlePipeYieldsItsCompleteEvents) {
   for (const auto& [input, expected_body] : std::vector<std::pair<std::string, std::string>>{
-           {"{ }\n{", "{ }\n"},
+           {"{ }\n{", "  { }\n"},
            {"[{ }", "[{ }]"},
-           {CompressZstd("{ }\n{"), "{ }\n"},
+           {CompressZstd("{ }\n{"), "  { }\n"},
            {"shipment_id,event_time\r1,2\r3,", "sep=,\nshipment_id,event_time\n1,2\n"}}) {
     std::array<int, 2> ends{};
     ASSERT_EQ(pipe(ends.data()), 0);
@@ -114,6 +132,20 @@ TEST(BatchReaderTest, IdlePipeYieldsItsCompleteEvents) {
     EXPECT_EQ(reader.ReadBatch().value().body, "");
     EXPECT_FALSE(reader.IsAtEnd());
   }
+}
+
+TEST(BatchReaderTest, LastCsvRowNeedsALineEndOnlyInAPipe) {
+  const std::string complete_rows = "event_time,shipment_id\n1,2\n";
+  const std::string input = complete_rows + "3,4";
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 1);
+  ASSERT_EQ(write(FileDescriptor(ends[1]).Get(), input.data(), input.size()),
+            ssize_t(input.size()));
+  EXPECT_THAT(ListBatches(reader), ElementsAre("sep=,\n" + complete_rows,
+                                               StartsWith("pipe: line 3: the pipe has ended")));
+  BatchReader file_reader = OpenText(input, 1);
+  EXPECT_THAT(ListBatches(file_reader), ElementsAre(testing::_, testing::EndsWith("\n3,4\n")));
 }
 
 }  // namespace

@@ -227,5 +227,71 @@ TEST(CsvTest, LimitsApplyToTheTextAndToTheRows) {
   EXPECT_THAT(RenderBatch(ParseBatch(text, kCsv)), HasSubstr("the batch exceeds"));
 }
 
+TEST(CsvTest, StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike) {
+  const std::string header = "shipment_id,event_time,note,city\n";
+  const std::string valid_row = "b,1772716680000,ok,Bonn\n";
+  for (const std::string& following_rows : {
+           valid_row + "c,1772716680000,ok,Gate 2\"\n",    // Another cell count.
+           valid_row + "c,1772716680000,5\",K\xf6ln\n",    // Not UTF-8.
+           valid_row + "c,1772716680000,5\",Bonn\n",       // A valid event.
+           std::string("c,1772716680000,5\",Bonn\n"),      // The same, of only two rows.
+           std::string(kMaxEventSize, '\n') + "\",Bonn\n"  // Too large.
+       }) {
+    EXPECT_THAT(RenderBatch(ParseBatch(header + "a,1772716680000,\"Fragile,Bonn\n" + following_rows,
+                                       kReportingCsv)),
+                AllOf(StartsWith("line 2: "), HasSubstr("spans")));
+  }
+  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,event_time,\"size\na,1772716680000,5\"\n", kCsv)),
+              AllOf(StartsWith("line 1: "), HasSubstr("stray quote")));
+  EXPECT_THAT(ListIds(ParseBatch("note,shipment_id,event_time\n\"a,b\nc\",d,1772716680000", kCsv)),
+              ElementsAre("d"));
+}
+
+TEST(CsvTest, SecondHeaderWithoutTheRequiredNamesEndsTheInput) {
+  const std::string first_file = "shipment_id,event_time,city,country,Note\n";
+  for (const char* const header :
+       {"shipment_id,scan_time,country,city,Note", "tracking_number,event_time,country,city,Note",
+        "shipment_id,event_time,country,city,Gr\xf6\xdf", "id,time,land,ort,Note"}) {
+    EXPECT_THAT(RenderBatch(ParseBatch(first_file + header, kReportingCsv)),
+                AllOf(StartsWith("line 2: "), HasSubstr("second CSV header")));
+  }
+  EXPECT_EQ(ParseBatch(first_file + "S1,unknown,,,city\nTotal,,,,Note", kReportingCsv)
+                .value()
+                .rejected.size(),
+            2);
+}
+
+TEST(CsvTest, ColumnNamesOfRejectedRowsCountTowardsTheLimits) {
+  std::string text = "shipment_id,event_time," + std::string(100 * kKiB, '\x01') + "\n";
+  for (int index = 0; index < 200; ++index) text += ",,x\n";
+  BatchParser parser(text, kReportingCsv);
+  EXPECT_FALSE(parser.ParseStep().value());
+  EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("the batch exceeds"));
+}
+
+TEST(CsvTest, MarkedRowMayExceedTheTextLimit) {
+  const std::string header = "shipment_id,event_time,city,waybill_csv_v1\n";
+  const std::string row = "a,1772716680000,\"x" + std::string(3 * kMaxEventSize / 2, '"') + "\",";
+  EXPECT_THAT(ListIds(ParseBatch(header + row, kCsv)), ElementsAre("a"));
+}
+
+TEST(CsvTest, ExportOfControlCharactersIsAccepted) {
+  const std::string row = "a,1772716680000," + std::string(kMaxEventSize - kKiB, '\x1d');
+  const auto batch = ParseBatch(kHeader + row, kCsv);
+  EXPECT_TRUE(ParseBatch(RenderBatch(batch)).value().rows == batch.value().rows);
+}
+
+TEST(CsvTest, MarkedRowThatWasEscapedForATerminalIsRefused) {
+  EXPECT_THAT(RenderBatch(ParseBatch(
+                  "shipment_id,event_time,waybill_csv_v1\na,1772716680000,escaped city", kCsv)),
+              HasSubstr("printed to a terminal"));
+}
+
+TEST(CsvTest, RowsWithoutLineEndsAreNotAHeader) {
+  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,event_time,citya,1772716680000,Bonn", kCsv)),
+              HasSubstr("no line end"));
+  EXPECT_EQ(RenderBatch(ParseBatch("shipment_id,event_time,city", kCsv)), "");
+}
+
 }  // namespace
 }  // namespace waybill

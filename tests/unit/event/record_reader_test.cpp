@@ -104,14 +104,26 @@ TEST(RecordReaderTest, NamesAnUnsupportedFormat) {
 }
 
 TEST(RecordReaderTest, SkipsAnOversizedRecord) {
-  std::string text(5 * kMiB, 'x');
+  std::string text(9 * kMiB, 'x');
   EXPECT_THAT(ListRecords(text + "\nb", BatchFormat::kNdjson),
-              ElementsAre("line 1: 5242880 bytes", "line 2: b"));
-  text.replace(3 * kMiB, 3, "\r\n}");
-  EXPECT_THAT(ListRecords("{\"" + text + "\"}\n{}", BatchFormat::kJson),
-              ElementsAre("line 1: 5242884 bytes", "line 3: {}"));
+              ElementsAre("line 1: 9437184 bytes", "line 2: b"));
   EXPECT_THAT(ListRecords("shipment_id,event_time\n\"" + text + "\"\nb", BatchFormat::kCsv),
-              ElementsAre("line 2: 5242882 bytes", "line 4: b"));
+              ElementsAre("line 2: 9437186 bytes", "line 3: b"));
+  text.replace(7 * kMiB, 3, "\r\n}");
+  EXPECT_THAT(ListRecords("{\"" + text + "\"}\n{}", BatchFormat::kJson),
+              ElementsAre("line 1: 9437188 bytes", "line 3: {}"));
+  EXPECT_THAT(ListRecords("shipment_id,event_time\n\"" + text + "\"\nb", BatchFormat::kCsv),
+              ElementsAre(StartsWith("line 2: the event has 9437186 bytes")));
+}
+
+TEST(RecordReaderTest, JoinedJsonEventsAreFoundInChunksOfAnySize) {
+  EXPECT_THAT(ListInChunks(R"([{"a":"5""}, {"shipment_id":1},{"a":"5""}])", BatchFormat::kJson),
+              ElementsAre(HasSubstr("contains other events")));
+}
+
+TEST(RecordReaderTest, LineOfByteOrderMarksIsBlank) {
+  EXPECT_THAT(ListInChunks("a\n\ufeff \ufeff\nb", BatchFormat::kNdjson),
+              ElementsAre("line 1: a", "line 3: b"));
 }
 
 }  // namespace

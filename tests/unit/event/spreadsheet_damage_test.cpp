@@ -30,6 +30,10 @@ TEST(SpreadsheetDamageTest, RefusesRoundedAndDecoratedIds) {
                                "\t007",
                                "1Z999\u00a0",
                                "\ufeffA1",
+                               "'9400 1118 9922",
+                               "'DE/0042",
+                               "\t12.345",
+                               "DE/0042\u00a0",
                                "#N/A",
                                "#DIV/0!",
                                "#####"}) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
+#include <sys/resource.h>
 
 namespace waybill {
 namespace {
@@ -90,6 +91,20 @@ TEST(TimestampTest, AgreesWithAbseil) {
     RC_ASSERT(ParseTimestamp(absl::FormatTime("%E4Y-%m-%d %H:%M:%E*S%Ez", time, zone)).value() ==
               time_us);
   }));
+}
+
+TEST(TimestampTest, FailedOpenOfAZoneFileIsRetryable) {
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  // UBSan opens a pipe to check a type that it has not seen, so each step runs once before.
+  ASSERT_TRUE(LoadTimeZone("Asia/Tokyo").ok());
+  ASSERT_FALSE(LoadTimeZone("Asia/Nowhere").ok());
+  const rlimit lowered_limit{.rlim_cur = 0, .rlim_max = original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered_limit), 0);
+  const Status status = LoadTimeZone("Asia/Kathmandu").status();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_EQ(NormalizeTime("2026-03-05T05:45:00", "Asia/Kathmandu"), "2026-03-05T00:00:00.000000Z");
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# CSV without a line end gave a truncated event, or none
+
+Found by an independent model tester.
+
+- **Symptom.** A pipe whose producer died in the last cell stored an event under a truncated id. A file
+  sent with `curl -d`, which removes line ends, got a 200 with no event.
+- **Cause.** RFC 4180 allows a last row without a line end.
+- **Fix.** The command refuses such a row from an uncompressed pipe, unless a quote closes it. An
+  unterminated header with four consecutive digits is refused everywhere.
+- **Cost.** `cat FILE | waybill ingest -` needs a final line end.
+- **Tests.** `LastCsvRowNeedsALineEndOnlyInAPipe`, `RowsWithoutLineEndsAreNotAHeader`.

@@ -1,0 +1,11 @@
+# A stray quote dropped thousands of CSV rows
+
+Found by an independent model tester.
+
+- **Symptom.** 39,990 rows vanished in one rejection. If the closing quote was in the same column, they
+  were stored as one cell of a valid event, even with `on_invalid=fail`.
+- **Cause.** Only a quoting error of a multi-line row was fatal; its size and cell count were not.
+- **Fix.** `RecordReader` splits the cells, and ends the input at any such error, or if a quoted cell
+  contains a line with the cells of an event. The header gets the same check.
+- **Cost.** A cell that really quotes a row of its own file must be sent as JSON. Marked CSV is exempt.
+- **Test.** `StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike`.
