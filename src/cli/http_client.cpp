@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <boost/beast/http/status.hpp>
 #include <cctype>
+#include <cerrno>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <system_error>
 
 #include "cli/addresses.h"
 #include "cli/http_connection.h"
@@ -19,6 +21,9 @@ namespace {
 constexpr size_t kMaxIdleConnectionsPerEndpoint = 4096;
 // How long an endpoint is avoided after it failed to answer.
 constexpr Duration kSkipDuration = 1s;
+// After a timeout, new requests avoid an endpoint for this many timeouts, since each could wait
+// one.
+constexpr int kAvoidedTimeoutCount = 6;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
 constexpr std::chrono::milliseconds kMaxRetryDelay = 5s;
 
@@ -91,6 +96,7 @@ struct HttpClient::Endpoint {
   std::string address;
   Network* network = nullptr;
   TimePoint skip_until = TimePoint::min();
+  TimePoint avoid_until = TimePoint::min();  // Applies only to first attempts.
   std::list<std::unique_ptr<HttpConnection>> idle_connections;
 };
 
@@ -143,12 +149,15 @@ Status HttpClient::CheckKeyTransport() const {
   return OkStatus();
 }
 
-HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous) {
+HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous,
+                                                 const CallProgress& progress) {
   const TimePoint now = runtime_.clock.GetTime();
   Endpoint* best = nullptr;
   for (size_t count = 0; count < endpoints_.size(); ++count) {
     Endpoint& endpoint = endpoints_[next_endpoint_index_++ % endpoints_.size()];
-    if (endpoint.skip_until <= now && &endpoint != previous) return endpoint;
+    if (std::ranges::count(progress.untrusted_endpoints, &endpoint) > 0) continue;
+    const bool is_avoided = previous == nullptr && endpoint.avoid_until > now;
+    if (endpoint.skip_until <= now && &endpoint != previous && !is_avoided) return endpoint;
     if (best == nullptr || endpoint.skip_until < best->skip_until) best = &endpoint;
   }
   return *best;
@@ -172,6 +181,13 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await connection->RunExchange(request, options_, progress.has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
+  if (response.ok()) endpoint.avoid_until = TimePoint::min();
+  if (absl::IsDeadlineExceeded(response.status())) {
+    endpoint.avoid_until =
+        runtime_.clock.GetTime() + kAvoidedTimeoutCount * options_.attempt_timeout;
+    // Its neighbours in the list may share its rack, and a call has time for only a few timeouts.
+    next_endpoint_index_ += endpoints_.size() * 3 / 8;
+  }
   // Otherwise an upload that takes longer than total_timeout could never be retried.
   if (!progress.deadline)
     progress.deadline = connection->GetProgressTime() + options_.total_timeout;
@@ -198,27 +214,39 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
 Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
   Clock& clock = runtime_.clock;
   CallProgress progress;
-  size_t tls_failure_count = 0;
-  for (Endpoint* endpoint = &SelectEndpoint(nullptr);;) {
+  std::optional<StatusOr<HttpResponse>> last_trusted_response;
+  for (Endpoint* endpoint = &SelectEndpoint(nullptr, progress);;) {
+    const auto credentials = options_.tls != nullptr ? options_.tls->GetSnapshot() : nullptr;
     auto response = co_await SendAttempt(*endpoint, request, progress);
+    if (request.on_attempt) request.on_attempt(response);
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
-    // Another endpoint may have a valid certificate, but waiting does not help.
-    const bool should_retry = absl::IsFailedPrecondition(response.status())
-                                  ? ++tls_failure_count < endpoints_.size()
-                                  : IsRetryable(status);
+    bool should_retry = IsRetryable(status);
+    if (absl::IsFailedPrecondition(response.status())) {
+      // Another endpoint or a replaced CA file may help, but waiting does not.
+      if (options_.reload_tls) options_.reload_tls();
+      progress.untrusted_endpoints.push_back(endpoint);
+      if (credentials != nullptr && credentials != options_.tls->GetSnapshot()) {
+        progress.untrusted_endpoints.clear();
+      }
+      should_retry = progress.untrusted_endpoints.size() < endpoints_.size();
+    } else if (should_retry) {
+      last_trusted_response = response;
+    }
     if (!should_retry && options_.selection == EndpointSelection::kUntilFailure) {
       next_endpoint_index_ = endpoint - endpoints_.data();
     }
     if (!should_retry || progress.has_streamed) co_return response;
 
-    endpoint = &SelectEndpoint(endpoint);
+    endpoint = &SelectEndpoint(endpoint, progress);
     Duration delay = 0s;
     if (response.ok()) {
       delay = GetRetryDelay(*response);
     } else if (endpoint->skip_until > clock.GetTime()) {
       delay = kDefaultRetryDelay;
     }
-    if (clock.GetTime() + delay >= progress.deadline) co_return response;
+    if (clock.GetTime() + delay >= progress.deadline) {
+      co_return last_trusted_response.value_or(std::move(response));
+    }
     if (options_.on_retry) options_.on_retry(status);
     if (delay > 0s) co_await SleepFor(clock, delay);
   }
@@ -241,6 +269,12 @@ Status ConvertToStatus(const HttpResponse& response) {
   return MakeError(code, "HTTP status {} ({}) from a proxy, or from a server that is not a node",
                    response.status_code,
                    std::string(http::obsolete_reason(http::int_to_status(response.status_code))));
+}
+
+bool MayHaveTakenEffect(const StatusOr<HttpResponse>& response) {
+  if (response.ok()) return response->status_code / 100 == 5;
+  return IsRetryable(response.status()) &&
+         !GetMessage(response.status()).ends_with(std::generic_category().message(ECONNREFUSED));
 }
 
 bool IsTooLargeForProxy(const HttpResponse& response) {

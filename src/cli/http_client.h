@@ -13,6 +13,11 @@
 
 namespace waybill {
 
+struct HttpResponse {
+  unsigned status_code = 0;
+  std::string body;
+};
+
 struct HttpRequest {
   std::string method = "GET";
   std::string target;  // The path and query, percent-encoded.
@@ -23,11 +28,9 @@ struct HttpRequest {
   // error that it returns ends the call. Once it has been called the request is not retried, so a
   // broken or stalled stream fails the call with a retryable error.
   std::function<Status(std::string_view)> on_body;
-};
-
-struct HttpResponse {
-  unsigned status_code = 0;
-  std::string body;
+  // Called with the result of each attempt.
+  std::function<void(const StatusOr<HttpResponse>&)> on_attempt;
+  bool accepts_progress = false;  // As in ServerRequest.
 };
 
 enum class EndpointSelection : uint8_t {
@@ -39,7 +42,9 @@ struct HttpClientOptions {
   // Each is "http[s]://HOST[:PORT]", or "HOST:PORT", which uses TLS if tls is set.
   std::vector<std::string> endpoints;
   std::shared_ptr<TlsContext> tls;  // Null: an https endpoint is verified by the system's CAs.
-  std::string api_key;              // Sent with each request unless it is empty.
+  // Called after a TLS failure. If it gives tls other credentials, the request is retried.
+  std::function<void()> reload_tls;
+  std::string api_key;  // Sent with each request unless it is empty.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
   // An attempt fails when its connection has moved no byte in either direction for this long.
   Duration attempt_timeout = 10s;
@@ -70,7 +75,7 @@ class HttpClient {
   // Retries on the next endpoint after a connection error, a timeout, a 408, 429, 502, 503 or 504,
   // so request must be idempotent. Returns the response of the last attempt, whatever its status
   // code, or kUnavailable or kDeadlineExceeded if that attempt got none. Fails with
-  // kFailedPrecondition once TLS has failed as often as there are endpoints. The client must
+  // kFailedPrecondition once TLS has failed with every endpoint. The client must
   // outlive the task.
   Task<StatusOr<HttpResponse>> SendRequest(HttpRequest request);
 
@@ -81,7 +86,8 @@ class HttpClient {
   struct Endpoint;
   struct CallProgress {
     bool has_streamed = false;
-    std::optional<TimePoint> deadline;  // For retries. The first attempt sets it.
+    std::optional<TimePoint> deadline;                 // For retries. The first attempt sets it.
+    std::vector<const Endpoint*> untrusted_endpoints;  // TLS has failed with each.
   };
 
   HttpClient(Runtime& runtime, HttpClientOptions options);
@@ -89,8 +95,8 @@ class HttpClient {
   StatusOr<Endpoint> ParseEndpoint(std::string_view url);
 
   // Returns the next endpoint in rotation that is not previous and has not just failed. If there is
-  // none, returns the one that failed least recently.
-  Endpoint& SelectEndpoint(const Endpoint* previous);
+  // none, returns the one that failed least recently. Never returns an untrusted one.
+  Endpoint& SelectEndpoint(const Endpoint* previous, const CallProgress& progress);
   Task<StatusOr<HttpResponse>> SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                            CallProgress& progress);
 
@@ -104,6 +110,9 @@ class HttpClient {
 // OK for a 200 response. Otherwise the message of the API error in its body, with the code that
 // common/status.h gives for its status code.
 Status ConvertToStatus(const HttpResponse& response);
+
+// Whether a failed attempt may have changed the cluster all the same.
+bool MayHaveTakenEffect(const StatusOr<HttpResponse>& response);
 
 // Whether a proxy has refused the request for its size. A node's 413 can have other causes.
 bool IsTooLargeForProxy(const HttpResponse& response);

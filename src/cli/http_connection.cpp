@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "gateway/http_message.h"
+#include "runtime/tls_session.h"
 
 namespace waybill {
 namespace {
@@ -33,6 +34,7 @@ std::string FormatRequestHeader(const HttpRequest& request, std::string_view add
   if (!request.content_encoding.empty()) {
     fmt::format_to(output, "Content-Encoding: {}\r\n", request.content_encoding);
   }
+  if (request.accepts_progress) fmt::format_to(output, "{}: 1\r\n", kProgressHeaderName);
   if (request.method != "GET")
     fmt::format_to(output, "Content-Length: {}\r\n", request.body.size());
   return header += "\r\n";
@@ -151,8 +153,9 @@ void HttpConnection::HandleClose(const Status& cause) {
     error_code error;
     parser_->put_eof(error);
   }
-  const StatusCode code =
-      absl::IsFailedPrecondition(cause) ? cause.code() : StatusCode::kUnavailable;
+  const bool is_permanent = absl::IsFailedPrecondition(cause) &&
+                            !GetMessage(cause).starts_with(internal::kDamagedRecordMessage);
+  const StatusCode code = is_permanent ? cause.code() : StatusCode::kUnavailable;
   FailExchange(MakeError(code, "{}: {}", address_, cause));
 }
 

@@ -131,10 +131,14 @@ void PrintJson(const Json& value) {
   PrintText(value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
 }
 
-void PrintCsvRow(CsvRow cells) {
+bool IsEscapedInCsv(std::string_view cell) {
   static const bool kIsTerminal = isatty(STDOUT_FILENO) != 0;
+  return kIsTerminal && EscapeText(cell) != cell;
+}
+
+void PrintCsvRow(CsvRow cells) {
   for (std::optional<std::string>& cell : cells) {
-    if (cell && kIsTerminal) cell = EscapeText(*cell);
+    if (cell && IsEscapedInCsv(*cell)) cell = EscapeText(*cell);
   }
   PrintText(FormatCsvRow(cells));
 }

@@ -43,6 +43,8 @@ std::string FormatCount(uint64_t count, std::string_view noun);
 void PrintText(std::string_view text);
 void PrintJson(const Json& value);
 void PrintCsvRow(CsvRow cells);  // Escapes the cells if standard output is a terminal.
+// Whether PrintCsvRow changes the text of this cell.
+bool IsEscapedInCsv(std::string_view cell);
 Status FlushOutput();
 
 // Writes text and a newline to standard error.

@@ -30,7 +30,7 @@ void FlushLog() {
 }
 
 void WriteLog(LogLevel level, LogMessage message, LogFields fields) {
-  if (level < min_level) return;
+  if (level < min_level && (!message.is_audit || min_level == LogLevel::kOff)) return;
   const LogEvent event{level, message.text, fields, message.is_audit};
   if (LogSink* const sink = current_sink) {
     sink->WriteEvent(event);

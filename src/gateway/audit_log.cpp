@@ -11,8 +11,7 @@ namespace {
 
 constexpr LogMessage kExportMessage("export request", /*is_audit=*/true);
 constexpr LogMessage kAdminMessage("admin request", /*is_audit=*/true);
-// A key without the right must not be able to flood the log, so repetitions are suppressed.
-constexpr LogMessage kRefusalMessage("refused an export or admin request");
+constexpr LogMessage kRefusalMessage("refused an export or admin request", /*is_audit=*/true);
 
 }  // namespace
 

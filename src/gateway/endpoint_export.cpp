@@ -45,6 +45,9 @@ class ExportStream final : public BodyStream {
     co_return OkStatus();
   }
 
+  // Whether the fetched page has no line, and another page follows.
+  bool IsPageSkippable() const { return lines_->empty() && next_request_; }
+
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
     if (!lines_ && next_request_) CO_RETURN_IF_ERROR(co_await FetchPage());
     co_return std::exchange(lines_, std::nullopt);
@@ -81,7 +84,11 @@ EndpointResult ExportEvents(EndpointCall& call) {
   auto stream = std::make_unique<ExportStream>(call, std::move(request), std::move(start),
                                                std::move(reservation));
   // Before the status line is sent, a failure can still be an ordinary error response.
-  CO_RETURN_IF_ERROR(co_await stream->FetchPage());
+  // Without a first byte, a body that breaks off could look like an empty result behind a proxy.
+  const bool needs_first_line = call.request.method != "HEAD" && !call.request.accepts_progress;
+  do {
+    CO_RETURN_IF_ERROR(co_await stream->FetchPage());
+  } while (needs_first_line && stream->IsPageSkippable());
   co_return ServerResponse{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
 }
 

@@ -170,7 +170,9 @@ EndpointResult IngestEvents(EndpointCall& call) {
   if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);
-  co_return MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
+  ServerResponse response = MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
+  response.reservation = reservation;  // The events are saved, so a 429 must not replace it.
+  co_return response;
 }
 
 }  // namespace waybill

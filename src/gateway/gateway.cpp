@@ -76,8 +76,9 @@ class AuthorizedStream final : public BodyStream {
       : stream_(std::move(stream)), is_authorized_(std::move(is_authorized)) {}
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    StatusOr<std::optional<std::string>> chunk = co_await stream_->ReadChunk();
     if (!is_authorized_()) co_return absl::UnauthenticatedError("the API key is no longer valid");
-    co_return co_await stream_->ReadChunk();
+    co_return chunk;
   }
 
  private:
@@ -144,10 +145,8 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
   const auto [path, query, path_argument, path_routes, route] = match;
   if (path_routes.empty()) return MakeNotFoundResponse(path);
   if (route == nullptr) return MakeMethodRefusal(path_routes, request.method);
-  // An upload can outlast its key.
-  if (!request.body.empty()) {
-    if (auto refusal = CheckKey(request, route->required_role)) return refusal;
-  }
+  // The end of the request may arrive long after its header, and after a revocation.
+  if (auto refusal = CheckKey(request, route->required_role)) return refusal;
 
   call.emplace(EndpointCall{.runtime = runtime_,
                             .router = router_,
@@ -190,6 +189,8 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
     if (!status.ok()) co_return MakeErrorResponse(status);
   }
   if (response->stream) {
+    // A stream must not fail before its first bytes, whose search may have taken long.
+    if (auto refusal = CheckKey(request, route->required_role)) co_return std::move(*refusal);
     response->stream = std::make_unique<AuthorizedStream>(
         std::move(response->stream),
         [this, &request, role = route->required_role] { return !CheckKey(request, role); });

@@ -23,6 +23,10 @@ inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonM
 
 // The User-Agent of the waybill commands.
 inline constexpr std::string_view kCommandUserAgent = "waybill";
+// With this request header, a streamed body has kProgressByte at its start and at any position at
+// which the node is busy without output, and always ends with a line feed.
+inline constexpr std::string_view kProgressHeaderName = "Waybill-Progress";
+inline constexpr char kProgressByte = '\t';  // The JSON that a node writes has none.
 
 // A connection reuses one, so that its strings are allocated once. A missing header is empty, and
 // the values of a repeated header are joined by commas.
@@ -39,6 +43,7 @@ struct ServerRequest {
   std::string fetch_destination;  // The Sec-Fetch-Dest header.
   bool expects_continue = false;  // The client waits for "100 Continue" to send the body.
   bool is_from_command = false;   // Its User-Agent is kCommandUserAgent.
+  bool accepts_progress = false;  // It has the header kProgressHeaderName.
   std::string body;
   Reservation body_reservation;
 };
@@ -58,6 +63,8 @@ struct ServerResponse {
   std::string extra_headers;  // Each line ends in CRLF.
   std::string body;
   std::unique_ptr<BodyStream> stream;  // If set, it replaces body.
+  // If set, it accounts for body, which the budget for responses then never refuses.
+  std::shared_ptr<Reservation> reservation;
 };
 
 // Sees each request once its header is complete, before any of its body is read or invited with

@@ -33,6 +33,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
   }
   request.expects_continue = false;
   request.is_from_command = false;
+  request.accepts_progress = false;
   header_limit(uint32_t(options.max_header_size));
   body_limit(boost::none);
 }
@@ -94,6 +95,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
+  } else if (iequals(name, kProgressHeaderName)) {
+    request_.accepts_progress = true;
   } else if (iequals(name, "Sec-Fetch-Site")) {
     AppendHeaderValue(value, request_.fetch_site);
   } else if (iequals(name, "Sec-Fetch-Dest")) {

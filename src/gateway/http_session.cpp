@@ -14,9 +14,12 @@ namespace {
 constexpr size_t kMaxBufferedInputSize = 64 * kKiB;
 // The next chunk of a stream waits while the send queue is larger than this.
 constexpr size_t kMaxStreamQueueSize = 64 * kKiB;
-// Without chunks, the "}\n" that ends the lines so far waits for the next bytes. So a stream that
-// breaks off ends with invalid JSON, even behind a relay that hides the reset.
-constexpr size_t kWithheldStreamSize = 2;
+// The end of the lines so far waits for the next bytes. So a stream that breaks off ends with
+// invalid JSON, even behind a proxy that hides the reset or the missing last chunk. That takes the
+// "}\n", and one more byte is kept as a probe.
+constexpr size_t kMinWithheldStreamSize = 2;
+constexpr size_t kWithheldStreamSize = kMinWithheldStreamSize + 1;
+constexpr Duration kStreamProgressInterval = 100ms;
 // Every connection may hold these amounts of input and of unread responses without a budget.
 constexpr size_t kMaxUnreservedInputSize = 2 * kKiB;
 constexpr size_t kMaxUnreservedOutputSize = 8 * kKiB;
@@ -250,7 +253,7 @@ Task<> HttpSession::WatchDeadlines() {
 
 Task<bool> HttpSession::SendResponse(ServerResponse response) {
   Reservation reservation;
-  if (response.body.size() > kMaxUnreservedOutputSize &&
+  if (response.body.size() > kMaxUnreservedOutputSize && response.reservation == nullptr &&
       !reservation.TryGrow(context_.response_budget, response.body.size())) {
     response = MakeErrorResponse(
         429, fmt::format("the unread responses of this node would exceed {} bytes",
@@ -272,6 +275,8 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
   const bool is_chunked = parser_->AcceptsChunks();
   connection_->SetResetOnClose(!is_chunked);
   std::string withheld_bytes;
+  if (request_.accepts_progress) QueueChunk({&kProgressByte, 1});
+  TimePoint send_time = clock_.GetTime();
   while (co_await WaitForSendQueue(kMaxStreamQueueSize)) {
     const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
     if (!chunk.ok()) {
@@ -280,27 +285,41 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
       co_return false;
     }
     if (!chunk->has_value()) {
-      connection_->SendBytes(is_chunked ? "0\r\n\r\n" : withheld_bytes);
+      QueueChunk(withheld_bytes.empty() && request_.accepts_progress ? "\n" : withheld_bytes);
+      if (is_chunked) connection_->SendBytes("0\r\n\r\n");
       if (!co_await WaitForSendQueue(0)) co_return false;
       connection_->SetResetOnClose(false);
       co_return true;
     }
-    if (const std::string& bytes = **chunk; !bytes.empty()) QueueStreamBytes(bytes, withheld_bytes);
+    if (const std::string& bytes = **chunk; !bytes.empty()) {
+      QueueStreamBytes(bytes, withheld_bytes);
+      send_time = clock_.GetTime();
+    } else if (has_input_ended_ && withheld_bytes.size() > kMinWithheldStreamSize) {
+      QueueChunk(withheld_bytes.substr(0, 1));  // As in ProbeClient.
+      withheld_bytes.erase(0, 1);
+    } else if (request_.accepts_progress &&
+               clock_.GetTime() >= send_time + kStreamProgressInterval) {
+      QueueChunk({&kProgressByte, 1});
+      send_time = clock_.GetTime();
+    }
   }
   co_return false;
 }
 
 void HttpSession::QueueStreamBytes(std::string_view bytes, std::string& withheld_bytes) {
-  if (parser_->AcceptsChunks()) {
-    connection_->SendBytes(fmt::format("{:x}\r\n", bytes.size()));
-    connection_->SendBytes(bytes);
-    connection_->SendBytes("\r\n");
-    return;
-  }
   const size_t sent_size = bytes.size() - std::min(bytes.size(), kWithheldStreamSize);
-  connection_->SendBytes(withheld_bytes);
-  connection_->SendBytes(bytes.substr(0, sent_size));
+  QueueChunk(withheld_bytes, bytes.substr(0, sent_size));
   withheld_bytes = bytes.substr(sent_size);
+}
+
+void HttpSession::QueueChunk(std::string_view prefix, std::string_view bytes) {
+  const size_t size = prefix.size() + bytes.size();
+  if (size == 0) return;
+  const bool is_chunked = parser_->AcceptsChunks();
+  if (is_chunked) connection_->SendBytes(fmt::format("{:x}\r\n", size));
+  connection_->SendBytes(prefix);
+  connection_->SendBytes(bytes);
+  if (is_chunked) connection_->SendBytes("\r\n");
 }
 
 Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {

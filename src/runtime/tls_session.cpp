@@ -3,6 +3,26 @@
 #include <openssl/err.h>
 
 namespace waybill::internal {
+namespace {
+
+// Whether a new connection may succeed. In TLS 1.3, the alert that refuses a client's certificate
+// follows the client's handshake.
+bool IsDamagedRecordError(int reason_code, bool has_completed_handshake) {
+  switch (reason_code) {
+    case SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC:
+    case SSL_R_SSLV3_ALERT_BAD_RECORD_MAC:
+      return true;
+    case SSL_R_SSLV3_ALERT_UNEXPECTED_MESSAGE:
+    case SSL_R_TLSV1_ALERT_DECODE_ERROR:
+    case SSL_R_TLSV1_ALERT_PROTOCOL_VERSION:
+    case SSL_R_TLSV1_ALERT_RECORD_OVERFLOW:
+      return has_completed_handshake;
+    default:
+      return has_completed_handshake && reason_code < SSL_AD_REASON_OFFSET;
+  }
+}
+
+}  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host)
     : ssl_(SSL_new(context.GetSnapshot()->openssl_context.get())) {
@@ -53,6 +73,7 @@ StatusOr<bool> TlsSession::AdvanceHandshake(std::string_view& input, Sink sink) 
   sink_ = &sink;
   const bool is_complete = SSL_do_handshake(ssl_.get()) == 1;
   input = input_;
+  has_completed_handshake_ = is_complete;
   if (is_complete || SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return is_complete;
   return TakeError();
 }
@@ -108,6 +129,9 @@ void TlsSession::SendClose(Sink sink) {
 Status TlsSession::TakeError() const {
   const int reason_code = ERR_GET_REASON(ERR_peek_last_error());
   std::string reason = TakeOpenSslError();
+  if (IsDamagedRecordError(reason_code, has_completed_handshake_)) {
+    return MakeError(StatusCode::kFailedPrecondition, "{}: {}", kDamagedRecordMessage, reason);
+  }
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     const bool lacks_role =
         SSL_is_server(ssl_.get()) != 0 && result == X509_V_ERR_HOSTNAME_MISMATCH;

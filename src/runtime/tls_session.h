@@ -1,4 +1,4 @@
-// Internal to EventLoop.
+// Internal to EventLoop, apart from kDamagedRecordMessage.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,6 +13,9 @@
 #include "runtime/tls_context.h"
 
 namespace waybill::internal {
+
+// Starts the message of a failure that a new connection may not have.
+inline constexpr std::string_view kDamagedRecordMessage = "TLS: a record is damaged";
 
 // One side of the TLS protocol, without I/O. One thread at a time may use it.
 class TlsSession {
@@ -51,6 +54,7 @@ class TlsSession {
   // What the BIO reads and writes during a call.
   std::string_view input_;
   const Sink* sink_ = nullptr;
+  bool has_completed_handshake_ = false;
   size_t encrypted_byte_count_ = 0;  // With the current key.
 };
 

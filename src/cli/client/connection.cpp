@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
@@ -12,6 +13,28 @@ namespace waybill {
 namespace {
 
 constexpr Duration kRetryReportInterval = 1s;
+
+// The result is empty if there is none.
+StatusOr<std::string> ResolveCaPath(const ConnectionOptions& options) {
+  if (!options.ca_path.empty()) return options.ca_path;
+  if (!options.directory.empty()) {
+    ASSIGN_OR_RETURN(const LocalCluster cluster,
+                     LocalCluster::Open(options.directory, LocalCluster::Access::kRead));
+    return cluster.GetCaPath();
+  }
+  const char* const variable = std::getenv("WAYBILL_CA_FILE");
+  return variable != nullptr ? variable : "";
+}
+
+// Keeps the loaded CAs if the file is unchanged or unusable.
+void ReloadCaFile(const std::string& path, TlsContext& tls) {
+  // Reading a pipe again could block.
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) return;
+  StatusOr<TlsCredentials> credentials = TlsFiles{.ca_path = path}.ReadCredentials();
+  if (credentials.ok() && *credentials != tls.GetSnapshot()->credentials) {
+    tls.ReplaceCredentials(*std::move(credentials)).IgnoreError();
+  }
+}
 
 }  // namespace
 
@@ -32,15 +55,7 @@ StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& opt
 }
 
 StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& options) {
-  std::string path = options.ca_path;
-  if (path.empty() && !options.directory.empty()) {
-    ASSIGN_OR_RETURN(const LocalCluster cluster,
-                     LocalCluster::Open(options.directory, LocalCluster::Access::kRead));
-    path = cluster.GetCaPath();
-  } else if (const char* const variable = std::getenv("WAYBILL_CA_FILE");
-             path.empty() && variable != nullptr) {
-    path = variable;
-  }
+  ASSIGN_OR_RETURN(const std::string path, ResolveCaPath(options));
   if (path.empty()) return nullptr;
   return LoadTlsContext({.ca_path = path});
 }
@@ -62,6 +77,10 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
   ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
   ASSIGN_OR_RETURN(auto tls, LoadClientTls(options));
   ASSIGN_OR_RETURN(std::string api_key, ResolveApiKey(options));
+  ASSIGN_OR_RETURN(const std::string ca_path, ResolveCaPath(options));
+  auto reload_tls = [ca_path, tls] {
+    if (tls != nullptr) ReloadCaFile(ca_path, *tls);
+  };
   auto report_retry = [&clock = runtime.clock,
                        next_time = TimePoint()](const Status& cause) mutable {
     if (clock.GetTime() < next_time) return;
@@ -70,6 +89,7 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
   };
   return HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
                                       .tls = std::move(tls),
+                                      .reload_tls = std::move(reload_tls),
                                       .api_key = std::move(api_key),
                                       .selection = selection,
                                       .attempt_timeout = options.attempt_timeout,

@@ -4,6 +4,7 @@
 
 #include "event/event_limits.h"
 #include "gateway/cursor.h"
+#include "gateway/http_message.h"
 
 namespace waybill {
 namespace {
@@ -18,6 +19,26 @@ class LineSplitter {
       : on_lines_(std::move(on_lines)) {}
 
   Status AddBytes(std::string_view bytes) {
+    if (!bytes.empty()) is_within_line_ = !bytes.ends_with('\n');
+    for (size_t index = 0; (index = bytes.find(kProgressByte)) != std::string_view::npos;) {
+      RETURN_IF_ERROR(AddText(bytes.substr(0, index)));
+      bytes.remove_prefix(index + 1);
+    }
+    return AddText(bytes);
+  }
+
+  // Returns whether there was an incomplete line.
+  bool DiscardIncompleteLine() {
+    pending_.clear();
+    return std::exchange(is_within_line_, false);
+  }
+
+  uint64_t GetLineCount() const { return line_count_; }
+  const std::string& GetLastLine() const { return last_line_; }
+
+ private:
+  Status AddText(std::string_view bytes) {
+    if (pending_.empty() && bytes == "\n") return OkStatus();  // It ends an empty result.
     const size_t last_newline = bytes.rfind('\n');
     if (last_newline != std::string_view::npos) {
       pending_ += bytes.substr(0, last_newline + 1);
@@ -35,17 +56,11 @@ class LineSplitter {
     return OkStatus();
   }
 
-  // Returns whether there was an incomplete line.
-  bool DiscardIncompleteLine() { return !std::exchange(pending_, {}).empty(); }
-
-  uint64_t GetLineCount() const { return line_count_; }
-  const std::string& GetLastLine() const { return last_line_; }
-
- private:
   std::function<Status(std::string_view)> on_lines_;
   std::string pending_;
   std::string last_line_;
   uint64_t line_count_ = 0;
+  bool is_within_line_ = false;
 };
 
 Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineSplitter& splitter) {
@@ -56,10 +71,12 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
   HttpRequest request{
       .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), read),
                                    {{"cursor", cursor}}),
-      .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); }};
+      .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); },
+      .accepts_progress = true};
   const Status status = (co_await client.FetchBody(std::move(request))).status();
   if (splitter.DiscardIncompleteLine() && status.ok()) {
-    co_return MakeMalformedResponseError(kExportPath, "its last line is incomplete");
+    // A proxy may turn a broken stream into a complete response.
+    co_return absl::UnavailableError("the response has ended, but its last line is incomplete");
   }
   co_return status;
 }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <utility>
 
 #include "cli/client/batch_reader.h"
@@ -149,11 +150,13 @@ class Ingester {
   }
 
   Task<> SaveBatch(size_t file_index, InputBatch batch) {
+    BatchOutcome outcome(batch.positions.GetRecordCount());
     const StatusOr<HttpResponse> response = co_await client_.SendRequest(
         {.method = "POST",
          .target = target_,
          .content_type = std::string(kBatchMediaTypes[size_t(batch.format)]),
-         .body = batch.body});
+         .body = batch.body,
+         .on_attempt = std::bind_front(&BatchOutcome::AddAttempt, &outcome)});
     if (response.ok() && IsTooLargeForProxy(*response) && batch.positions.GetRecordCount() > 1) {
       InputBatch second_half = batch.SplitOffHalf();
       co_await SaveBatch(file_index, std::move(batch));
@@ -163,12 +166,9 @@ class Ingester {
       co_return;
     }
     const BatchSource source{file_index, std::move(batch.positions)};
-    if (const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
-        status.ok()) {
-      report_.AddResponse(source, response->body);
-    } else {
-      report_.AddRequestFailure(source, status);
-    }
+    report_.AddOutcome(source, outcome);
+    const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
+    if (!status.ok()) report_.AddRequestFailure(source, status);
   }
 
   Task<> ReportProgress() {

@@ -4,8 +4,6 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
-#include "cli/client/connection.h"
-
 namespace waybill {
 namespace {
 
@@ -13,22 +11,19 @@ constexpr size_t kMaxListedRejections = 1000;
 
 }  // namespace
 
-void IngestReport::AddResponse(const BatchSource& source, const std::string& body) {
-  try {
-    const Json response = Json::parse(body);
-    inserted_count_ += response.at("inserted").get<uint64_t>();
-    duplicate_count_ += response.at("duplicates").get<uint64_t>();
-    token_ = std::max(token_, response.at("token").get<std::string>());
-    for (const Json& rejected : response.value("rejected", Json::array())) {
-      const Json field = rejected.value("field", Json());
-      AddRejection(
-          {.position = {source.file_index, source.positions.FindPosition(rejected.at("line")).line},
-           .field = field.is_string() ? std::optional(field.get<std::string>()) : std::nullopt,
-           .message = TranslateMessage(source, rejected.at("message").get<std::string>())});
-    }
-  } catch (const Json::exception& error) {
-    AddFailure(source.GetStart(), MakeMalformedResponseError("/v1/events", error.what()));
+void IngestReport::AddOutcome(const BatchSource& source, const BatchOutcome& outcome) {
+  inserted_count_ += outcome.GetInsertedCount();
+  duplicate_count_ += outcome.GetDuplicateCount();
+  if (outcome.HasUnconfirmedAttempt()) uncertain_duplicate_count_ += outcome.GetDuplicateCount();
+  has_unconfirmed_attempt_ |= outcome.HasUnconfirmedAttempt();
+  token_ = std::max(token_, outcome.GetToken());
+  for (const BatchOutcome::RejectedLine& rejected : outcome.GetRejectedLines()) {
+    AddRejection(
+        {.position = {source.file_index, source.positions.FindPosition(rejected.body_line).line},
+         .field = rejected.field,
+         .message = TranslateMessage(source, rejected.message)});
   }
+  if (!outcome.GetError().ok()) AddRequestFailure(source, outcome.GetError());
 }
 
 void IngestReport::AddRejection(Rejection rejection) {
@@ -95,6 +90,7 @@ Json IngestReport::BuildJsonSummary() const {
                                    {"field", rejection.field ? Json(*rejection.field) : Json()},
                                    {"message", rejection.message}});
   }
+  if (uncertain_duplicate_count_ > 0) summary["uncertain_duplicates"] = uncertain_duplicate_count_;
   if (failure_) {
     summary["error"] = {{"message", GetMessage(failure_->error)},
                         {"retryable", IsRetryable(failure_->error)}};
@@ -111,6 +107,10 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
     PrintText(fmt::format("Saved {}: {} new, {} already stored.\n",
                           FormatCount(GetSavedCount(), "event"), inserted_count_,
                           duplicate_count_));
+    if (uncertain_duplicate_count_ > 0) {
+      PrintText(fmt::format("Up to {} of the latter may be new, saved by an unconfirmed attempt.\n",
+                            uncertain_duplicate_count_));
+    }
     if (rejected_count_ > 0)
       PrintText(fmt::format("Rejected {}.\n", FormatCount(rejected_count_, "invalid event")));
     if (!token_.empty()) PrintText(fmt::format("Token: {}\n", EscapeText(token_)));
@@ -122,6 +122,8 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
     detail =
         fmt::format("Every valid event before line {} of {} is saved, and later ones may be.\n{}",
                     position.line_number, EscapeText(file_names_.at(position.file_index)), detail);
+  } else if (has_unconfirmed_attempt_) {
+    detail = "Events that were not confirmed may be saved too.\n" + detail;
   }
   return AttachDetail(failure_->error, detail);
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/batch_outcome.h"
 #include "cli/client/batch_reader.h"
 #include "cli/output.h"
 
@@ -32,8 +33,8 @@ class IngestReport {
  public:
   explicit IngestReport(std::vector<std::string> file_names) : file_names_(std::move(file_names)) {}
 
-  // body is that of a 200 response. Prints each rejected event to standard error.
-  void AddResponse(const BatchSource& source, const std::string& body);
+  // Prints each rejected event to standard error.
+  void AddOutcome(const BatchSource& source, const BatchOutcome& outcome);
   // The batch is not confirmed. The earliest failure in input order is the one kept.
   void AddRequestFailure(const BatchSource& source, const Status& error);
   // The same, for an error whose message needs no translation.
@@ -73,6 +74,9 @@ class IngestReport {
   std::vector<std::string> file_names_;
   uint64_t inserted_count_ = 0;
   uint64_t duplicate_count_ = 0;
+  // Of duplicate_count_, those that an unconfirmed attempt of this command may have inserted.
+  uint64_t uncertain_duplicate_count_ = 0;
+  bool has_unconfirmed_attempt_ = false;
   uint64_t rejected_count_ = 0;
   std::vector<Rejection> rejections_;  // The first few.
   std::string token_;

@@ -33,11 +33,15 @@ HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
 }
 
 Task<StatusOr<Json>> SendOverHttp(Runtime& runtime, const ConnectionOptions& connection,
-                                  const proto::KeyChange& change) {
+                                  const proto::KeyChange& change, bool& has_unconfirmed_attempt) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
   // The first key would end this client's access to such a cluster.
   CO_RETURN_IF_ERROR(client->CheckKeyTransport());
-  co_return co_await FetchJson(*client, MakeHttpRequest(change));
+  HttpRequest request = MakeHttpRequest(change);
+  request.on_attempt = [&](const StatusOr<HttpResponse>& response) {
+    has_unconfirmed_attempt |= MayHaveTakenEffect(response);
+  };
+  co_return co_await FetchJson(*client, std::move(request));
 }
 
 // Chooses between a node's HTTP port and the coordinators' RPC port.
@@ -64,11 +68,35 @@ class KeyClient {
 
   // Without a change, it lists the keys.
   StatusOr<Json> SendRequest(const proto::UpdateKeysRequest& request) const {
+    bool has_unconfirmed_attempt = false;
     if (coordinators_.addresses.empty())
-      return RunTask(SendOverHttp, connection_, request.change());
+      return RunTask(SendOverHttp, connection_, request.change(), has_unconfirmed_attempt);
     ASSIGN_OR_RETURN(const auto response,
                      CallCoordinators(coordinators_, kUpdateKeysMethod, request));
     return RenderKeyResponse(request, response);
+  }
+
+  // The first key of a cluster ends the access without a key, also for a retry of its own request.
+  // is_unconfirmed says that such a key may be enforced although the result is an error.
+  StatusOr<Json> SendCreation(const proto::UpdateKeysRequest& request, const std::string& key_text,
+                              bool& is_unconfirmed) const {
+    if (!coordinators_.addresses.empty() ||
+        request.change().added().role() != proto::KEY_ROLE_ADMIN) {
+      return SendRequest(request);
+    }
+    ASSIGN_OR_RETURN(const std::string own_key_text, ResolveApiKey(connection_));
+    bool has_unconfirmed_attempt = false;
+    StatusOr<Json> reply =
+        RunTask(SendOverHttp, connection_, request.change(), has_unconfirmed_attempt);
+    if (reply.ok() || !has_unconfirmed_attempt || !own_key_text.empty()) return reply;
+    is_unconfirmed = IsRetryable(reply.status());
+    if (is_unconfirmed) return reply;
+    ConnectionOptions connection = connection_;
+    connection.api_key = key_text;
+    StatusOr<Json> second_reply =
+        RunTask(SendOverHttp, connection, request.change(), has_unconfirmed_attempt);
+    is_unconfirmed = IsRetryable(second_reply.status());
+    return second_reply.ok() || is_unconfirmed ? second_reply : reply;
   }
 
  private:
@@ -103,16 +131,21 @@ Status RunKeysCreate(const KeysOptions& options, OutputFormat format) {
   std::erase(paths, "");
   for (const std::string& path : paths) RETURN_IF_ERROR(CheckKeyFilePath(path));
 
-  ASSIGN_OR_RETURN(Json reply, client.SendRequest(request));
-  PrintDiagnostic(EscapeText(fmt::format("Created {} key {}. It cannot be shown again.",
-                                         options.role_name, FormatCell(reply, "id"))));
+  bool is_unconfirmed = false;
+  const StatusOr<Json> result = client.SendCreation(request, key_text, is_unconfirmed);
+  if (!is_unconfirmed) RETURN_IF_ERROR(result.status());
+  Json reply = result.value_or(Json::object());
+  PrintDiagnostic(is_unconfirmed
+                      ? "The key may have been created, and every request then needs it."
+                      : EscapeText(fmt::format("Created {} key {}. It cannot be shown again.",
+                                               options.role_name, FormatCell(reply, "id"))));
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(WriteKeyFile(path, key_text));
     PrintDiagnostic(EscapeText(fmt::format("Saved it in {}.", path)));
   }
   if (options.output_path.empty()) reply["key"] = key_text;
   PrintReply(reply, format, options.output_path.empty() ? key_text + '\n' : "");
-  return OkStatus();
+  return result.status();
 }
 
 Status RunKeysList(const KeysOptions& options, OutputFormat format) {

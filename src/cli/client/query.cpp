@@ -65,6 +65,7 @@ Task<Status> PrintResult(Runtime& runtime, const QueryOptions& options, OutputFo
   ConnectionOptions connection = options.connection;
   // A node sends nothing while a query runs.
   connection.attempt_timeout += options.query_timeout;
+  if (connection.total_timeout > 0s) connection.total_timeout += options.query_timeout;
   CO_ASSIGN_OR_RETURN(const auto client,
                       CreateClient(runtime, connection, EndpointSelection::kUntilFailure));
   if (options.group_keys.empty() && options.aggregates.empty()) {

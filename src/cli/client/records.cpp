@@ -20,6 +20,11 @@ std::vector<std::string> ListKnownFields() { return {kFieldNames.begin(), kField
 // cells starts with the known fields.
 std::optional<std::string> FormatMarkerCell(const CsvRow& cells) {
   std::vector<std::string_view> names;
+  // The escapes of the extra fields are JSON's, and so are read back.
+  if (std::any_of(cells.begin(), cells.begin() + kFieldNames.size(),
+                  [](const auto& cell) { return cell && IsEscapedInCsv(*cell); })) {
+    names.push_back(kCsvEscapedWord);
+  }
   for (size_t index = 0; index < kFieldNames.size(); ++index) {
     const std::optional<std::string>& cell = cells[index];
     if (cell && NeedsLiteralCell(index, *cell)) names.push_back(kFieldNames[index]);

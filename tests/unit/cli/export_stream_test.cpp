@@ -27,11 +27,16 @@ std::string MakeLines(size_t first_index) {
 // Sends its text a few bytes at a time, and then ends with its status.
 class TextStream final : public BodyStream {
  public:
-  TextStream(Clock& clock, std::string text, Status end_status)
-      : clock_(clock), text_(std::move(text)), end_status_(std::move(end_status)) {}
+  TextStream(Clock& clock, std::string text, Status end_status, size_t empty_chunk_count)
+      : clock_(clock),
+        text_(std::move(text)),
+        end_status_(std::move(end_status)),
+        empty_chunk_count_(empty_chunk_count) {}
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
     co_await SleepFor(clock_, 50ms);
+    if (offset_ < 100 && read_count_++ % (empty_chunk_count_ + 1) < empty_chunk_count_)
+      co_return std::string();
     if (offset_ < text_.size()) co_return text_.substr(std::exchange(offset_, offset_ + 37), 37);
     CO_RETURN_IF_ERROR(end_status_);
     co_return std::nullopt;
@@ -41,6 +46,8 @@ class TextStream final : public BodyStream {
   Clock& clock_;
   std::string text_;
   Status end_status_;
+  size_t empty_chunk_count_;  // Before each of the first pieces.
+  size_t read_count_ = 0;
   size_t offset_ = 0;
 };
 
@@ -57,7 +64,8 @@ class ExportStreamTest : public testing::Test {
     const std::string lines = MakeLines(first_index);
     co_return ServerResponse{.stream = std::make_unique<TextStream>(
                                  node_.clock, lines.substr(0, max_body_size_),
-                                 lines.size() > max_body_size_ ? cut_status_ : OkStatus())};
+                                 lines.size() > max_body_size_ ? cut_status_ : OkStatus(),
+                                 empty_chunk_count_)};
   }
 
   Status RunExport() {
@@ -79,6 +87,7 @@ class ExportStreamTest : public testing::Test {
   Runtime& node_ = world_.AddProcess("node").GetRuntime();
   HttpServer server_{node_, std::bind_front(&ExportStreamTest::HandleRequest, this)};
   size_t max_body_size_ = 0;
+  size_t empty_chunk_count_ = 0;
   Status cut_status_ = absl::UnavailableError("no quorum");
   std::string received_;
   size_t resume_count_ = 0;
@@ -97,11 +106,21 @@ TEST_F(ExportStreamTest, FailsWhenNoLineArrives) {
   EXPECT_EQ(received_, "");
 }
 
-TEST_F(ExportStreamTest, RejectsACompleteResponseThatEndsWithinALine) {
+// As from a proxy that hides the break of a stream.
+TEST_F(ExportStreamTest, ResumesAfterACompleteResponseThatEndsWithinALine) {
   max_body_size_ = MakeLine(0).size() * 3 / 2;
   cut_status_ = OkStatus();
-  EXPECT_THAT(std::string(GetMessage(RunExport())), testing::HasSubstr("last line is incomplete"));
-  EXPECT_EQ(received_, MakeLine(0) + '\n');
+  EXPECT_EQ(RunExport(), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, kLineCount - 1);
+}
+
+TEST_F(ExportStreamTest, OutlastsScansThatAreLongerThanTheTimeout) {
+  max_body_size_ = SIZE_MAX;
+  empty_chunk_count_ = 300;
+  EXPECT_EQ(RunExport(), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 0);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <list>
 
 #include "simulation/world/world.h"
@@ -140,6 +141,28 @@ TEST_F(HttpClientTest, FailsOverAndSkipsEndpointsThatJustFailed) {
   first_.requests.clear();
   for (int count = 0; count < 20; ++count) ASSERT_EQ(FetchBody().value(), "ok");
   EXPECT_GE(first_.requests.size(), 9);
+}
+
+TEST_F(HttpClientTest, NewRequestsAvoidAHungEndpointForSeveralTimeouts) {
+  client_ = HttpClient::Create(runtime_, {.endpoints = {"first:80", "second:80"},
+                                          .on_retry = [this](const Status&) { ++retry_count_; }})
+                .value();
+  first_.process.Pause();
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_EQ(FetchBody().value(), "ok");
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(retry_count_, 1);
+}
+
+TEST_F(HttpClientTest, FailsOverPastAdjacentHungEndpoints) {
+  std::vector<std::string> endpoints(9, "second:80");
+  std::fill_n(endpoints.begin(), 3, "first:80");
+  client_ = HttpClient::Create(
+                runtime_, {.endpoints = endpoints, .selection = EndpointSelection::kUntilFailure})
+                .value();
+  first_.process.Pause();
+  EXPECT_EQ(FetchBody().value(), "ok");
 }
 
 TEST_F(HttpClientTest, WaitsForTheDelayThatTheServerNames) {

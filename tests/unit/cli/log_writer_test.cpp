@@ -191,5 +191,20 @@ TEST_F(LogWriterTest, TruncatesAlsoIfTheCopyFails) {
   EXPECT_EQ(ReadLog(), "");
 }
 
+TEST_F(LogWriterTest, LogLevelDoesNotApplyToAuditLines) {
+  {
+    LogWriter writer(file_.Get(), "node-1", {});
+    SetLogSink(&writer);
+    SetLogLevel(LogLevel::kError);
+    LogInfo("an ordinary line");
+    LogInfo(LogMessage("an audit line", /*is_audit=*/true));
+    SetLogLevel(LogLevel::kInfo);
+    SetLogSink(nullptr);
+  }
+  const std::vector<json> events = ParseLines(ReadLog());
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_EQ(events[0].at("message"), "an audit line");
+}
+
 }  // namespace
 }  // namespace waybill

@@ -216,6 +216,17 @@ TEST_F(AccessTest, RefusesAnUploadWhoseKeyWasRevokedMeanwhile) {
   EXPECT_THAT(CheckRefusal(client.SendRequest("\n"), 401), HasSubstr("revoked"));
 }
 
+TEST_F(AccessTest, RefusesAnEmptyChunkedBodyWhoseKeyWasRevokedMeanwhile) {
+  CreateKeys();
+  RawHttpClient client(world_, client_process_, "gateway:80");
+  client.SendBytes(
+      FormatGetRequest("/v1/shipments/a/events",
+                       GetAuthorization(proto::KEY_ROLE_READ) + "Transfer-Encoding: chunked\r\n"));
+  world_.RunFor(1s);
+  RevokeKey(proto::KEY_ROLE_READ);
+  EXPECT_THAT(CheckRefusal(client.SendRequest("0\r\n\r\n"), 401), HasSubstr("revoked"));
+}
+
 TEST_F(AccessTest, CallsNoKeyUnknownWhileItMayBeOutdated) {
   CreateKeys();
   RevokeKey(proto::KEY_ROLE_WRITE);

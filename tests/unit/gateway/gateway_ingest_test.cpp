@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include "gateway/cursor.h"
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace waybill {
@@ -103,6 +105,23 @@ TEST_F(GatewayTest, NamesTheAcceptedBodyFormats) {
               HasSubstr("uncompressed"));
   EXPECT_THAT(GetErrorMessage(SendPost("/v1/events", "", headers + "gzip\r\n"), 400),
               HasSubstr("truncated"));
+}
+
+TEST_F(GatewayTest, AnswersASavedBatchWhileTheResponseBudgetIsFull) {
+  ParseBody(IngestLines(MakeLine("a", 0, std::string(900 * kKiB, 'x'))));
+  std::deque<RawHttpClient> stalled_clients;
+  for (int index = 0; index < 40; ++index) {
+    RawHttpClient& client = stalled_clients.emplace_back(world_, client_process_, "gateway:80");
+    client.SetReadingEnabled(false);
+    client.SendBytes(FormatGetRequest("/v1/shipments/a/events?limit=1"));
+  }
+  world_.RunFor(1s);
+  ASSERT_EQ(SendGet("/v1/shipments/a/events?limit=1").result_int(), 429);
+  std::string lines = MakeLine("b", 0);
+  for (int index = 0; index < 9000; ++index) lines += "{}\n";
+  const Json result = ParseBody(IngestLines(lines, "?on_invalid=report"));
+  EXPECT_EQ(result.at("inserted"), 1);
+  EXPECT_EQ(result.at("rejected").size(), 9000);
 }
 
 }  // namespace

@@ -170,7 +170,18 @@ TEST_F(GatewayTest, NeverEndsAFailedExportNormally) {
   store_.unavailable_range = kShardRanges[1];
   client_->SendBytes(FormatGetRequest("/v1/export"));
   EXPECT_FALSE(client_->ReadResponse().has_value());
-  EXPECT_THAT(client_->GetPartialBody(), testing::EndsWith("}\n"));
+  // A proxy may hide the missing chunk, so the last line must show the failure too.
+  const std::string body = client_->GetPartialBody();
+  EXPECT_THAT(body.substr(body.rfind('\n') + 1),
+              testing::AllOf(testing::StartsWith("{"), testing::Not(testing::EndsWith("}"))));
+}
+
+TEST_F(GatewayTest, ExportThatFailsBeforeItsFirstLineIsAnErrorResponse) {
+  store_.unavailable_range = kShardRanges[1];
+  EXPECT_THAT(GetErrorMessage(SendGet("/v1/export"), 503), HasSubstr("no quorum"));
+  store_.unavailable_range.reset();
+  EXPECT_EQ(SendGet("/v1/export").body(), "");
+  EXPECT_EQ(SendGet("/v1/export", "Waybill-Progress: 1\r\n").body(), "\t\n");
 }
 
 TEST_F(GatewayTest, LimitsConcurrentExports) {

@@ -32,6 +32,7 @@ struct StreamState {
   size_t produced_count = 0;
   std::optional<size_t> failing_index;
   bool is_destroyed = false;
+  Clock* clock = nullptr;  // If set, every chunk after the first is slow and empty.
 };
 
 class CountingStream final : public BodyStream {
@@ -43,6 +44,10 @@ class CountingStream final : public BodyStream {
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
     if (state_.produced_count == state_.failing_index) co_return absl::UnavailableError("failed");
     if (state_.produced_count == kChunkCount) co_return std::nullopt;
+    if (state_.clock != nullptr && state_.produced_count > 0) {
+      co_await SleepFor(*state_.clock, 10ms);
+      co_return std::string();
+    }
     is_next_empty_ = !is_next_empty_;
     if (is_next_empty_) co_return std::string();
     ++state_.produced_count;
@@ -396,12 +401,21 @@ TEST_F(HttpServerTest, StopsAStreamWhenTheClientDisconnects) {
   EXPECT_LT(stream_.produced_count, kChunkCount);
 }
 
+TEST_F(HttpServerTest, StopsAStreamWithoutOutputWhenTheClientDisconnects) {
+  stream_.clock = &process_.GetRuntime().clock;
+  RawHttpClient& client = Connect();
+  client.SendBytes(FormatGetRequest("/stream"));
+  world_.RunFor(1s);
+  client.Close();
+  EXPECT_TRUE(world_.RunUntil([&] { return stream_.is_destroyed; }, 1s));
+}
+
 TEST_F(HttpServerTest, AbortsAStreamThatFails) {
   stream_.failing_index = 7;
   RawHttpClient& client = Connect();
   client.SendBytes(FormatGetRequest("/stream"));
   EXPECT_FALSE(client.ReadResponse().has_value());
-  EXPECT_EQ(client.GetPartialBody().size(), 7 * kChunkSize);
+  EXPECT_EQ(client.GetPartialBody().size(), 7 * kChunkSize - 3);
 }
 
 TEST_F(HttpServerTest, CancelsRequestsOnDestruction) {

@@ -1,0 +1,15 @@
+# The commands gave up on faults that pass
+
+Found by independent model testers.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| A pipeline stopped for good at a line of over 64 MiB. | The limit also applied to NDJSON, whose lines end reliably. | The line is rejected at the limit, and its rest is skipped. | `OversizedEventsAreRefused` |
+| `ingest` exited after a CA rotation. | The CA file was read once. | It is read again after a TLS failure. | `test_running_ingest_reads_a_replaced_ca_file` |
+| One damaged TLS record ended a command. | Every TLS error was permanent. | Record errors are retried. | `test_damaged_tls_record_is_retried` |
+| Operations failed behind a load balancer. | TLS failures were counted across rounds. | They are remembered per endpoint. | `test_untrusted_endpoint_does_not_end_the_retries_of_another` |
+| `query` never left a hung endpoint. | Its attempt outlasted the retry period. | Both include the query's timeout. | `test_query_fails_over_from_a_hung_endpoint` |
+| A hung endpoint delayed most batches, and a hung rack used up `--timeout`. | It was skipped for 1 s, and the list was walked in order. | New requests avoid it for six timeouts, and a retry skips its neighbours. | `NewRequestsAvoidAHungEndpointForSeveralTimeouts`, `FailsOverPastAdjacentHungEndpoints` |
+
+Cost: an endpoint that has timed out gets only retries for a minute. The proxies of the manual also
+needed a reload in a CA rotation, and HAProxy `option abortonclose` to cancel a query; both are now in the manual.

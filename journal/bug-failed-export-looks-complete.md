@@ -1,0 +1,13 @@
+# A failed export looked complete behind a proxy
+
+Found by an independent model tester.
+
+- **Symptom.** An HTTP/1.0 client of nginx or HAProxy got whole lines or an empty 200, and `waybill export` exited with 0.
+  A long scan without a match also timed the command out, and kept the slot of a client that had left.
+- **Cause.** Only unchunked streams withheld the end of their last line, and an empty page sent a header but no byte.
+- **Fix.** Every stream withholds three bytes, and the header waits for the first line, so a broken body
+  always ends in invalid JSON. The third byte probes a client that has closed. Unrequested keep-alive bytes would
+  alter the lines, so the command asks for tabs with `Waybill-Progress`, and removes them.
+- **Cost.** The last line of a page is complete only with the next page. An older node still has the bug.
+- **Tests.** `NeverEndsAFailedExportNormally`, `ExportThatFailsBeforeItsFirstLineIsAnErrorResponse`,
+  `ExportStreamTest`, `StopsAStreamWithoutOutputWhenTheClientDisconnects`.
