@@ -1,6 +1,9 @@
 #include "coordinator/node_tracker.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "manifest/quorum.h"
 
 namespace waybill {
 namespace {
@@ -34,6 +37,9 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.topology_version = request.topology_version();
   heartbeat.wall_time_us =
       request.has_wall_time_us() ? std::optional(request.wall_time_us()) : std::nullopt;
+  heartbeat.stored_retention_revision = request.has_stored_retention_revision()
+                                            ? std::optional(request.stored_retention_revision())
+                                            : std::nullopt;
   // The refused process was not the one that has this name.
   halt_reasons_.erase(process.id());
 }
@@ -84,17 +90,66 @@ std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology
   return names;
 }
 
+size_t NodeTracker::GetMajoritySize(const Topology& topology) const {
+  const proto::Topology& message = topology.GetMessage();
+  const auto is_counted = [&](const proto::Process& process) {
+    const auto is_hosted = [&](const proto::Shard& shard) {
+      return FindAssignment(shard, process.id()) != nullptr;
+    };
+    return process.role() == proto::ROLE_NODE &&
+           (std::ranges::count(message.drained_node_ids(), process.id()) == 0 ||
+            FindRecentHeartbeat(process) != nullptr ||
+            std::ranges::any_of(message.shards(), is_hosted));
+  };
+  return std::ranges::count_if(message.processes(), is_counted) / 2 + 1;
+}
+
 // The heartbeats' ages are not added: they only make the estimate earlier, by at most 2 s.
 StatusOr<int64_t> NodeTracker::EstimateWallTimeUs(const Topology& topology) const {
   std::vector<int64_t> times;
   for (const proto::Process& process : topology.GetMessage().processes()) {
     const Heartbeat* heartbeat = FindRecentHeartbeat(process);
-    if (heartbeat != nullptr && heartbeat->wall_time_us) times.push_back(*heartbeat->wall_time_us);
+    if (process.role() == proto::ROLE_NODE && heartbeat != nullptr && heartbeat->wall_time_us) {
+      times.push_back(*heartbeat->wall_time_us);
+    }
   }
-  if (times.empty()) return absl::UnavailableError("no running node has reported its wall clock");
-  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-  std::ranges::nth_element(times, median);
-  return std::max<int64_t>(std::min(*median, clock_.GetWallTimeUs()), 0);
+  const size_t majority_size = GetMajoritySize(topology);
+  if (times.size() < majority_size) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the current time needs the clocks of {} nodes, and {} have reported; start "
+                     "the nodes that are down, or forget them",
+                     majority_size, times.size());
+  }
+  std::ranges::sort(times, std::greater());
+  return std::max<int64_t>(std::min(times[majority_size - 1], clock_.GetWallTimeUs()), 0);
+}
+
+Status NodeTracker::CheckRetentionIsStored(const Topology& topology) const {
+  const proto::Topology& message = topology.GetMessage();
+  const auto has_stored = [&](const proto::Process& process) {
+    const Heartbeat* const heartbeat = FindRecentHeartbeat(process);
+    if (process.role() != proto::ROLE_NODE || heartbeat == nullptr) return false;
+    if (heartbeat->stored_retention_revision >= message.retention().revision()) return true;
+    // An older release reports only what it has received. A full disk can store nothing, and a
+    // shorter duration is the way to free it.
+    return (!heartbeat->stored_retention_revision || heartbeat->disk.is_full()) &&
+           heartbeat->topology_version >= topology.GetVersion();
+  };
+  const auto has_quorum = [&](const proto::Shard& shard) {
+    return HasWriteQuorum(std::ranges::count_if(shard.replicas(), [&](const auto& replica) {
+      return IsActive(replica) && has_stored(*topology.FindProcess(replica.node_id()));
+    }));
+  };
+  const size_t node_count = std::ranges::count_if(message.processes(), has_stored);
+  const size_t majority_size = GetMajoritySize(topology);
+  if (node_count >= majority_size && std::ranges::any_of(message.shards(), has_quorum)) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the change is in effect, but a loss of etcd's data could undo it: it needs {} "
+                   "nodes, among them two replicas of one shard, and {} have stored it; start the "
+                   "nodes that are down, and repeat the request",
+                   majority_size, node_count);
 }
 
 proto::ClusterStatusResponse NodeTracker::MakeStatus(const ClusterState& state,

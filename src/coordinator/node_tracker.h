@@ -23,6 +23,7 @@ class NodeTracker {
     uint64_t sent_request_count = 0;
     LogIndex topology_version = 0;
     std::optional<int64_t> wall_time_us;  // Of the node, at about time.
+    std::optional<uint64_t> stored_retention_revision;
   };
 
   explicit NodeTracker(Clock& clock) : clock_(clock) {}
@@ -41,9 +42,14 @@ class NodeTracker {
   std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state,
                                           TimePoint run_start_time) const;
-  // The lower of this process's wall time and the median of the running nodes', so that neither a
-  // coordinator's clock nor half of the nodes' can move it ahead. Fails if no node has reported.
+  // The latest time that this process's wall clock and those of a majority of all nodes have
+  // reached. A node without a recent heartbeat has reached none. Fails, with kResourceExhausted so
+  // that no other coordinator takes over, unless a majority has reported.
   StatusOr<int64_t> EstimateWallTimeUs(const Topology& topology) const;
+  // Fails in the same way unless a majority of all nodes, and a write quorum of some shard, have
+  // stored the retention of topology. The majority shares a node with that of any later
+  // EstimateWallTimeUs, also on a regressed log, and the quorum with any survey of a recovery.
+  Status CheckRetentionIsStored(const Topology& topology) const;
 
  private:
   struct HaltReason {
@@ -53,6 +59,8 @@ class NodeTracker {
 
   // Whether every node that has ever registered is up.
   bool AreAllNodesUp(const Topology& topology) const;
+  // More than half of the nodes, apart from those that are drained, empty and down.
+  size_t GetMajoritySize(const Topology& topology) const;
 
   Clock& clock_;
   absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;

@@ -1,6 +1,11 @@
 #include "coordinator/retention_driver.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
 #include "common/log.h"
+#include "coordinator/retention_checks.h"
 #include "event/timestamp.h"
 #include "manifest/retention.h"
 
@@ -8,16 +13,13 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+// Within the timeout of a forwarded request.
+constexpr Duration kStorageTimeout = 2s;
+constexpr Duration kStoragePollInterval = 20ms;
 // A count of expired rows lets commits run after each this many entries.
 constexpr size_t kEntriesPerStep = 65'536;
 // A shorter duration needs confirmation even if it deletes nothing at once.
 constexpr int64_t kMinUnconfirmedDurationUs = 1h / 1us;
-
-std::string DescribeRowCount(uint64_t min_count, uint64_t max_count) {
-  if (min_count == max_count) return fmt::to_string(max_count);
-  return min_count == 0 ? fmt::format("up to {}", max_count)
-                        : fmt::format("{} to {}", min_count, max_count);
-}
 
 bool IsShortened(const proto::Retention& current, const proto::Retention& planned) {
   return current.duration_us() == 0 || planned.duration_us() < current.duration_us();
@@ -27,19 +29,32 @@ bool IsShortened(const proto::Retention& current, const proto::Retention& planne
 std::string MakeWarning(const proto::Retention& current, const proto::RetentionPlan& plan) {
   const proto::Retention& planned = plan.retention();
   if (planned.duration_us() == 0) return "";
-  const std::string cutoff = FormatTimestamp(planned.cutoff_us());
-  if (plan.max_expired_row_count() > 0) {
-    return fmt::format("this permanently deletes the events before {}: {} of {} stored events",
-                       cutoff,
-                       DescribeRowCount(plan.min_expired_row_count(), plan.max_expired_row_count()),
-                       plan.total_row_count());
-  }
+  if (plan.max_expired_row_count() > 0) return MakeDeletionWarning(plan);
   if (!IsShortened(current, planned) || planned.duration_us() >= kMinUnconfirmedDurationUs)
     return "";
   return fmt::format(
       "this permanently deletes each event {} s after its event_time, and refuses the events "
       "before {} even if retention is turned off later",
-      planned.duration_us() / (1s / 1us), cutoff);
+      planned.duration_us() / (1s / 1us), FormatTimestamp(planned.cutoff_us()));
+}
+
+// Returns a backup that has yet to copy some events, or null.
+const proto::Operation* FindCopyingBackup(const ClusterState& state) {
+  for (const auto& [id, operation] : state.GetOperations()) {
+    if (operation.spec().kind() == proto::OPERATION_KIND_BACKUP &&
+        operation.state() == proto::OPERATION_STATE_RUNNING &&
+        operation.backup().phase() != proto::BACKUP_PHASE_COMMITTING) {
+      return &operation;
+    }
+  }
+  return nullptr;
+}
+
+// A backup follows the live manifests, so they keep their parts until it has copied them. But it
+// waits for a recovery, which ends only when the shards have the topology's cutoff.
+bool AreShardCutoffsHeld(const ClusterState& state) {
+  return FindCopyingBackup(state) != nullptr &&
+         !HasRestoringReplicas(state.GetTopology()->GetMessage());
 }
 
 }  // namespace
@@ -81,6 +96,7 @@ Task<> RetentionDriver::RunLoop() {
 Task<Status> RetentionDriver::AdvanceCutoff() {
   const Duration elapsed_time = clock_.GetTime() - cutoff_time_;
   if (elapsed_time < ComputeAdvanceInterval(GetRetention())) co_return OkStatus();
+  if (FindCopyingBackup(state_) != nullptr && !AreShardCutoffsHeld(state_)) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
                       node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
   const int64_t cutoff_us = ComputeNextCutoff(GetRetention(), wall_time_us, elapsed_time);
@@ -94,12 +110,12 @@ Task<Status> RetentionDriver::ExpireShards() {
   const int64_t cutoff_us = cutoff_us_;
   if (state_.FindLowestCutoff() >= cutoff_us) co_return OkStatus();
   co_await SleepUntil(clock_, cutoff_time_ + kCutoffDelay);
-  const auto add_expiries = [cutoff_us](RecordBuilder& builder) {
-    builder.AddExpiries(cutoff_us);
+  const auto add_expiries = [&state = state_, cutoff_us](RecordBuilder& builder) {
+    if (!AreShardCutoffsHeld(state)) builder.AddExpiries(cutoff_us);
     return true;
   };
   // A recovery may have lowered the topology's cutoff.
-  while (appender_.CanChangeCluster() &&
+  while (appender_.CanChangeCluster() && !AreShardCutoffsHeld(state_) &&
          state_.FindLowestCutoff() < std::min(cutoff_us, cutoff_us_)) {
     CO_RETURN_IF_ERROR(co_await appender_.SubmitCommand(Urgency::kPriority, add_expiries));
   }
@@ -117,9 +133,20 @@ Task<StatusOr<proto::UpdateRetentionResponse>> RetentionDriver::UpdateRetention(
     const proto::UpdateRetentionRequest& request) {
   proto::UpdateRetentionResponse response;
   if (request.has_duration_us()) CO_RETURN_IF_ERROR(co_await ChangeDuration(request, response));
+  if (response.is_applied()) CO_RETURN_IF_ERROR(co_await WaitUntilStored());
   *response.mutable_retention() = GetRetention();
   response.set_cutoff_us(state_.FindLowestCutoff());
   co_return response;
+}
+
+Task<Status> RetentionDriver::WaitUntilStored() {
+  const SharedTopology topology = state_.GetTopology();
+  const TimePoint deadline = clock_.GetTime() + kStorageTimeout;
+  while (true) {
+    const Status status = node_tracker_.CheckRetentionIsStored(*topology);
+    if (status.ok() || clock_.GetTime() >= deadline) co_return status;
+    co_await SleepFor(clock_, kStoragePollInterval);
+  }
 }
 
 Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest& request,
@@ -142,6 +169,13 @@ Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest
   const proto::RetentionPlan& plan = response.plan();
   const bool is_allowed = request.is_confirmed() || plan.warning().empty();
   if (request.is_dry_run() || !is_allowed) co_return OkStatus();
+  if (const proto::Operation* const backup = FindCopyingBackup(state_);
+      backup != nullptr && plan.max_expired_row_count() > 0) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "operation {} is a backup, which needs the events that would expire; wait "
+                        "for it or cancel it",
+                        backup->id());
+  }
   CO_RETURN_IF_ERROR(co_await SubmitRetention(plan.retention()));
   LogInfo("changed the retention", {{"plan", plan.ShortDebugString()}});
   response.set_is_applied(true);
@@ -166,6 +200,7 @@ Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duratio
         cutoff_us <= ComputeNextCutoff(current, TimeRange().last, Duration::max());
     if (is_confirmed || !is_regular_step) RaiseCutoff(cutoff_us, planned);
   }
+  CO_RETURN_IF_ERROR(CheckCountsAreComplete(*state_.GetTopology(), plan));
   CO_RETURN_IF_ERROR(co_await CountExpiredRows(plan));
   if (GetRetention().revision() != current.revision()) {
     co_return absl::FailedPreconditionError("another request has changed the retention");
@@ -178,6 +213,7 @@ Task<Status> RetentionDriver::CountExpiredRows(proto::RetentionPlan& plan) {
   const SharedTopology topology = state_.GetTopology();
   const int64_t cutoff_us = ReadCutoff(plan.retention());
   size_t visited_count = 0;
+  absl::flat_hash_set<PartId> shared_part_ids;
   for (const proto::Shard& shard : topology->GetMessage().shards()) {
     const ShardMetadata* metadata = state_.FindShard(shard.id());
     if (metadata == nullptr) {
@@ -187,12 +223,13 @@ Task<Status> RetentionDriver::CountExpiredRows(proto::RetentionPlan& plan) {
     if (cutoff_us == topology->GetCutoff()) continue;
     for (const auto& [id, entry] : metadata->GetManifest().GetEntries()) {
       if (entry.part.time_range.first >= cutoff_us) continue;
-      // The share is an estimate, which may be 0 for an entry that has a visible row.
-      const uint64_t row_count =
-          std::max<uint64_t>(GetVisibleShare(entry, entry.part.row_count), 1);
-      plan.set_max_expired_row_count(plan.max_expired_row_count() + row_count);
-      if (!entry.part.IsExpired(cutoff_us)) continue;
-      plan.set_min_expired_row_count(plan.min_expired_row_count() + row_count);
+      // The entry does not say how many of a part's rows are visible, or have expired already.
+      if (!entry.IsWhollyVisible() && !shared_part_ids.insert(id).second) continue;
+      plan.set_max_expired_row_count(plan.max_expired_row_count() + entry.part.row_count);
+      if (entry.IsWhollyVisible() && entry.part.IsExpired(cutoff_us) &&
+          entry.part.time_range.first >= topology->GetCutoff()) {
+        plan.set_min_expired_row_count(plan.min_expired_row_count() + entry.part.row_count);
+      }
     }
     visited_count += metadata->GetManifest().GetEntries().size();
     if (visited_count < kEntriesPerStep) continue;

@@ -16,7 +16,8 @@ class RetentionDriver {
   // Call it after each change of the topology.
   void ObserveCutoff();
 
-  // The state must be current. Fails with kFailedPrecondition if it changes meanwhile.
+  // The state must be current. Fails with kFailedPrecondition if it changes meanwhile, and with
+  // kResourceExhausted while too few nodes report or a recovery runs.
   Task<StatusOr<proto::UpdateRetentionResponse>> UpdateRetention(
       const proto::UpdateRetentionRequest& request);
 
@@ -28,6 +29,7 @@ class RetentionDriver {
   Task<Status> ChangeDuration(const proto::UpdateRetentionRequest& request,
                               proto::UpdateRetentionResponse& response);
   Task<StatusOr<proto::RetentionPlan>> PlanChange(int64_t duration_us, bool is_confirmed);
+  Task<Status> WaitUntilStored();
   Task<Status> CountExpiredRows(proto::RetentionPlan& plan);
   Task<Status> SubmitRetention(const proto::Retention& retention);
 

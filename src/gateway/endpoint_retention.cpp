@@ -1,6 +1,7 @@
 // The endpoints that show and change the retention.
 #include <nlohmann/json.hpp>
 
+#include "coordinator/retention_checks.h"
 #include "gateway/read_request.h"
 #include "gateway/retention_json.h"
 #include "manifest/proto_conversion.h"
@@ -38,6 +39,44 @@ Task<StatusOr<uint64_t>> GetExpectedRevision(EndpointCall& call) {
   co_return current.retention().revision();
 }
 
+Task<StatusOr<proto::UpdateRetentionResponse>> SendUpdate(EndpointCall& call,
+                                                          proto::UpdateRetentionRequest request) {
+  auto response = co_await call.router.CallCoordinator(kUpdateRetentionMethod, std::move(request));
+  // A coordinator avoids kUnavailable, which would make another one take over.
+  if (absl::IsResourceExhausted(response.status())) {
+    co_return absl::UnavailableError(response.status().message());
+  }
+  // Release 1 does not warn about up to 1% of the events.
+  if (response.ok() && response->plan().warning().empty()) {
+    response->mutable_plan()->set_warning(MakeDeletionWarning(response->plan()));
+  }
+  co_return response;
+}
+
+// While an older coordinator may append, an unconfirmed change is first checked as a dry run.
+Task<StatusOr<proto::UpdateRetentionResponse>> CheckAndSendUpdate(
+    EndpointCall& call, proto::UpdateRetentionRequest request) {
+  const SharedTopology& topology = call.router.GetTopology();
+  if (request.is_confirmed() || request.is_dry_run() || request.duration_us() == 0 ||
+      (topology && topology->HasFeature(kRetentionChecksFeature))) {
+    co_return co_await SendUpdate(call, request);
+  }
+  if (!topology) co_return absl::UnavailableError("the node has not registered yet");
+  proto::UpdateRetentionRequest dry_run = request;
+  dry_run.set_is_dry_run(true);
+  auto preview = co_await SendUpdate(call, dry_run);
+  if (preview.ok()) {
+    if (!preview->plan().warning().empty()) co_return preview;
+    if (const Status status = CheckCountsAreComplete(*topology, preview->plan()); !status.ok()) {
+      co_return absl::UnavailableError(status.message());
+    }
+  } else if (!absl::IsInvalidArgument(preview.status())) {
+    // With an outdated revision the request changes nothing, but succeeds if it is a repetition.
+    co_return preview;
+  }
+  co_return co_await SendUpdate(call, request);
+}
+
 // Returns when bounded reads omit the events below the new cutoff, or after a timeout. Updates
 // response.cutoff_us, from which the client can tell the two apart.
 Task<> WaitForExpiry(EndpointCall& call, proto::UpdateRetentionResponse& response) {
@@ -65,8 +104,7 @@ EndpointResult UpdateRetention(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(auto request, ReadUpdateRequest(call));
   CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await GetExpectedRevision(call));
   request.set_expected_revision(revision);
-  CO_ASSIGN_OR_RETURN(auto response,
-                      co_await call.router.CallCoordinator(kUpdateRetentionMethod, request));
+  CO_ASSIGN_OR_RETURN(auto response, co_await CheckAndSendUpdate(call, request));
   if (response.is_applied()) co_await WaitForExpiry(call, response);
   auto document = RenderRetention(response.retention(), response.cutoff_us());
   document["plan"] = RenderRetentionPlan(response.plan());

@@ -265,6 +265,7 @@ class Node::Implementation {
   }
 
   void AddReports(proto::SyncRequest& heartbeat) {
+    heartbeat.set_stored_retention_revision(keeper_.GetStored().topology().retention().revision());
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
     context_->slowness->FillReport(health);

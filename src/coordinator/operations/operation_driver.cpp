@@ -12,6 +12,7 @@ namespace waybill {
 namespace {
 
 constexpr Duration kObservationInterval = 500ms;
+constexpr Duration kMaxClockLead = 10s;
 // A quarter of the interval at which nodes report.
 constexpr Duration kPollInterval = 50ms;
 // Each command sends a topology to every node, so commands do not follow each other at once.
@@ -239,8 +240,14 @@ Task<StatusOr<StepList>> OperationDriver::RunPlanner(const ClusterView& view,
 
 Task<StatusOr<proto::TopologyCommand>> OperationDriver::PlanOperation(proto::OperationSpec spec) {
   const ClusterView view = MakeView();
-  CO_ASSIGN_OR_RETURN(proto::TopologyCommand command,
-                      AdmitOperation(view, spec, runtime_.clock.GetWallTimeUs()));
+  int64_t start_time_us = runtime_.clock.GetWallTimeUs();
+  // A backup from the future would block later ones. The nodes' time is used only if it differs
+  // much, because it advances in steps and two backups must not get one name.
+  if (const auto time_us = node_tracker_.EstimateWallTimeUs(view.GetTopology());
+      IsBackupOrRestore(spec) && time_us.ok() && start_time_us - *time_us > kMaxClockLead / 1us) {
+    start_time_us = *time_us;
+  }
+  CO_ASSIGN_OR_RETURN(proto::TopologyCommand command, AdmitOperation(view, spec, start_time_us));
   if (HasFinished(command.operation()) || IsBackupOrRestore(spec)) co_return command;
   const bool has_replicas_to_evacuate = HasReplicasToEvacuate(view, spec);
   CO_ASSIGN_OR_RETURN(const StepList steps, co_await RunPlanner(view, spec, 0));

@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <optional>
+#include <set>
+
+#include "coordinator/retention_checks.h"
 #include "manifest/retention.h"
 #include "unit/coordinator/coordinator_fixture.h"
 
@@ -17,18 +21,36 @@ class RetentionDriverTest : public CoordinatorFixture {
  protected:
   RetentionDriverTest() {
     StartCluster();
-    for (NodeId node_id = 1; node_id <= 3; ++node_id) StartHeartbeats(node_id);
+    for (NodeId node_id = 1; node_id <= 3; ++node_id) tasks_.Spawn(SendHeartbeats(node_id));
     world_.RunFor(1s);
   }
 
+  Task<> SendHeartbeats(NodeId node_id) {
+    for (Clock& clock = node_process_.GetRuntime().clock;; co_await SleepFor(clock, 200ms)) {
+      if (silent_node_ids_.contains(node_id)) continue;
+      proto::SyncRequest request = MakeSync(proto::SYNC_MODE_PERIODIC, node_id);
+      request.set_wall_time_us(clock.GetWallTimeUs() + node_clock_errors_[node_id] / 1us);
+      request.set_stored_retention_revision(unwritable_node_ids_.contains(node_id) ? 0
+                                                                                   : GetRevision());
+      (co_await client_.Call(kSyncMethod, request)).IgnoreError();
+    }
+  }
+  uint64_t GetRevision() const {
+    return log_state_.GetTopology()->GetMessage().retention().revision();
+  }
   proto::UpdateRetentionResponse SetDuration(Duration duration, bool is_confirmed = true,
                                              bool is_dry_run = false) {
+    return TrySetDuration(duration, is_confirmed, is_dry_run).value();
+  }
+  StatusOr<proto::UpdateRetentionResponse> TrySetDuration(Duration duration,
+                                                          bool is_confirmed = true,
+                                                          bool is_dry_run = false) {
     proto::UpdateRetentionRequest request;
     request.set_duration_us(duration / 1us);
     request.set_is_confirmed(is_confirmed);
     request.set_is_dry_run(is_dry_run);
-    request.set_expected_revision(log_state_.GetTopology()->GetMessage().retention().revision());
-    return CallAny(kUpdateRetentionMethod, request).value();
+    request.set_expected_revision(GetRevision());
+    return CallAny(kUpdateRetentionMethod, request);
   }
   void InsertPart(Duration max_age, Duration min_age) {
     proto::CommitRequest request = MakeInsert(shards_[0]);
@@ -42,12 +64,28 @@ class RetentionDriverTest : public CoordinatorFixture {
   void SetCoordinatorClockErrors(Duration error) {
     for (Host& host : hosts_) host.process.SetWallClockError(error);
   }
+  proto::Operation StartBackup() {
+    proto::SubmitOperationRequest request;
+    request.mutable_spec()->set_kind(proto::OPERATION_KIND_BACKUP);
+    request.mutable_spec()->set_directory("/backups");
+    return CallAny(kSubmitOperationMethod, request).value().status().operation();
+  }
+
+  std::set<NodeId> silent_node_ids_;
+  std::set<NodeId> unwritable_node_ids_;
 };
 
 TEST_F(RetentionDriverTest, ShardsFollowTheTopologyAfterTheDelayAlsoAcrossATakeover) {
   InsertPart(50h, 49h);
   EXPECT_EQ(GetCutoff(), kNoCutoff);
-  SetDuration(48h);
+  // The reply follows the change only when the nodes have stored it.
+  proto::UpdateRetentionRequest request;
+  request.set_duration_us(48h / 1us);
+  request.set_is_confirmed(true);
+  std::optional<StatusOr<proto::UpdateRetentionResponse>> response;
+  TaskScope call;
+  call.Spawn(World::StoreResult(client_.Call(kUpdateRetentionMethod, request), response));
+  ASSERT_TRUE(world_.RunUntil([this] { return GetCutoff() != kNoCutoff; }, 1s));
   EXPECT_THAT(GetCutoffAge(), AllOf(Ge(48h), Le(48h + 1s)));
   world_.RunFor(kMaxCutoffAge);
   EXPECT_EQ(log_state_.FindLowestCutoff(), kNoCutoff);
@@ -144,6 +182,70 @@ TEST_F(RetentionDriverTest, RepeatedRequestSucceedsAndDelayedOneUndoesNoLaterCha
 TEST_F(RetentionDriverTest, ShortDurationNeedsConfirmationWithoutAnyEvent) {
   EXPECT_THAT(SetDuration(30s, /*is_confirmed=*/false).plan().warning(), HasSubstr("30 s after"));
   EXPECT_EQ(GetCutoff(), kNoCutoff);
+}
+
+TEST_F(RetentionDriverTest, CutoffNeedsTheClocksOfAMajorityOfAllNodes) {
+  SetDuration(1min);
+  const int64_t cutoff_us = SetDuration(1h).retention().cutoff_us();
+  SetCoordinatorClockErrors(kYear);
+  node_clock_errors_[1] = kYear;
+  silent_node_ids_ = {2, 3};
+  world_.RunFor(20s);
+  EXPECT_THAT(TrySetDuration(1h).status().ToString(), HasSubstr("clocks of 2 nodes"));
+  silent_node_ids_ = {3};
+  world_.RunFor(20s);
+  EXPECT_TRUE(SetDuration(1h).is_applied());
+  EXPECT_EQ(GetCutoff(), cutoff_us);
+}
+
+TEST_F(RetentionDriverTest, ChangeIsAcknowledgedOnlyAfterAMajorityHasStoredIt) {
+  SetDuration(1h);
+  unwritable_node_ids_ = {2, 3};
+  const std::string appender_address = GetAppender().address;
+  EXPECT_THAT(TrySetDuration(0s).status().ToString(), HasSubstr("1 have stored it"));
+  EXPECT_EQ(GetAppender().address, appender_address);
+  unwritable_node_ids_ = {3};
+  EXPECT_TRUE(SetDuration(0s).is_applied());
+}
+
+TEST_F(RetentionDriverTest, NoEventExpiresWhileABackupCopies) {
+  InsertPart(100s, 99s);
+  SetDuration(110s);
+  world_.RunFor(2s);
+  proto::CancelOperationRequest cancellation;
+  cancellation.set_operation_id(StartBackup().id());
+  EXPECT_THAT(TrySetDuration(1s).status().ToString(), HasSubstr("is a backup"));
+  world_.RunFor(30s);
+  EXPECT_THAT(GetCutoffAge(), Le(113s));
+  EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 10);
+  ASSERT_EQ(CallAny(kCancelOperationMethod, cancellation).status(), OkStatus());
+  world_.RunFor(5s);
+  EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 0);
+}
+
+TEST_F(RetentionDriverTest, BackupIsNotDatedByAFastCoordinator) {
+  SetCoordinatorClockErrors(kYear);
+  const int64_t start_time_us = StartBackup().start_time_us();
+  EXPECT_THAT((GetTrueTimeUs() - start_time_us) * 1us, AllOf(Ge(0s), Le(2s)));
+}
+
+TEST_F(RetentionDriverTest, DryRunDoesNotCountExpiredEventsAsCertain) {
+  InsertPart(80h, 70h);
+  SetDuration(75h);
+  const proto::RetentionPlan plan = SetDuration(60h, true, /*is_dry_run=*/true).plan();
+  EXPECT_EQ(plan.min_expired_row_count(), 0);
+  EXPECT_EQ(plan.max_expired_row_count(), 10);
+}
+
+TEST(RetentionChecksTest, CutoffDoesNotRiseDuringARecovery) {
+  proto::Topology message;
+  message.mutable_retention()->set_cutoff_us(100);
+  message.add_shards()->add_restoring_replica_ids(1);
+  proto::RetentionPlan plan;
+  plan.mutable_retention()->set_cutoff_us(100);
+  EXPECT_EQ(CheckCountsAreComplete(Topology(message), plan), OkStatus());
+  plan.mutable_retention()->set_cutoff_us(101);
+  EXPECT_TRUE(IsRetryable(CheckCountsAreComplete(Topology(message), plan)));
 }
 
 }  // namespace

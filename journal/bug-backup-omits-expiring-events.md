@@ -1,0 +1,13 @@
+# A backup omitted the events that expired while it ran
+
+- **Found by:** an independent model tester.
+- **Symptom:** After `retention set` beside a backup, the backup was done and intact with 4,500 of 5,000
+  events.
+- **Cause:** A copy follows the live manifest, from which expired parts disappear.
+- **Fix:** The shards' cutoffs stay while a backup copies, and a `set` that would delete events is
+  refused. The topology's cutoff goes on: it catches up at only 10%, so holding it would leave it behind
+  for good. The hold covers all shards, because a shard merge would pass one shard's cutoff to another.
+- **Cost:** Expired events stay readable and on disk until the copy ends. An older appender holds
+  nothing; failing those backups on the nodes would leave a cluster with a retention without any backup
+  until its coordinators are upgraded.
+- **Test:** `RetentionDriverTest.NoEventExpiresWhileABackupCopies`.

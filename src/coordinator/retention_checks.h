@@ -1,0 +1,21 @@
+// The checks of a retention change that the coordinator makes, and that a gateway repeats while the
+// appending coordinator may run an older release.
+#pragma once
+
+#include <string>
+
+#include "manifest/topology.h"
+#include "proto/coordinator.pb.h"
+
+namespace waybill {
+
+inline constexpr Feature kRetentionChecksFeature{"checking a retention change", 3};
+
+// Empty if plan deletes no event at once.
+std::string MakeDeletionWarning(const proto::RetentionPlan& plan);
+
+// Fails with kResourceExhausted if plan raises the cutoff during a recovery. Its counts then lack
+// the events that await their reinsertion.
+Status CheckCountsAreComplete(const Topology& topology, const proto::RetentionPlan& plan);
+
+}  // namespace waybill
