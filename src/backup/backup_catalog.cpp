@@ -15,10 +15,8 @@ StatusOr<FileNamesByBackup> ListManifestFiles(const BackupDirectory& directory) 
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(BackupDirectory::kManifestsName));
   FileNamesByBackup file_names;
   for (const DirectoryEntry& file : files) {
-    const std::string name = file.name.substr(0, file.name.find('-'));
-    if (file.name.ends_with(BackupDirectory::kManifestSuffix) && CheckBackupName(name).ok()) {
-      file_names[name].push_back(file.name);
-    }
+    const std::string name(BackupDirectory::GetManifestOwner(file.name));
+    if (!name.empty()) file_names[name].push_back(file.name);
   }
   return file_names;
 }
@@ -28,11 +26,15 @@ StatusOr<FileNamesByBackup> ListManifestFiles(const BackupDirectory& directory) 
 LoadedBackup RebuildDescriptor(const BackupDirectory& directory, const std::string& name,
                                const std::vector<std::string>& file_names) {
   LoadedBackup backup;
+  backup.descriptor.set_cluster_id(directory.GetClusterId());
   std::vector<proto::BackupManifestReference> references;
   for (const std::string& file_name : file_names) {
     const auto reference = directory.ReadManifestReference(file_name);
-    reference.ok() ? references.push_back(*reference)
-                   : backup.file_errors.push_back(reference.status());
+    if (reference.ok()) {
+      references.push_back(*reference);
+    } else if (!absl::IsNotFound(reference.status())) {  // Otherwise removed since the listing.
+      backup.file_errors.push_back(reference.status());
+    }
   }
   std::ranges::stable_sort(references, {}, [](const auto& reference) {
     return std::pair(reference.hash_range().first(), ~reference.hash_range().last());
@@ -60,18 +62,18 @@ StatusOr<std::vector<std::string>> ListRestorableBackups(const BackupDirectory& 
   std::set<std::string> names(published_names.begin(), published_names.end());
   ASSIGN_OR_RETURN(const FileNamesByBackup manifest_files, ListManifestFiles(directory));
   for (const auto& [name, file_names] : manifest_files) {
-    if (!names.contains(name) && absl::IsNotFound(CheckBackupLock(directory, name)) &&
-        CheckCoverage(RebuildDescriptor(directory, name, file_names).descriptor).ok()) {
-      names.insert(name);
-    }
+    if (names.contains(name)) continue;
+    ASSIGN_OR_RETURN(const bool has_lock, HasBackupLock(directory, name));
+    if (has_lock) continue;
+    const LoadedBackup backup = RebuildDescriptor(directory, name, file_names);
+    if (CheckCoverage(backup.descriptor).ok() || !backup.file_errors.empty()) names.insert(name);
   }
   return std::vector(names.begin(), names.end());
 }
 
 StatusOr<std::string> FindBackup(const BackupDirectory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const FileNamesByBackup manifest_files, ListManifestFiles(directory));
-  if (manifest_files.contains(name) && absl::IsNotFound(CheckBackupLock(directory, name)))
-    return name;
+  if (manifest_files.contains(name) && !HasBackupLock(directory, name).value_or(true)) return name;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, ListRestorableBackups(directory));
   if (names.empty()) {
     return MakeError(StatusCode::kNotFound, "{} has no complete backup", directory.GetPath());

@@ -16,8 +16,8 @@ struct LoadedBackup {
   std::vector<Status> file_errors;
 };
 
-// The backups that have a descriptor, and those that have no lock and a manifest for every hash.
-// Oldest first.
+// The backups that have a descriptor, and those that have no lock and a manifest for every hash,
+// or an unreadable one that may fill the gap. Oldest first.
 StatusOr<std::vector<std::string>> ListRestorableBackups(const BackupDirectory& directory);
 
 // Returns name if it has a descriptor, or a manifest and no lock. An empty name selects the latest

@@ -1,5 +1,6 @@
 #include "backup/backup_deletion.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -14,8 +15,10 @@
 namespace waybill {
 namespace {
 
+using ReferenceList = google::protobuf::RepeatedPtrField<proto::BackupManifestReference>;
+
 bool IsManifestFileName(std::string_view name) {
-  return name.ends_with(BackupDirectory::kManifestSuffix);
+  return !BackupDirectory::GetManifestOwner(name).empty();
 }
 
 class Deletion {
@@ -34,11 +37,9 @@ class Deletion {
     RETURN_IF_ERROR(RemoveUnreferencedFiles(BackupDirectory::kManifestsName, IsManifestFileName));
     RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kManifestsName));
 
-    ASSIGN_OR_RETURN(const auto entries, directory_.ListFiles(BackupDirectory::kPartsName));
-    for (const DirectoryEntry& entry : entries) {
-      if (!entry.is_directory) continue;
-      RETURN_IF_ERROR(RemoveUnreferencedFiles(JoinPath(BackupDirectory::kPartsName, entry.name),
-                                              BackupDirectory::IsPartFileName));
+    ASSIGN_OR_RETURN(const auto subdirectories, directory_.ListPartSubdirectories());
+    for (const std::string& subdirectory : subdirectories) {
+      RETURN_IF_ERROR(RemoveUnreferencedFiles(subdirectory, BackupDirectory::IsPartFileName));
     }
     return std::move(result_);
   }
@@ -69,9 +70,8 @@ class Deletion {
   }
 
   Status AddReferences(const std::string& name) {
-    ASSIGN_OR_RETURN(const LoadedBackup backup, LoadBackup(directory_, name));
-    RETURN_IF_ERROR(CheckCoverage(backup.descriptor));
-    for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
+    ASSIGN_OR_RETURN(const auto references, ListManifestReferences(name));
+    for (const proto::BackupManifestReference& reference : references) {
       path_hashes_.insert(ComputeChecksum(directory_.GetManifestPath(name, reference)));
       ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name, reference));
       for (const proto::ManifestEntry& entry : manifest.entries()) {
@@ -81,12 +81,32 @@ class Deletion {
     return OkStatus();
   }
 
+  StatusOr<ReferenceList> ListManifestReferences(const std::string& name) const {
+    const auto descriptor = directory_.ReadDescriptor(name);
+    if (descriptor.ok()) return descriptor->manifests();
+    if (!absl::IsNotFound(descriptor.status()) && !absl::IsDataLoss(descriptor.status())) {
+      return descriptor.status();
+    }
+    // A copy of the descriptor may be put back, and list any of the manifests.
+    ReferenceList references;
+    ASSIGN_OR_RETURN(const auto files, directory_.ListFiles(BackupDirectory::kManifestsName));
+    for (const DirectoryEntry& file : files) {
+      if (BackupDirectory::GetManifestOwner(file.name) != name) continue;
+      ASSIGN_OR_RETURN(*references.Add(), directory_.ReadManifestReference(file.name));
+    }
+    ASSIGN_OR_RETURN(const LoadedBackup backup, LoadBackup(directory_, name));
+    RETURN_IF_ERROR(CheckCoverage(backup.descriptor));
+    return references;
+  }
+
   Status RemoveUnreferencedFiles(std::string_view subdirectory,
                                  bool (*is_candidate)(std::string_view)) {
     ASSIGN_OR_RETURN(const auto files, directory_.ListFiles(subdirectory));
     for (const DirectoryEntry& file : files) {
       const std::string path = directory_.GetPath(subdirectory, file.name);
-      if (!is_candidate(file.name) || path_hashes_.contains(ComputeChecksum(path))) continue;
+      if (file.is_directory || !is_candidate(file.name) ||
+          path_hashes_.contains(ComputeChecksum(path)))
+        continue;
       // An operator may have broken the lock, and started a backup that reuses the file.
       RETURN_IF_ERROR(RemoveFileUnderLock(directory_, options_.nonce, path));
       ++result_.removed_file_count;
@@ -105,9 +125,12 @@ class Deletion {
 
 Status CheckFilesPresent(const BackupDirectory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const LoadedBackup backup, LoadBackup(directory, name));
+  if (!backup.file_errors.empty()) return backup.file_errors.front();
   for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
     ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
-    RETURN_IF_ERROR(directory.CheckPartsPresent(manifest));
+    for (const proto::ManifestEntry& entry : manifest.entries()) {
+      RETURN_IF_ERROR(directory.CheckPartIsPresent(FromProto(entry).part));
+    }
   }
   return OkStatus();
 }
@@ -120,10 +143,11 @@ StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& dir
   ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
   if (published_names.size() < kept_count) return std::vector<std::string>();
   ASSIGN_OR_RETURN(std::vector<std::string> names, ListRestorableBackups(directory));
+  if (names.empty()) return names;  // A concurrent deletion has removed them.
+  const std::string latest_name = names.back();
   const std::string& first_kept_name = published_names[published_names.size() - kept_count];
   names.erase(std::ranges::lower_bound(names, first_kept_name), names.end());
   if (names.empty()) return names;
-  const std::string& latest_name = published_names.back();
   if (const Status status = CheckFilesPresent(directory, latest_name); !status.ok()) {
     return AddContext(status, fmt::format("nothing was deleted, because the latest backup, {}, is "
                                           "incomplete; back up again or delete it",
@@ -134,6 +158,13 @@ StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& dir
 
 StatusOr<DeletionResult> DeleteBackups(const BackupDirectory& directory,
                                        const DeletionOptions& options) {
+  FileSystem& file_system = directory.GetFileSystem();
+  const std::string locks_path = directory.GetPath(BackupDirectory::kLocksName);
+  // A copy may lack this subdirectory, and the nodes could not use one that belongs to this user.
+  const absl::Cleanup remove_locks_directory =
+      [&, is_absent = absl::IsNotFound(file_system.ListDirectory(locks_path).status())] {
+        if (is_absent) file_system.RemoveDirectory(locks_path).IgnoreError();
+      };
   RETURN_IF_ERROR(BeginDeletion(directory, options.nonce, options.should_break_locks));
   StatusOr<DeletionResult> result = Deletion(directory, options).Run();
   const Status status = EndDeletion(directory, options.nonce);

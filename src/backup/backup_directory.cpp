@@ -1,9 +1,6 @@
 #include "backup/backup_directory.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <set>
 
 #include "common/hash.h"
 #include "storage/file_operations.h"
@@ -13,6 +10,7 @@
 namespace waybill {
 namespace {
 
+constexpr std::string_view kNamePattern = "00000000T000000.000Z";
 constexpr std::string_view kDescriptorSuffix = ".backup";
 // A manifest of this size has over a million entries.
 constexpr uint64_t kMaxRecordFileBytes = 128 * kMiB;
@@ -53,6 +51,28 @@ Status CheckIsEmpty(FileSystem& file_system, const std::string& path) {
   return OkStatus();
 }
 
+// Never replaces an identity file, although a rename would, and many shared file systems have no
+// other atomic way to name a file. Of two callers, the one that stages its file later removes the
+// other's, unless that has been renamed, which it then sees.
+Status PublishIdentity(FileSystem& file_system, const std::string& path,
+                       const std::string& temporary_path, std::string_view bytes) {
+  RETURN_IF_ERROR(WriteAndSyncFile(file_system, temporary_path, bytes));
+  const std::string pattern =
+      fmt::format("{}.################{}", BackupDirectory::kIdentityName, kTemporarySuffix);
+  ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(path));
+  for (const DirectoryEntry& entry : entries) {
+    const std::string entry_path = JoinPath(path, entry.name);
+    if (!MatchesPattern(entry.name, pattern) || temporary_path.ends_with(entry.name)) continue;
+    RETURN_IF_ERROR(RemoveFileIfPresent(file_system, entry_path));
+  }
+  const std::string identity_path = JoinPath(path, BackupDirectory::kIdentityName);
+  Status status = file_system.OpenFile(identity_path, OpenMode::kRead).status();
+  if (!absl::IsNotFound(status)) return status;
+  status = file_system.RenameFile(temporary_path, identity_path);
+  if (!absl::IsNotFound(status)) return status;
+  return MakeError(StatusCode::kUnavailable, "another node is initializing {}", path);
+}
+
 Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range) {
   for (const proto::ManifestEntry& message : manifest.entries()) {
     const ManifestEntry entry = FromProto(message);
@@ -66,12 +86,15 @@ Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range)
 
 }  // namespace
 
+bool MatchesPattern(std::string_view text, std::string_view pattern) {
+  return std::ranges::equal(text, pattern, [](char actual, char expected) {
+    if (expected != '0' && expected != '#') return actual == expected;
+    return (actual >= '0' && actual <= '9') || (expected == '#' && actual >= 'a' && actual <= 'f');
+  });
+}
+
 Status CheckBackupName(std::string_view name) {
-  constexpr std::string_view kPattern = "00000000T000000.000Z";
-  const auto matches = [](char actual, char expected) {
-    return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
-  };
-  if (std::ranges::equal(name, kPattern, matches)) return OkStatus();
+  if (MatchesPattern(name, kNamePattern)) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "{:?} is not a backup name, such as 20260305T131800.250Z", name);
 }
@@ -121,14 +144,26 @@ StatusOr<BackupDirectory> BackupDirectory::OpenForReading(FileSystem& file_syste
                                                           const std::string& path) {
   StatusOr<BackupDirectory> opened = Open(file_system, path);
   if (opened.ok()) return opened;
-  const BackupDirectory directory(file_system, path, 0);
-  for (const std::string& name : directory.ListBackups().value_or(std::vector<std::string>())) {
+  const std::optional<ClusterId> cluster_id =
+      BackupDirectory(file_system, path, 0).InferClusterId();
+  return cluster_id ? BackupDirectory(file_system, path, *cluster_id) : opened;
+}
+
+std::optional<ClusterId> BackupDirectory::InferClusterId() const {
+  for (const std::string& name : ListBackups().value_or(std::vector<std::string>())) {
     proto::BackupDescriptor descriptor;
-    if (ReadRecordFile(file_system, directory.GetDescriptorPath(name), descriptor).ok()) {
-      return BackupDirectory(file_system, path, descriptor.cluster_id());
+    if (ReadRecordFile(*file_system_, GetDescriptorPath(name), descriptor).ok()) {
+      return descriptor.cluster_id();
     }
   }
-  return opened;
+  for (const auto& subdirectory : ListPartSubdirectories().value_or(std::vector<std::string>())) {
+    for (const auto& file : ListFiles(subdirectory).value_or(std::vector<DirectoryEntry>())) {
+      if (!IsPartFileName(file.name)) continue;
+      const auto description = Part::DescribeFile(*file_system_, GetPath(subdirectory, file.name));
+      if (description.ok()) return description->cluster_id;
+    }
+  }
+  return std::nullopt;
 }
 
 StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
@@ -137,12 +172,18 @@ StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
                                                         uint16_t format_version, uint64_t nonce) {
   if (absl::IsNotFound(Open(file_system, path).status())) {
     RETURN_IF_ERROR(file_system.CreateDirectories(path));
-    RETURN_IF_ERROR(CheckIsEmpty(file_system, path));
     proto::BackupDirectoryIdentity identity;
     identity.set_cluster_id(cluster_id);
-    RETURN_IF_ERROR(ReplaceFileDurably(
-        file_system, path, kIdentityName, EncodeBackupRecord(identity, format_version),
-        fmt::format("{}/{}.{:016x}{}", path, kIdentityName, nonce, kTemporarySuffix)));
+    const std::string temporary_path =
+        fmt::format("{}/{}.{:016x}{}", path, kIdentityName, nonce, kTemporarySuffix);
+    Status status = CheckIsEmpty(file_system, path);
+    if (status.ok()) {
+      status = PublishIdentity(file_system, path, temporary_path,
+                               EncodeBackupRecord(identity, format_version));
+      status.Update(RemoveFileIfPresent(file_system, temporary_path));
+    }
+    // Another node may have initialized the directory meanwhile.
+    if (absl::IsNotFound(Open(file_system, path).status())) RETURN_IF_ERROR(status);
   }
   ASSIGN_OR_RETURN(BackupDirectory directory, Open(file_system, path));
   RETURN_IF_ERROR(directory.CheckOwner(cluster_id));
@@ -200,6 +241,12 @@ StatusOr<proto::BackupDescriptor> BackupDirectory::ReadDescriptor(const std::str
   return descriptor;
 }
 
+std::string_view BackupDirectory::GetManifestOwner(std::string_view file_name) {
+  const std::string pattern =
+      fmt::format("{}-################-################{}", kNamePattern, kManifestSuffix);
+  return MatchesPattern(file_name, pattern) ? file_name.substr(0, kNamePattern.size()) : "";
+}
+
 std::string BackupDirectory::GetManifestPath(
     std::string_view name, const proto::BackupManifestReference& reference) const {
   return GetPath(kManifestsName, FormatManifestFileName(name, reference));
@@ -254,27 +301,28 @@ std::string BackupDirectory::GetPartPath(const PartInfo& info) const {
   return GetPath(GetPartSubdirectory(info), GetPartFileName(info));
 }
 
-Status BackupDirectory::CheckPartsPresent(const proto::BackupManifest& manifest) const {
-  std::set<std::string> listed_subdirectories;
-  absl::flat_hash_map<std::string, uint64_t> sizes_by_path;
-  for (const proto::ManifestEntry& entry : manifest.entries()) {
-    const PartInfo info = FromProto(entry).part;
-    const std::string subdirectory = GetPartSubdirectory(info);
-    if (listed_subdirectories.insert(subdirectory).second) {
-      ASSIGN_OR_RETURN(const auto files, ListFiles(subdirectory));
-      for (const auto& file : files) sizes_by_path[GetPath(subdirectory, file.name)] = file.size;
-    }
-    const std::string path = GetPartPath(info);
-    const auto found = sizes_by_path.find(path);
-    if (found == sizes_by_path.end()) {
-      return MakeError(StatusCode::kDataLoss, "part file {} is missing", path);
-    }
-    if (found->second != info.byte_count) {
-      return MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}", path,
-                       found->second, info.byte_count);
+StatusOr<std::vector<std::string>> BackupDirectory::ListPartSubdirectories() const {
+  ASSIGN_OR_RETURN(const auto entries, ListFiles(kPartsName));
+  std::vector<std::string> subdirectories;
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.is_directory && MatchesPattern(entry.name, "##")) {
+      subdirectories.push_back(JoinPath(kPartsName, entry.name));
     }
   }
-  return OkStatus();
+  return subdirectories;
+}
+
+Status BackupDirectory::CheckPartIsPresent(const PartInfo& info) const {
+  const std::string path = GetPartPath(info);
+  const auto file = file_system_->OpenFile(path, OpenMode::kRead);
+  if (absl::IsNotFound(file.status())) {
+    return MakeError(StatusCode::kDataLoss, "part file {} is missing", path);
+  }
+  RETURN_IF_ERROR(file.status());
+  ASSIGN_OR_RETURN(const uint64_t size, (*file)->GetSize());
+  if (size == info.byte_count) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}", path, size,
+                   info.byte_count);
 }
 
 std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,10 @@ namespace waybill {
 
 // A backup is named after its start time, so names sort by time.
 Status CheckBackupName(std::string_view name);
+
+// Whether text equals pattern, in which '0' stands for any decimal digit and '#' for any lowercase
+// hexadecimal one.
+bool MatchesPattern(std::string_view text, std::string_view pattern);
 
 // Copyable, thread-safe and blocking. A missing or damaged file of a backup is kDataLoss.
 class BackupDirectory {
@@ -27,9 +32,10 @@ class BackupDirectory {
 
   // Changes nothing. Fails with kNotFound unless path is a backup directory.
   static StatusOr<BackupDirectory> Open(FileSystem& file_system, std::string path);
-  // As Open, but a descriptor can stand in for a damaged or missing identity file.
+  // As Open, but a descriptor or a part can stand in for a damaged or missing identity file.
   static StatusOr<BackupDirectory> OpenForReading(FileSystem& file_system, const std::string& path);
-  // Initializes path if it is absent or empty. Fails unless it then belongs to cluster_id.
+  // Initializes path if it is absent or empty. Fails unless it then belongs to cluster_id, and
+  // with kUnavailable if a concurrent initialization has interfered.
   static StatusOr<BackupDirectory> OpenOrCreate(FileSystem& file_system, const std::string& path,
                                                 ClusterId cluster_id, uint16_t format_version,
                                                 uint64_t nonce);
@@ -47,6 +53,8 @@ class BackupDirectory {
   std::string GetDescriptorPath(std::string_view name) const;
   StatusOr<proto::BackupDescriptor> ReadDescriptor(const std::string& name) const;
 
+  // The name of the backup that a manifest file belongs to. Empty for any other file_name.
+  static std::string_view GetManifestOwner(std::string_view file_name);
   std::string GetManifestPath(std::string_view name,
                               const proto::BackupManifestReference& reference) const;
   StatusOr<proto::BackupManifest> ReadManifest(
@@ -58,9 +66,11 @@ class BackupDirectory {
   static std::string GetPartSubdirectory(const PartInfo& info);
   static std::string GetPartFileName(const PartInfo& info);
   static bool IsPartFileName(std::string_view name);
+  // Relative to the directory.
+  StatusOr<std::vector<std::string>> ListPartSubdirectories() const;
   std::string GetPartPath(const PartInfo& info) const;
-  // Fails unless every part of manifest has a file of the right size.
-  Status CheckPartsPresent(const proto::BackupManifest& manifest) const;
+  // Fails unless the part has a file of the right size.
+  Status CheckPartIsPresent(const PartInfo& info) const;
   // Performs no I/O. A read of the result keeps its file open.
   std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
 
@@ -70,6 +80,9 @@ class BackupDirectory {
  private:
   BackupDirectory(FileSystem& file_system, std::string path, ClusterId cluster_id)
       : file_system_(&file_system), path_(std::move(path)), cluster_id_(cluster_id) {}
+
+  // Null if no descriptor or part is readable.
+  std::optional<ClusterId> InferClusterId() const;
 
   FileSystem* file_system_;
   std::string path_;

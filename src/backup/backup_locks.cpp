@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <set>
 
 #include "common/hash.h"
@@ -26,14 +27,19 @@ std::string GetDeletionLockName(uint64_t nonce) {
   return fmt::format("{:016x}{}", nonce, kDeletionLockSuffix);
 }
 
-bool IsLockName(std::string_view file_name) {
-  return file_name.ends_with(kBackupLockSuffix) || file_name.ends_with(kDeletionLockSuffix);
-}
-
 // The backup that a lock or a staged file belongs to, or nothing.
 std::string_view GetOwnerName(std::string_view file_name) {
+  constexpr std::string_view kNoncePattern = "-################-";
   const std::string_view name = file_name.substr(0, file_name.find('-'));
-  return CheckBackupName(name).ok() ? name : "";
+  const std::string_view suffix = file_name.substr(name.size());
+  const bool is_owned = suffix == kBackupLockSuffix ||
+                        MatchesPattern(suffix.substr(0, kNoncePattern.size()), kNoncePattern);
+  return is_owned && CheckBackupName(name).ok() ? name : "";
+}
+
+bool IsLockName(std::string_view file_name) {
+  return (file_name.ends_with(kBackupLockSuffix) && !GetOwnerName(file_name).empty()) ||
+         MatchesPattern(file_name, fmt::format("################{}", kDeletionLockSuffix));
 }
 
 // entry is a file or a deletion's lock.
@@ -72,7 +78,7 @@ Status ReleaseLocks(const BackupDirectory& directory,
       continue;
     }
     for (const DirectoryEntry& file : manifests) {
-      if (GetOwnerName(file.name) != name) continue;
+      if (BackupDirectory::GetManifestOwner(file.name) != name) continue;
       RETURN_IF_ERROR(RemoveEntry(directory, BackupDirectory::kManifestsName, file));
     }
   }
@@ -109,7 +115,7 @@ Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) 
   if (names.empty() || names.back() < name) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition,
                    "{} has the backup {}, which is not older than the new one, {}; check the "
-                   "clocks of the coordinators",
+                   "clocks, or remove a backup from the future with `waybill backup delete`",
                    directory.GetPath(), names.back(), name);
 }
 
@@ -131,7 +137,11 @@ Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
   }));
   FileSystem& file_system = directory.GetFileSystem();
   const std::string lock_name = GetBackupLockName(name);
-  RETURN_IF_ERROR(WriteAndSyncFile(file_system, directory.GetPath(kLocksName, lock_name), ""));
+  // An earlier attempt may have created the file, with an owner that this node cannot write as.
+  if (Status status = WriteAndSyncFile(file_system, directory.GetPath(kLocksName, lock_name), "");
+      !status.ok() && (IsSyncFailure(status) || !CheckBackupLock(directory, name).ok())) {
+    return status;
+  }
   RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kLocksName)));
   // Other nodes may have finished the backup while this one was paused.
   if (Status status = CheckIsLatest(directory, name); !status.ok()) {
@@ -146,6 +156,12 @@ Status CheckBackupLock(const BackupDirectory& directory, std::string_view name) 
   Status status = directory.GetFileSystem().OpenFile(path, OpenMode::kRead).status();
   if (!absl::IsNotFound(status)) return status;
   return MakeError(StatusCode::kNotFound, "the lock file {} is missing", path);
+}
+
+StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name) {
+  const Status status = CheckBackupLock(directory, name);
+  if (!status.ok() && !absl::IsNotFound(status)) return status;
+  return status.ok();
 }
 
 Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
@@ -194,8 +210,14 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name) {
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {
   const std::string lock_name = GetDeletionLockName(nonce);
   absl::Cleanup release_lock = [&] { EndDeletion(directory, nonce).IgnoreError(); };
-  RETURN_IF_ERROR(
-      directory.GetFileSystem().CreateDirectories(directory.GetPath(kLocksName, lock_name)));
+  FileSystem& file_system = directory.GetFileSystem();
+  const std::string lock_path = directory.GetPath(kLocksName, lock_name);
+  Status status = file_system.CreateDirectories(lock_path);
+  // A directory needs a free block, and an empty file does not.
+  if (absl::IsResourceExhausted(status)) {
+    status = file_system.OpenFile(lock_path, OpenMode::kWrite).status();
+  }
+  RETURN_IF_ERROR(status);
   if (should_break_locks) {
     RETURN_IF_ERROR(ReleaseLocks(directory, [&](std::string_view file_name) {
       return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
@@ -215,12 +237,14 @@ Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
   const std::string lock_path = directory.GetPath(kLocksName, GetDeletionLockName(nonce));
   const std::string removed_path = JoinPath(lock_path, kRemovedFileName);
   const Status status = file_system.RenameFile(path, removed_path);
-  if (absl::IsNotFound(status)) {
-    return AddContext(file_system.ListDirectory(lock_path).status(),
-                      "the deletion has lost its lock");
+  if (status.ok()) return RemoveFileIfPresent(file_system, removed_path);
+  ASSIGN_OR_RETURN(const auto locks, directory.ListFiles(kLocksName));
+  const auto lock = std::ranges::find(locks, GetDeletionLockName(nonce), &DirectoryEntry::name);
+  if (lock == locks.end()) {
+    return MakeError(StatusCode::kNotFound, "the deletion has lost its lock, {}", lock_path);
   }
-  RETURN_IF_ERROR(status);
-  return RemoveFileIfPresent(file_system, removed_path);
+  if (!lock->is_directory) return RemoveFileIfPresent(file_system, path);
+  return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce) {

@@ -11,6 +11,7 @@ namespace waybill {
 // with kUnavailable while a deletion holds its lock.
 Status BeginBackup(const BackupDirectory& directory, const std::string& name);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
+StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name);
 // Renames a file from staging/, unless the backup has lost its lock. Whoever removes the lock then
 // removes the staged files, so a caller that is paused at any point publishes nothing afterwards.
 Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
@@ -29,7 +30,8 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name);
 // been published yet can be published before EndDeletion.
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks);
 // Removes path if it exists, unless the deletion has lost its lock. That lock is a directory, into
-// which the file is renamed first, so no pause can separate the check from the removal.
+// which the file is renamed first, so no pause can separate the check from the removal. On a
+// full file system it is a file, which is only checked.
 Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
                            const std::string& path);
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce);

@@ -1,5 +1,7 @@
 #include "backup/backup_service.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 
 namespace waybill {
@@ -12,11 +14,7 @@ constexpr size_t kMaxJobCount = 16;
 
 BackupService::BackupService(Runtime& runtime, ReplicaSet& replicas, TopologyWatcher& topology,
                              const BackupOptions& options)
-    : runtime_(runtime),
-      replicas_(replicas),
-      topology_(topology),
-      options_(options),
-      worker_(runtime) {}
+    : runtime_(runtime), replicas_(replicas), topology_(topology), options_(options) {}
 
 void BackupService::AddMethods(RpcServer& server) {
   server.AddMethod(kRunBackupTaskMethod, [this](proto::BackupTaskRequest request) {
@@ -24,8 +22,14 @@ void BackupService::AddMethods(RpcServer& server) {
   });
 }
 
-void BackupService::Start(NodeContext& context) {
-  runner_.emplace(context, replicas_, topology_, worker_, options_);
+void BackupService::Start(NodeContext& context) { node_ = &context; }
+
+void BackupService::RemoveIdleWorkers() {
+  std::erase_if(workers_, [this](const auto& worker) {
+    return worker.second.GetJobCount() == 0 && std::ranges::none_of(jobs_, [&](const auto& job) {
+             return job.second->request.directory() == worker.first;
+           });
+  });
 }
 
 // A handler may still hold a stopped job.
@@ -41,7 +45,7 @@ void BackupService::StopJobs(Predicate predicate) {
 
 Task<StatusOr<proto::BackupTaskResponse>> BackupService::HandleTask(
     proto::BackupTaskRequest request) {
-  if (!runner_) co_return absl::UnavailableError("the node is starting");
+  if (node_ == nullptr) co_return absl::UnavailableError("the node is starting");
   const JobKey key{request.request_id(), request.kind(), FromProto(request.range().hash_range())};
   if (key.kind == proto::BACKUP_TASK_KIND_ABORT_BACKUP ||
       key.kind == proto::BACKUP_TASK_KIND_ABORT_RESTORE) {
@@ -73,7 +77,10 @@ Task<> BackupService::RunJob(Job& job) {
   proto::BackupTaskResponse& response = job.response;
   *response.mutable_range() = job.request.range();
   *response.mutable_counts() = job.request.range().counts();
-  const Status status = co_await runner_->RunTask(job.request, response);
+  RemoveIdleWorkers();
+  DirectoryWorker& worker = workers_.try_emplace(job.request.directory(), runtime_).first->second;
+  const BackupTaskRunner runner(*node_, replicas_, topology_, worker, options_);
+  const Status status = co_await runner.RunTask(job.request, response);
   if (status.ok()) {
     response.mutable_range()->set_is_done(true);
     *response.mutable_range()->mutable_counts() = response.counts();

@@ -2,7 +2,7 @@
 
 #include <map>
 #include <memory>
-#include <optional>
+#include <string>
 
 #include "backup/backup_tasks.h"
 #include "rpc/rpc_server.h"
@@ -21,9 +21,6 @@ class BackupService {
   void AddMethods(RpcServer& server);
   // Until then, requests get kUnavailable.
   void Start(NodeContext& context);
-
-  // Whether a thread may be blocked in the backup file system, now or when the tasks are destroyed.
-  bool IsUsingFileSystem() const { return worker_.GetJobCount() > 0 || !jobs_.empty(); }
 
  private:
   struct JobKey {
@@ -45,6 +42,7 @@ class BackupService {
   Task<StatusOr<proto::BackupTaskResponse>> HandleTask(proto::BackupTaskRequest request);
   Task<> RunJob(Job& job);
   Task<> ExpireLeases();
+  void RemoveIdleWorkers();
   template <typename Predicate>
   void StopJobs(Predicate predicate);
 
@@ -52,8 +50,8 @@ class BackupService {
   ReplicaSet& replicas_;
   TopologyWatcher& topology_;
   const BackupOptions& options_;
-  DirectoryWorker worker_;
-  std::optional<BackupTaskRunner> runner_;
+  NodeContext* node_ = nullptr;
+  std::map<std::string, DirectoryWorker> workers_;  // By the directory in the request.
   std::map<JobKey, std::shared_ptr<Job>> jobs_;
   TaskScope lease_task_;
 };

@@ -1,13 +1,20 @@
 #include "backup/backup_tasks.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
+
+// Keeps a job far below its timeout on a slow file system, whatever the size of the backup.
+constexpr size_t kCheckedPartsPerJob = 256;
 
 // For a file that another node has written or read.
 Status AddMountHint(const Status& status) {
@@ -33,16 +40,23 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
                                                const proto::BackupDescriptor& descriptor) {
   proto::BackupTotals totals;
   for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
-    const auto add_manifest = [totals, reference](
-                                  const BackupDirectory& directory,
-                                  const std::string& name) -> StatusOr<proto::BackupTotals> {
-      ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
-      RETURN_IF_ERROR(directory.CheckPartsPresent(manifest));
-      proto::BackupTotals sum = totals;
-      AddToTotals(manifest, sum);
-      return sum;
+    const auto read_manifest = [reference](const BackupDirectory& directory,
+                                           const std::string& name) {
+      return directory.ReadManifest(name, reference);
     };
-    CO_ASSIGN_OR_RETURN(totals, co_await RunOnDirectory(context, add_manifest));
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await RunOnDirectory(context, read_manifest));
+    AddToTotals(manifest, totals);
+    for (int index = 0; index < manifest.entries_size();) {
+      std::vector<PartInfo> parts;
+      for (; index < manifest.entries_size() && parts.size() < kCheckedPartsPerJob; ++index) {
+        parts.push_back(FromProto(manifest.entries(index)).part);
+      }
+      const auto check_parts = [parts](const BackupDirectory& directory, const std::string&) {
+        for (const PartInfo& part : parts) RETURN_IF_ERROR(directory.CheckPartIsPresent(part));
+        return OkStatus();
+      };
+      CO_RETURN_IF_ERROR(co_await RunOnDirectory(context, check_parts));
+    }
   }
   co_return totals;
 }
@@ -87,13 +101,28 @@ Task<Status> BeginRestore(BackupTaskContext& context) {
   co_return OkStatus();
 }
 
+// Such a coordinator ignores file_errors, and compares the restored events only with the totals,
+// which lack those of a lost manifest too.
+bool HasRelease1Coordinator(const Topology& topology) {
+  return std::ranges::any_of(topology.GetMessage().processes(), [](const proto::Process& process) {
+    return process.role() == proto::ROLE_COORDINATOR &&
+           IsOutdated(process, kRestoreDetailsFeature.first_version);
+  });
+}
+
 Task<Status> RunRestoreTask(const BackupTaskContext& context,
                             const proto::BackupTaskRequest& request) {
   StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
   if (!backup.ok() || request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
     co_return AddMountHint(backup.status());
   }
-  co_return co_await RestoreRange(context, *std::move(backup), request.start_version());
+  const Status coverage = CheckCoverage(backup->descriptor);
+  CO_RETURN_IF_ERROR(co_await RestoreRange(context, *std::move(backup), request.start_version()));
+  if (coverage.ok() || !HasRelease1Coordinator(*context.node.topology)) co_return OkStatus();
+  co_return MakeError(StatusCode::kDataLoss,
+                      "backup {} lacks its descriptor and a manifest: {}; to restore all of its "
+                      "other events, upgrade the coordinators and repeat the restore",
+                      context.name, coverage);
 }
 
 }  // namespace

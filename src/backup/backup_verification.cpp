@@ -10,10 +10,7 @@ constexpr int kConcurrentPartCount = 8;
 
 struct Verifier {
   void AddResult(Status status) {
-    if (status.ok()) return;
-    if (++result.error_count <= BackupVerification::kMaxListedErrorCount) {
-      result.errors.push_back(std::move(status));
-    }
+    if (!status.ok()) result.errors.push_back(std::move(status));
   }
 
   Task<> VerifyParts(const proto::BackupManifest& manifest, int& next_index) {

@@ -8,13 +8,10 @@
 namespace waybill {
 
 struct BackupVerification {
-  static constexpr size_t kMaxListedErrorCount = 1000;
-
   proto::BackupTotals totals;
   uint64_t checked_part_count = 0;
   uint64_t checked_byte_count = 0;
   // One for each missing or damaged file, which it names.
-  uint64_t error_count = 0;
   std::vector<Status> errors;
 };
 

@@ -2,17 +2,20 @@
 
 #include <memory>
 
+#include "backup/limited_worker_pool.h"
 #include "runtime/runtime.h"
 #include "storage/job_runner.h"
 
 namespace waybill {
 
-// Runs a node's calls to the backup file system, which may hang or fail without affecting the node:
-// they have their own threads, a timeout and a bounded queue, and a failed sync fails only its job.
+// Runs a node's calls to one backup directory, which may hang or fail without affecting the node or
+// other directories: they have their own threads, a timeout and a bounded queue, and a failed sync
+// fails only its job.
 class DirectoryWorker {
  public:
   static constexpr Duration kJobTimeout = 60s;
   static constexpr int64_t kMaxJobCount = 64;
+  static constexpr size_t kMaxThreadCount = 8;
 
   explicit DirectoryWorker(Runtime& runtime) : runtime_(runtime) {}
 
@@ -25,7 +28,7 @@ class DirectoryWorker {
     if (GetJobCount() >= kMaxJobCount) co_return MakeTimeoutError();
     const Future<Result> future;
     TaskScope scope;
-    scope.Spawn(StoreResult(future, RunOnWorker(runtime_.workers, Lane::kBackup,
+    scope.Spawn(StoreResult(future, RunOnWorker(*workers_, Lane::kBackup,
                                                 [work = std::move(work), token = token_]() mutable {
                                                   return work();
                                                 })));
@@ -42,14 +45,16 @@ class DirectoryWorker {
   // destroys the object.
   template <typename Value, typename... Arguments>
   std::shared_ptr<Value> MakeShared(Arguments&&... arguments) {
-    const auto destroy = [&workers = runtime_.workers,
+    const auto destroy = [&all_workers = runtime_.workers, weak_workers = std::weak_ptr(workers_),
                           weak_token = std::weak_ptr(token_)](Value* pointer) {
-      workers.SubmitJob(
-          Lane::kBackup,
-          [value = std::unique_ptr<Value>(pointer), token = weak_token.lock()]() mutable {
-            value.reset();
-          },
-          [] {});
+      const std::shared_ptr<WorkerPool> workers = weak_workers.lock();
+      (workers ? *workers : all_workers)
+          .SubmitJob(
+              Lane::kBackup,
+              [value = std::unique_ptr<Value>(pointer), token = weak_token.lock()]() mutable {
+                value.reset();
+              },
+              [] {});
     };
     return {new Value(std::forward<Arguments>(arguments)...), destroy};
   }
@@ -69,6 +74,8 @@ class DirectoryWorker {
   }
 
   Runtime& runtime_;
+  const std::shared_ptr<WorkerPool> workers_ =
+      std::make_shared<LimitedWorkerPool>(runtime_.workers, kMaxThreadCount);
   const std::shared_ptr<char> token_ = std::make_shared<char>();
 };
 

@@ -86,6 +86,7 @@ void AddOperationMetrics(const proto::ClusterStatusResponse& status, MetricSet& 
   std::array<size_t, proto::OperationState_ARRAYSIZE> counts{};
   int64_t failure_time_us = 0;
   int64_t backup_time_us = 0;
+  uint64_t backup_version = 0;
   uint64_t remaining_byte_count = 0;
   for (const proto::OperationStatus& entry : status.operations()) {
     const proto::Operation& operation = entry.operation();
@@ -95,8 +96,11 @@ void AddOperationMetrics(const proto::ClusterStatusResponse& status, MetricSet& 
     if (operation.state() == proto::OPERATION_STATE_FAILED) {
       failure_time_us = std::max(failure_time_us, operation.finish_time_us());
     } else if (operation.state() == proto::OPERATION_STATE_DONE &&
-               operation.spec().kind() == proto::OPERATION_KIND_BACKUP) {
-      backup_time_us = std::max(backup_time_us, operation.start_time_us());
+               operation.spec().kind() == proto::OPERATION_KIND_BACKUP &&
+               operation.version() >= backup_version) {
+      // The last in the log, because a wrong clock may have dated an earlier one in the future.
+      backup_version = operation.version();
+      backup_time_us = operation.start_time_us();
     }
   }
   for (size_t state = 0; state < counts.size(); ++state) {

@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "common/integer_text.h"
+#include "coordinator/operations/backup_status.h"
 #include "gateway/operation_json.h"
 #include "gateway/read_request.h"
 #include "gateway/settings_json.h"
@@ -99,6 +100,15 @@ EndpointResult SubmitOperation(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const auto request, ReadSubmitRequest(call));
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call.router.CallCoordinator(kSubmitOperationMethod, request));
+  // An older coordinator answers with the running operation in these cases too.
+  const proto::Operation& operation = response.status().operation();
+  if (operation.id() != 0 && operation.request_id() != request.request_id() &&
+      (DependsOnStartTime(request.spec()) ||
+       operation.state() == proto::OPERATION_STATE_CANCELLING)) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "operation {} has the same parameters; wait for it or cancel it",
+                        operation.id());
+  }
   co_return MakeJsonResponse(RenderOperation(response.status()));
 }
 

@@ -1,5 +1,7 @@
 #include "cli/client/backup_commands.h"
 
+#include <simdjson.h>
+
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -68,11 +70,11 @@ Json RenderVerification(const std::string& name, const BackupVerification& verif
   Json errors = Json::array();
   for (const Status& error : verification.errors) errors.push_back(GetMessage(error));
   return {{"name", name},
-          {"ok", verification.error_count == 0},
+          {"ok", verification.errors.empty()},
           {"events", verification.totals.row_count()},
           {"checked_parts", verification.checked_part_count},
           {"checked_bytes", verification.checked_byte_count},
-          {"error_count", verification.error_count},
+          {"error_count", verification.errors.size()},
           {"errors", std::move(errors)}};
 }
 
@@ -80,7 +82,7 @@ std::string FormatVerification(const std::string& name, const BackupVerification
   std::string text;
   for (const Status& error : verification.errors) text += EscapeText(GetMessage(error)) + '\n';
   return text + fmt::format("Backup {} is {}: {} in {}, {}.\n", name,
-                            verification.error_count == 0 ? "intact" : "DAMAGED",
+                            verification.errors.empty() ? "intact" : "DAMAGED",
                             FormatCount(verification.totals.row_count(), "event"),
                             FormatCount(verification.totals.part_count(), "part"),
                             FormatByteCount(verification.totals.byte_count()));
@@ -118,6 +120,12 @@ Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format) {
     return MakeError(StatusCode::kInvalidArgument, "cannot resolve {:?}: {}", options.directory,
                      error.message());
   }
+  if (!simdjson::validate_utf8(absolute_options.directory)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the directory {:?} is not valid UTF-8; rename it, or name a symbolic link to it",
+        absolute_options.directory);
+  }
   return RunSubmitOperation(absolute_options, format);
 }
 
@@ -153,7 +161,7 @@ Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat form
   uint64_t error_count = 0;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const auto verification, RunTask(VerifyWithProgress, directory, name));
-    error_count += verification.error_count;
+    error_count += verification.errors.size();
     reports.push_back(RenderVerification(name, verification));
     if (format == OutputFormat::kText) PrintText(FormatVerification(name, verification));
   }

@@ -1,6 +1,9 @@
 #include "cli/flags/command_set.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
+#include <string>
 
 #include "cli/flags/command_line.h"
 #include "cli/flags/config_file.h"
@@ -30,6 +33,23 @@ void ApplyConfigFile(CLI::App& command, const std::string& path) {
     } catch (const CLI::ParseError& error) {
       throw CLI::ConfigError(fmt::format("{}: {}", location, error.what()));
     }
+  }
+}
+
+// CLI11 would read an integer with a leading zero as octal.
+void ReadIntegersAsDecimal(CLI::App& command) {
+  const auto remove_leading_zeros = [](const std::string& text) {
+    int64_t value = 0;
+    return absl::SimpleAtoi(text, &value) ? std::to_string(value) : text;
+  };
+  for (CLI::Option* const option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
+      option->transform(remove_leading_zeros);
+    }
+  }
+  for (CLI::App* const subcommand : command.get_subcommands(nullptr)) {
+    ReadIntegersAsDecimal(*subcommand);
   }
 }
 
@@ -81,6 +101,7 @@ void CommandSet::AddConfigFlag(CLI::App& command, std::vector<std::string> requi
 
 const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
                                                       const char* const* arguments) {
+  ReadIntegersAsDecimal(root_);
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::ExtrasError&) {

@@ -198,8 +198,8 @@ StatusOr<const proto::Operation*> FindRepeatedOperation(const OperationMap& oper
       return MakeError(StatusCode::kInvalidArgument,
                        "the request_id belongs to operation {}, which has other parameters", id);
     }
-    // A running backup may lack the events that were acknowledged before this request.
-    if (is_equal && !HasFinished(operation) && spec.kind() != proto::OPERATION_KIND_BACKUP) {
+    if (is_equal && operation.state() == proto::OPERATION_STATE_RUNNING &&
+        !DependsOnStartTime(spec)) {
       running_operation = &operation;
     }
   }

@@ -4,6 +4,7 @@
 
 #include "coordinator/operations/backup_status.h"
 #include "manifest/quorum.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -22,11 +23,26 @@ void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileEr
   }
 }
 
+// Release 1 reuses a damaged file. After a pause it recreates a staged file that a commit has
+// removed, and renames it, with zeros for the earlier bytes, over the part in the finished backup.
+bool RunsRelease1(const proto::Process& process) { return IsOutdated(process, 2); }
+
+NodeSet PreferUpgradedNodes(const ClusterView& view, const NodeSet& nodes) {
+  NodeSet upgraded_nodes;
+  for (const NodeId id : nodes) {
+    if (!RunsRelease1(*view.nodes[id].process)) upgraded_nodes.push_back(id);
+  }
+  return upgraded_nodes.empty() ? nodes : upgraded_nodes;
+}
+
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
                            const proto::BackupProgress& progress)
-    : clock_(clock), client_(client), file_errors_(progress.file_errors()) {
+    : clock_(clock),
+      client_(client),
+      file_errors_(progress.file_errors()),
+      is_resumed_(progress.phase() != proto::BACKUP_PHASE_CHECKING) {
   const auto& ranges = progress.ranges();
   if (ranges.empty()) ToProto(HashRange(), ranges_[0].report.mutable_range()->mutable_hash_range());
   for (const proto::RangeProgress& range : ranges) {
@@ -43,7 +59,26 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
     StartTasks(request, last_error, tasks);
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
-  co_return error_;
+  if (!error_.ok() || request.kind() != proto::BACKUP_TASK_KIND_COPY_RANGE) co_return error_;
+  co_return co_await StopRelease1Copiers(std::move(request), last_error);
+}
+
+Task<Status> BackupRanges::StopRelease1Copiers(proto::BackupTaskRequest request,
+                                               Status& last_error) {
+  // Unlike the abort of a backup, this task stops the others without touching the directory.
+  request.set_kind(proto::BACKUP_TASK_KIND_ABORT_RESTORE);
+  std::vector<NodeId> node_ids;
+  for (const ClusterView view = client_.MakeView(); const NodeId id : view.nodes.GetIds()) {
+    if (RunsRelease1(*view.nodes[id].process) &&
+        (abandoned_node_ids_.contains(id) || (is_resumed_ && !view.ListShardsOfNode(id).empty()))) {
+      node_ids.push_back(id);
+    }
+  }
+  for (const NodeId id : node_ids) {
+    CO_RETURN_IF_ERROR(AddContext(co_await client_.RunOnNode(id, request, last_error),
+                                  "a node with release 1 may still be copying a part"));
+  }
+  co_return OkStatus();
 }
 
 void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& last_error,
@@ -62,12 +97,12 @@ void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& l
     const ShardView& shard = view.GetShardOfHash(first_hash);
     CutRange(range, shard.message->hash_range().last());
     range.shard_byte_count = shard.totals.byte_count;
-    const size_t ready_count = shard.ListNodes(&ReplicaView::IsReady).size();
-    if ((is_restore ? !HasWriteQuorum(ready_count) : ready_count == 0) ||
+    const NodeSet nodes = shard.ListNodes(&ReplicaView::IsReady);
+    if ((is_restore ? !HasWriteQuorum(nodes.size()) : nodes.empty()) ||
         !shard.message->restoring_replica_ids().empty()) {
       unavailable_shard_id_ = shard.GetId();
     } else if (clock_.GetTime() >= range.retry_time) {
-      range.node_id = ChooseNode(shard, range);
+      range.node_id = ChooseNode(PreferUpgradedNodes(view, nodes), range);
       if (range.node_id == 0) continue;
       tasks.Spawn(RunTask(range, *view.nodes[range.node_id].process, request, last_error));
     }
@@ -86,13 +121,12 @@ void BackupRanges::CutRange(RangeState& range, uint64_t last_hash) {
 }
 
 // Returns 0 if the range has to wait.
-NodeId BackupRanges::ChooseNode(const ShardView& shard, const RangeState& range) const {
+NodeId BackupRanges::ChooseNode(NodeSet nodes, const RangeState& range) const {
   const auto count_tasks = [this](NodeId id) {
     const auto found = task_counts_.find(id);
     return found == task_counts_.end() ? 0 : found->second;
   };
   // The first replica is usually the writer.
-  NodeSet nodes = shard.ListNodes(&ReplicaView::IsReady);
   std::ranges::reverse(nodes);
   const NodeId id = range.failure_count == 0 ? std::ranges::min(nodes, {}, count_tasks)
                                              : nodes[range.failure_count % nodes.size()];
@@ -103,6 +137,7 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
                              proto::BackupTaskRequest request, Status& last_error) {
   *request.mutable_range() = range.report.range();
   const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
+  const uint64_t initial_part_count = request.range().counts().copied_part_count();
   ++task_counts_[node.id()];
   const Status status = co_await client_.RunTask(node, std::move(request), range.report);
   --task_counts_[node.id()];
@@ -112,11 +147,16 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
 
   last_error = status;
   proto::BackupTaskResponse& report = range.report;
+  if (!report.is_finished()) abandoned_node_ids_.insert(node.id());
+  // Under load every attempt finds new parts, so copying one is not enough.
+  const bool has_backup_progressed = report.counts().copied_part_count() > initial_part_count &&
+                                     report.remaining_byte_count() < range.min_remaining_byte_count;
+  if (has_backup_progressed) range.min_remaining_byte_count = report.remaining_byte_count();
   // The parts that a backup has copied stay in the directory, but a restore repeats its last rows.
   if (report.counts().copied_byte_count() > 0) {
     *report.mutable_range()->mutable_counts() = report.counts();
   }
-  if (CountRestoredEvents(report.range().counts()) > initial_event_count) {
+  if (has_backup_progressed || CountRestoredEvents(report.range().counts()) > initial_event_count) {
     range.failure_count = 0;
     range.backoff.Reset();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coordinator/operations/backup_task_client.h"
 
@@ -16,7 +17,8 @@ class BackupRanges {
   // If progress has no ranges, it starts from the beginning.
   BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
 
-  // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
+  // request lacks only the range. Keeps the cause of the last failed attempt in last_error. After
+  // a backup's tasks have succeeded, no node can damage their files.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
 
   // A bounded sample of the files that the tasks of a restore could not read.
@@ -31,14 +33,17 @@ class BackupRanges {
     proto::BackupTaskResponse report;  // Its range is the checkpoint.
     NodeId node_id = 0;                // Not 0 while a task is running.
     uint64_t shard_byte_count = 0;
-    int failure_count = 0;
+    int failure_count = 0;  // Since the last attempt that made progress.
+    // The fewest bytes that a failed attempt at a backup has left to copy.
+    uint64_t min_remaining_byte_count = UINT64_MAX;
     Backoff backoff = BackupTaskClient::kRetryBackoff;
     TimePoint retry_time = TimePoint::min();
   };
 
   void StartTasks(const proto::BackupTaskRequest& request, Status& last_error, TaskScope& tasks);
   void CutRange(RangeState& range, uint64_t last_hash);
-  NodeId ChooseNode(const ShardView& shard, const RangeState& range) const;
+  NodeId ChooseNode(NodeSet nodes, const RangeState& range) const;
+  Task<Status> StopRelease1Copiers(proto::BackupTaskRequest request, Status& last_error);
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
                  Status& last_error);
   size_t CountDoneRanges() const;
@@ -48,6 +53,10 @@ class BackupRanges {
   FileErrors file_errors_;
   std::map<uint64_t, RangeState> ranges_;  // By first hash.
   std::map<NodeId, int> task_counts_;
+  // The nodes that may still run a task of this backup which nobody polls.
+  std::set<NodeId> abandoned_node_ids_;
+  // Whether an earlier appender may have left such a task on any node.
+  const bool is_resumed_;
   ShardId unavailable_shard_id_ = 0;
   Status error_;
   Signal task_ended_;

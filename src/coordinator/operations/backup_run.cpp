@@ -127,6 +127,8 @@ Task<Status> BackupRun::RunBackup() {
         MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
     progress_.set_phase(proto::BACKUP_PHASE_COPYING);
   }
+  // A successor must know that nodes may have tasks.
+  while (logged_phase_ == proto::BACKUP_PHASE_CHECKING) co_await phase_logged_.Wait();
   CO_RETURN_IF_ERROR(
       co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_COPY_RANGE), last_error_));
   co_return co_await CommitBackup();
@@ -149,11 +151,22 @@ Task<Status> BackupRun::CommitBackup() {
   co_return OkStatus();
 }
 
+// One node may see an outdated copy of the directory, so the latest backup is the latest that any
+// node sees. That node then fails the check of the descriptor.
+Task<StatusOr<proto::BackupTaskResponse>> BackupRun::FindBackup() {
+  const auto request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
+  CO_ASSIGN_OR_RETURN(auto latest, co_await client_.RunOnAnyNode(request, last_error_));
+  if (!request.name().empty()) co_return latest;
+  const auto keep_latest = [&latest](const proto::BackupTaskResponse& response) {
+    if (response.name() > latest.name()) latest = response;
+  };
+  CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(request, kCheckTimeout, keep_latest));
+  co_return latest;
+}
+
 Task<Status> BackupRun::RunRestore() {
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
-    const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await client_.RunOnAnyNode(begin_request, last_error_));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await FindBackup());
     progress_.set_name(response.name());
     *progress_.mutable_totals() = response.totals();
     CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(

@@ -27,6 +27,7 @@ class BackupRun {
   Task<> StoreResult(Task<Status> task);
   Task<Status> RunBackup();
   Task<Status> CommitBackup();
+  Task<StatusOr<proto::BackupTaskResponse>> FindBackup();
   Task<Status> RunRestore();
   Status CheckRestoreIsComplete() const;
   Task<Status> AbortTasks();

@@ -10,6 +10,12 @@ inline bool IsBackupOrRestore(const proto::OperationSpec& spec) {
          spec.kind() == proto::OPERATION_KIND_RESTORE;
 }
 
+// Whether a running operation with an equal spec may do less than a new one: it lacks the later
+// events, or has chosen a backup that is no longer the latest.
+inline bool DependsOnStartTime(const proto::OperationSpec& spec) {
+  return IsBackupOrRestore(spec) && spec.backup_name().empty();
+}
+
 // Checks the directory and the backup name, which only these two kinds have.
 Status CheckBackupFields(const proto::OperationSpec& spec);
 // Refuses a second unfinished operation of the kind, and names the backup.

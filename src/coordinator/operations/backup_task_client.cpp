@@ -51,21 +51,37 @@ Task<StatusOr<proto::BackupTaskResponse>> BackupTaskClient::RunOnAnyNode(
   co_return MakeExhaustedError(last_error);
 }
 
-Task<Status> BackupTaskClient::RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout) {
+Task<Status> BackupTaskClient::RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout,
+                                             ResponseHandler on_success) {
   Status error;
   TaskGroup tasks;
   for (proto::Process& node : ListNodes()) {
-    tasks.Spawn(RunAndRecordError(std::move(node), request, error));
+    tasks.Spawn(RunAndRecordError(std::move(node), request, on_success, error));
   }
   co_await tasks.WaitForAll(clock_, clock_.GetTime() + timeout);
   co_return error;
 }
 
 Task<> BackupTaskClient::RunAndRecordError(proto::Process node, proto::BackupTaskRequest request,
-                                           Status& error) {
+                                           const ResponseHandler& on_success, Status& error) {
   proto::BackupTaskResponse response;
   const Status status = co_await RunTask(std::move(node), std::move(request), response);
+  if (status.ok() && on_success) on_success(response);
   if (!IsRetryable(status)) error.Update(status);
+}
+
+Task<Status> BackupTaskClient::RunOnNode(NodeId node_id, proto::BackupTaskRequest request,
+                                         Status& last_error) {
+  Backoff backoff = kRetryBackoff;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (attempt > 0) co_await SleepFor(clock_, backoff.GetNextDelay());
+    const proto::Process node = *MakeView().GetTopology().FindProcess(node_id);
+    if (node.role() != proto::ROLE_NODE) co_return OkStatus();
+    proto::BackupTaskResponse response;
+    last_error = co_await RunTask(node, request, response);
+    if (!IsRetryable(last_error)) co_return last_error;
+  }
+  co_return MakeExhaustedError(last_error);
 }
 
 Status BackupTaskClient::MakeExhaustedError(const Status& last_error) {

@@ -12,6 +12,8 @@ namespace waybill {
 // if another attempt may succeed.
 class BackupTaskClient {
  public:
+  using ResponseHandler = std::function<void(const proto::BackupTaskResponse&)>;
+
   // A task that fails this often in a row fails its operation. The delays add up to six minutes.
   static constexpr int kMaxAttemptCount = 20;
   static constexpr Backoff kRetryBackoff{100ms, 30s};
@@ -28,8 +30,11 @@ class BackupTaskClient {
   Task<StatusOr<proto::BackupTaskResponse>> RunOnAnyNode(proto::BackupTaskRequest request,
                                                          Status& last_error);
   // Makes one attempt on each node that is up, and waits until timeout at most. Returns the first
-  // error that is not retryable.
-  Task<Status> RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout);
+  // error that is not retryable. Calls on_success with the response of each task that succeeds.
+  Task<Status> RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout,
+                             ResponseHandler on_success = nullptr);
+  // Repeats the task on one node until it succeeds, or the node has been forgotten.
+  Task<Status> RunOnNode(NodeId node_id, proto::BackupTaskRequest request, Status& last_error);
 
   // The error of an operation whose task has used up its attempts.
   static Status MakeExhaustedError(const Status& last_error);
@@ -37,7 +42,8 @@ class BackupTaskClient {
  private:
   // Those that are up and have a replica.
   std::vector<proto::Process> ListNodes() const;
-  Task<> RunAndRecordError(proto::Process node, proto::BackupTaskRequest request, Status& error);
+  Task<> RunAndRecordError(proto::Process node, proto::BackupTaskRequest request,
+                           const ResponseHandler& on_success, Status& error);
 
   Clock& clock_;
   RpcClient& rpc_;

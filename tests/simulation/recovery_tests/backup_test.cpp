@@ -1,6 +1,7 @@
 // Backups and restores under load, while processes crash and shards are split, merged and moved.
 #include "backup/backup_locks.h"
 #include "backup/backup_reader.h"
+#include "coordinator/operations/backup_task_client.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 
 namespace waybill {
@@ -179,6 +180,41 @@ TEST_P(BackupTest, DamagedReplicaDoesNotReachTheBackup) {
   EXPECT_TRUE(std::ranges::includes(ReadBackupRows(), acknowledged_rows_));
 }
 
+using ProgressingBackupTest = BackupTest;
+
+TEST_P(ProgressingBackupTest, SurvivesAnyNumberOfCrashesWhileItProgresses) {
+  constexpr int kDayCount = 200;
+  constexpr int kFailureCount = BackupTaskClient::kMaxAttemptCount + 2;
+  StopLoad();
+  for (int day = 1; day <= kDayCount; ++day) {
+    proto::WriteRequest request;
+    ToProto(HashRange(), request.mutable_hash_range());
+    for (int count = 0; count < 100; ++count) {
+      const std::string shipment_id = fmt::format("{:x}", cluster_.GetClientRuntime().random());
+      AppendRow({.shipment_id = shipment_id, .time_us = day * kMicrosecondsPerDay},
+                *request.mutable_rows());
+    }
+    while (!CallNode(kWriteMethod, *ListReplicas(0)[0], request).ok()) RunFor(50ms);
+  }
+  RunFor(30s);
+  LimitTransfers(4 * kKiB);
+  std::optional<Status> result;
+  faults_.Spawn(World::StoreResult(StartOperation(proto::OPERATION_KIND_BACKUP), result));
+  const auto count_parts = [this] {
+    return FindLastOperation(proto::OPERATION_KIND_BACKUP).backup().counts().copied_part_count();
+  };
+  for (int failure_count = 0; failure_count < kFailureCount; ++failure_count) {
+    for (const uint64_t count = count_parts(); !result && count_parts() == count;) RunFor(100ms);
+    ASSERT_EQ(result, std::nullopt) << "after " << failure_count << " failures";
+    for (Server* node : ListReplicas(0)) StopServer(*node);
+    RunFor(3s);
+    for (Server* node : ListReplicas(0)) StartServer(*node);
+  }
+  LimitTransfers(400 * kMiB);
+  ASSERT_TRUE(world_.RunUntil([&] { return result.has_value(); }, 10min));
+  EXPECT_EQ(result, OkStatus());
+}
+
 class UnpinnedBackupTest : public BackupTest {
  protected:
   UnpinnedBackupTest() : BackupTest(/*max_pinned_bytes=*/0) {}
@@ -222,6 +258,7 @@ TEST_P(UnpinnedBackupTest, PinsOnlyThePartsInTransitAndConverges) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, ProgressingBackupTest, testing::Values(uint64_t{1}));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnpinnedBackupTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

@@ -153,5 +153,67 @@ TEST_F(BackupDeletionTest, BackupTakesOverFromAnInterruptedOne) {
   EXPECT_EQ(CheckBackupLock(directory_, later_name), OkStatus());
 }
 
+TEST_F(BackupDeletionTest, DeletesNothingAfterAnIoErrorOnADescriptor) {
+  disk_.MakeByteUnreadable(directory_.GetDescriptorPath(kSecondName), 30);
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  EXPECT_THAT(DeleteBackups(directory_, {.names = {kFirstName}}).status(),
+              IsError(kInternal, "nothing was deleted"));
+  EXPECT_EQ(disk_.TakeSnapshot(), snapshot);
+}
+
+TEST_F(BackupDeletionTest, KeepsABackupWithoutADescriptorAfterAnIoErrorOnAManifest) {
+  const auto descriptor = directory_.ReadDescriptor(kSecondName).value();
+  disk_.EraseFile(directory_.GetDescriptorPath(kSecondName));
+  disk_.MakeByteUnreadable(directory_.GetManifestPath(kSecondName, descriptor.manifests(0)), 10);
+  EXPECT_THAT(DeleteBackups(directory_, {}).status(), IsError(kInternal, "nothing was deleted"));
+  EXPECT_TRUE(HasPart(new_entry_));
+}
+
+TEST_F(BackupDeletionTest, KeepsEveryManifestOfABackupWithADamagedDescriptor) {
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  WriteManifests(kThirdName, {StorePart(MakeRows("d", 10))});
+  ASSERT_EQ(PublishBackup(kThirdName, WriteManifests(kThirdName, {new_entry_})), OkStatus());
+  ASSERT_EQ(EndBackup(directory_, kThirdName), OkStatus());
+  disk_.CorruptByte(directory_.GetDescriptorPath(kThirdName), 30);
+  EXPECT_EQ(DeleteBackups(directory_, {}).value().removed_file_count, 0);
+}
+
+TEST_F(BackupDeletionTest, KeepsEarlierBackupsWhileTheLatestLacksItsDescriptor) {
+  WriteBackup(kThirdName, {new_entry_});
+  const std::string path = directory_.GetDescriptorPath(kThirdName);
+  disk_.OverwriteFile(path, "short");
+  EXPECT_THAT(ListSurplusBackups(directory_, 1).status(), IsError(kDataLoss, path));
+  disk_.EraseFile(path);
+  EXPECT_THAT(ListSurplusBackups(directory_, 1).status(), IsError(kNotFound, path));
+}
+
+TEST_F(BackupDeletionTest, KeepsFilesWhoseNamesOnlyResembleItsOwn) {
+  ASSERT_EQ(disk_.CreateDirectories(directory_.GetPath("parts/saved")), OkStatus());
+  const std::string paths[] = {
+      directory_.GetPath("manifests", "inventory.manifest"),
+      directory_.GetPath("manifests", fmt::format("{}-copy.manifest", kFirstName)),
+      directory_.GetPath("parts/saved", BackupDirectory::GetPartFileName(old_entry_.part)),
+      directory_.GetPath("locks", "tape-backup"),
+      directory_.GetPath("staging", fmt::format("{}-notes.txt", kFirstName))};
+  for (const std::string& path : paths) disk_.OverwriteFile(path, "text");
+  ASSERT_EQ(DeleteBackups(directory_, {.names = {kFirstName}, .should_break_locks = true}).status(),
+            OkStatus());
+  for (const std::string& path : paths) EXPECT_EQ(disk_.GetCachedContents(path), "text") << path;
+}
+
+TEST_F(BackupDeletionTest, NeedsNoBlockForItsLock) {
+  disk_.FailMutation(0, absl::ResourceExhaustedError("No space left on device"));
+  ASSERT_EQ(DeleteBackups(directory_, {.names = {kFirstName}}).status(), OkStatus());
+  EXPECT_FALSE(HasPart(old_entry_));
+  EXPECT_THAT(ListLocks(directory_).value(), IsEmpty());
+}
+
+TEST_F(BackupDeletionTest, LeavesNoLocksDirectoryInACopyWithoutOne) {
+  const std::string path = directory_.GetPath(BackupDirectory::kLocksName);
+  ASSERT_EQ(disk_.RemoveDirectory(path), OkStatus());
+  ASSERT_EQ(DeleteBackups(directory_, {}).status(), OkStatus());
+  EXPECT_EQ(disk_.ListDirectory(path).status().code(), kNotFound);
+}
+
 }  // namespace
 }  // namespace waybill

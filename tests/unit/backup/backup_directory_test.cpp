@@ -101,14 +101,50 @@ TEST_F(BackupDirectoryTest, VerificationFindsEachDamagedByteAndMissingFile) {
   }
 }
 
+TEST_F(BackupDirectoryTest, VerificationNamesEveryMissingFile) {
+  std::vector<ManifestEntry> entries;
+  for (int count = 0; count < 501; ++count) entries.push_back(StorePart(MakeRows("a", 1)));
+  WriteBackup(kFirstName, entries);
+  for (const ManifestEntry& entry : entries) disk_.EraseFile(directory_.GetPartPath(entry.part));
+  EXPECT_EQ(ListErrors(kFirstName).size(), 2 * entries.size()) << "both manifests list each part";
+}
+
 TEST_F(BackupDirectoryTest, TruncatedPartIsNotPresent) {
-  ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
   const ManifestEntry entry = StorePart(MakeRows("a", 10));
-  const auto descriptor = WriteManifests(kFirstName, {entry});
-  const auto manifest = directory_.ReadManifest(kFirstName, descriptor.manifests(0)).value();
-  EXPECT_EQ(directory_.CheckPartsPresent(manifest), OkStatus());
+  EXPECT_EQ(directory_.CheckPartIsPresent(entry.part), OkStatus());
   disk_.OverwriteFile(directory_.GetPartPath(entry.part), "12345");
-  EXPECT_THAT(directory_.CheckPartsPresent(manifest), IsError(kDataLoss, "has 5 bytes"));
+  EXPECT_THAT(directory_.CheckPartIsPresent(entry.part), IsError(kDataLoss, "has 5 bytes"));
+}
+
+TEST_F(BackupDirectoryTest, ClusterThatInitializesAtEachStepOfAnotherHasOneOwner) {
+  for (uint64_t step = 0;; ++step) {
+    disk_.Wipe();
+    std::optional<bool> is_second_owner;
+    disk_.SetMutationHook(step, [&] {
+      is_second_owner = BackupDirectory::OpenOrCreate(disk_, kPath, 0xc2, 1, 2).ok();
+    });
+    const bool is_first_owner = BackupDirectory::OpenOrCreate(disk_, kPath, kClusterId, 1, 1).ok();
+    disk_.SetMutationHook(0, nullptr);
+    if (!is_second_owner) break;
+    EXPECT_NE(is_first_owner, *is_second_owner) << "step " << step;
+    EXPECT_EQ(BackupDirectory::Open(disk_, kPath)->GetClusterId() == kClusterId, is_first_owner);
+  }
+}
+
+TEST_F(BackupDirectoryTest, PartStandsInForTheIdentityAndTheDescriptor) {
+  WriteBackup(kFirstName, {StorePart(MakeRows("a", 10))});
+  disk_.EraseFile(directory_.GetDescriptorPath(kFirstName));
+  disk_.EraseFile(directory_.GetPath(BackupDirectory::kIdentityName));
+  const auto directory = BackupDirectory::OpenForReading(disk_, kPath);
+  ASSERT_EQ(directory.status(), OkStatus());
+  EXPECT_EQ(LoadBackup(*directory, kFirstName)->descriptor.cluster_id(), kClusterId);
+}
+
+TEST_F(BackupDirectoryTest, RepeatedBeginDoesNotNeedToWriteTheLock) {
+  ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
+  // The first mutation syncs locks/.
+  disk_.FailMutation(1, absl::UnknownError("Permission denied"));
+  EXPECT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
 }
 
 TEST_F(BackupDirectoryTest, RefusesANewerFormat) {

@@ -1,5 +1,7 @@
 #include "backup/directory_worker.h"
 
+#include <deque>
+
 #include "unit/backup/backup_fixture.h"
 
 namespace waybill {
@@ -38,6 +40,24 @@ TEST_F(DirectoryWorkerTest, DestroysSharedObjectsInAJob) {
   EXPECT_EQ(resource.use_count(), 2);
   world_.RunFor(1s);
   EXPECT_EQ(resource.use_count(), 1);
+}
+
+// Counts the jobs that it is given, and never runs one.
+struct HungWorkerPool final : WorkerPool {
+  void SubmitJob(Lane /*lane*/, Callback /*work*/, Callback on_done) override {
+    callbacks.push_back(std::move(on_done));
+  }
+
+  std::deque<Callback> callbacks;
+};
+
+TEST(LimitedWorkerPoolTest, HungJobsTakeALimitedNumberOfThreads) {
+  HungWorkerPool threads;
+  const auto workers = std::make_shared<LimitedWorkerPool>(threads, 2);
+  for (int count = 0; count < 5; ++count) workers->SubmitJob(Lane::kBackup, [] {}, [] {});
+  ASSERT_EQ(threads.callbacks.size(), 2);
+  threads.callbacks.front()();
+  EXPECT_EQ(threads.callbacks.size(), 3);
 }
 
 }  // namespace

@@ -56,14 +56,23 @@ TEST_F(OperationAdmissionTest, AdmitsOneBackupAndOneRestoreBesideOtherOperations
     spec.set_directory("/backups");
     model_.AppendCommand(AdmitOperation(model_.MakeView(), spec, 0).value());
     const ClusterView view = model_.MakeView();
-    // A running backup began too early to stand for a new one.
-    EXPECT_EQ(FindRepeatedOperation(view.operations, 7, spec).value() == nullptr,
-              kind == OPERATION_KIND_BACKUP);
+    // A running backup, or restore of the latest, began too early to stand for a new one.
+    EXPECT_EQ(FindRepeatedOperation(view.operations, 7, spec).value(), nullptr);
     spec.set_directory("/other");
     EXPECT_THAT(AdmitOperation(view, spec, 0).status().ToString(), HasSubstr("is another"));
   }
   EXPECT_EQ(model_.GetOperation(1).backup().name(), "19700101T000000.000Z");
   EXPECT_EQ(model_.SubmitOperation(MakeSpec(OPERATION_KIND_REBALANCE)).status(), OkStatus());
+}
+
+TEST_F(OperationAdmissionTest, RepeatedRequestJoinsOnlyARunningOperation) {
+  proto::OperationSpec spec = MakeSpec(OPERATION_KIND_RESTORE);
+  spec.set_backup_name("20260305T131800.250Z");
+  OperationMap operations;
+  *operations[1].mutable_spec() = spec;
+  EXPECT_NE(FindRepeatedOperation(operations, 7, spec).value(), nullptr);
+  operations[1].set_state(proto::OPERATION_STATE_CANCELLING);
+  EXPECT_EQ(FindRepeatedOperation(operations, 7, spec).value(), nullptr);
 }
 
 TEST_F(OperationAdmissionTest, KeepsThreeCompleteReplicasOnSeparateRacks) {
