@@ -70,7 +70,8 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
     poll.AddVote(
         peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
   }
-  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout)) {
+  if (!co_await poll.WaitForQuorum(context_.GetTime() + kReplicateTimeout,
+                                   std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
   }
   // The requests share a connection, so they arrive in this order. One that does not is repeated.

@@ -19,9 +19,10 @@ Task<> HolderPoll::CountVote(std::shared_ptr<Tally> tally, HolderVote vote) {
   tally->changed.NotifyAll();
 }
 
-Task<bool> HolderPoll::WaitForQuorum(TimePoint deadline) {
-  co_await tally_->changed.WaitUntil(clock_, deadline, [this] {
-    return HasWriteQuorum(tally_->holders.size()) || tally_->pending_count == 0;
+Task<bool> HolderPoll::WaitForQuorum(TimePoint deadline, HolderPredicate needs_more) {
+  co_await tally_->changed.WaitUntil(clock_, deadline, [&] {
+    return tally_->pending_count == 0 ||
+           (HasWriteQuorum(tally_->holders.size()) && !(needs_more && needs_more(tally_->holders)));
   });
   co_return HasWriteQuorum(tally_->holders.size());
 }

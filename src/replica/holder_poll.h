@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "proto/coordinator.pb.h"
@@ -15,12 +17,15 @@ using HolderVote = Task<std::optional<proto::Holder>>;
 // Collects concurrent votes. The votes run in scope, so that a slow one outlives the poll.
 class HolderPoll {
  public:
+  using HolderPredicate = std::function<bool(std::span<const proto::Holder>)>;
+
   HolderPoll(Clock& clock, TaskScope& scope) : clock_(clock), scope_(scope) {}
 
   void AddVote(HolderVote vote);
 
   // Returns false if all votes end, or deadline passes, without a write quorum.
-  Task<bool> WaitForQuorum(TimePoint deadline);
+  // With a quorum, it still waits for the pending votes while needs_more is true.
+  Task<bool> WaitForQuorum(TimePoint deadline, HolderPredicate needs_more = nullptr);
   Task<bool> WaitForAllVotes(TimePoint deadline);
   bool HasPendingVotes() const { return tally_->pending_count > 0; }
 

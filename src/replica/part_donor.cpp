@@ -57,9 +57,11 @@ Task<StatusOr<std::string>> PartDonor::ReadChunk(proto::FetchPartRequest request
 
 bool PartDonor::HasQuorum() const {
   const auto is_holder = [this](const Peer* peer) {
-    return peer->state == proto::REPLICA_STATE_ACTIVE && peers_.IsUsable(*peer);
+    return peers_.IsUsable(*peer) && !peer->has_failed_disk &&
+           peer->health != proto::HEALTH_DISK_FULL;
   };
-  return HasWriteQuorum((state_.IsCaughtUp() ? 1 : 0) +
+  const bool can_store = !context_.is_disk_failed && !context_.store.GetDiskSpace().IsFull();
+  return HasWriteQuorum((state_.IsCaughtUp() && can_store ? 1 : 0) +
                         std::ranges::count_if(peers_.GetPeers(), is_holder));
 }
 

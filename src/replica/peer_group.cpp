@@ -1,6 +1,7 @@
 #include "replica/peer_group.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/log.h"
 #include "manifest/quorum.h"
@@ -84,12 +85,28 @@ bool PeerGroup::ShouldSendParts(const Peer& peer) const {
              });
 }
 
+bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
+  if (peers_.size() < kReplicasPerShard) return false;
+  std::set<std::string_view> holder_racks;
+  std::set<std::string_view> usable_racks;
+  const auto add_replica = [&](NodeId node_id, ReplicaId replica_id, bool is_usable) {
+    const std::string& rack = context_.topology->FindProcess(node_id)->rack();
+    const bool is_holder = std::ranges::count(holders, replica_id, &proto::Holder::replica_id) > 0;
+    if (is_holder) holder_racks.insert(rack);
+    if (is_holder || is_usable) usable_racks.insert(rack);
+  };
+  add_replica(context_.node_id, state_.GetReplicaId(), state_.IsActive());
+  for (const Peer* peer : peers_) add_replica(peer->node_id, peer->replica_id, IsUsable(*peer));
+  return holder_racks.size() == 1 && usable_racks.size() > 1;
+}
+
 Status PeerGroup::CheckCanCommit() const {
   const ShardId shard_id = state_.GetShardId();
   RETURN_IF_ERROR(state_.CheckServing());
-  const size_t replica_count =
-      (state_.IsActive() ? 1 : 0) +
-      std::ranges::count_if(peers_, [this](const Peer* peer) { return IsUsable(*peer); });
+  const size_t replica_count = (state_.IsActive() && !context_.is_disk_failed ? 1 : 0) +
+                               std::ranges::count_if(peers_, [this](const Peer* peer) {
+                                 return IsUsable(*peer) && !peer->has_failed_disk;
+                               });
   if (!HasWriteQuorum(replica_count)) {
     return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
                      shard_id, replica_count, assignment_order_.size());
@@ -164,6 +181,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->is_caught_up = state.is_caught_up();
     peer->can_commit = state.can_commit();
     peer->health = state.health();
+    peer->has_failed_disk = state.has_failed_disk();
     peer->is_taking_over = state.is_taking_over();
     peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
     peer->is_returning_writer_role = state.is_returning_writer_role();
@@ -192,6 +210,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);
+  state->set_has_failed_disk(context_.is_disk_failed);
   state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
   state->set_entry_digest(state_.GetEntryDigest());

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "replica/coordinator_session.h"
@@ -20,6 +21,7 @@ struct Peer {
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
   bool is_caught_up = false;
   bool can_commit = false;
+  bool has_failed_disk = false;
   bool is_taking_over = false;
   bool is_reclaiming_writer_role = false;
   bool is_returning_writer_role = false;
@@ -55,6 +57,10 @@ class PeerGroup {
   // False if the peer is unreachable, or its link has a backlog and a quorum exists without it. It
   // then fetches what it lacks at its own pace.
   bool ShouldSendParts(const Peer& peer) const;
+
+  // Whether holders, a quorum, should wait for a further vote: the shard has an extra replica, and
+  // the loss of one rack would take all of them.
+  bool NeedsAnotherRack(std::span<const proto::Holder> holders) const;
 
   // Why this replica cannot commit now, or OK.
   Status CheckCanCommit() const;

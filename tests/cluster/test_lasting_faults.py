@@ -98,3 +98,15 @@ def test_tier_merges_have_their_own_threads(faulty_cluster, failing_io):
         return re.search(rb'waybill_worker_jobs{lane="wb-tier-merge"} [1-9]', metrics)
 
     wait_until(lambda: any(map(has_tier_merge_job, NODE_NAMES)), "a job in the lane")
+
+
+def test_shard_without_two_working_disks_refuses_writes_as_without_a_quorum(
+    faulty_cluster, failing_io
+):
+    cluster = faulty_cluster
+    cluster.run_command("local", "stop", "node-2")
+    failing_io.start_hanging("sync", "*/node-1/data/*")
+    api = cluster.get_api()
+    wait_until(lambda: b"has no quorum" in api.post_events(make_batch(1)).body, "a quick refusal")
+    failing_io.stop_failures()
+    api.save_events(make_batch(1))

@@ -1,0 +1,30 @@
+#include "simulation/recovery_tests/operation_fixture.h"
+
+namespace waybill {
+namespace {
+
+using RackQuorumTest = OperationFixture;
+
+TEST_P(RackQuorumTest, ExtraReplicaDoesNotLetOneRackAcknowledge) {
+  constexpr Duration kSyncDelay = 500ms;  // In simulated time.
+  const std::vector<Server*> replicas = ListReplicas(0);
+  Server& gateway = *replicas.front();
+  proto::OperationSpec spec;
+  spec.set_kind(proto::OPERATION_KIND_ADD_REPLICA);
+  spec.add_shard_ids(topology_.shards(0).id());
+  spec.set_node_name(GetRackPeer(gateway).GetName());
+  ASSERT_EQ(world_.RunTask(RunOperation(spec)), OkStatus());
+  StopLoad();
+  RunFor(2s);
+  for (Server* node : replicas) {
+    if (node != &gateway) node->process.GetWorkerOptions().sync_delay = {kSyncDelay, kSyncDelay};
+  }
+  const TimePoint start_time = cluster_.GetClientClock().GetTime();
+  ASSERT_TRUE(world_.RunTask(WriteEvents(gateway)));
+  EXPECT_GE(cluster_.GetClientClock().GetTime() - start_time, kSyncDelay);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace waybill
