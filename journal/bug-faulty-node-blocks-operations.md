@@ -7,5 +7,6 @@
 - **Fix:** Their view counts a node with a failed disk or an unreachable address as down, so every rule
   for a dead node applies. The evacuation of a full disk is urgent too, and a replica that lacks parts
   on a full disk no longer counts toward a move's redundancy.
-- **Cost:** Backups no longer use a node whose disk fails the probe.
+- **Regression:** The first version also dropped such a node's reports. An independent model tester showed
+  that a last copy on a read-only disk could then be neither moved nor backed up. The reports now stay.
 - **Tests:** `FaultyNodeTest`, `test_node_that_cannot_read_its_disk_is_reported_and_rebuilt`.

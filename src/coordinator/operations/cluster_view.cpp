@@ -60,6 +60,13 @@ const ReplicaView* ShardView::FindReplica(NodeId node_id) const {
   return found == replicas.end() ? nullptr : found;
 }
 
+NodeSet ShardView::ListSourceNodes() const {
+  const NodeSet nodes = ListNodes(&ReplicaView::IsReady);
+  if (!nodes.empty()) return nodes;
+  return ListNodes(
+      [](const ReplicaView& replica) { return replica.IsActive() && replica.CanSupplyParts(); });
+}
+
 ClusterView::ClusterView(const SharedTopology& topology, const OperationMap& operations)
     : nodes(topology),
       operations(operations),
@@ -86,9 +93,8 @@ void ClusterView::SetNodeUp(
     const google::protobuf::RepeatedPtrField<proto::ReplicaReport>& reports) {
   NodeView& node = nodes[id];
   if (!links.FindUnreachableError(*node.process).empty()) node.fault = "is unreachable";
-  if (!node.fault.empty()) return;
-  node.is_up = true;
-  node.is_lost = false;
+  node.is_up = node.fault.empty();
+  node.is_lost &= !node.is_up;
   node.is_disk_full = disk.is_full();
   if (disk.capacity_byte_count() != 0) node.available_byte_count = disk.available_byte_count();
   for (const proto::ReplicaReport& report : reports) {
@@ -98,6 +104,7 @@ void ClusterView::SetNodeUp(
       // The report may be about an earlier replica of the shard on this node.
       if (replica.GetNodeId() == id && replica.assignment->replica_id() == report.replica_id()) {
         replica.report = &report;
+        replica.has_fault = !node.is_up;
       }
     }
   }

@@ -82,18 +82,23 @@ struct ReplicaView {
   bool IsActive() const { return waybill::IsActive(*assignment); }
   bool IsSeeding() const { return assignment->state() == proto::REPLICA_STATE_SEEDING; }
   bool IsLeaving() const { return assignment->state() == proto::REPLICA_STATE_LEAVING; }
-  bool IsCaughtUp() const { return report != nullptr && report->is_caught_up(); }
+  // Its node may have a fault, such as a disk that has become read-only.
+  bool CanSupplyParts() const { return report != nullptr && report->is_caught_up(); }
+  bool IsCaughtUp() const { return CanSupplyParts() && !has_fault; }
   // Whether it can be a holder now.
   bool IsReady() const { return IsActive() && IsCaughtUp(); }
   bool IsComplete() const { return IsReady() && report->missing_part_count() == 0; }
 
   const proto::ReplicaAssignment* assignment;
-  const proto::ReplicaReport* report = nullptr;  // Null unless its node is up and has reported it.
+  const proto::ReplicaReport* report = nullptr;  // Null unless its node has recently reported it.
+  bool has_fault = false;
 };
 
 struct ShardView {
   ShardId GetId() const { return message->id(); }
   const ReplicaView* FindReplica(NodeId node_id) const;
+  // The nodes of the ready replicas, or else of the active ones that can still be read.
+  NodeSet ListSourceNodes() const;
   // The nodes of the replicas that satisfy predicate.
   template <typename Predicate>
   NodeSet ListNodes(Predicate predicate) const {

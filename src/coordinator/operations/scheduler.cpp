@@ -113,7 +113,7 @@ class Scheduler {
     if (seed == nullptr || !seed->IsSeeding()) return;
     ++seed_count_;
     if (view_.nodes[seed->GetNodeId()].is_up &&
-        !shard.ListNodes(&ReplicaView::IsCaughtUp).empty()) {
+        !shard.ListNodes(&ReplicaView::CanSupplyParts).empty()) {
       seeding_node_ids_.insert(seed->GetNodeId());
     } else {
       stalled_node_ids_.insert(seed->GetNodeId());

@@ -56,6 +56,16 @@ TEST_P(FaultyNodeTest, IsReplacedAheadOfTheMoveThatWaitsForIt) {
   EXPECT_THAT(model_.ListNodes(1), ElementsAre(3, 4, 5));
 }
 
+TEST_P(FaultyNodeTest, SuppliesTheLastCopy) {
+  InjectFault(1);
+  model_.down_ids = model_.lost_ids = {2, 3};
+  EXPECT_THAT(model_.MakeView().shards.front().ListSourceNodes(), ElementsAre(1));
+  ASSERT_TRUE(model_.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 2, 5)).ok());
+  model_.RunUntilIdle();
+  EXPECT_THAT(model_.ListNodes(1), testing::Contains(5));
+  EXPECT_EQ(model_.CountReplicas(proto::REPLICA_STATE_SEEDING), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, FaultyNodeTest,
                          testing::Values(Fault::kFailedDisk, Fault::kClosedPort, Fault::kFullDisk));
 
