@@ -254,6 +254,11 @@ std::vector<std::string> ListStopObstacles(const ClusterHealth& health,
           process.name()));
     }
   }
+  if (!request.racks.empty() && std::ssize(health.GetCoordinators()) < status.etcd_members_size()) {
+    obstacles.emplace_back(
+        "the rack of an etcd member is unknown; start a coordinator beside each member, or name "
+        "the processes instead");
+  }
   if (AffectsLog(request, health)) AddLogObstacles(health, request, obstacles);
   for (const ShardHealth& shard : health.GetShards()) {
     if (!AffectsShard(request, shard)) continue;

@@ -177,6 +177,12 @@ TEST_F(ClusterHealthTest, RemainingEtcdMembersMustReachEachOther) {
   EXPECT_THAT(ListObstacles({.racks = {"r2"}}), IsEmpty());
 }
 
+TEST_F(ClusterHealthTest, RackIsNotSafeWhileAnEtcdMemberHasNoCoordinator) {
+  status_.mutable_topology()->mutable_processes()->RemoveLast();
+  EXPECT_THAT(ListObstacles({.racks = {"r3"}}), ElementsAre(HasSubstr("rack of an etcd member")));
+  EXPECT_THAT(ListObstacles({.names = {"node-3", "control-3"}}), IsEmpty());
+}
+
 TEST_F(ClusterHealthTest, MajorityOfTheCoordinatorsMustRemain) {
   status_.add_down_coordinator_ids(5);
   EXPECT_THAT(ListObstacles({.names = {"control-1"}}),
