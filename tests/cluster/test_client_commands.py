@@ -26,7 +26,7 @@ def write_events(path, events):
 
 def test_status_json(shared_cluster):
     status = shared_cluster.get_status()
-    assert (status["cluster_version"], status["healthy"], status["operations"]) == (2, True, [])
+    assert (status["cluster_version"], status["healthy"], status["operations"]) == (3, True, [])
     racks = {name: node["rack"] for name, node in shared_cluster.list_processes("node").items()}
     assert {node["name"]: node["rack"] for node in status["nodes"]} == racks
     version = run_waybill("--version").stdout.split()[1]

@@ -29,6 +29,7 @@ from harness.upgrades import (
     replace_binary,
     restart_processes,
     start_release_1_cluster,
+    start_release_cluster,
     wait_for_registration,
 )
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -44,9 +45,9 @@ def cluster(new_cluster):
     return new_cluster
 
 
-def get_blocking_names(cluster):
+def get_blocking_names(cluster, cluster_version=1):
     error = cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
-    assert cluster.get_status()["cluster_version"] == 1
+    assert cluster.get_status()["cluster_version"] == cluster_version
     return {name for name in cluster.list_processes() if name in error}
 
 
@@ -73,11 +74,11 @@ def read_metadata_formats(path):
     return formats
 
 
-def test_finalize_of_a_release_1_cluster_names_every_process(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
+def test_finalize_of_an_old_cluster_names_every_process(new_cluster, old_version):
+    start_release_cluster(new_cluster, old_version, "--shards", 1)
     names = new_cluster.list_processes().keys() - new_cluster.list_processes("etcd").keys()
     wait_until(lambda: list_outdated_processes(new_cluster) == names, "every registration")
-    assert get_blocking_names(new_cluster) == names
+    assert get_blocking_names(new_cluster, old_version) == names
 
 
 def test_finalize_names_outdated_processes_that_are_up_or_down(cluster):

@@ -11,7 +11,8 @@
 namespace waybill {
 namespace {
 
-// A node of release 1 has no upgrade routes, but its cluster status has the binary versions.
+// A node of release 1 has no upgrade routes, and one of release 2 may not know this binary's
+// version. The cluster status of both has the binary versions.
 StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& connection) {
   ASSIGN_OR_RETURN(const Json status, FetchJsonObject(connection, {.target = "/v1/cluster"}));
   proto::Topology topology;
@@ -28,6 +29,11 @@ StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& conne
     }
   }
   return topology;
+}
+
+bool IsFromOlderBinary(const StatusOr<Json>& status) {
+  return status.ok() ? GetCount(*status, "target_version") < kMaxClusterVersion
+                     : absl::IsNotFound(status.status());
 }
 
 std::string FormatClusterVersion(const Json& status) {
@@ -70,7 +76,7 @@ std::string FormatUpgradeProgress(const Json& summary) {
 
 Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
   StatusOr<Json> status = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
-  if (absl::IsNotFound(status.status())) {
+  if (IsFromOlderBinary(status)) {
     ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
     status = RenderUpgradeStatus(topology);
   }
@@ -80,13 +86,15 @@ Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
 }
 
 Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {
-  const StatusOr<Json> result =
-      FetchJsonObject(options.connection, MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
-  if (absl::IsNotFound(result.status())) {
+  const StatusOr<Json> status = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
+  if (IsFromOlderBinary(status)) {
     ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
     RETURN_IF_ERROR(CheckFinalize(topology, GetTargetVersion(topology)));
-    return AddContext(result.status(), "cannot finalize: the endpoint runs an older binary");
+    return absl::FailedPreconditionError("cannot finalize: the endpoint runs an older binary");
   }
+  RETURN_IF_ERROR(status.status());
+  const StatusOr<Json> result =
+      FetchJsonObject(options.connection, MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
   RETURN_IF_ERROR(result.status());
   format == OutputFormat::kJson ? PrintJson(*result) : PrintText(FormatFinalizeResult(*result));
   return OkStatus();
