@@ -229,7 +229,10 @@ void GroupCommitter::HandleFailedAttempt(const Status& error) {
   Status cause = peers_.CheckCanCommit();
   cause.Update(peers_.CheckDiskSpace());
   if (cause.ok()) return;
-  for (const auto& submission : in_flight_) submission->result.SetValue(cause);
+  // Unlike the cause itself, this does not tell a gateway that nothing was stored.
+  const Status uncertain_error =
+      absl::IsResourceExhausted(cause) ? AddContext(cause, "the commit is undecided") : cause;
+  for (const auto& submission : in_flight_) submission->result.SetValue(uncertain_error);
   FailQueuedSubmissions(cause);
 }
 
