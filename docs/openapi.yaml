@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: Waybill
-  version: 2.0.0
+  version: 3.0.0
   description: |
     A sharded, replicated store for shipment tracking events. Every storage node accepts every
     request. docs/api.md explains the semantics and the limits.
@@ -230,7 +230,7 @@ paths:
         - {name: cursor, in: query, description: Resumes after an event; see docs/api.md., schema: {type: string}}
       responses:
         "200":
-          description: A failure midway closes the connection without the final chunk.
+          description: A failure midway leaves the last line incomplete, and omits the final chunk.
           content:
             application/x-ndjson:
               schema: {type: string, description: One Event on each line.}

@@ -98,7 +98,7 @@ TEST(BatchReaderTest, InvalidFirstLineDoesNotSelectTheEncodingOfABatch) {
   const std::string event = "{\"shipment_id\":1,\"event_time\":1772716680000}\n";
   for (const std::string& line :
        {EncodeUnicode("{}"), std::string("PK\3\4"), std::string("\x1f\x8b")}) {
-    BatchReader reader = OpenText(event + event + line + "\n" + event, 2);
+    BatchReader reader = OpenText(fmt::format("{0}{0}{1}\n{0}", event, line), 2);
     const std::vector<std::string> bodies = ListBatches(reader);
     ASSERT_FALSE(bodies.empty());
     uint32_t row_count = 0;

@@ -228,7 +228,8 @@ TEST(CsvTest, LimitsApplyToTheTextAndToTheRows) {
 }
 
 TEST(CsvTest, StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike) {
-  const std::string header = "shipment_id,event_time,note,city\n";
+  const std::string first_rows =
+      "shipment_id,event_time,note,city\na,1772716680000,\"Fragile,Bonn\n";
   const std::string valid_row = "b,1772716680000,ok,Bonn\n";
   for (const std::string& following_rows : {
            valid_row + "c,1772716680000,ok,Gate 2\"\n",    // Another cell count.
@@ -237,8 +238,7 @@ TEST(CsvTest, StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike) {
            std::string("c,1772716680000,5\",Bonn\n"),      // The same, of only two rows.
            std::string(kMaxEventSize, '\n') + "\",Bonn\n"  // Too large.
        }) {
-    EXPECT_THAT(RenderBatch(ParseBatch(header + "a,1772716680000,\"Fragile,Bonn\n" + following_rows,
-                                       kReportingCsv)),
+    EXPECT_THAT(RenderBatch(ParseBatch(first_rows + following_rows, kReportingCsv)),
                 AllOf(StartsWith("line 2: "), HasSubstr("spans")));
   }
   EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,event_time,\"size\na,1772716680000,5\"\n", kCsv)),
