@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "coordinator/median_wall_times.h"
 #include "manifest/placement.h"
+#include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
 
 namespace waybill {
@@ -18,7 +20,8 @@ RequestHandler::RequestHandler(Runtime& runtime, LogFollower& follower, Dispatch
                                NodeTracker& node_tracker, TrafficTracker& traffic_tracker,
                                const OperationDriver& operation_driver,
                                StatusSource add_host_status)
-    : follower_(follower),
+    : clock_(runtime.clock),
+      follower_(follower),
       state_(follower.GetState()),
       dispatcher_(dispatcher),
       node_tracker_(node_tracker),
@@ -255,6 +258,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   FillHeader(response.mutable_header());
   response.set_is_current(is_current);
   const Topology& topology = *state_.GetTopology();
+  if (request.mode() == proto::SYNC_MODE_PERIODIC) {
+    const auto times = ComputeMedianWallTimes(node_tracker_, topology, clock_.GetTime());
+    if (times) ToProto(*times, response.mutable_median_wall_times());
+  }
   const bool is_superseded = request.has_sender() && FindSender(request.sender()) == nullptr;
   if (is_superseded || topology.GetVersion() > request.topology_version()) {
     response.set_is_topology_delta(!is_superseded &&

@@ -43,6 +43,7 @@ class RequestHandler {
   Task<Status> AdmitUpdate(const proto::Incarnation& sender, size_t update_size);
   Status CheckCanUpdate(const proto::Incarnation& sender) const;
 
+  Clock& clock_;
   LogFollower& follower_;
   const ClusterState& state_;
   Dispatcher& dispatcher_;

@@ -135,7 +135,9 @@ def test_pages_continue_without_a_coordinator(paged_cluster):
     paged_cluster.wait_until_healthy()
 
 
-def test_stale_pages_continue_on_the_last_running_node(cluster):
+def test_stale_pages_continue_on_the_last_running_node(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
     api = cluster.get_api()
     events = make_timeline(5)
     shipment_id = events[0]["shipment_id"]

@@ -1,0 +1,45 @@
+"""The default `to` of latest follows the cluster's time, not one node's clock."""
+
+import datetime
+
+from harness.commands import BINARY_PATH
+from harness.events import TIME_FORMAT
+from harness.waiting import wait_until
+
+# It puts a process 400 days ahead.
+WRONG_CLOCK_PATH = BINARY_PATH.with_name("libwaybill_wrong_clock.so")
+
+
+def restart_with_wrong_clocks(cluster, *names):
+    cluster.kill_processes(*names)
+    cluster.run_command("local", "start", *names, environment={"LD_PRELOAD": WRONG_CLOCK_PATH})
+    cluster.wait_until_healthy()
+
+
+def wait_for_latest_status(cluster, expected_status):
+    apis = [cluster.get_api(name) for name in cluster.list_processes("node")]
+    wait_until(
+        lambda: all(api.get_latest(["A"])["A"]["status"] == expected_status for api in apis),
+        f"the status {expected_status} on every node",
+    )
+
+
+def test_one_clock_changes_no_answer(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    now = datetime.datetime.now(datetime.UTC)
+    cluster.get_api().save_events(
+        [
+            {
+                "shipment_id": "A",
+                "event_time": (now + datetime.timedelta(days=day_count)).strftime(TIME_FORMAT),
+                "status": status,
+            }
+            for day_count, status in ((0, "in_transit"), (200, "delivered"))
+        ]
+    )
+    restart_with_wrong_clocks(cluster, "node-0")
+    wait_for_latest_status(cluster, "in_transit")
+    # Now the clock of node-2 is the one that is behind.
+    restart_with_wrong_clocks(cluster, "node-1")
+    wait_for_latest_status(cluster, "delivered")
