@@ -110,3 +110,12 @@ def test_shard_without_two_working_disks_refuses_writes_as_without_a_quorum(
     wait_until(lambda: b"has no quorum" in api.post_events(make_batch(1)).body, "a quick refusal")
     failing_io.stop_failures()
     api.save_events(make_batch(1))
+
+
+def test_last_copy_on_a_read_only_disk_is_backed_up(faulty_cluster, failing_io, tmp_path):
+    cluster = faulty_cluster
+    events, _ = save_merged_part(cluster)
+    cluster.run_command("local", "stop", "node-1", "node-2")
+    failing_io.start_failures("open", "EROFS", "*/node-0/data/staging/*")
+    wait_until(lambda: {"disk_failed", "node_down"} <= get_problems(cluster).keys(), "both faults")
+    assert run_operation(cluster, "backup", tmp_path / "backup")["backup"]["events"] == len(events)

@@ -97,7 +97,7 @@ void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& l
     const ShardView& shard = view.GetShardOfHash(first_hash);
     CutRange(range, shard.message->hash_range().last());
     range.shard_byte_count = shard.totals.byte_count;
-    const NodeSet nodes = shard.ListNodes(&ReplicaView::IsReady);
+    const NodeSet nodes = shard.ListSourceNodes();
     if ((is_restore ? !HasWriteQuorum(nodes.size()) : nodes.empty()) ||
         !shard.message->restoring_replica_ids().empty()) {
       unavailable_shard_id_ = shard.GetId();

@@ -93,12 +93,14 @@ std::vector<proto::Process> BackupTaskClient::ListNodes() const {
   const ClusterView view = MakeView();
   std::set<NodeId> ids;
   for (const ShardView& shard : view.shards) {
-    for (const ReplicaView& replica : shard.replicas) ids.insert(replica.GetNodeId());
+    for (const ReplicaView& replica : shard.replicas) {
+      if (view.nodes[replica.GetNodeId()].is_up) ids.insert(replica.GetNodeId());
+    }
+    for (const NodeId id : shard.ListSourceNodes()) ids.insert(id);
   }
   std::vector<proto::Process> nodes;
-  for (const NodeId id : ids) {
-    if (view.nodes[id].is_up) nodes.push_back(*view.nodes[id].process);
-  }
+  nodes.reserve(ids.size());
+  for (const NodeId id : ids) nodes.push_back(*view.nodes[id].process);
   return nodes;
 }
 
