@@ -37,13 +37,35 @@ Task<StatusOr<etcd::StatusResponse>> EtcdAdmin::GetStatus(std::string endpoint, 
 }
 
 Task<StatusOr<etcd::MemberListResponse>> EtcdAdmin::ListMembersAfterCommit(std::string endpoint) {
-  etcd::TxnRequest request;
-  request.add_success()->mutable_delete_range()->set_key("waybill/v1/absent");
-  CO_RETURN_IF_ERROR(co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request));
+  CO_RETURN_IF_ERROR(co_await DeleteKey(endpoint, "waybill/v1/absent"));
   etcd::MemberListResponse response;
   CO_RETURN_IF_ERROR(co_await client_.CallEndpoint(endpoint, internal::kEtcdMemberListMethod,
                                                    etcd::Empty(), response, kTimeout));
   co_return response;
+}
+
+Task<StatusOr<etcd::RangeResponse>> EtcdAdmin::ReadPrefix(std::string endpoint,
+                                                          std::string prefix) {
+  etcd::RangeRequest request;
+  request.set_key(prefix);
+  ++prefix.back();
+  request.set_range_end(std::move(prefix));
+  etcd::RangeResponse response;
+  CO_RETURN_IF_ERROR(co_await client_.CallEndpoint(endpoint, internal::kEtcdRangeMethod, request,
+                                                   response, sync_timeout_));
+  co_return response;
+}
+
+Task<Status> EtcdAdmin::PutKey(std::string endpoint, std::string key) {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_put()->set_key(std::move(key));
+  co_return co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request);
+}
+
+Task<Status> EtcdAdmin::DeleteKey(std::string endpoint, std::string key) {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_delete_range()->set_key(std::move(key));
+  co_return co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request);
 }
 
 Task<Status> EtcdAdmin::AddLearner(std::string endpoint, std::string peer_url) {

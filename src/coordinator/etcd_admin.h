@@ -39,6 +39,12 @@ class EtcdAdmin {
   // during the call are a quorum, and the list is current. It also works while the quota is full.
   Task<StatusOr<etcd::MemberListResponse>> ListMembersAfterCommit(std::string endpoint);
 
+  // The read is linearizable.
+  Task<StatusOr<etcd::RangeResponse>> ReadPrefix(std::string endpoint, std::string prefix);
+  // The value is empty.
+  Task<Status> PutKey(std::string endpoint, std::string key);
+  Task<Status> DeleteKey(std::string endpoint, std::string key);
+
   Task<Status> AddLearner(std::string endpoint, std::string peer_url);
   Task<Status> PromoteLearner(std::string endpoint, uint64_t member_id);
   Task<Status> RemoveMember(std::string endpoint, uint64_t member_id);

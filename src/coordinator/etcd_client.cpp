@@ -1,12 +1,15 @@
 #include "coordinator/etcd_client.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/security/credentials.h>
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <optional>
+#include <set>
 
 #include "common/bytes.h"
 #include "common/url.h"
@@ -23,6 +26,7 @@ constexpr int kMaxResponseSize = 128 * kMiB;
 // The pause after as many errors as there are members.
 constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxCachedMemberCount = 16;
+constexpr Duration kIdentificationTimeout = 2s;
 
 std::string_view ExtractAddress(std::string_view endpoint) {
   endpoint = SplitUrlScheme(endpoint).address;
@@ -73,13 +77,40 @@ bool ParseResponse(const grpc::ByteBuffer& buffer, MessageLite& response) {
          response.ParseFromArray(slice.begin(), int(slice.size()));
 }
 
-// etcd also uses RESOURCE_EXHAUSTED for overload.
+// Every response starts with its header, as field 1. Returns 0 if buffer does not.
+uint64_t ReadClusterId(const grpc::ByteBuffer& buffer) {
+  constexpr uint32_t kHeaderTag = 1 << 3 | 2;
+  grpc::Slice slice;
+  if (!buffer.DumpToSingleSlice(&slice).ok()) return 0;
+  google::protobuf::io::CodedInputStream stream(slice.begin(), int(slice.size()));
+  int size = 0;
+  std::string bytes;
+  etcd::ResponseHeader header;
+  const bool has_header = stream.ReadTag() == kHeaderTag && stream.ReadVarintSizeAsInt(&size) &&
+                          stream.ReadString(&bytes, size) && header.ParseFromString(bytes);
+  return has_header ? header.cluster_id() : 0;
+}
+
 bool IsQuotaError(const grpc::Status& status) {
   return status.error_code() == grpc::RESOURCE_EXHAUSTED &&
-         status.error_message().ends_with("database space exceeded");
+         IsEtcdQuotaError(status.error_message());
+}
+
+// The address of a replaced host may be reused, so a cluster needs the co-located member, or two of
+// the configured ones. addresses are those of its members.
+bool IsConfiguredCluster(const std::set<std::string>& addresses,
+                         const std::vector<std::string>& configured_endpoints) {
+  return addresses.contains(configured_endpoints.front()) ||
+         std::ranges::count_if(configured_endpoints, [&](const std::string& endpoint) {
+           return addresses.contains(endpoint);
+         }) > 1;
 }
 
 }  // namespace
+
+bool IsEtcdQuotaError(std::string_view message) {
+  return message.ends_with("database space exceeded");
+}
 
 struct EtcdClient::Member {
   // A channel keeps its credentials, so new ones need a new channel. Running calls keep the old.
@@ -188,6 +219,7 @@ EtcdClient::EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoin
       tls_(std::move(tls)),
       completion_queue_(std::make_shared<CompletionQueue>()) {
   SetEndpoints(endpoints);
+  configured_endpoints_ = ListEndpoints();
   tasks_.Spawn(ReceiveCompletions());
 }
 
@@ -291,11 +323,14 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
     now = clock.GetTime();
     while (const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt()) {
       const grpc::Status& status = attempt->status;
-      if (status.ok() && ParseResponse(attempt->response, response)) {
+      const bool is_foreign = status.ok() && !IsOwnCluster(ReadClusterId(attempt->response));
+      if (status.ok() && !is_foreign && ParseResponse(attempt->response, response)) {
         timeout.RecordAnswer(attempt->start_time, now);
         co_return attempt->member;
       }
-      last_error = attempt->DescribeFailure();
+      last_error = is_foreign ? fmt::format("{} is not known to be a member of this etcd cluster",
+                                            attempt->member->endpoint)
+                              : attempt->DescribeFailure();
       if (IsQuotaError(status)) {
         co_return MakeError(StatusCode::kResourceExhausted, "etcd's quota is full: {}", last_error);
       }
@@ -312,6 +347,45 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
   if (call.GetRunningAttemptCount() > 1) timeout.RecordTimeout(now - time_limit, now);
   co_return MakeError(StatusCode::kUnavailable, "etcd did not complete {} within {} ms: {}", method,
                       time_limit / 1ms, last_error);
+}
+
+bool EtcdClient::IsOwnCluster(uint64_t cluster_id) {
+  if (cluster_id != 0 && cluster_id == cluster_id_) return true;
+  if (identification_.IsEmpty()) identification_.Spawn(IdentifyCluster());
+  return false;
+}
+
+// After a loss of all directories the members form a new cluster, so the id can change, but only if
+// no member of the known cluster answers.
+Task<> EtcdClient::IdentifyCluster() {
+  Clock& clock = runtime_.clock;
+  const TimePoint deadline = clock.GetTime() + kIdentificationTimeout;
+  MemberList members = members_;
+  for (const std::string& endpoint : configured_endpoints_) {
+    std::shared_ptr<Member> member = GetOrAddMember(endpoint);
+    if (std::ranges::count(members, member) == 0) members.push_back(std::move(member));
+  }
+  HedgedCall call(*this, kEtcdMemberListMethod, etcd::Empty());
+  for (const auto& member : members) call.StartAttempt(member, clock.GetTime());
+  std::map<uint64_t, std::set<std::string>> addresses_by_cluster;
+  uint64_t candidate_id = 0;
+  while (call.GetRunningAttemptCount() > 0 && clock.GetTime() < deadline &&
+         (cluster_id_ != 0 || candidate_id == 0)) {
+    co_await attempt_finished_.WaitUntil(clock, deadline);
+    while (const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt()) {
+      etcd::MemberListResponse list;
+      if (!attempt->status.ok() || !ParseResponse(attempt->response, list)) continue;
+      const uint64_t id = list.header().cluster_id();
+      if (id == cluster_id_) co_return;
+      std::set<std::string>& addresses = addresses_by_cluster[id];
+      addresses.insert(attempt->member->endpoint);
+      for (const etcd::Member& member : list.members()) {
+        for (const std::string& url : member.client_urls()) addresses.emplace(ExtractAddress(url));
+      }
+      if (IsConfiguredCluster(addresses, configured_endpoints_)) candidate_id = id;
+    }
+  }
+  if (candidate_id != 0) cluster_id_ = candidate_id;
 }
 
 // The event loop sends a request itself, so a response's way from the worker is the only thread

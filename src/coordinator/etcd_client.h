@@ -12,15 +12,19 @@
 
 namespace waybill::internal {
 
+inline constexpr char kEtcdRangeMethod[] = "/etcdserverpb.KV/Range";
 inline constexpr char kEtcdTxnMethod[] = "/etcdserverpb.KV/Txn";
 inline constexpr char kEtcdStatusMethod[] = "/etcdserverpb.Maintenance/Status";
 inline constexpr char kEtcdMemberListMethod[] = "/etcdserverpb.Cluster/MemberList";
+
+// etcd also uses RESOURCE_EXHAUSTED for overload, so only the message identifies a full quota.
+bool IsEtcdQuotaError(std::string_view message);
 
 // Occupies one thread of Lane::kSync for its lifetime.
 class EtcdClient {
  public:
   // Each endpoint is "HOST:PORT" or a URL. Only CallEndpoint works without any. tls alone decides
-  // whether the connections use TLS.
+  // whether the connections use TLS. The first endpoint is the co-located member.
   EtcdClient(Runtime& runtime, const std::vector<std::string>& endpoints,
              std::shared_ptr<TlsContext> tls = nullptr);
   ~EtcdClient();
@@ -34,6 +38,7 @@ class EtcdClient {
   // it to the next member, and the first response wins, so request must be idempotent. method is a
   // gRPC path with static storage; the references must outlive the task. Fails at once with
   // kResourceExhausted if etcd's quota is full; the request may have applied all the same.
+  // An address can pass to another etcd cluster, whose responses count as errors.
   Task<Status> CallMethod(const char* method, const google::protobuf::MessageLite& request,
                           google::protobuf::MessageLite& response, AdaptiveTimeout& timeout);
 
@@ -64,14 +69,20 @@ class EtcdClient {
   std::shared_ptr<Member> GetOrAddMember(std::string_view endpoint);
   void PreferMember(const std::shared_ptr<Member>& member);
   Task<> ReceiveCompletions();
+  // Starts IdentifyCluster if the result is false.
+  bool IsOwnCluster(uint64_t cluster_id);
+  Task<> IdentifyCluster();
 
   Runtime& runtime_;
   const std::shared_ptr<TlsContext> tls_;
   MemberList members_;         // The preferred one is first.
   MemberList cached_members_;  // The ones used lately, so that their connections are reused.
+  std::vector<std::string> configured_endpoints_;
+  uint64_t cluster_id_ = 0;  // 0 until it is identified.
   std::shared_ptr<CompletionQueue> completion_queue_;
   Signal attempt_finished_;
   TaskScope tasks_;
+  TaskScope identification_;
 };
 
 }  // namespace waybill::internal

@@ -61,7 +61,11 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
       member.status.Clear();
     }
     // The reply of a slow member may predate a transfer.
-    if (member.IsLeader() && start_time >= last_transfer_time_) {
+    // One whose disk hangs keeps claiming the leadership of an old term.
+    const bool has_latest_term = std::ranges::none_of(members_, [&](const auto& entry) {
+      return entry.second.status.term() > member.status.term();
+    });
+    if (member.IsLeader() && has_latest_term && start_time >= last_transfer_time_) {
       latest_revision_ = member.status.header().revision();
       if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
     }

@@ -11,7 +11,7 @@
 namespace waybill {
 namespace {
 
-constexpr char kRangeMethod[] = "/etcdserverpb.KV/Range";
+constexpr const char* kRangeMethod = internal::kEtcdRangeMethod;
 
 constexpr std::string_view kHeadKey = "waybill/v1/head";
 constexpr std::string_view kRecordPrefix = "waybill/v1/record/";

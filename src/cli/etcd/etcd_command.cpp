@@ -59,8 +59,7 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       "--initial-advertise-peer-urls=" + config.GetPeerUrl(),
       "--initial-cluster=" + members,
       fmt::format("--initial-cluster-token=waybill-{:016x}", initial_cluster.token),
-      fmt::format("--initial-cluster-state={}",
-                  initial_cluster.members.empty() ? "new" : "existing"),
+      fmt::format("--initial-cluster-state={}", initial_cluster.is_new ? "new" : "existing"),
       // etcd's check refuses a learner while a voter is down, and for 5 s after one has connected.
       // The launcher and `coordinator replace` check the quorum themselves.
       "--strict-reconfig-check=false",

@@ -33,8 +33,10 @@ struct EtcdConfig {
 
 // What etcd does with an empty data directory. It ignores this if the directory has a log.
 struct EtcdInitialCluster {
-  // The existing members, including this one. Empty: this member forms a new cluster by itself.
+  // The existing members, including this one. Empty: etcd exits, unless is_new is set.
   EtcdMembers members;
+  // This member forms a new cluster by itself.
+  bool is_new = false;
   // Determines the id of a new cluster.
   uint64_t token = 0;
 };

@@ -10,8 +10,8 @@ namespace {
 using etcd::DirectorySummary;
 
 constexpr std::string_view kForceStartRemedy =
-    ". If it cannot return, restart the waiting members with `waybill etcd --force-start`, and "
-    "then run `waybill recover --force` if a data directory may be an old copy";
+    "restart the waiting members with `waybill etcd --force-start`, and then run `waybill recover "
+    "--force` if a data directory may be an old copy";
 
 template <typename... Arguments>
 LaunchPlan MakePlan(LaunchAction action, fmt::format_string<Arguments...> format,
@@ -23,6 +23,11 @@ const EtcdPeer& GetPeer(const LaunchInput& input, const std::string& peer_url) {
   static const EtcdPeer kAbsentPeer;
   const auto peer = input.peers.find(peer_url);
   return peer == input.peers.end() ? kAbsentPeer : peer->second;
+}
+
+const EtcdMembers& GetMembership(const EtcdPeer& peer) {
+  if (peer.members) return *peer.members;
+  return (peer.directory ? *peer.directory : DirectorySummary::default_instance()).members();
 }
 
 std::set<uint64_t> ListIds(const EtcdMembers& members, bool should_include_learners) {
@@ -98,6 +103,13 @@ LaunchPlan PlanNonMember(const LaunchInput& input, const EtcdMembers& members) {
     return MakePlan(LaunchAction::kWait,
                     "another member is a learner until a running coordinator promotes it");
   }
+  for (const std::string& url : input.rejoining_urls) {
+    if (input.rejoining_urls.contains(input.peer_url) || FindMemberByPeerUrl(members, url))
+      continue;
+    return MakePlan(LaunchAction::kWait,
+                    "the member at {} is rejoining; add {} with `waybill coordinator replace`", url,
+                    input.peer_url);
+  }
   return MakePlan(LaunchAction::kAddSelf, "adding {} as a learner", input.peer_url);
 }
 
@@ -164,10 +176,23 @@ LaunchPlan PlanElection(const LaunchInput& input, const EtcdMembers& members,
       ++more_advanced_count;
     }
   }
-  if (!input.should_force_start && running_count + more_advanced_count > CountVoters(members) / 2) {
-    return MakePlan(LaunchAction::kWait, "the members with later logs have not elected a leader");
-  }
   const auto [term, index] = GetLogPosition(input.peers.at(input.peer_url), self);
+  const size_t minority_count = CountVoters(members) / 2;
+  if (!input.should_force_start && running_count + more_advanced_count > minority_count) {
+    if (!input.has_stalled || running_count <= minority_count) {
+      return MakePlan(LaunchAction::kWait, "the members with later logs have not elected a leader");
+    }
+    // This member votes for no log that is behind its own, so that one must be complete.
+    const bool can_use_proof = index != 0 && HasCurrentVoters(input.GetDirectory(), members);
+    if (!can_use_proof || !input.has_own_proof) {
+      LaunchPlan plan = MakePlan(LaunchAction::kWait,
+                                 "the running etcd members cannot commit; repair their disks or "
+                                 "the link between them. If that is impossible, {}",
+                                 kForceStartRemedy);
+      plan.needs_proof = plan.needs_own_proof = can_use_proof;
+      return plan;
+    }
+  }
   if (index != 0) {
     return MakePlan(LaunchAction::kResume, "resuming at term {}, index {} to elect a leader", term,
                     index);
@@ -185,13 +210,31 @@ bool IsFromCommandLine(const etcd::Member& member) {
 
 }  // namespace
 
+void IgnoreForeignPeers(const std::string& own_url, std::map<std::string, EtcdPeer>& peers) {
+  EtcdMembers known_members;
+  for (const auto& [url, peer] : peers) {
+    const EtcdMembers& members = GetMembership(peer);
+    if (FindMemberByPeerUrl(members, own_url) != nullptr) known_members.MergeFrom(members);
+  }
+  const std::set<uint64_t> known_ids = ListIds(known_members, true);
+  const auto is_known = [&](const etcd::Member& member) { return known_ids.contains(member.id()); };
+  for (auto& [url, peer] : peers) {
+    const EtcdMembers& members = GetMembership(peer);
+    if (!known_ids.empty() && !members.empty() && url != own_url &&
+        FindMemberByPeerUrl(known_members, url) == nullptr &&
+        std::ranges::none_of(members, is_known)) {
+      peer = {};
+    }
+  }
+}
+
 EtcdMembers MergeMemberships(const std::map<std::string, EtcdPeer>& peers) {
   // An id is never reused, and only goes from learner to voter to removed.
   std::map<uint64_t, etcd::Member> members_by_id;
   std::set<uint64_t> removed_ids;
   for (const auto& [url, peer] : peers) {
     if (!peer.IsPresent()) continue;
-    for (const etcd::Member& member : peer.members ? *peer.members : peer.directory->members()) {
+    for (const etcd::Member& member : GetMembership(peer)) {
       etcd::Member& merged = members_by_id.try_emplace(member.id(), member).first->second;
       if (IsFromCommandLine(member)) continue;
       if (IsFromCommandLine(merged)) merged = member;
@@ -253,10 +296,11 @@ LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input) {
   const bool can_use_proof = CanStartWithProof(input, members);
   if (!absent_urls.empty() && (members.empty() || !input.should_force_start) &&
       !(can_use_proof && input.has_proof)) {
-    LaunchPlan plan =
-        MakePlan(LaunchAction::kWait,
-                 "etcd has no quorum, and an absent member may have the latest log; start {}{}",
-                 fmt::join(absent_urls, " and "), members.empty() ? "" : kForceStartRemedy);
+    LaunchPlan plan = MakePlan(
+        LaunchAction::kWait,
+        "etcd has no quorum, and an absent member may have the latest log; start {}{}",
+        fmt::join(absent_urls, " and "),
+        members.empty() ? "" : fmt::format(". If it cannot return, {}", kForceStartRemedy));
     plan.needs_proof = can_use_proof;
     return plan;
   }
@@ -274,7 +318,16 @@ LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input) {
     return MakePlan(LaunchAction::kWait, "{} is not a voter, and the voters have no leader",
                     input.peer_url);
   }
-  return PlanElection(input, members, *self);
+  LaunchPlan plan = PlanElection(input, members, *self);
+  for (const etcd::Member& member : members) {
+    if (member.is_learner() || GetPeer(input, GetPeerUrl(member)).IsPresent()) continue;
+    plan.absent_ids.push_back(member.id());
+  }
+  // The member that completes the quorum knows which ones it lacks.
+  if (CountVoters(members) - plan.absent_ids.size() <= CountVoters(members) / 2) {
+    plan.absent_ids.clear();
+  }
+  return plan;
 }
 
 }  // namespace waybill

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,8 +32,14 @@ struct LaunchInput {
   bool should_force_start = false;
   // The nodes have proven that a present member's log lacks nothing that they have acknowledged.
   bool has_proof = false;
-  // This member has applied a record that the quorum's log lacks.
+  // The proof is of this member's own log.
+  bool has_own_proof = false;
+  // This member's log may have entries that the quorum's log lacks.
   bool has_diverged = false;
+  // The running members are a quorum or claim to have a leader, but have long failed to commit.
+  bool has_stalled = false;
+  // As in MemberMarks.
+  std::set<std::string> rejoining_urls;
 
   const etcd::DirectorySummary& GetDirectory() const { return *peers.at(peer_url).directory; }
 };
@@ -57,6 +64,10 @@ struct LaunchPlan {
   bool needs_new_leader = false;
   // For kWait: a member is absent, and LaunchInput::has_proof would replace it.
   bool needs_proof = false;
+  // The proof must be of this member's own log.
+  bool needs_own_proof = false;
+  // The voters that a quorum starts without. It may overwrite entries that they have applied.
+  std::vector<uint64_t> absent_ids;
 };
 
 // For when the other members have committed an entry while this one was not running. current is
@@ -65,6 +76,9 @@ LaunchPlan PlanLaunchWithQuorum(const LaunchInput& input, const etcd::MemberList
 
 // For when no running member is a leader.
 LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input);
+
+// Makes absent the peers of other etcd clusters, which have reused the address of a replaced host.
+void IgnoreForeignPeers(const std::string& own_url, std::map<std::string, EtcdPeer>& peers);
 
 // Returns the latest membership that the peers know between them.
 EtcdMembers MergeMemberships(const std::map<std::string, EtcdPeer>& peers);

@@ -11,6 +11,7 @@
 #include "cli/etcd/launcher_poller.h"
 #include "cli/etcd/log_verifier.h"
 #include "cli/etcd/member_directory.h"
+#include "cli/etcd/member_marks.h"
 #include "cli/etcd/peer_probe.h"
 #include "cli/etcd/supervisor.h"
 #include "cli/servers.h"
@@ -33,6 +34,8 @@ constexpr Duration kReportInterval = 10s;
 constexpr Duration kProofInterval = 1s;
 // A member that has stopped sending its tail may not take part in the election.
 constexpr Duration kPeerTailLifetime = 3s;
+// Longer than an election, even one that needs a restart with a longer election timeout.
+constexpr Duration kStallTimeout = 5s;
 
 class Launcher {
  public:
@@ -51,7 +54,7 @@ class Launcher {
     }
   }
 
-  Task<StatusOr<EtcdInitialCluster>> PrepareStart() {
+  Task<StatusOr<EtcdLaunch>> PrepareStart() {
     // Holding the peer port proves that no earlier etcd process of this member still takes part.
     CO_RETURN_IF_ERROR(server_.Listen(config_.peer_listen_address));
     CO_RETURN_IF_ERROR(ReadDirectory());
@@ -61,7 +64,12 @@ class Launcher {
       LaunchPlan plan = co_await PlanNextStep();
       if (plan.action != LaunchAction::kWait) {
         CO_ASSIGN_OR_RETURN(const bool can_start, co_await ExecutePlan(plan));
-        if (can_start) co_return EtcdInitialCluster{std::move(plan.members), runtime_.random()};
+        if (can_start) {
+          co_return EtcdLaunch{
+              {std::move(plan.members), plan.action == LaunchAction::kBootstrap, runtime_.random()},
+              std::move(plan.absent_ids),
+              input_.GetDirectory().last_index()};
+        }
       } else if (runtime_.clock.GetTime() >= start_time + kFirstReportDelay) {
         CO_RETURN_IF_ERROR(ReportWait(plan));
       }
@@ -122,22 +130,42 @@ class Launcher {
     urls.erase(input_.peer_url);
     EtcdPeers peers = co_await ProbePeers(runtime_, tls_, std::move(urls));
     peers.insert(input_.peers.extract(input_.peer_url));
+    IgnoreForeignPeers(input_.peer_url, peers);
     input_.peers = std::move(peers);
   }
 
   Task<LaunchPlan> PlanNextStep() {
+    Clock& clock = runtime_.clock;
     leadership_ = co_await FindLeader(admin_, input_.peers);
-    if (leadership_.leader_endpoint.empty()) co_return co_await PlanWithoutLeader();
-    StatusOr<LaunchPlan> plan = co_await PlanWithLeader();
-    co_return plan.ok() ? *std::move(plan)
-                        : LaunchPlan{.reason = std::string(GetMessage(plan.status()))};
+    const bool has_leader = !leadership_.leader_endpoint.empty();
+    stall_time_ = has_leader || HasRunningQuorum(input_.peers)
+                      ? std::min(stall_time_, clock.GetTime() + kStallTimeout)
+                      : TimePoint::max();
+    if (has_leader) {
+      // A member whose disk hangs keeps claiming to lead, so only a commit proves a quorum.
+      const auto current = co_await admin_.ListMembersAfterCommit(leadership_.leader_endpoint);
+      if (current.ok()) {
+        stall_time_ = TimePoint::max();
+        StatusOr<LaunchPlan> plan = co_await PlanWithLeader(*current);
+        co_return plan.ok() ? *std::move(plan) : MakeWaitPlan(plan.status());
+      }
+      if (clock.GetTime() < stall_time_) co_return MakeWaitPlan(current.status());
+    }
+    input_.has_stalled = clock.GetTime() >= stall_time_;
+    co_return co_await PlanWithoutLeader();
+  }
+
+  static LaunchPlan MakeWaitPlan(const Status& error) {
+    return {.reason = std::string(GetMessage(error))};
   }
 
   Task<LaunchPlan> PlanWithoutLeader() {
     LaunchPlan plan = PlanLaunchWithoutQuorum(input_);
     if (!plan.needs_proof || runtime_.clock.GetTime() < next_proof_time_) co_return plan;
     std::vector<etcd::LogTail> tails = {own_tail_};
-    if (runtime_.clock.GetTime() < peer_tail_expiry_time_) tails.push_back(peer_tail_);
+    if (!plan.needs_own_proof && runtime_.clock.GetTime() < peer_tail_expiry_time_) {
+      tails.push_back(peer_tail_);
+    }
     proof_status_ = co_await verifier_.VerifyAnyTail(std::move(tails));
     next_proof_time_ = runtime_.clock.GetTime() + kProofInterval;
     if (!proof_status_.ok()) co_return plan;
@@ -145,14 +173,17 @@ class Launcher {
     co_await UpdatePeers();  // The absent member may have returned meanwhile.
     LaunchInput input = input_;
     input.has_proof = true;
+    input.has_own_proof = plan.needs_own_proof;
     plan = PlanLaunchWithoutQuorum(input);
     if (plan.action == LaunchAction::kWait) proof_status_ = absl::UnavailableError(plan.reason);
     co_return plan;
   }
 
-  Task<StatusOr<LaunchPlan>> PlanWithLeader() {
+  Task<StatusOr<LaunchPlan>> PlanWithLeader(const etcd::MemberListResponse& current) {
     const std::string& endpoint = leadership_.leader_endpoint;
-    CO_ASSIGN_OR_RETURN(const auto current, co_await admin_.ListMembersAfterCommit(endpoint));
+    CO_ASSIGN_OR_RETURN(MemberMarks marks, co_await ReadMemberMarks(admin_, endpoint));
+    input_.has_diverged |= marks.excluded_ids.contains(input_.GetDirectory().member_id());
+    input_.rejoining_urls = std::move(marks.rejoining_urls);
     LaunchPlan plan = PlanLaunchWithQuorum(input_, current);
     if (plan.action == LaunchAction::kResume) {
       if (!leader_log_ || endpoint != leader_log_endpoint_) {
@@ -161,7 +192,8 @@ class Launcher {
       }
       CO_ASSIGN_OR_RETURN(
           const bool is_in_log,
-          co_await IsPositionInLog(runtime_, *leader_log_, own_tail_.committed_position()));
+          co_await IsPositionInLog(runtime_, *leader_log_, own_tail_.committed_position(),
+                                   own_tail_.committed_checksum()));
       leader_log_.reset();  // It has learned of the followers, whose logs may lag.
       input_.has_diverged = !is_in_log;
       plan = PlanLaunchWithQuorum(input_, current);
@@ -184,6 +216,7 @@ class Launcher {
       co_return false;
     }
     if (plan.action == LaunchAction::kResume) co_return true;
+    if (!CheckCallResult(co_await UpdateRejoiningMark(plan))) co_return false;
     // Before the removal, so that a log of a removed member always means an operator's removal.
     CO_RETURN_IF_ERROR(ArchiveMemberDirectory(config_.data_directory));
     CO_RETURN_IF_ERROR(ReadDirectory());
@@ -196,6 +229,22 @@ class Launcher {
     co_return plan.action == LaunchAction::kJoin || plan.action == LaunchAction::kBootstrap;
   }
 
+  // Between this member's removal and its addition, no other launcher may add itself.
+  Task<Status> UpdateRejoiningMark(const LaunchPlan& plan) {
+    const std::string& endpoint = leadership_.leader_endpoint;
+    const std::string key = MakeRejoiningMemberKey(input_.peer_url);
+    if (plan.action == LaunchAction::kRemoveSelf) {
+      const Status status = co_await admin_.PutKey(endpoint, key);
+      // A member must be able to rejoin while the quota is full.
+      co_return internal::IsEtcdQuotaError(GetMessage(status)) ? OkStatus() : status;
+    }
+    if (plan.action != LaunchAction::kJoin || stall_time_ != TimePoint::max() || endpoint.empty() ||
+        !input_.rejoining_urls.contains(input_.peer_url)) {
+      co_return OkStatus();
+    }
+    co_return co_await admin_.DeleteKey(endpoint, key);
+  }
+
   static bool CheckCallResult(const Status& status) {
     if (!status.ok()) LogInfo("retrying a call to etcd", {{"error", status}});
     return status.ok();
@@ -206,6 +255,7 @@ class Launcher {
   const std::shared_ptr<TlsContext> tls_;
   LaunchInput input_;
   EtcdLeadership leadership_;
+  TimePoint stall_time_ = TimePoint::max();  // Of running members that should be able to commit.
   std::string wait_reason_;
   TimePoint next_report_time_ = TimePoint::min();
 
@@ -239,7 +289,7 @@ Status LaunchAndSupervise(const EtcdConfig& config) {
   internal::EtcdClient client(runtime, {}, tls);
   EtcdAdmin admin(client);
   // The temporary releases etcd's ports.
-  ASSIGN_OR_RETURN(EtcdInitialCluster initial_cluster,
+  ASSIGN_OR_RETURN(EtcdLaunch launch,
                    loop.RunTask(Launcher(runtime, config, tls, admin).PrepareStart()));
   TrimHeap();
   FlushLog();
@@ -247,8 +297,9 @@ Status LaunchAndSupervise(const EtcdConfig& config) {
   prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
   const Future<bool> stop_request;
   loop.SetTerminationHandler([stop_request] { stop_request.SetValue(true); });
-  return loop.RunTask(
-      SuperviseEtcd(runtime, tls, admin, config, std::move(initial_cluster), stop_request));
+  const Status status =
+      loop.RunTask(SuperviseEtcd(runtime, tls, admin, config, std::move(launch), stop_request));
+  return absl::IsAborted(status) && stop_request.IsReady() ? OkStatus() : status;
 }
 
 Status ResolveAddresses(EtcdConfig& config) {
@@ -282,11 +333,17 @@ Status RunEtcdLauncher(EtcdConfig config) {
   RETURN_IF_ERROR(ResolveAddresses(config));
   ASSIGN_OR_RETURN(config.etcd_path, FindEtcd());
   RETURN_IF_ERROR(PrepareProcess(config.name, {}).status());
-  LogInfo("launching etcd member", {{"pid", getpid()},
-                                    {"peer_address", config.peer_advertised_address},
-                                    {"data_dir", config.data_directory}});
-  if (const Status status = LaunchAndSupervise(config); !status.ok()) ExitOnFatalError(status);
-  return OkStatus();
+  while (true) {
+    LogInfo("launching etcd member", {{"pid", getpid()},
+                                      {"peer_address", config.peer_advertised_address},
+                                      {"data_dir", config.data_directory}});
+    const Status status = LaunchAndSupervise(config);
+    if (status.ok()) return status;
+    if (!absl::IsAborted(status)) ExitOnFatalError(status);
+    LogWarning("etcd was stopped, and needs a new launch plan", {{"reason", status}});
+    config.should_force_start = false;
+    ASSIGN_OR_RETURN(config.etcd_path, FindEtcd());
+  }
 }
 
 }  // namespace waybill

@@ -36,6 +36,7 @@ bool ContainsSeenRecords(const etcd::LogTail& tail, const proto::LogEvidence& ev
   };
   return std::max({evidence.incarnation(), evidence.highest_version(),
                    evidence.topology().version()}) <= tail.last_index() &&
+         contains_position(evidence.topology().position()) &&
          std::ranges::all_of(evidence.positions(), contains_position);
 }
 

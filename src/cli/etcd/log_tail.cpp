@@ -62,7 +62,10 @@ etcd::LogTail ReplayAppends(const std::deque<etcd::RaftEntry>& entries, uint64_t
     if (tail.history().empty() || tail.history().rbegin()->history_id() != record->history_id()) {
       *tail.add_history() = position;
     }
-    if (is_committed) *tail.mutable_committed_position() = position;
+    if (is_committed) {
+      *tail.mutable_committed_position() = position;
+      tail.set_committed_checksum(ComputeChecksum(bytes));
+    }
     tail.set_cluster_id(record->cluster_id());
     tail.set_last_index(record->index());
     for (const proto::ShardEffect& effect : record->shards()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/etcd/log_proof.h"
+#include "common/hash.h"
 #include "coordinator/log_follower.h"
 
 namespace waybill {
@@ -48,12 +49,16 @@ Task<std::vector<proto::LogEvidence>> LogVerifier::CollectEvidence() {
 }
 
 Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, CoordinationLog& log,
-                                     proto::LogPosition position) {
+                                     proto::LogPosition position, uint64_t checksum) {
   if (position.index() == 0) co_return true;
   CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
                       co_await log.ReadRecords(position.index()));
   if (!records.empty()) {
-    // One run of an appender never spans a fork, so a later record of the run will do.
+    // An appender that has missed a reply may write another record at the same index, so the
+    // history id decides only for a record that has been trimmed.
+    if (records.front().index == position.index()) {
+      co_return ComputeChecksum(records.front().bytes) == checksum;
+    }
     const StatusOr<proto::LogRecord> record = DecodeRecord(records.front().bytes);
     if (record.ok() && record->history_id() == position.history_id()) co_return true;
   }

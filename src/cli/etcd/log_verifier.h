@@ -30,9 +30,9 @@ class LogVerifier {
   std::set<std::string> node_addresses_;
 };
 
-// Returns whether log contains position. It does not if the other members have resumed without a
-// record that this one has applied.
+// Returns whether log contains the record with this position and checksum. It does not if the other
+// members have resumed without a record that this one has applied.
 Task<StatusOr<bool>> IsPositionInLog(Runtime& runtime, CoordinationLog& log,
-                                     proto::LogPosition position);
+                                     proto::LogPosition position, uint64_t checksum);
 
 }  // namespace waybill

@@ -34,10 +34,12 @@ Task<> ProbeRole(EtcdAdmin& admin, const etcd::Member& member, Duration timeout,
                  EtcdLeadership& leadership) {
   const auto status = co_await admin.GetStatus(GetClientUrl(member), timeout);
   if (!status.ok()) co_return;
-  if (status->leader_id() == member.id()) {
-    leadership.leader_endpoint = GetClientUrl(member);
-  } else {
+  if (status->leader_id() != member.id()) {
     leadership.follower_id = member.id();
+  } else if (status->term() >= leadership.leader_term) {
+    // A member whose disk hangs keeps claiming the leadership of an old term.
+    leadership.leader_endpoint = GetClientUrl(member);
+    leadership.leader_term = status->term();
   }
 }
 

@@ -30,7 +30,8 @@ bool HasRunningQuorum(const EtcdPeers& peers);
 
 struct EtcdLeadership {
   std::string leader_endpoint;  // Its client URL. Empty if no member is the leader.
-  uint64_t follower_id = 0;     // A voter that can take over from it, or 0.
+  uint64_t leader_term = 0;
+  uint64_t follower_id = 0;  // A voter that can take over from it, or 0.
 };
 
 Task<EtcdLeadership> FindLeader(EtcdAdmin& admin, EtcdPeers peers);

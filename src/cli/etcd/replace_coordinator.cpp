@@ -1,9 +1,12 @@
 #include "cli/etcd/replace_coordinator.h"
 
+#include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "cli/addresses.h"
+#include "cli/etcd/host_probe.h"
 #include "cli/etcd/replacement_plan.h"
 #include "cli/local/local_cluster.h"
 #include "cli/run_task.h"
@@ -21,6 +24,11 @@ constexpr Duration kPollInterval = 25ms;
 // so must the silence of a member that is removed before its replacement votes.
 constexpr Duration kRefusalDelay = 5s;
 constexpr Duration kRemovalDelay = 1s;
+// etcd applies a removal only once its streams to the member have ended, and commits nothing
+// meanwhile. Those to a host that drops packets fill up, and then have to time out.
+constexpr Duration kUnreachableRemovalDelay = 30s;
+// A member serves if it commits within this multiple of another's time, plus EtcdAdmin::kTimeout.
+constexpr int kCommitTimeoutFactor = 4;
 
 struct HostReplacement {
   ReplaceOptions options;
@@ -31,9 +39,11 @@ struct HostReplacement {
 
 class Replacer {
  public:
-  Replacer(Runtime& runtime, const HostReplacement& replacement,
+  // The connections of runtime use tls, and those of plain_runtime do not.
+  Replacer(Runtime& runtime, Runtime& plain_runtime, const HostReplacement& replacement,
            const std::shared_ptr<TlsContext>& tls)
       : clock_(runtime.clock),
+        plain_runtime_(plain_runtime),
         replacement_(replacement),
         options_(replacement.options),
         members_{replacement.old_member_name, MakeUrl(options_.new_peer_address, tls != nullptr)},
@@ -79,10 +89,10 @@ class Replacer {
       CO_RETURN_IF_ERROR(replacement_.ensure_new_host_runs());
     }
     if (step.action != ReplacementAction::kRemove || view.serving_ids.contains(step.member_id)) {
-      removal_time_ = TimePoint::max();
-    } else {
-      removal_time_ = std::min(removal_time_, clock_.GetTime() + kRemovalDelay);
-      if (clock_.GetTime() < removal_time_) co_return OkStatus();
+      silent_since_.reset();
+    } else if (!co_await CanRemoveSilentMember(
+                   *std::ranges::find(view.members, step.member_id, &etcd::Member::id))) {
+      co_return OkStatus();
     }
     ReportProgress(step.description);
     switch (step.action) {
@@ -101,10 +111,25 @@ class Replacer {
     }
   }
 
+  Task<bool> CanRemoveSilentMember(const etcd::Member& member) {
+    if (!silent_since_) silent_since_ = clock_.GetTime();
+    const Duration silence = clock_.GetTime() - *silent_since_;
+    if (silence < kRemovalDelay) co_return false;
+    const std::string address(SplitUrlScheme(GetPeerUrl(member)).address);
+    if (silence >= kUnreachableRemovalDelay) co_return true;
+    if (co_await IsHostReachable(plain_runtime_, address)) co_return true;
+    ReportProgress(fmt::format("waiting {} s for etcd's connections to {} to time out",
+                               kUnreachableRemovalDelay / 1s, address));
+    co_return false;
+  }
+
   Task<StatusOr<EtcdClusterView>> ObserveEtcd() {
     StatusOr<etcd::MemberListResponse> list;
+    Duration commit_time{};
     for (const std::string& endpoint : client_.ListEndpoints()) {
+      const TimePoint start_time = clock_.GetTime();
       list = co_await admin_.ListMembersAfterCommit(endpoint);
+      commit_time = clock_.GetTime() - start_time;
       if (list.ok()) break;
     }
     if (!list.ok()) {
@@ -114,13 +139,20 @@ class Replacer {
     }
     EtcdClusterView view{.members = list->members()};
     std::vector<std::string> endpoints;
+    uint64_t leader_term = 0;
     for (const etcd::Member& member : view.members) {
       if (member.client_urls().empty()) continue;
       const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(GetClientUrl(member));
       if (!status.ok() || status->header().member_id() != member.id()) continue;
+      // A member whose disk hangs still answers. A learner takes no writes.
+      if (!member.is_learner()) {
+        EtcdAdmin admin(client_, EtcdAdmin::kTimeout + kCommitTimeoutFactor * commit_time);
+        if (!(co_await admin.ListMembersAfterCommit(GetClientUrl(member))).ok()) continue;
+      }
       view.serving_ids.insert(member.id());
       endpoints.push_back(GetClientUrl(member));
-      if (status->leader_id() != member.id()) continue;
+      if (status->leader_id() != member.id() || status->term() < leader_term) continue;
+      leader_term = status->term();
       view.leader_id = member.id();
       leader_endpoint_ = GetClientUrl(member);
     }
@@ -194,6 +226,7 @@ class Replacer {
   }
 
   Clock& clock_;
+  Runtime& plain_runtime_;
   const HostReplacement& replacement_;
   const ReplaceOptions& options_;
   const MemberReplacement members_;
@@ -204,7 +237,7 @@ class Replacer {
   std::string leader_endpoint_;
   std::string last_progress_;
   std::set<std::string> reported_progress_;
-  TimePoint removal_time_ = TimePoint::max();  // Of an old member that does not answer.
+  std::optional<TimePoint> silent_since_;  // Of an old member that does not serve.
   bool has_checked_names_ = false;
   bool is_done_ = false;
 };
@@ -212,7 +245,7 @@ class Replacer {
 Task<Status> ReplaceHost(Runtime& runtime, const HostReplacement& replacement) {
   CO_ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(replacement.options.tls_directory));
   TlsRuntime tls_runtime(runtime, tls);
-  Replacer replacer(tls_runtime.GetRuntime(), replacement, tls);
+  Replacer replacer(tls_runtime.GetRuntime(), runtime, replacement, tls);
   co_return co_await replacer.ReplaceHost();
 }
 

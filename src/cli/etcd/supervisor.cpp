@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
+#include <limits>
 
 #include "cli/etcd/election_timeout.h"
+#include "cli/etcd/etcd_version.h"
 #include "cli/etcd/member_directory.h"
+#include "cli/etcd/member_marks.h"
 #include "cli/etcd/peer_probe.h"
 #include "cli/local/process.h"
 #include "common/log.h"
@@ -21,6 +24,10 @@ constexpr Duration kPollInterval = 250ms;
 // begins in the first half of a turn.
 constexpr Duration kRestartTurn = 4s;
 constexpr Duration kStopTimeout = 10s;
+constexpr Duration kExclusionRetryDelay = 20ms;
+constexpr Duration kForkCheckInterval = 1s;
+// One stale read must not replace a member.
+constexpr int kMinStaleReadCount = 2;
 
 Task<> WaitForExit(Runtime& runtime, pid_t pid, Future<int> result) {
   result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, [pid] {
@@ -42,36 +49,113 @@ Status ConvertWaitStatus(int wait_status) {
 
 class Supervisor {
  public:
-  Supervisor(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
-             const EtcdConfig& config)
+  Supervisor(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin, EtcdConfig config,
+             EtcdLaunch launch)
       : runtime_(runtime),
         tls_(std::move(tls)),
-        config_(config),
-        endpoint_(config.MakeMemberUrl(config.client_advertised_address)),
+        config_(std::move(config)),
+        launch_(std::move(launch)),
+        endpoint_(config_.MakeMemberUrl(config_.client_advertised_address)),
         admin_(admin) {
     if (const char* path = std::getenv(kPidFileVariable)) pid_path_ = path;
-    for (const std::string& address : config.member_addresses) {
-      peer_urls_.insert(config.MakeMemberUrl(address));
+    for (const std::string& address : config_.member_addresses) {
+      peer_urls_.insert(config_.MakeMemberUrl(address));
     }
   }
 
-  // A restart needs no launch plan: the directory is the one that etcd has just been using.
-  Task<Status> RunEtcd(const EtcdInitialCluster& initial_cluster, Future<bool> stop_request) {
+  Task<Status> RunEtcd(Future<bool> stop_request) {
     while (!stop_request.IsReady()) {
       const Duration timeout = election_timeout_.GetTimeout();
-      CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(initial_cluster));
+      CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(launch_.initial_cluster));
       const Future<int> wait_status;
       TaskScope tasks;
       tasks.Spawn(WaitForExit(runtime_, etcd.pid, wait_status));
       tasks.Spawn(ForwardStopRequest(etcd, stop_request));
       tasks.Spawn(AdaptElectionTimeout(etcd));
+      tasks.Spawn(ExcludeAbsentMembers());
+      tasks.Spawn(StopIfExcluded(etcd));
       const Status status = ConvertWaitStatus(co_await wait_status.TakeValue());
-      if (election_timeout_.GetTimeout() == timeout) co_return status;
+      tasks.CancelTasks();
+      if (!is_excluded_ && election_timeout_.GetTimeout() == timeout) co_return status;
+      if (stop_request.IsReady()) break;
+      if (is_excluded_) co_return absl::AbortedError("its log may have forked from the quorum's");
+      CO_RETURN_IF_ERROR(co_await PrepareRestart());
     }
     co_return OkStatus();
   }
 
  private:
+  // A restart needs no launch plan only if the directory is the one that etcd has just been using.
+  Task<Status> PrepareRestart() {
+    launch_.initial_cluster = {};
+    CO_ASSIGN_OR_RETURN(config_.etcd_path, FindEtcd());
+    auto read_directory = [path = config_.data_directory] { return ReadMemberDirectory(path); };
+    CO_ASSIGN_OR_RETURN(
+        const etcd::DirectorySummary directory,
+        co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(read_directory)));
+    if (directory.state() == etcd::DirectorySummary::INTACT &&
+        directory.last_index() >= launch_.last_index &&
+        (member_id_ == 0 || directory.member_id() == member_id_)) {
+      co_return OkStatus();
+    }
+    co_return MakeError(StatusCode::kAborted, "{} lacks the log that etcd was using",
+                        config_.data_directory);
+  }
+
+  Task<> ExcludeAbsentMembers() {
+    while (!launch_.absent_ids.empty()) {
+      const uint64_t id = launch_.absent_ids.back();
+      if ((co_await admin_.PutKey(endpoint_, MakeExcludedMemberKey(id))).ok()) {
+        LogInfo("the absent member will rejoin as a learner", {{"id", fmt::format("{:x}", id)}});
+        launch_.absent_ids.pop_back();
+      } else {
+        co_await SleepFor(runtime_.clock, kExclusionRetryDelay);
+      }
+    }
+  }
+
+  // A member that was paused or partitioned returns without passing its launcher.
+  Task<> StopIfExcluded(ProcessHandle etcd) {
+    for (int stale_read_count = 0; !is_excluded_;) {
+      co_await SleepFor(runtime_.clock, kForkCheckInterval);
+      is_excluded_ = co_await CheckExclusion(stale_read_count);
+    }
+    WritePidFile(pid_path_, getpid()).IgnoreError();
+    etcd.SendSignal(SIGKILL).IgnoreError();
+  }
+
+  // The result is true only while both other voters serve, so that they keep the quorum.
+  Task<bool> CheckExclusion(int& stale_read_count) {
+    const auto members = ParseMemberList(
+        (co_await CallMember(runtime_, tls_, config_.GetPeerUrl(), "/members")).value_or(""));
+    if (!members.ok() || size_t(members->size()) != kEtcdVoterCount ||
+        CountVoters(*members) != kEtcdVoterCount) {
+      co_return false;
+    }
+    const etcd::Member* self = FindMemberByPeerUrl(*members, config_.GetPeerUrl());
+    if (self == nullptr) co_return false;
+    std::string other_endpoint;
+    bool is_excluded = false;
+    int64_t lowest_revision = std::numeric_limits<int64_t>::max();
+    for (const etcd::Member& member : *members) {
+      if (&member == self) continue;
+      other_endpoint = GetClientUrl(member);
+      if (other_endpoint.empty()) co_return false;
+      const StatusOr<MemberMarks> marks = co_await ReadMemberMarks(check_admin_, other_endpoint);
+      if (!marks.ok()) co_return false;
+      is_excluded |= marks->excluded_ids.contains(self->id());
+      lowest_revision = std::min(lowest_revision, marks->revision);
+    }
+    if (is_excluded) co_return true;
+    // A later linearizable read has no lower revision, unless this member applies the same entries
+    // to another state.
+    const StatusOr<MemberMarks> own_marks = co_await ReadMemberMarks(check_admin_, endpoint_);
+    if (!own_marks.ok()) co_return false;
+    stale_read_count = own_marks->revision < lowest_revision ? stale_read_count + 1 : 0;
+    co_return stale_read_count >= kMinStaleReadCount &&
+        (co_await check_admin_.PutKey(other_endpoint, MakeExcludedMemberKey(self->id()))).ok();
+  }
+
   StatusOr<ProcessHandle> StartEtcd(const EtcdInitialCluster& initial_cluster) const {
     if (tls_ != nullptr) RETURN_IF_ERROR(WriteEtcdTrustAnchors(config_, *tls_));
     if (!pid_path_.empty()) RETURN_IF_ERROR(WriteParentPidFile(pid_path_));
@@ -120,9 +204,13 @@ class Supervisor {
   // Returns whether this member can restart now without interrupting the others.
   Task<bool> ObserveMembers(TimePoint start_time) {
     const auto get_elapsed = [&] { return runtime_.clock.GetTime() - start_time; };
-    const Status status = (co_await admin_.GetStatus(endpoint_, kPollInterval)).status();
+    const auto status = co_await admin_.GetStatus(endpoint_, kPollInterval);
+    if (status.ok()) {
+      member_id_ = status->header().member_id();
+      launch_.last_index = status->commit_index();
+    }
     if (!status.ok()) {
-      const bool has_lost_leader = GetMessage(status).ends_with("etcdserver: no leader");
+      const bool has_lost_leader = GetMessage(status.status()).ends_with("etcdserver: no leader");
       if (co_await ObserveWithoutLeader(has_lost_leader)) {
         election_timeout_.RecordFailedElections(get_elapsed());
         co_return false;
@@ -140,7 +228,8 @@ class Supervisor {
   // Returns whether elections fail although a quorum takes part. A member that has lost its leader
   // holds elections even if that leader remains; one that is still starting does not.
   Task<bool> ObserveWithoutLeader(bool has_lost_leader) {
-    const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls_);
+    EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls_);
+    IgnoreForeignPeers(config_.GetPeerUrl(), peers);
     for (const etcd::Member& member : MergeMemberships(peers))
       peer_urls_.insert(GetPeerUrl(member));
     if (!peers.at(config_.GetPeerUrl()).members) co_return false;
@@ -191,21 +280,24 @@ class Supervisor {
 
   Runtime& runtime_;
   const std::shared_ptr<TlsContext> tls_;
-  const EtcdConfig& config_;
+  EtcdConfig config_;
+  EtcdLaunch launch_;  // Its last_index follows the member's commits.
   const std::string endpoint_;
   std::string pid_path_;
   std::set<std::string> peer_urls_;
   ElectionTimeout election_timeout_;
+  uint64_t member_id_ = 0;  // 0 until the member has answered.
+  bool is_excluded_ = false;
   EtcdAdmin& admin_;
+  EtcdAdmin check_admin_ = admin_;  // Its timeouts do not lengthen those of admin_.
 };
 
 }  // namespace
 
 Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
-                           EtcdConfig config, EtcdInitialCluster initial_cluster,
-                           Future<bool> stop_request) {
-  Supervisor supervisor(runtime, std::move(tls), admin, config);
-  co_return co_await supervisor.RunEtcd(initial_cluster, std::move(stop_request));
+                           EtcdConfig config, EtcdLaunch launch, Future<bool> stop_request) {
+  Supervisor supervisor(runtime, std::move(tls), admin, std::move(config), std::move(launch));
+  co_return co_await supervisor.RunEtcd(std::move(stop_request));
 }
 
 }  // namespace waybill

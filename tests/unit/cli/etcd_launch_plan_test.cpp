@@ -298,5 +298,46 @@ TEST_F(LaunchPlanTest, ForeignDirectoryHalts) {
   EXPECT_EQ(PlanWithoutQuorum(1).action, kHalt);
 }
 
+TEST_F(LaunchPlanTest, OnlyTheRejoiningMemberAddsItself) {
+  input_.rejoining_urls = {MakePeerUrl(3)};
+  SetWithoutLog(3);
+  SetWithoutLog(4);
+  EXPECT_EQ(PlanWithQuorum(4, MakeMembers({1, 2})).action, kWait);
+  EXPECT_EQ(PlanWithQuorum(3, MakeMembers({1, 2})).action, kAddSelf);
+}
+
+TEST_F(LaunchPlanTest, StalledQuorumNeedsAProofOfTheOwnLog) {
+  SetWaiting(1, 2, 100);
+  SetRunning(2);
+  SetRunning(3);
+  EXPECT_FALSE(PlanWithoutQuorum(1).needs_proof);
+  input_.has_stalled = input_.has_proof = true;
+  const LaunchPlan plan = PlanWithoutQuorum(1);
+  EXPECT_EQ(plan.action, kWait);
+  EXPECT_TRUE(plan.needs_own_proof);
+  EXPECT_THAT(plan.reason, HasSubstr("--force-start"));
+  input_.has_own_proof = true;
+  EXPECT_EQ(PlanWithoutQuorum(1).action, kResume);
+  SetWithoutLog(1);
+  EXPECT_EQ(PlanWithoutQuorum(1).action, kWait);
+}
+
+TEST_F(LaunchPlanTest, OnlyAQuorumNamesItsAbsentMembers) {
+  input_.should_force_start = true;
+  SetWaiting(1, 2, 100);
+  EXPECT_TRUE(PlanWithoutQuorum(1).absent_ids.empty());
+  SetRunning(2);
+  EXPECT_THAT(PlanWithoutQuorum(1).absent_ids, testing::ElementsAre(3));
+}
+
+TEST_F(LaunchPlanTest, IgnoresAnotherClusterAtTheAddressOfAReplacedHost) {
+  SetWaiting(1, 2, 100, MakeMembers({1, 2, 4}));
+  SetWaiting(2, 1, 5, MakeMembers({12}));  // A very old copy.
+  SetRunning(3, MakeMembers({13, 15, 16}));
+  IgnoreForeignPeers(MakePeerUrl(1), input_.peers);
+  EXPECT_TRUE(input_.peers.at(MakePeerUrl(2)).IsPresent());
+  EXPECT_FALSE(input_.peers.at(MakePeerUrl(3)).IsPresent());
+}
+
 }  // namespace
 }  // namespace waybill

@@ -1,0 +1,21 @@
+# An etcd member resumed with a divergent commit
+
+An independent model tester found it. Two members resumed on the nodes' proof; the third returned with a
+commit that they had replaced in the same Raft term. Its state stopped advancing, and the next approved
+restart froze all writes. A paused or partitioned member returned without any check.
+
+**Cause.** The launcher compared only the history id, but an appender that misses a reply writes another
+record at the same index. Entries without a record can fork too.
+
+**Fix.** Members that start without the third mark it in etcd, and its launcher or its supervisor then makes
+it rejoin as a learner. The launcher also compares the record's checksum. The supervisor marks its own member
+if a linearizable read has a lower revision than earlier ones of both others. Removing the absent member
+instead would make the launchers of older releases halt. `settings set` now waits up to 0.5 s for the nodes,
+so that their proof covers it.
+
+**Cost.** The third member copies the database. Each supervisor makes three small reads a second.
+
+**Left.** A forked member that never stopped takes part for up to a second before it notices the mark. If it
+serves a commit meanwhile, the log freezes. The proof does not cover an operation that changed no topology.
+
+**Test.** `test_member_that_the_others_resumed_without_rejoins_as_a_learner`.

@@ -1,0 +1,133 @@
+"""etcd members that may have forked, that cannot work, or that belong to another cluster."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from harness.cluster import reserve_cluster
+from harness.commands import start_waybill
+from harness.etcd import EtcdMembers
+from harness.events import assert_stored_once, make_batch
+from harness.network import CLIENT_NAME
+from harness.slow_processes import delay_syncs
+from harness.waiting import wait_until
+
+MEMBER_NAMES = ["etcd-0", "etcd-1", "etcd-2"]
+HUNG_SYNC_US = 600_000_000
+
+
+def list_member_ids(members, name):
+    return {member["ID"] for member in members.list_members(name).values()}
+
+
+def wait_for_rejoin(members, name, old_id):
+    other_name = next(other for other in MEMBER_NAMES if other != name)
+    wait_until(lambda: old_id not in list_member_ids(members, other_name), f"the removal of {name}")
+    members.wait_for_voters()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_member_that_the_others_resumed_without_rejoins_as_a_learner(cluster, members, fault):
+    events = make_batch(200)
+    old_id = members.list_members("etcd-1")["etcd-0"]["ID"]
+    with contextlib.ExitStack() as stack:
+        if fault == "kill":
+            cluster.kill_processes("etcd-0")
+        else:
+            stack.enter_context(cluster.pause_processes("etcd-0"))
+        cluster.get_api().save_events(events[:100])
+        cluster.kill_processes("etcd-1")
+        cluster.start_processes("etcd-1")
+        cluster.get_api().save_events(events[100:])
+    cluster.start_processes("etcd-0")
+    wait_for_rejoin(members, "etcd-0", old_id)
+    cluster.wait_until_healthy()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_restart_for_a_longer_election_timeout_checks_the_directory(isolated_cluster):
+    cluster, members = isolated_cluster, EtcdMembers(isolated_cluster)
+    leader_name = members.find_leader()
+    # Only a member that has resumed has a command line without the other members.
+    name = next(name for name in MEMBER_NAMES if name != leader_name)
+    cluster.run_command("local", "stop", name)
+    cluster.start_processes(name)
+    members.wait_for_voters()
+    old_status = members.get_status(name)["header"]
+    others = [other for other in MEMBER_NAMES if other != name]
+    members.move_leader(others[0])
+    # The restart follows failed elections, which need the leader's packets to be lost.
+    shutil.rmtree(members.get_directory(name) / "member")
+    start_count = cluster.read_log(name).count("restarting it with a longer")
+    with cluster.network.partition_two_way([name], others[:1]):
+        wait_until(
+            lambda: (
+                cluster.read_log(name).count("restarting it with a longer") > start_count
+                or name not in cluster.get_pids()
+            ),
+            "a restart or an exit of etcd",
+        )
+    cluster.start_processes(name)
+    wait_for_rejoin(members, name, old_status["member_id"])
+    assert members.get_status(name)["header"]["cluster_id"] == old_status["cluster_id"]
+    cluster.get_api().save_events(make_batch(10))
+
+
+def test_member_restarts_while_the_others_cannot_reach_each_other(isolated_cluster):
+    cluster, members = isolated_cluster, EtcdMembers(isolated_cluster)
+    events = make_batch(200)
+    with cluster.network.partition_two_way(["etcd-1"], ["etcd-2"]):
+        cluster.get_api().save_events(events[:100])
+        cluster.run_command("local", "stop", "etcd-0")
+        cluster.start_processes("etcd-0")
+        cluster.get_api().save_events(events[100:])
+    members.wait_for_voters()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_host_with_a_hung_disk_is_replaced(cluster, members):
+    with delay_syncs([cluster.get_pids()["etcd-0"]], HUNG_SYNC_US):
+        cluster.get_api().save_events(make_batch(10))
+        with start_waybill(
+            cluster.directory.parent / "replace",
+            *("coordinator", "replace", "coordinator-0", "coordinator-3"),
+            *("--dir", cluster.directory),
+        ) as command:
+            wait_until(lambda: "removing coordinator" in command.read_stderr(), "the last step")
+    assert members.list_members("etcd-1").keys() == {"etcd-1", "etcd-2", "etcd-3"}
+
+
+def test_unreachable_host_is_not_removed_at_once(isolated_cluster, tmp_path):
+    cluster, members = isolated_cluster, EtcdMembers(isolated_cluster)
+    old_names = ["etcd-0", "coordinator-0"]
+    other_names = [CLIENT_NAME, *cluster.list_processes().keys() - set(old_names)]
+    arguments = ("coordinator", "replace", "coordinator-0", "coordinator-3")
+    with (
+        cluster.network.partition_two_way(old_names, other_names),
+        start_waybill(tmp_path / "replace", *arguments, "--dir", cluster.directory) as command,
+    ):
+        wait_until(
+            lambda: any(text in command.read_stderr() for text in ("to time out", "removing")),
+            "the first step",
+        )
+        assert "to time out" in command.read_stderr().partition("removing")[0]
+        cluster.get_api().save_events(make_batch(10))
+    members.wait_for_voters()
+
+
+def test_coordinator_ignores_an_address_that_another_cluster_reuses(cluster, tmp_path):
+    with reserve_cluster(tmp_path / "other") as other:
+        other.bring_up("--shards", 1)
+        urls = [
+            f"127.0.0.1:{cluster.base_port + 90}",  # Its own member, which has not started.
+            other.list_processes()["etcd-0"]["http_url"],
+            *(cluster.list_processes()[name]["http_url"] for name in MEMBER_NAMES[:2]),
+        ]
+        with start_waybill(
+            *(tmp_path / "new", "coordinator", "--name=new", "--rack=rack-0"),
+            *(f"--listen=127.0.0.1:{cluster.base_port + 92}", f"--etcd={','.join(urls)}"),
+        ) as coordinator:
+            wait_until(lambda: "registered as" in coordinator.read_stderr(), "a registration")
+            assert "new" not in [entry["name"] for entry in other.get_status()["coordinators"]]
+            assert "new" in [entry["name"] for entry in cluster.get_status()["coordinators"]]
