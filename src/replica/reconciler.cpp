@@ -86,13 +86,19 @@ void Reconciler::DeleteRetiredParts(const std::vector<PartId>& ids) {
   if (!unsynced_ids.empty()) tasks_.Spawn(SyncRetirements(std::move(unsynced_ids)));
 }
 
-// The deletion follows a failed sync too, because it may be what frees a full disk.
+// On a full disk the deletion follows a failed sync too, because it may be what frees the space.
 Task<> Reconciler::SyncRetirements(std::set<PartId> ids) {
   is_syncing_journal_ = true;
   co_await SleepFor(context_.runtime.clock, 0s);  // The caller has yet to wait for the signal.
-  co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
+  const bool is_synced =
+      co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
+  if (is_synced || context_.store.GetDiskSpace().IsFull()) {
+    deletable_parts_ = std::move(ids);
+  } else {
+    co_await SleepFor(context_.runtime.clock, kLongRetryDelay);
+    if (!state_.IsRetired() && state_.GetJournal()->NeedsRewrite()) state_.RewriteJournal();
+  }
   is_syncing_journal_ = false;
-  deletable_parts_ = std::move(ids);
   state_.GetChangeSignal().NotifyAll();
 }
 

@@ -101,7 +101,7 @@ class ManifestJournal::JournalFile {
     if (!bytes.empty()) RETURN_IF_ERROR(file_->WriteAt(size_, bytes));
     size_ += bytes.size();
     if (should_sync && std::exchange(synced_size_, size_) != size_) {
-      RETURN_IF_ERROR(file_->SyncData());
+      RETURN_IF_ERROR(MarkSyncResult(file_->SyncData()));
     }
     return file_->CheckPath();
   }
@@ -165,12 +165,13 @@ Task<> ManifestJournal::Flush(TimePoint deadline) {
   is_flush_requested_ = false;
 }
 
-Task<> ManifestJournal::Sync(TimePoint deadline) {
-  if (!is_appending_) co_return;
+Task<bool> ManifestJournal::Sync(TimePoint deadline) {
+  if (!is_appending_) co_return false;
   const uint64_t sync_count = ++requested_sync_count_;
   work_available_.NotifyAll();
   co_await write_finished_.WaitUntil(runtime_.clock, deadline,
                                      [&] { return finished_sync_count_ >= sync_count; });
+  co_return finished_sync_count_ >= sync_count&& failed_sync_count_ < sync_count;
 }
 
 void ManifestJournal::StopAppending() {
@@ -196,6 +197,7 @@ Task<> ManifestJournal::RunWriteLoop() {
     is_writing_ = false;
     write_finished_.NotifyAll();
     if (status.ok()) continue;
+    failed_sync_count_ = finished_sync_count_;
     LogWarning(
         "cannot write a manifest journal",
         {{"shard", identity_.shard_id}, {"replica", identity_.replica_id}, {"error", status}});

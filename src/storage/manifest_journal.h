@@ -66,8 +66,8 @@ class ManifestJournal {
   // Returns when everything so far has been written, or at deadline.
   Task<> Flush(TimePoint deadline);
   // Returns when everything so far is durable under the journal's path, when that has failed, or at
-  // deadline.
-  Task<> Sync(TimePoint deadline);
+  // deadline. The result is true in the first case.
+  Task<bool> Sync(TimePoint deadline);
 
  private:
   struct Snapshot {
@@ -97,6 +97,7 @@ class ManifestJournal {
   bool is_flush_requested_ = false;
   uint64_t requested_sync_count_ = 0;
   uint64_t finished_sync_count_ = 0;
+  uint64_t failed_sync_count_ = 0;  // The last request that a failed write has finished.
   Signal work_available_;
   Signal write_finished_;
   TaskScope tasks_;

@@ -9,9 +9,13 @@ import threading
 
 
 @contextlib.contextmanager
-def delay_syncs(pids, delay_us):
-    """Delay the syncs of the processes, and of the children that they start later."""
+def delay_syncs(pids, delay_us, path=None):
+    """Delay the syncs of the processes, and of the children that they start later.
+
+    With path, only the syncs of that file are delayed.
+    """
     command_line = ["strace", "-fqq", "-o/dev/null", "--trace=fsync,fdatasync"]
+    command_line += [f"--trace-path={path}"] if path else []
     command_line += [f"--inject=fsync,fdatasync:delay_exit={delay_us}"]
     with subprocess.Popen(command_line + [f"--attach={pid}" for pid in pids]) as tracer:
         try:
