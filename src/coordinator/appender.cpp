@@ -196,6 +196,7 @@ void Appender::StartAppend() {
   if (pending.is_chained && !builder.GetHistoryMismatch().ok()) return RequeueLastAppend();
 
   proto::LogRecord& record = builder.FinishRecord(history_id_, runtime_.random(), address_);
+  follower_.GetConfirmation().FillRecord(record);
   pending.has_checkpoint_work =
       std::ranges::none_of(pending_appends_, &PendingAppend::has_checkpoint_work);
   LogAppend append = pending.has_checkpoint_work ? checkpoint_writer_.MakeAppend(state, record)

@@ -115,6 +115,7 @@ void LogFollower::AdvanceState(absl::FunctionRef<Status()> change) {
   const uint64_t previous_history_id = state_.GetHistoryId();
   StopOnError(change());
   if (has_fatal_error_) return;
+  confirmation_.FollowState(state_);
   UpdateStopStatus();
   last_record_time_ = runtime_.clock.GetTime();
   if (state_.GetHistoryId() != previous_history_id) run_start_time_ = last_record_time_;

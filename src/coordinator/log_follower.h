@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/coordination_log.h"
+#include "coordinator/log_confirmation.h"
 #include "manifest/cluster_state.h"
 #include "runtime/runtime.h"
 
@@ -27,6 +28,7 @@ class LogFollower {
               Callbacks callbacks);
 
   const ClusterState& GetState() const { return state_; }
+  LogConfirmation& GetConfirmation() { return confirmation_; }
   LogHead GetHead() const { return {state_.GetIndex(), state_.GetRecordChecksum()}; }
   // False until the first checkpoint has been restored.
   bool IsLoaded() const { return is_loaded_; }
@@ -64,6 +66,7 @@ class LogFollower {
   const size_t retained_edits_per_shard_;
   const Callbacks callbacks_;
   ClusterState state_;
+  LogConfirmation confirmation_;
   bool is_loaded_ = false;
   bool needs_restore_ = true;
   std::optional<ClusterState> restored_state_;

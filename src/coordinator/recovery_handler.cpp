@@ -1,9 +1,14 @@
 #include "coordinator/recovery_handler.h"
 
+#include <algorithm>
+
+#include "common/version.h"
+
 namespace waybill {
 namespace {
 
 constexpr Duration kFreezeRetryDelay = 20ms;
+constexpr ClusterVersion kMaxUnstatedClusterVersion = 2;
 
 Status CheckRecoveryRecord(const proto::LogRecord& record, size_t byte_count, LogHead head) {
   const uint64_t epoch = GetEpoch(record.index());
@@ -109,6 +114,16 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
                           address_, divergence);
     }
     if (request.should_freeze()) {
+      const ClusterVersion max_version =
+          std::max(request.max_cluster_version(), kMaxUnstatedClusterVersion);
+      if (tail.record.format_version() >
+          GetFormatNumbers(std::min(max_version, kMaxClusterVersion)).log_record) {
+        co_return MakeError(
+            StatusCode::kFailedPrecondition,
+            "this `waybill recover` supports cluster versions up to {}, so it could "
+            "not rebuild the log; run it with the cluster's binary",
+            max_version);
+      }
       CO_RETURN_IF_ERROR(co_await FreezeLog(
           "`waybill recover --force` was run; if it has ended, run `waybill recover`"));
       co_return absl::UnavailableError("the log is being frozen");

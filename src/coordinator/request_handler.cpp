@@ -86,6 +86,7 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
   FillHeader(response.mutable_header());
   response.set_is_registered(is_registered);
   *response.mutable_topology() = state_.GetTopology()->GetMessage();
+  SetPosition(*response.mutable_topology());
   co_return response;
 }
 
@@ -172,6 +173,9 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   CO_ASSIGN_OR_RETURN(auto forwarded,
                       co_await dispatcher_.DispatchRequest(kSyncMethod, request, urgency, command));
   if (forwarded) co_return *std::move(forwarded);
+  if (const proto::Process* sender = FindSender(request.sender())) {
+    follower_.GetConfirmation().AddWitness(*state_.GetTopology(), sender->id());
+  }
   co_return co_await MakeSyncResponse(request, true);
 }
 
@@ -204,6 +208,10 @@ Status RequestHandler::CheckLoaded() const {
   if (follower_.IsLoaded()) return OkStatus();
   RETURN_IF_ERROR(follower_.GetStopStatus());
   return absl::UnavailableError("the coordinator has not yet loaded its state from etcd");
+}
+
+void RequestHandler::SetPosition(proto::Topology& topology) const {
+  *topology.mutable_position() = state_.GetPositionAt(topology.version());
 }
 
 Status RequestHandler::CheckInitialized() const {
@@ -247,9 +255,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   std::vector<bool> is_included;
   for (const proto::ShardCursor& cursor : request.cursors()) {
     const size_t size = state_.GetUpdateSize(cursor);
-    is_included.push_back(request.should_omit_large_updates()
+    const bool has_room = request.should_omit_large_updates()
                               ? !UpdatePacer::IsLarge(total_size + size)
-                              : total_size < kMaxSyncUpdateSize || size == 0);
+                              : total_size < kMaxSyncUpdateSize || size == 0;
+    is_included.push_back(has_room && follower_.GetConfirmation().IsConfirmed(cursor.shard_id()));
     if (is_included.back()) total_size += size;
   }
   CO_RETURN_IF_ERROR(co_await AdmitUpdate(request.sender(), total_size));
@@ -270,6 +279,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
         response.is_topology_delta()
             ? MakeTopologyDelta(topology.GetMessage(), request.topology_version())
             : topology.GetMessage();
+    SetPosition(*response.mutable_topology());
   }
   for (int index = 0; index < request.cursors_size(); ++index) {
     proto::ManifestUpdate* update = response.add_updates();

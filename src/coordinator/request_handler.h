@@ -34,6 +34,7 @@ class RequestHandler {
 
  private:
   Status CheckLoaded() const;
+  void SetPosition(proto::Topology& topology) const;
   // Null unless sender is a current incarnation.
   const proto::Process* FindSender(const proto::Incarnation& sender) const;
   Status CheckSyncRequest(const proto::SyncRequest& request) const;

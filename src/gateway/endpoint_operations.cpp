@@ -86,12 +86,12 @@ StatusOr<uint64_t> GetOperationId(const EndpointCall& call) {
                    QuoteText(call.path_argument));
 }
 
-EndpointResult SendSettings(EndpointCall& call, proto::Settings changes) {
+Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings changes) {
   proto::UpdateSettingsRequest request;
   *request.mutable_changes() = std::move(changes);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call.router.CallCoordinator(kUpdateSettingsMethod, request));
-  co_return MakeJsonResponse(RenderSettings(response.settings()));
+  co_return response.settings();
 }
 
 }  // namespace
@@ -141,12 +141,31 @@ EndpointResult CancelOperation(EndpointCall& call) {
   co_return MakeJsonResponse(RenderOperation(response.status()));
 }
 
-EndpointResult DescribeSettings(EndpointCall& call) { return SendSettings(call, {}); }
+EndpointResult DescribeSettings(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const size_t with_revision,
+                      call.parameters.GetChoice("with_revision", {"false", "true"}));
+  CO_ASSIGN_OR_RETURN(const proto::Settings settings, co_await SendSettings(call, {}));
+  Json body = RenderSettings(settings);
+  if (with_revision == 1 && settings.has_revision()) body["revision"] = settings.revision();
+  co_return MakeJsonResponse(body);
+}
 
 EndpointResult UpdateSettings(EndpointCall& call) {
   CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"maintenance_mode"}));
   CO_ASSIGN_OR_RETURN(proto::Settings changes, ParseSettings(call.parameters));
-  co_return co_await SendSettings(call, std::move(changes));
+  // With a revision, an attempt that a paused coordinator holds cannot undo a later request.
+  const bool needs_revision = !changes.has_revision() && changes.ByteSizeLong() > 0;
+  if (needs_revision) {
+    CO_ASSIGN_OR_RETURN(const proto::Settings current, co_await SendSettings(call, {}));
+    if (current.has_revision()) changes.set_revision(current.revision());
+  }
+  const StatusOr<proto::Settings> settings = co_await SendSettings(call, std::move(changes));
+  // ParseSettings has checked the values, so only a concurrent change is refused.
+  if (needs_revision && absl::IsInvalidArgument(settings.status())) {
+    co_return absl::UnavailableError(settings.status().message());
+  }
+  CO_RETURN_IF_ERROR(settings.status());
+  co_return MakeJsonResponse(RenderSettings(*settings));
 }
 
 }  // namespace waybill

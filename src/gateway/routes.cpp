@@ -35,6 +35,12 @@ constexpr std::string_view kPurgeParameters[] = {"node", "id", "all", "allow_dat
 constexpr std::string_view kOperationParameters[] = {
     "kind", "shards", "node", "target_node", "directory", "backup", "dry_run", "request_id"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
+constexpr std::string_view kReadSettingsParameters[] = {"with_revision"};
+constexpr auto kSettingsParameters = [] {
+  std::array<std::string_view, std::size(kSettingNames) + 1> names;
+  *std::ranges::copy(kSettingNames, names.begin()).out = "revision";
+  return names;
+}();
 constexpr std::string_view kFinalizeParameters[] = {"cluster_version"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
 constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};
@@ -67,8 +73,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/upgrade", "", kMetrics, DescribeUpgrade, {}, {}},
     {"POST", "/v1/upgrade/finalize", "", kAdmin, FinalizeUpgrade, kFinalizeParameters,
      kJsonMediaTypes},
-    {"GET", "/v1/settings", "", kAdmin, DescribeSettings, {}, {}},
-    {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingNames, kJsonMediaTypes},
+    {"GET", "/v1/settings", "", kAdmin, DescribeSettings, kReadSettingsParameters, {}},
+    {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingsParameters, kJsonMediaTypes},
     {"GET", "/v1/retention", "", kMetrics, DescribeRetention, {}, {}},
     {"POST", "/v1/retention", "", kAdmin, UpdateRetention, kRetentionParameters, kJsonMediaTypes},
     {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckNodeSafeToStop, {}, {}},

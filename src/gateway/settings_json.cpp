@@ -89,6 +89,8 @@ StatusOr<proto::Settings> ParseSettings(const Parameters& parameters) {
                      parameters.GetChoice("maintenance_mode", {"false", "true", "off", "on"}));
     settings.set_is_maintenance_mode(choice_index % 2 == 1);
   }
+  ASSIGN_OR_RETURN(const auto revision, parameters.GetInteger("revision", 0, UINT32_MAX));
+  if (revision) settings.set_revision(*revision);
   RETURN_IF_ERROR(CheckSettings(settings));
   return settings;
 }

@@ -13,7 +13,8 @@ inline constexpr std::string_view kSettingNames[] = {"max_transfer_rate", "min_t
                                                      "max_concurrent_seeds", "rebuild_delay",
                                                      "maintenance_mode"};
 
-// Sets a field for each of kSettingNames that parameters has, and checks its limits.
+// Sets a field for the revision and each of kSettingNames that parameters has, and checks its
+// limits.
 StatusOr<proto::Settings> ParseSettings(const Parameters& parameters);
 
 // Includes the defaults. ParseSettings reads each value back exactly.

@@ -20,6 +20,8 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
   record_checksum_ = checksum;
   appender_address_ = record.appender_address();
   freeze_reason_ = record.freeze_reason();
+  unconfirmed_shard_ids_.assign(record.unconfirmed_shard_ids().begin(),
+                                record.unconfirmed_shard_ids().end());
   first_retained_index_ = record.first_retained_index();
 
   if (history_.empty() || record.history_id() != GetHistoryId()) {

@@ -47,7 +47,10 @@ class ClusterState {
   LogIndex GetFirstRetainedIndex() const { return first_retained_index_; }
   uint64_t GetEntryDigest() const { return entry_digest_; }
   const std::string& GetFreezeReason() const { return freeze_reason_; }
+  const std::vector<ShardId>& GetUnconfirmedShardIds() const { return unconfirmed_shard_ids_; }
   proto::LogPosition GetPosition() const { return GetPositionAt(index_); }
+  // index is that of an applied record.
+  proto::LogPosition GetPositionAt(LogIndex index) const;
 
   LogIndex GetNextIndex() const { return index_ == 0 ? first_index_ : index_ + 1; }
   size_t GetHistoryRunCount() const { return history_.size(); }
@@ -114,7 +117,6 @@ class ClusterState {
   void MarkObsoleteShards();
   void ReleaseObsoleteShard();
   Status FinishRestore();
-  proto::LogPosition GetPositionAt(LogIndex index) const;
   const ReplacedShard* FindReplacedShard(ShardId id) const;
   // Null if no update can be made for cursor.
   const ShardMetadata* FindUpdateSource(const proto::ShardCursor& cursor) const;
@@ -128,6 +130,7 @@ class ClusterState {
   uint64_t record_checksum_ = 0;
   std::string appender_address_;
   std::string freeze_reason_;
+  std::vector<ShardId> unconfirmed_shard_ids_;
   LogIndex first_retained_index_ = 0;
   uint64_t entry_digest_ = 0;
   LogIndex restore_index_ = 0;

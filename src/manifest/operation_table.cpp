@@ -4,6 +4,11 @@
 #include <vector>
 
 namespace waybill {
+namespace {
+
+constexpr uint64_t kIdsPerEpoch = 1'000'000'000;
+
+}  // namespace
 
 const proto::Operation* OperationTable::FindByRequestId(uint64_t request_id) const {
   if (request_id == 0) return nullptr;
@@ -16,7 +21,9 @@ const proto::Operation* OperationTable::FindByRequestId(uint64_t request_id) con
 StatusOr<proto::Operation> OperationTable::PlanChange(proto::Operation operation,
                                                       LogIndex index) const {
   if (operation.id() == 0) {
-    operation.set_id(last_id_ + 1);
+    // A recovery drops the table, and a client may still wait for an id of an earlier epoch.
+    operation.set_id(
+        std::max(last_id_, (std::max<uint64_t>(GetEpoch(index), 1) - 1) * kIdsPerEpoch) + 1);
   } else {
     RETURN_IF_ERROR(CheckUpdate(operation));
   }

@@ -57,7 +57,7 @@ Decision<bool> RecordBuilder::AddRegistration(const proto::RegisterRequest& requ
   if (registered_names_.contains(process.name()) || record_->has_topology()) return std::nullopt;
   // After the cursors: a replica that the log does not know may be due to a regression.
   RETURN_IF_ERROR(CheckReplicaAssignments(topology, request));
-  RETURN_IF_ERROR(CheckProcessIdentity(topology, process));
+  RETURN_IF_ERROR(CheckProcessIdentity(topology, request));
 
   const proto::Process* found = topology.FindProcessByName(process.name());
   const proto::Process& logged = found != nullptr ? *found : proto::Process::default_instance();

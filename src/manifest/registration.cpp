@@ -84,7 +84,11 @@ Status CheckRegisterRequest(const Topology& topology, const proto::RegisterReque
                      process.name(), request.cluster_id(), topology.GetClusterId());
   }
   for (const proto::ReplicaIdentity& replica : request.replicas()) {
-    if (replica.cluster_id() != topology.GetClusterId() || replica.node_id() != process.id()) {
+    // The node may have received a new id since. It discards such a journal.
+    const bool is_from_earlier_epoch =
+        replica.replica_id() >> kReplicaIdEpochShift < GetEpoch(topology.GetVersion()) - 1;
+    if (replica.cluster_id() != topology.GetClusterId() ||
+        (replica.node_id() != process.id() && !is_from_earlier_epoch)) {
       return MakeJournalError(topology, process, replica);
     }
   }
@@ -110,9 +114,15 @@ Status CheckReplicaAssignments(const Topology& topology, const proto::RegisterRe
   return OkStatus();
 }
 
-Status CheckProcessIdentity(const Topology& topology, const proto::Process& process) {
+Status CheckProcessIdentity(const Topology& topology, const proto::RegisterRequest& request) {
+  const proto::Process& process = request.process();
   const proto::Process* logged = topology.FindProcessByName(process.name());
-  if (process.id() != 0 && (logged == nullptr || logged->id() != process.id())) {
+  // A recovery keeps only the ids that the surveyed nodes knew, and this one may hold only copies.
+  const bool is_from_earlier_epoch =
+      request.directory_index() != 0 &&
+      GetEpoch(request.directory_index()) < GetEpoch(topology.GetVersion());
+  if (process.id() != 0 && !is_from_earlier_epoch &&
+      (logged == nullptr || logged->id() != process.id())) {
     return MakeProcessIdError(topology, process);
   }
   if (logged != nullptr && logged->role() == proto::ROLE_REMOVED) {

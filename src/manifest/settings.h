@@ -4,11 +4,14 @@
 
 #include "common/bytes.h"
 #include "common/status.h"
+#include "common/version.h"
 #include "proto/topology.pb.h"
 
 namespace waybill {
 
 inline constexpr uint32_t kHighestSeedCount = 1000;
+// An older coordinator drops the revision when it changes a setting.
+inline constexpr Feature kSettingsRevisionFeature{"the revision of the settings", 3};
 
 // proto::Settings, with the defaults filled in.
 struct Settings {

@@ -319,14 +319,35 @@ class ShardChangePlanner {
 
 Status PlanSettings(const Topology& topology, const proto::Settings& changes,
                     proto::TopologyEffect& effect) {
-  proto::Settings settings = topology.GetMessage().settings();
+  const proto::Settings& logged = topology.GetMessage().settings();
+  proto::Settings settings = logged;
   settings.MergeFrom(changes);
   settings.DiscardUnknownFields();
   RETURN_IF_ERROR(CheckSettings(settings));
-  if (settings.SerializeAsString() != topology.GetMessage().settings().SerializeAsString()) {
-    *effect.mutable_settings() = std::move(settings);
+  logged.has_revision() ? settings.set_revision(logged.revision()) : settings.clear_revision();
+  const bool is_changed = settings.SerializeAsString() != logged.SerializeAsString();
+  const bool has_revision = changes.has_revision() && topology.HasFeature(kSettingsRevisionFeature);
+  if (has_revision && changes.revision() != logged.revision()) {
+    if (!is_changed) return OkStatus();  // An earlier attempt may have made the change.
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the change is meant for revision {} of the settings, which have revision {}; "
+                     "check them and repeat it",
+                     changes.revision(), logged.revision());
   }
+  // A request that repeats the present values also supersedes the delayed ones.
+  if (is_changed || has_revision) *effect.mutable_settings() = std::move(settings);
   return OkStatus();
+}
+
+void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effect) {
+  if (!topology.HasFeature(kSettingsRevisionFeature) ||
+      (!effect.has_settings() && effect.drained_node_id() == 0 && effect.undrained_node_id() == 0 &&
+       effect.forgotten_node_id() == 0)) {
+    return;
+  }
+  const proto::Settings& logged = topology.GetMessage().settings();
+  if (!effect.has_settings()) *effect.mutable_settings() = logged;
+  effect.mutable_settings()->set_revision(logged.revision() + 1);
 }
 
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
@@ -409,6 +430,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
   if (command.forgotten_node_id() != 0) {
     RETURN_IF_ERROR(PlanForgetting(topology, command.forgotten_node_id(), effect));
   }
+  RaiseSettingsRevision(topology, effect);
   return effect;
 }
 

@@ -70,6 +70,11 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
   request.set_cluster_id(identity->cluster_id);
   request.set_last_shard_change(FindLastShardChange(stored_topology));
   request.set_key_set_version(stored_topology.api_keys().version());
+  // As a cursor of no shard, so that a coordinator of any release checks it.
+  if (stored_topology.has_position()) {
+    *request.add_cursors()->mutable_position() = stored_topology.position();
+  }
+  LogIndex directory_index = stored_topology.version();
   for (const RecoveredJournal& journal : recovered.journals) {
     proto::ReplicaIdentity& replica = *request.add_replicas();
     replica.set_cluster_id(journal.identity.cluster_id);
@@ -80,7 +85,9 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
     cursor.set_shard_id(journal.identity.shard_id);
     cursor.set_version(journal.manifest.GetVersion());
     *cursor.mutable_position() = journal.position;
+    directory_index = std::max(directory_index, cursor.version());
   }
+  if (identity->node_name == options.name) request.set_directory_index(directory_index);
   return request;
 }
 
@@ -102,9 +109,11 @@ class Node::Implementation {
         repair_(replicas_, router_),
         backups_(runtime, replicas_, topology_watcher_, options_.backup),
         keeper_(runtime, options_.data_directory),
-        survey_(runtime, keeper_, options_.name, options_.rpc_advertised_address,
-                {[this] { return replicas_.GetCoordinatorError(); },
-                 [this](const Status& error) { ReportFatalError(error); }}),
+        survey_(
+            runtime, keeper_, options_.name, options_.rpc_advertised_address,
+            {[this] { return replicas_.GetCoordinatorError(); },
+             [this](const Status& error) { ReportFatalError(error); },
+             [this] { return context_ ? context_->shard_states : std::vector<ShardState*>(); }}),
         witness_(runtime, keeper_, options_.data_directory),
         server_(runtime) {}
 
@@ -212,6 +221,12 @@ class Node::Implementation {
                      identity = NodeIdentity{topology.GetClusterId(), node_id_, options_.name}] {
             return directory->WriteIdentity(identity, formats);
           }));
+    } else if (directory_->GetIdentity()->node_id != node_id_) {
+      CO_RETURN_IF_ERROR(co_await RunStartUpJob(
+          runtime_, [directory = directory_, formats = topology.GetFormats(), node_id = node_id_] {
+            return directory->ReplaceNodeId(node_id, formats);
+          }));
+      co_return absl::AbortedError("a recovery did not know this node, which has a new id");
     }
     const SharedPathGuard guard = directory_->GetGuard();
     CO_RETURN_IF_ERROR(co_await RunStartUpJob(

@@ -6,16 +6,13 @@
 
 #include "manifest/api_keys.h"
 #include "manifest/log_record.h"
+#include "manifest/registration.h"
 #include "manifest/retention.h"
-#include "recovery/hash_range_set.h"
 
 namespace waybill {
 namespace {
 
 constexpr size_t kMaxDescribedShardCount = 8;
-// Each epoch gives all replicas ids from a range of its own. A node that is absent, or that
-// followed another branch of a forked log, may have a journal with any id of an earlier epoch.
-constexpr int kReplicaIdEpochShift = 32;
 
 // Each term rises along one history. The version comes last, because a log that has regressed soon
 // passes the versions of the lost changes, with registrations alone.
@@ -39,6 +36,27 @@ void AddUnknownIds(const proto::Topology& source, proto::Topology& target) {
   }
   std::sort(processes.pointer_begin(), processes.pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });
+}
+
+// The newest topology may be that of a regressed log, which lacks these changes.
+void MergeOperatorChanges(const proto::Topology& source, proto::Topology& target) {
+  if (GetEpoch(source.version()) != GetEpoch(target.version())) return;
+  if (source.settings().revision() > target.settings().revision()) {
+    *target.mutable_settings() = source.settings();
+    *target.mutable_drained_node_ids() = source.drained_node_ids();
+  }
+  for (const proto::Process& tombstone : source.processes()) {
+    const auto has_replica = [&](const proto::Shard& shard) {
+      return FindAssignment(shard, tombstone.id()) != nullptr;
+    };
+    if (tombstone.role() != proto::ROLE_REMOVED ||
+        std::ranges::any_of(target.shards(), has_replica)) {
+      continue;
+    }
+    for (proto::Process& process : *target.mutable_processes()) {
+      if (process.id() == tombstone.id() && process.name() == tombstone.name()) process = tombstone;
+    }
+  }
 }
 
 // A regressed log may have an older duration, which would expire events that the operator has since
@@ -68,6 +86,20 @@ bool IsIntact(const proto::SurveyNodeResponse* node, HashRange range) {
   return node != nullptr && HashRangeSet(node->intact_ranges()).Overlaps(range);
 }
 
+// A recovery activates a seeding or released replica that is intact for only some of the shard's
+// hashes, so that it restores those. Its state_version tells the next recovery that it was no
+// holder of the others. It may become one after the restore. From then on, only an intact range
+// proves that the node was not emptied, and such a node restores its parts for the whole shard.
+bool IsSeeding(const Topology& topology, const proto::ReplicaAssignment& replica,
+               const proto::SurveyNodeResponse& node, HashRange range) {
+  const proto::Shard& shard =
+      topology.GetMessage().shards(int(topology.GetShardIndex(range.first)));
+  return replica.state() == proto::REPLICA_STATE_SEEDING ||
+         (replica.state_version() == GetFirstIndex(GetEpoch(topology.GetVersion())) &&
+          (IsRestoringReplica(shard, replica.replica_id()) ||
+           IsIntact(&node, FromProto(shard.hash_range()))));
+}
+
 }  // namespace
 
 Status ClusterSurvey::CheckClusterId(ClusterId cluster_id, std::string_view source) {
@@ -87,6 +119,7 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   proto::Topology other = topology;
   if (RankTopology(other) > RankTopology(topology_)) topology_.Swap(&other);
   AddUnknownIds(other, topology_);
+  MergeOperatorChanges(other, topology_);
   // Any witness of a finalize counts: some node may already hold the new formats.
   topology_.set_cluster_version(std::max(topology_.cluster_version(), other.cluster_version()));
   if (other.has_api_keys()) MergeKeySets(other.api_keys(), *topology_.mutable_api_keys());
@@ -117,7 +150,7 @@ ClusterSurvey::ReplicaCondition ClusterSurvey::GetCondition(const Topology& topo
   const proto::SurveyNodeResponse* node = FindNode(*topology.FindProcess(replica.node_id()));
   if (node == nullptr) return ReplicaCondition::kAbsent;
   if (IsIntact(node, range)) return ReplicaCondition::kIntact;
-  return replica.state() == proto::REPLICA_STATE_SEEDING && !node->has_lost_files()
+  return IsSeeding(topology, replica, *node, range) && !node->has_lost_files()
              ? ReplicaCondition::kUnseeded
              : ReplicaCondition::kEmptied;
 }
@@ -171,25 +204,65 @@ Status ClusterSurvey::CheckIntactReplicas(bool allows_data_loss) const {
       allows_data_loss ? "no intact replica" : "more than one replica that is not intact", details);
 }
 
-void ClusterSurvey::RecoverReplicas(const Topology& topology, proto::Shard& shard,
+Status ClusterSurvey::CheckAbsentReplicas(const CurrentRanges& current_ranges) const {
+  const Topology topology(topology_);
+  std::string details;
+  size_t failed_count = 0;
+  for (const proto::Shard& shard : topology_.shards()) {
+    const HashRange range = FromProto(shard.hash_range());
+    std::vector<std::string> absent_names;
+    std::vector<std::string> unproven_names;
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      const std::string& name = topology.FindProcess(replica.node_id())->name();
+      const ReplicaCondition condition = GetCondition(topology, replica, range);
+      const auto current = current_ranges.find(name);
+      if (condition == ReplicaCondition::kAbsent) {
+        absent_names.push_back(name);
+      } else if (condition == ReplicaCondition::kIntact &&
+                 (current == current_ranges.end() || !current->second.Contains(range))) {
+        unproven_names.push_back(name);
+      }
+    }
+    if (absent_names.empty() || unproven_names.empty()) continue;
+    if (++failed_count > kMaxDescribedShardCount) continue;
+    details +=
+        fmt::format("; shard {}: {} did not answer, and {} cannot show being current", shard.id(),
+                    fmt::join(absent_names, " and "), fmt::join(unproven_names, " and "));
+  }
+  if (failed_count == 0) return OkStatus();
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "{} of {} shards have an absent replica that may hold the only copy of events{}; "
+      "if it cannot return, and no other data directory is an old copy, pass "
+      "--allow-absent",
+      failed_count, topology_.shards_size(), details);
+}
+
+void ClusterSurvey::RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,
                                     ReplicaId& last_replica_id) const {
   const HashRange range = FromProto(shard.hash_range());
-  const auto add_replica = [&](NodeId node_id, bool is_intact) {
+  const auto add_replica = [&](const proto::Process& process, bool was_holder) {
     proto::ReplicaAssignment& replica = *shard.add_replicas();
     replica.set_replica_id(++last_replica_id);
-    replica.set_node_id(node_id);
-    if (is_intact) shard.add_restoring_replica_ids(replica.replica_id());
+    replica.set_node_id(process.id());
+    const proto::SurveyNodeResponse* node = FindNode(process);
+    if (!IsIntact(node, range)) return;
+    shard.add_restoring_replica_ids(replica.replica_id());
+    if (!was_holder && !HashRangeSet(node->intact_ranges()).Contains(range)) {
+      replica.set_state_version(GetFirstIndex(epoch));
+    }
   };
   for (const proto::ReplicaAssignment& replica : topology.FindShard(shard.id())->replicas()) {
-    const ReplicaCondition condition = GetCondition(topology, replica, range);
-    if (condition == ReplicaCondition::kUnseeded) continue;
-    add_replica(replica.node_id(), condition == ReplicaCondition::kIntact);
+    if (GetCondition(topology, replica, range) == ReplicaCondition::kUnseeded) continue;
+    const proto::Process& process = *topology.FindProcess(replica.node_id());
+    const proto::SurveyNodeResponse* node = FindNode(process);
+    add_replica(process, node == nullptr || !IsSeeding(topology, replica, *node, range));
   }
   // Such a node has missed its release, or is a holder in another branch of a forked log.
   for (const proto::Process& process : topology_.processes()) {
     if (process.role() == proto::ROLE_NODE && FindAssignment(shard, process.id()) == nullptr &&
         IsIntact(FindNode(process), range)) {
-      add_replica(process.id(), true);
+      add_replica(process, /*was_holder=*/false);
     }
   }
 }
@@ -198,6 +271,7 @@ proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
   const Topology surveyed(topology_);
   proto::Topology topology = topology_;
   topology.set_version(GetFirstIndex(epoch));
+  topology.clear_position();
   if (topology.has_api_keys()) topology.mutable_api_keys()->set_version(topology.version());
   for (proto::Process& process : *topology.mutable_processes()) {
     process.clear_incarnation();
@@ -210,7 +284,7 @@ proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
     proto::Shard& shard = *topology.add_shards();
     shard.set_id(surveyed_shard.id());
     *shard.mutable_hash_range() = surveyed_shard.hash_range();
-    RecoverReplicas(surveyed, shard, last_replica_id);
+    RecoverReplicas(surveyed, epoch, shard, last_replica_id);
   }
   topology.set_last_replica_id(last_replica_id);
   return topology;

@@ -9,8 +9,13 @@
 #include "common/status.h"
 #include "manifest/topology.h"
 #include "proto/recovery.pb.h"
+#include "recovery/hash_range_set.h"
 
 namespace waybill {
+
+// By node name, the hashes with which a node had caught up while it ran on the lost log. A node
+// that has restarted since cannot show that its directory is not an old copy.
+using CurrentRanges = std::map<std::string, HashRangeSet>;
 
 // What the nodes of one cluster have answered.
 class ClusterSurvey {
@@ -28,6 +33,11 @@ class ClusterSurvey {
   // Fails with kFailedPrecondition, naming the state of each replica, if both holders of an
   // acknowledged event may be missing. With allows_data_loss, only if all replicas of a hash are.
   Status CheckIntactReplicas(bool allows_data_loss) const;
+  // Fails with kFailedPrecondition if a replica is absent, and may hold the only copy of an event
+  // because another one is not known to be current.
+  Status CheckAbsentReplicas(const CurrentRanges& current_ranges) const;
+  // Treats the node as absent.
+  void RemoveNode(const std::string& name) { nodes_.erase(name); }
   // The topology of a new epoch. No process is registered, every replica is active, and every node
   // that is intact for a hash has a replica of its shard, which has yet to restore its quarantine.
   proto::Topology MakeRecoveredTopology(uint64_t epoch) const;
@@ -42,7 +52,7 @@ class ClusterSurvey {
   // Empty if shard has enough intact replicas.
   std::string DescribeShortage(const Topology& topology, const proto::Shard& shard,
                                bool allows_data_loss) const;
-  void RecoverReplicas(const Topology& topology, proto::Shard& shard,
+  void RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,
                        ReplicaId& last_replica_id) const;
 
   ClusterId cluster_id_ = 0;

@@ -1,6 +1,7 @@
 #include "recovery/node_survey.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace waybill {
 namespace {
@@ -11,8 +12,11 @@ constexpr size_t kMaxDescribedErrorCount = 4;
 
 class NodeSurvey {
  public:
-  NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options)
-      : clock_(runtime.clock), rpc_(rpc), options_(std::move(options)) {}
+  NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options, CurrentRanges& current_ranges)
+      : clock_(runtime.clock),
+        rpc_(rpc),
+        options_(std::move(options)),
+        current_ranges_(current_ranges) {}
 
   Task<StatusOr<ClusterSurvey>> CollectAnswers(proto::Topology topology) {
     CO_RETURN_IF_ERROR(survey_.AddTopology(topology));
@@ -21,17 +25,39 @@ class NodeSurvey {
     const TimePoint start_time = clock_.GetTime();
     while (true) {
       CO_RETURN_IF_ERROR(seed_error_);
-      const Status status = survey_.CheckIntactReplicas(options_.allows_data_loss);
+      const Status status = CheckReplicas(survey_, options_.allows_data_loss);
       const Duration limit = status.ok() ? options_.grace_period : options_.timeout;
       if (tasks_.IsEmpty() || HasEveryNodeAnswered() || clock_.GetTime() >= start_time + limit) {
-        if (status.ok()) co_return survey_;
+        if (status.ok()) co_return SkipFullNodes();
         co_return MakeError(status.code(), "{}{}", status, DescribeErrors());
+      }
+      if (options_.on_wait && clock_.GetTime() >= start_time + options_.grace_period) {
+        std::exchange(options_.on_wait, nullptr)(status);
       }
       co_await SleepFor(clock_, kRetryDelay);
     }
   }
 
  private:
+  Status CheckReplicas(const ClusterSurvey& survey, bool allows_data_loss) const {
+    RETURN_IF_ERROR(survey.CheckIntactReplicas(allows_data_loss));
+    if (allows_data_loss || options_.allows_absent_nodes) return OkStatus();
+    return survey.CheckAbsentReplicas(current_ranges_);
+  }
+
+  // Such a node could not restore its parts. It inserts their rows later, as an absent one does.
+  ClusterSurvey SkipFullNodes() const {
+    ClusterSurvey survey = survey_;
+    for (const proto::Process& process : survey_.GetTopology().processes()) {
+      const proto::SurveyNodeResponse* node = survey_.FindNode(process);
+      if (!options_.should_skip_full_nodes || node == nullptr || !node->is_disk_full()) continue;
+      ClusterSurvey reduced = survey;
+      reduced.RemoveNode(process.name());
+      if (CheckReplicas(reduced, /*allows_data_loss=*/false).ok()) survey = std::move(reduced);
+    }
+    return survey;
+  }
+
   bool HasEveryNodeAnswered() const {
     const auto& processes = survey_.GetTopology().processes();
     return !processes.empty() && std::ranges::all_of(processes, [this](const auto& process) {
@@ -71,6 +97,9 @@ class NodeSurvey {
         seed_error_.Update(AddContext(status, "seed " + address));
       }
       CO_RETURN_IF_ERROR(status);
+      if (node.known_index() > options_.head_index) {
+        current_ranges_[node.node_name()] = HashRangeSet(node.current_ranges());
+      }
       AddAddresses(node.topology());
       if (is_last_request) break;
     }
@@ -90,7 +119,8 @@ class NodeSurvey {
 
   Clock& clock_;
   RpcClient& rpc_;
-  const SurveyOptions options_;
+  SurveyOptions options_;
+  CurrentRanges& current_ranges_;
   ClusterSurvey survey_;
   std::map<std::string, Status> errors_;  // The last result for each address.
   Status seed_error_;
@@ -100,8 +130,9 @@ class NodeSurvey {
 }  // namespace
 
 Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
-                                          proto::Topology topology, SurveyOptions options) {
-  NodeSurvey survey(runtime, rpc, std::move(options));
+                                          proto::Topology topology, SurveyOptions options,
+                                          CurrentRanges& current_ranges) {
+  NodeSurvey survey(runtime, rpc, std::move(options), current_ranges);
   co_return co_await survey.CollectAnswers(std::move(topology));
 }
 

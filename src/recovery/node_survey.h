@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,15 +12,23 @@ namespace waybill {
 struct SurveyOptions {
   std::vector<std::string> seed_addresses;
   bool allows_data_loss = false;
+  bool allows_absent_nodes = false;
   bool should_fence = false;
+  // Treats a node with a full disk as absent, if its shards can do without it.
+  bool should_skip_full_nodes = false;
+  // Of the log that is being replaced. A node that has seen a later record ran on the lost one.
+  LogIndex head_index = 0;
   // How long to wait for the other nodes once every shard has enough intact replicas.
   Duration grace_period{};
   Duration timeout{};
+  // Called at most once, with the reason for waiting beyond grace_period.
+  std::function<void(const Status&)> on_wait;
 };
 
 // Asks the seeds, and every node in topology or in a node's answer. topology may be empty. Fails
-// as ClusterSurvey::CheckIntactReplicas does.
+// as ClusterSurvey's checks do. It adds to current_ranges, which a fenced node no longer reports.
 Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
-                                          proto::Topology topology, SurveyOptions options);
+                                          proto::Topology topology, SurveyOptions options,
+                                          CurrentRanges& current_ranges);
 
 }  // namespace waybill

@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 
+#include "common/version.h"
 #include "coordinator/coordinator_client.h"
 #include "manifest/quorum.h"
 #include "recovery/epoch_writer.h"
@@ -16,6 +17,7 @@ namespace waybill {
 namespace {
 
 constexpr int kMaxAttempts = 3;
+constexpr size_t kCoordinatorCount = 3;
 constexpr size_t kMaxDescribedReplicaCount = 6;
 constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
 
@@ -42,6 +44,40 @@ std::vector<std::string> ListAbsentNodes(const proto::ClusterStatusResponse& sta
   return names;
 }
 
+// addresses may be a whole set of new control hosts. A coordinator that is removed here and still
+// runs, or returns, registers again.
+void RemoveLostCoordinators(const std::vector<std::string>& addresses, proto::Topology& topology) {
+  const std::set<std::string> named_addresses(addresses.begin(), addresses.end());
+  if (named_addresses.size() < kCoordinatorCount) return;
+  auto& processes = *topology.mutable_processes();
+  const auto is_lost = [&](const proto::Process& process) {
+    return process.role() == proto::ROLE_COORDINATOR &&
+           !named_addresses.contains(process.rpc_address());
+  };
+  processes.erase(std::remove_if(processes.begin(), processes.end(), is_lost), processes.end());
+}
+
+// A part of which every surveyed replica has a file enters the manifest unread.
+Status CheckPartsAreAvailable(const proto::ClusterStatusResponse& status) {
+  const Topology topology(status.topology());
+  for (const proto::NodeStatus& node : status.nodes()) {
+    for (const proto::ReplicaReport& report : node.reports()) {
+      const proto::Shard* shard = topology.FindShard(report.shard_id());
+      if (!node.is_up() || report.unavailable_parts().empty() || shard == nullptr ||
+          shard->restoring_replica_ids().empty()) {
+        continue;
+      }
+      return MakeError(
+          StatusCode::kDataLoss,
+          "shard {} cannot be restored, because no running replica has an intact copy "
+          "of part {}; start its other replicas or put the file back, and run `waybill "
+          "recover` again, or run `waybill recover --force --allow-data-loss`",
+          shard->id(), FromProto(report.unavailable_parts(0)));
+    }
+  }
+  return OkStatus();
+}
+
 // The text changes whenever a restore makes progress.
 std::string DescribeRestores(const proto::ClusterStatusResponse& status) {
   const Topology topology(status.topology());
@@ -59,7 +95,9 @@ std::string DescribeRestores(const proto::ClusterStatusResponse& status) {
       }
       replicas.push_back(fmt::format("shard {} on {}{}", shard.id(),
                                      topology.FindProcess(replica.node_id())->name(),
-                                     node.is_up() ? "" : " (down)"));
+                                     !node.is_up()           ? " (down)"
+                                     : node.disk().is_full() ? " (its disk is full)"
+                                                             : ""));
     }
   }
   const size_t replica_count = replicas.size();
@@ -83,10 +121,16 @@ class Recovery {
     for (int attempt = 1;; ++attempt) {
       CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
       if (!log.needs_recovery()) break;
-      // The first survey leaves the nodes serving reads, in case it ends in a refusal.
-      CO_RETURN_IF_ERROR((co_await Survey(log, false, options_.grace_period)).status());
-      CO_ASSIGN_OR_RETURN(proto::Topology message, co_await PlanEpoch(log));
-      const Topology topology(std::move(message));
+      StatusOr<proto::Topology> message = co_await PlanEpoch(log);
+      if (!message.ok()) {
+        // The last record of an interrupted run may have been appended after the inspection. The
+        // nodes then register, and refuse the survey.
+        const auto current_log = co_await InspectLog(false);
+        if (current_log.ok() && !current_log->needs_recovery() && attempt < kMaxAttempts) continue;
+        co_return message.status();
+      }
+      RemoveLostCoordinators(options_.coordinator_addresses, *message);
+      const Topology topology(*std::move(message));
       const Status status = co_await WriteEpoch(log, topology);
       if (status.ok()) break;
       // The last request of an interrupted run may have moved the head after the inspection.
@@ -105,6 +149,7 @@ class Recovery {
   Task<StatusOr<proto::InspectLogResponse>> InspectLog(bool should_freeze) {
     proto::InspectLogRequest request;
     request.set_should_freeze(should_freeze);
+    request.set_max_cluster_version(kMaxClusterVersion);
     return RetryCall(clock_, options_.timeout,
                      [this, request] { return coordinators_.Call(kInspectLogMethod, request); });
   }
@@ -147,21 +192,33 @@ class Recovery {
           "the coordinators know no node; pass the RPC address of one with --seed");
     }
     ReportProgress(should_fence ? "restarting the nodes" : "surveying the nodes");
-    auto survey = co_await SurveyNodes(runtime_, rpc_, log.topology(),
-                                       {.seed_addresses = options_.seed_addresses,
-                                        .allows_data_loss = options_.allows_data_loss,
-                                        .should_fence = should_fence,
-                                        .grace_period = grace_period,
-                                        .timeout = options_.timeout});
+    SurveyOptions options{
+        .seed_addresses = options_.seed_addresses,
+        .allows_data_loss = options_.allows_data_loss,
+        .allows_absent_nodes = options_.allows_absent_nodes,
+        .should_fence = should_fence,
+        .should_skip_full_nodes = plan_.losses.empty() && !options_.allows_data_loss,
+        .head_index = log.head().index(),
+        .grace_period = grace_period,
+        .timeout = options_.timeout,
+        .on_wait = [this](const Status& cause) {
+          ReportProgress(fmt::format("waiting: {}", cause));
+        }};
+    auto survey =
+        co_await SurveyNodes(runtime_, rpc_, log.topology(), std::move(options), current_ranges_);
     if (survey.ok()) co_return survey;
     co_return MakeError(survey.status().code(),
-                        "{}; no data was changed; start the missing nodes on their own data "
+                        "{}; no data was changed, and commits remain stopped; start the missing "
+                        "nodes on their own data "
                         "directories, and run `waybill recover` again",
                         survey.status());
   }
 
   // Fences the nodes, sets plan_ and returns the new topology.
   Task<StatusOr<proto::Topology>> PlanEpoch(const proto::InspectLogResponse& log) {
+    plan_ = {};
+    // The first survey leaves the nodes serving reads, in case it ends in a refusal.
+    CO_RETURN_IF_ERROR((co_await Survey(log, false, options_.grace_period)).status());
     CO_ASSIGN_OR_RETURN(proto::Topology topology,
                         co_await SurveyReplicas(log, options_.grace_period));
     if (!plan_.losses.empty() && !options_.allows_data_loss) {
@@ -242,8 +299,10 @@ class Recovery {
     TimePoint progress_time = clock_.GetTime();
     std::string progress;
     std::string obstacle;
+    Status part_error;
     while (clock_.GetTime() < progress_time + options_.timeout) {
       const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
+      if (status.ok()) part_error = CheckPartsAreAvailable(*status);
       if (!status.ok()) {
         obstacle = GetMessage(status.status());
       } else if (!IsConfirmed(*status)) {
@@ -260,6 +319,7 @@ class Recovery {
       }
       co_await SleepFor(clock_, 5 * kRecoveryRetryDelay);
     }
+    CO_RETURN_IF_ERROR(part_error);
     co_return MakeError(StatusCode::kDeadlineExceeded,
                         "no progress for {} s: {}; run `waybill recover` to keep waiting, or "
                         "`waybill recover --force` if a listed replica is lost",
@@ -287,6 +347,7 @@ class Recovery {
   RpcClient rpc_;
   CoordinatorClient coordinators_;
   ReplicaSurvey replica_survey_;
+  CurrentRanges current_ranges_;
   ManifestPlan plan_;
   proto::LogHead head_;
   bool has_started_epoch_ = false;

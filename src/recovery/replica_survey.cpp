@@ -32,6 +32,10 @@ proto::VerifyCopiesResponse PresumeCopies(const proto::SurveyReplicaResponse& re
   return copies;
 }
 
+Task<> StoreCensus(Task<StatusOr<PartCensus>> census, Future<StatusOr<PartCensus>> result) {
+  result.SetValue(co_await std::move(census));
+}
+
 void DescribeLosses(const Topology& topology, const proto::Shard& shard,
                     const std::vector<proto::Process>& nodes, const PartCensus& census,
                     const PartAccount& account, std::vector<std::string>& losses) {
@@ -75,16 +79,23 @@ Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> metho
 
 Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topology) {
   ManifestPlan plan;
-  EntrySelector selector;
+  // Concurrently, because a census may read all parts of a shard while every node is fenced.
+  std::map<ShardId, Future<StatusOr<PartCensus>>> censuses;
+  TaskScope tasks;
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
-    auto& [nodes, parts] = plan.reinserted_parts[shard.id()];
+    std::vector<proto::Process>& nodes = plan.reinserted_parts[shard.id()].nodes;
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       if (!IsRestoringReplica(shard, replica.replica_id())) continue;
       nodes.push_back(*topology.FindProcess(replica.node_id()));
     }
+    tasks.Spawn(StoreCensus(TakeCensus(FromProto(shard.hash_range()), topology.GetCutoff(), nodes),
+                            censuses[shard.id()]));
+  }
+  EntrySelector selector;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    auto& [nodes, parts] = plan.reinserted_parts.at(shard.id());
     const HashRange range = FromProto(shard.hash_range());
-    CO_ASSIGN_OR_RETURN(const PartCensus census,
-                        co_await TakeCensus(range, topology.GetCutoff(), nodes));
+    CO_ASSIGN_OR_RETURN(const PartCensus census, co_await censuses.at(shard.id()).TakeValue());
     selector.AddShard(range, census.ListIntactFiles());
     PartAccount account = census.AccountForParts();
     DescribeLosses(topology, shard, nodes, census, account, plan.losses);

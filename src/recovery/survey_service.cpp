@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "manifest/retention.h"
 #include "recovery/copy_verifier.h"
 #include "storage/layout.h"
 
 namespace waybill {
 namespace {
+
+// Each part that moves to the quarantine needs a record there.
+constexpr uint64_t kMinAvailableBytes = 4 * kMiB;
 
 // Blocks.
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
@@ -74,8 +78,22 @@ Status SurveyService::CheckSurvey(bool should_fence) const {
 Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
     proto::SurveyNodeRequest request) {
   CO_RETURN_IF_ERROR(CheckSurvey(request.should_fence()));
-  const proto::StoredTopology& stored = keeper_.GetStored();
   proto::SurveyNodeResponse response;
+  if (request.should_fence()) {
+    const StatusOr<uint64_t> available_bytes =
+        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                             [&file_system = runtime_.file_system, path = directory_->GetPath()] {
+                               return file_system.GetAvailableBytes(path);
+                             });
+    CO_RETURN_IF_ERROR(CheckSurvey(true));
+    response.set_is_disk_full(available_bytes.ok() && *available_bytes < kMinAvailableBytes);
+  }
+  for (const ShardState* shard : callbacks_.list_shards()) {
+    if (!HasBecomeIntact(*shard)) continue;
+    ToProto(shard->GetHashRange(), response.add_current_ranges());
+    response.set_known_index(std::max(response.known_index(), shard->GetKnownIndex()));
+  }
+  const proto::StoredTopology& stored = keeper_.GetStored();
   response.set_cluster_id(stored.has_topology() ? stored.topology().cluster_id()
                                                 : identity_.cluster_id);
   response.set_node_id(stored.has_topology() ? stored.node_id() : identity_.node_id);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "recovery/topology_keeper.h"
 #include "rpc/rpc_server.h"
@@ -17,6 +18,8 @@ class SurveyService {
     // Why no coordinator answers the registered node, or OK if one does.
     std::function<Status()> get_coordinator_error;
     std::function<void(Status)> on_fatal_error;
+    // Empty until the node has started its replicas.
+    std::function<std::vector<ShardState*>()> list_shards;
   };
 
   SurveyService(Runtime& runtime, const TopologyKeeper& keeper, std::string node_name,

@@ -17,6 +17,12 @@ constexpr Duration kMinWriteInterval = 200ms;
 constexpr Duration kMeanRemoteChangeDelay = 2s;
 constexpr Duration kJournalPollInterval = 20ms;
 
+std::string SerializeWithoutVersion(proto::Topology topology) {
+  topology.set_version(GetEpoch(topology.version()));
+  topology.clear_position();
+  return topology.SerializeAsString();
+}
+
 // All of topology that does not change with the shards of other nodes.
 std::string SerializeLocalView(proto::Topology topology, NodeId node_id) {
   auto& shards = *topology.mutable_shards();
@@ -24,11 +30,12 @@ std::string SerializeLocalView(proto::Topology topology, NodeId node_id) {
       std::remove_if(shards.begin(), shards.end(),
                      [&](const proto::Shard& shard) { return !FindAssignment(shard, node_id); }),
       shards.end());
-  topology.set_version(GetEpoch(topology.version()));
   topology.clear_last_shard_id();
   topology.clear_last_replica_id();
-  return topology.SerializeAsString();
+  return SerializeWithoutVersion(std::move(topology));
 }
+
+}  // namespace
 
 bool HasBecomeIntact(const ShardState& shard) {
   // It has never been a holder, so it has lost nothing even if some parts are unavailable.
@@ -37,8 +44,6 @@ bool HasBecomeIntact(const ShardState& shard) {
   return shard.IsCaughtUp() && !shard.IsRestoring() &&
          shard.HoldsRows({0, shard.GetCatchUpVersion()}, HashRange(), TimeRange());
 }
-
-}  // namespace
 
 TopologyKeeper::TopologyKeeper(Runtime& runtime, std::string data_directory)
     : runtime_(runtime), data_directory_(std::move(data_directory)) {}
@@ -83,12 +88,7 @@ void TopologyKeeper::SetTopology(proto::Topology topology) {
     process.clear_registration_nonce();
   }
   for (proto::Shard& shard : *topology.mutable_shards()) shard.clear_restoring_replica_ids();
-  const LogIndex version = topology.version();
-  if (GetEpoch(version) == GetEpoch(latest_.topology().version())) {
-    topology.set_version(latest_.topology().version());
-    if (topology.SerializeAsString() == latest_.topology().SerializeAsString()) return;
-    topology.set_version(version);
-  }
+  if (SerializeWithoutVersion(topology) == SerializeWithoutVersion(latest_.topology())) return;
   *latest_.mutable_intact_ranges() =
       HashRangeSet(latest_.intact_ranges()).Intersect(ListRetainedRanges(topology)).MakeMessages();
   const bool is_local = SerializeLocalView(topology, latest_.node_id()) !=

@@ -9,6 +9,10 @@
 
 namespace waybill {
 
+// Whether this run of the replica is seeded, or holds every event that was acknowledged before it
+// registered.
+bool HasBecomeIntact(const ShardState& shard);
+
 // Keeps a node's TOPOLOGY file up to date, so that a recovery can do without the coordinators' log.
 class TopologyKeeper {
  public:

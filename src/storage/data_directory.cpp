@@ -103,4 +103,13 @@ Status DataDirectory::WriteIdentity(const NodeIdentity& identity, FormatVersions
   return OkStatus();
 }
 
+Status DataDirectory::ReplaceNodeId(NodeId node_id, FormatVersions formats) {
+  WAYBILL_CHECK(identity_.has_value());
+  NodeIdentity identity = *identity_;
+  identity.node_id = node_id;
+  RETURN_IF_ERROR(guard_->CheckPaths());
+  return ReplaceFileDurably(file_system_, path_, kIdentityFileName,
+                            EncodeIdentity(identity, formats.metadata));
+}
+
 }  // namespace waybill

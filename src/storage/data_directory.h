@@ -32,6 +32,8 @@ class DataDirectory {
   const std::optional<NodeIdentity>& GetIdentity() const;
   // Durably writes the identity of a new directory, before any other file.
   Status WriteIdentity(const NodeIdentity& identity, FormatVersions formats);
+  // Durably replaces the id in the identity. The guard then fails, so the node has to restart.
+  Status ReplaceNodeId(NodeId node_id, FormatVersions formats);
 
  private:
   DataDirectory(FileSystem& file_system, std::string path, std::unique_ptr<DirectoryLock> lock,

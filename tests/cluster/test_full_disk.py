@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import reserve_cluster
 from harness.commands import run_tool
+from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, sort_events
 from harness.health import wait_for_problems
 from harness.operations import (
@@ -270,3 +271,16 @@ def test_operation_never_fills_a_disk(cluster):
     )
     assert_settled(cluster)
     assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_recover_does_without_a_node_whose_disk_is_full(cluster):
+    events = make_batch(200)
+    cluster.get_api().save_events(events[:100])
+    cluster.wait_until_healthy()
+    fill_disk(cluster, "node-2")
+    cluster.get_api().save_events(events[100:])
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+    assert_stored_once(cluster.get_api().export_events(), events)
+    free_disk(cluster, "node-2")
+    cluster.wait_until_healthy()

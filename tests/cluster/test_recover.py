@@ -105,7 +105,8 @@ def test_absent_replicas_return_later(cluster):
             assert f"{first_replicas[1]} did not answer" in refusal
 
             cluster.start_processes(first_replicas[1])
-            result = cluster.run_json_command("recover", "--grace=1")
+            # The restarted replica cannot show that its directory is current.
+            result = cluster.run_json_command("recover", "--grace=1", "--allow-absent")
             assert sorted(result["absent_nodes"]) == sorted([killed_name, paused_name])
             load.wait_for_service()
         cluster.start_processes(killed_name)

@@ -44,12 +44,11 @@ def save_part_on_two_replicas(cluster):
 def assert_recovery_waits_for_node_1(cluster, tmp_path, events):
     erase_etcd(cluster)
     cluster.start_processes("node-0", "node-2")
-    result = cluster.run_command("recover", "--grace=1", "--timeout=10", expected_exit_code=1)
+    arguments = ("recover", "--grace=1", "--allow-absent")
+    result = cluster.run_command(*arguments, "--timeout=10", expected_exit_code=1)
     assert "node-0 is not intact" in result.stderr and "node-1 did not answer" in result.stderr
 
-    with start_waybill(
-        tmp_path / "recover", "recover", "--grace=1", "--dir", cluster.directory
-    ) as command:
+    with start_waybill(tmp_path / "recover", *arguments, "--dir", cluster.directory) as command:
         wait_until(lambda: "waiting for every node" in command.read_stderr(), "the wait")
         cluster.start_processes("node-1")
         command.wait_for_exit()
@@ -89,10 +88,10 @@ def test_late_replica_inserts_its_rows_without_an_operator(cluster, tmp_path, lo
         disk_faults.wipe_directory(data_directory)
     erase_etcd(cluster)
     cluster.start_processes("node-0", "node-2")
-    flags = ["--allow-data-loss"] if loss == "accepted" else []
-    assert cluster.run_json_command("recover", "--grace=1", *flags)["row_count"] == len(
-        first_events
-    )
+    refusal = cluster.run_command("recover", "--grace=1", "--timeout=10", expected_exit_code=1)
+    assert "node-1 did not answer" in refusal.stderr
+    flag = "--allow-data-loss" if loss == "accepted" else "--allow-absent"
+    assert cluster.run_json_command("recover", "--grace=1", flag)["row_count"] == len(first_events)
 
     cluster.start_processes("node-1")
     events += first_events

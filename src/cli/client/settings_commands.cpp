@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
 #include "gateway/settings_json.h"
 
@@ -39,8 +40,16 @@ Status RunGetSettings(const SettingsOptions& options, OutputFormat format) {
 
 Status RunSetSetting(const SettingsOptions& options, OutputFormat format) {
   // A query parameter is a text, whatever the setting's type.
-  const std::string target =
+  std::string target =
       fmt::format("{}?{}={}", kSettingsTarget, options.name, EncodeUrlComponent(options.value));
+  // With the revision, an attempt that has timed out cannot undo a later command. A node of an
+  // earlier release refuses the parameter.
+  const StatusOr<Json> current = FetchJsonObject(
+      options.connection, {.target = fmt::format("{}?with_revision=true", kSettingsTarget)});
+  if (!absl::IsInvalidArgument(current.status())) RETURN_IF_ERROR(current.status());
+  if (current.ok() && current->contains("revision")) {
+    target += fmt::format("&revision={}", GetCount(*current, "revision"));
+  }
   ASSIGN_OR_RETURN(const Json settings,
                    FetchJsonObject(options.connection, MakeJsonRequest(target, Json::object())));
   format == OutputFormat::kJson ? PrintJson(settings) : PrintText(FormatSettings(settings));

@@ -187,6 +187,8 @@ void AddRecoverCommand(CommandSet& commands) {
                    "Freeze and rebuild the log even if no node contradicts it");
   command.add_flag("--allow-data-loss", options.allows_data_loss,
                    "Accept shards with one intact replica, which may lack acknowledged events");
+  command.add_flag("--allow-absent", options.allows_absent_nodes,
+                   "Go on without one replica of a shard; no other data directory is an old copy");
   AddDurationFlag(command, "--grace", options.grace_period, 1s, 0,
                   "Seconds to wait for the nodes that the recovery can do without");
   AddDurationFlag(command, "--timeout", options.timeout, 1s, 0,

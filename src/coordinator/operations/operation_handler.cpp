@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kSubmissionQueueTimeout = 500ms;
+constexpr Duration kSettingsPropagationTimeout = 500ms;  // Over two heartbeats.
 constexpr Duration kPropagationPollInterval = 20ms;
 
 }  // namespace
@@ -112,9 +113,15 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
     *command.mutable_settings() = request.changes();
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
     LogInfo("changed the settings", {{"changes", request.changes().ShortDebugString()}});
+    // Only the nodes can tell two etcd members that their logs lack the change.
+    co_await WaitForPropagation(state_.GetTopology()->GetVersion(), kSettingsPropagationTimeout);
   }
   proto::UpdateSettingsResponse response;
-  ToProto(FromProto(state_.GetTopology()->GetMessage().settings()), response.mutable_settings());
+  const proto::Settings& settings = state_.GetTopology()->GetMessage().settings();
+  ToProto(FromProto(settings), response.mutable_settings());
+  if (state_.GetTopology()->HasFeature(kSettingsRevisionFeature)) {
+    response.mutable_settings()->set_revision(settings.revision());
+  }
   co_return response;
 }
 

@@ -341,7 +341,8 @@ class FaultInjector:
                 )
                 timer.start()
                 stack.callback(timer.join)
-            self.cluster.run_command("recover", *[] if should_erase else ["--force"])
+            flags = ["--allow-absent"] if node_fault == "late_return" else []
+            self.cluster.run_command("recover", *flags, *[] if should_erase else ["--force"])
         self.recover_completely()
         self.save_paused_snapshots(member_names)  # Earlier ones are of another etcd cluster.
 

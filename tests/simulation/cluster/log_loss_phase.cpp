@@ -108,6 +108,7 @@ Task<Status> RunRecovery(SimulationRun& run) {
   RecoverOptions options{
       .coordinator_addresses = run.cluster.GetCoordinatorAddresses(),
       .seed_addresses = node_addresses,
+      .allows_absent_nodes = true,  // No disk is rolled back in this phase.
       .grace_period = run.random.DrawChoice<Duration>({10ms, 1s}),
       .timeout = 15s,
       .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};

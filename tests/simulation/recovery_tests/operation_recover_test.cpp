@@ -197,7 +197,8 @@ TEST_P(StoredTopologyTest, NodeWithoutJournalsWitnessesALostRelease) {
   RestartOnLog(std::move(old_copy));
   StartServer(source_);
   RunFor(3s);
-  EXPECT_THAT(world_.RunTask(FetchStatus()).freeze_reason(), HasSubstr("changed a shard"));
+  EXPECT_THAT(world_.RunTask(FetchStatus()).freeze_reason(),
+              HasSubstr("has seen a record that is not in the log"));
 
   for (Server* node : cluster_.GetNodes()) StartServer(*node);
   ASSERT_EQ(world_.RunTask(StartRecovery(options)).status(), OkStatus());

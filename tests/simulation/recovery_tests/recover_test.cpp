@@ -49,6 +49,24 @@ class RecoverTest : public RecoveryFixture {
   }
 };
 
+TEST_P(RecoverTest, LastRecordOfAnInterruptedRunArrivesDuringTheSurvey) {
+  std::vector<LogContents> copies;
+  log_store_.SetObserver([&](const LogAppend&) { copies.push_back(log_store_.GetContents()); });
+  Server& replica = *ListReplicas(0)[0];
+  InterruptAfterUpload(replica);
+  log_store_.SetObserver(nullptr);
+  RestartOnLog(copies.at(copies.size() - 2));
+  RecoverOptions options = MakeRecoverOptions();
+  options.on_progress = [&](const std::string& line) {
+    if (line != "surveying the nodes") return;
+    log_store_.RestoreContents(copies.back());
+    world_.ScheduleAfter(2 * options.grace_period, [&] { StartServer(replica); });
+  };
+  EXPECT_EQ(world_.RunTask(StartRecovery(options)).status().code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(GetEpoch(log_store_.GetContents().head.index), 2);
+  ExpectAllEvents();
+}
+
 TEST_P(RecoverTest, RefusesAnIntactLog) {
   EXPECT_EQ(Recover().status().code(), StatusCode::kAlreadyExists);
   RecoverOptions options = MakeRecoverOptions();
@@ -245,6 +263,12 @@ TEST_P(RecoverTest, LateReplicaInsertsWhatAnOldDiskLacked) {
   RestartOnLog({});
   StartServer(*replicas[0]);
   StartServer(*replicas[1]);
+  RecoverOptions options = MakeRecoverOptions();
+  options.allows_absent_nodes = false;
+  const Status refusal = world_.RunTask(StartRecovery(options)).status();
+  EXPECT_EQ(refusal.code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(std::string(GetMessage(refusal)),
+              testing::HasSubstr(replicas[2]->GetName() + " did not answer, and"));
   ExpectRecovery();
   StartServer(*replicas[2]);
   RunFor(10s);

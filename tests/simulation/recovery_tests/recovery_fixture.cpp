@@ -85,7 +85,7 @@ RecoverOptions RecoveryFixture::MakeRecoverOptions() {
   const auto get_address = [&](const Server& server) {
     return topology.FindProcessByName(server.GetName())->rpc_address();
   };
-  RecoverOptions options{.grace_period = 1s, .timeout = 15s};
+  RecoverOptions options{.allows_absent_nodes = true, .grace_period = 1s, .timeout = 15s};
   for (const Server* server : cluster_.GetCoordinators()) {
     options.coordinator_addresses.push_back(server->GetName() + ":7000");
   }

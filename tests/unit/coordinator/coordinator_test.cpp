@@ -151,8 +151,10 @@ TEST_F(CoordinatorTest, SyncCarriesOnlyTheChangesOfTheTopology) {
   ASSERT_TRUE(response.is_topology_delta());
   EXPECT_EQ(response.topology().processes_size(), 1);
   EXPECT_EQ(response.topology().shards_size(), 0);
+  proto::Topology expected = log_state_.GetTopology()->GetMessage();
+  *expected.mutable_position() = log_state_.GetPositionAt(expected.version());
   EXPECT_EQ(ApplyTopologyDelta(base->GetMessage(), response.topology()).DebugString(),
-            log_state_.GetTopology()->GetMessage().DebugString());
+            expected.DebugString());
 
   request.set_topology_version(0);
   EXPECT_FALSE(CallAny(kSyncMethod, request)->is_topology_delta());
@@ -166,6 +168,9 @@ TEST_F(CoordinatorTest, RestoresACheckpointThatTakesSeveralWorkerJobs) {
   ASSERT_GT(store_.GetContents().pages.size(), 1500);
   for (Host& host : hosts_) CrashCoordinator(host);
   StartAllCoordinators();
+  for (const NodeId id : {1, 2}) {
+    ASSERT_TRUE(CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE, id)).ok());
+  }
   for (const ShardView& shard : shards_) {
     proto::SyncRequest request;
     request.add_cursors()->set_shard_id(shard.id);
@@ -318,6 +323,19 @@ TEST_F(CoordinatorTest, FortyLargeSnapshotsAreAllServedWithoutDelayingCommits) {
   EXPECT_LT(longest_commit_, 50ms);
 }
 
+TEST_F(CoordinatorTest, RollingRestartKeepsTheLogConfirmed) {
+  StartCluster();
+  for (Host& host : hosts_) {
+    CrashCoordinator(host);
+    StartCoordinator(host);
+    world_.RunFor(2s);
+  }
+  for (const Host& host : hosts_) {
+    const auto response = CallHost(host, kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX));
+    EXPECT_NE(response.value().updates(0).version(), 0);
+  }
+}
+
 TEST_F(CoordinatorTest, RestartedCoordinatorsServeDeltas) {
   StartCluster();
   AddParts(shards_[1], 20'000);
@@ -329,6 +347,9 @@ TEST_F(CoordinatorTest, RestartedCoordinatorsServeDeltas) {
   ASSERT_LE(log_state_.GetCheckpoint().index(), request.cursors(0).version());
   for (Host& host : hosts_) CrashCoordinator(host);
   StartAllCoordinators();
+  // One replica does not confirm the log.
+  EXPECT_EQ(CallAny(kSyncMethod, request).value().updates(0).version(), 0);
+  ASSERT_TRUE(CallAny(kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE, 2)).ok());
   const proto::SyncResponse response = CallAny(kSyncMethod, request).value();
   EXPECT_FALSE(response.updates(0).has_snapshot() || response.updates(1).has_snapshot());
   EXPECT_EQ(response.updates(0).edits_size(), 3);

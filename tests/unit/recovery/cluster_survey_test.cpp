@@ -115,6 +115,41 @@ TEST_F(ClusterSurveyTest, SeedingReplicaMayBeAHolderUnlessItDeniesIt) {
   EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlySeededReplicaAsEmptied) {
+  AddFourthReplica(proto::REPLICA_STATE_SEEDING);
+  for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
+    survey_ = {};
+    AddNode(1);
+    AddNode(2);
+    AddNode(4, {{0, 1000}});
+    ASSERT_EQ(GetRefusal(), "");
+    topology_ = survey_.MakeRecoveredTopology(epoch);
+  }
+  // After the restore it may have voted, so it must restore its parts, and must still have them.
+  topology_.mutable_shards(0)->clear_restoring_replica_ids();
+  AddNode(4, {{0, 1000}});
+  EXPECT_EQ(GetRefusal(), "");
+  const proto::Shard shard = survey_.MakeRecoveredTopology(5).shards(0);
+  EXPECT_TRUE(IsRestoringReplica(shard, shard.replicas(3).replica_id()));
+  AddNode(4, {});
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 was emptied"));
+}
+
+TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlyReleasedReplicaAsEmptied) {
+  for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
+    survey_ = {};
+    AddNode(1);
+    AddNode(2);
+    AddNode(4, {{0, 1000}});
+    ASSERT_EQ(GetRefusal(), "");
+    topology_ = survey_.MakeRecoveredTopology(epoch);
+    ASSERT_EQ(topology_.shards(0).restoring_replica_ids_size(), 3);
+    topology_.mutable_shards(0)->clear_restoring_replica_ids();
+  }
+  AddNode(4, {});
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 was emptied"));
+}
+
 TEST_F(ClusterSurveyTest, RecoveredTopologyHasNoStateOfTheOldEpoch) {
   AddFourthReplica(proto::REPLICA_STATE_SEEDING);
   topology_.mutable_shards(0)->set_creation_version(kFirstLogIndex);
@@ -209,6 +244,36 @@ TEST_F(ClusterSurveyTest, KeepsTheLastDurationAndTheHighestCutoffOfAnyTopology) 
   const proto::Retention retention = survey_.MakeRecoveredTopology(2).retention();
   EXPECT_EQ(retention.duration_us(), 0);
   EXPECT_EQ(retention.cutoff_us(), 200);
+}
+
+TEST_F(ClusterSurveyTest, AbsentReplicaNeedsTheOthersToBeCurrent) {
+  AddNode(1);
+  AddNode(2);
+  CurrentRanges current_ranges;
+  current_ranges["node-1"].InsertRange(kAllHashes);
+  current_ranges["node-2"].InsertRange({0, 1000});
+  EXPECT_THAT(std::string(GetMessage(survey_.CheckAbsentReplicas(current_ranges))),
+              HasSubstr("node-3 did not answer, and node-2 cannot show"));
+  current_ranges["node-2"].InsertRange(kAllHashes);
+  EXPECT_EQ(survey_.CheckAbsentReplicas(current_ranges), OkStatus());
+  AddNode(3);
+  EXPECT_EQ(survey_.CheckAbsentReplicas({}), OkStatus());
+}
+
+TEST_F(ClusterSurveyTest, KeepsTheOperatorChangesThatARegressedLogLacks) {
+  proto::SurveyNodeResponse witness = MakeNode(1, {kAllHashes});
+  proto::Topology& changed = *witness.mutable_topology();
+  changed.mutable_settings()->set_is_maintenance_mode(true);
+  changed.mutable_settings()->set_revision(3);
+  changed.add_drained_node_ids(2);
+  changed.mutable_processes(3)->set_role(proto::ROLE_REMOVED);
+  ASSERT_EQ(survey_.AddNode(witness), OkStatus());
+  topology_.set_version(topology_.version() + 10);
+  AddNode(2);
+  const proto::Topology recovered = survey_.MakeRecoveredTopology(2);
+  EXPECT_TRUE(recovered.settings().is_maintenance_mode());
+  EXPECT_THAT(recovered.drained_node_ids(), ElementsAre(2));
+  EXPECT_EQ(recovered.processes(3).role(), proto::ROLE_REMOVED);
 }
 
 }  // namespace

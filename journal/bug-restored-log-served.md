@@ -1,0 +1,21 @@
+# A restored log was served as current
+
+An independent model tester found both. After a rollback of all etcd members, a lagging node answered a
+`strong` token read without its events. On an idle cluster, a rollback silently undid `retention set off`,
+settings and a finalize, although every node had stored them.
+
+**Cause.** A coordinator trusted the log until somebody contradicted it, and a node presented only its
+journals' positions and two kinds of topology change.
+
+**Fix.** A starting coordinator sends no update of a shard until all but one of its replicas have checked
+the log, or until it sees a new record of a coordinator that has that confirmation. Nodes store the log
+position of their topology, and present it as one more cursor, which older coordinators check too.
+A history id in each token was rejected: it would not protect reads without a token, and reads without a
+coordinator could not check it.
+
+**Cost.** After a restart of all coordinators, a shard with one running replica serves no reads, and a
+starting node waits for all of its shards. Two new fields, which older releases ignore.
+
+**Left.** A rollback is not noticed if a power loss has also erased the holders' last journal entries.
+
+**Tests.** `test_one_replica_does_not_serve_a_restored_log`, `test_lost_change_of_an_idle_cluster_freezes_the_log`.

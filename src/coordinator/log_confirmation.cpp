@@ -1,0 +1,41 @@
+#include "coordinator/log_confirmation.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace waybill {
+
+void LogConfirmation::FollowState(const ClusterState& state) {
+  if (!std::exchange(is_loaded_, true)) {
+    load_index_ = state.GetIndex();
+    if (!state.IsInitialized()) return;
+    for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
+      unconfirmed_ids_.insert(shard.id());
+    }
+  }
+  // Only a record that was appended after the load is certain not to be part of an old copy.
+  if (state.GetIndex() == load_index_) return;
+  std::erase_if(unconfirmed_ids_, [&](ShardId id) {
+    const proto::Shard* shard = state.GetTopology()->FindShard(id);
+    // A new replica replaces a lost one, and can only be seeded from a manifest that is served.
+    return shard == nullptr || shard->membership_version() > load_index_ ||
+           !std::ranges::binary_search(state.GetUnconfirmedShardIds(), id);
+  });
+}
+
+void LogConfirmation::AddWitness(const Topology& topology, NodeId node_id) {
+  if (unconfirmed_ids_.empty() || !witness_ids_.insert(node_id).second) return;
+  std::erase_if(unconfirmed_ids_, [&](ShardId id) {
+    const auto is_missing = [this](const proto::ReplicaAssignment& replica) {
+      return replica.state() != proto::REPLICA_STATE_SEEDING &&
+             !witness_ids_.contains(replica.node_id());
+    };
+    return std::ranges::count_if(topology.FindShard(id)->replicas(), is_missing) <= 1;
+  });
+}
+
+void LogConfirmation::FillRecord(proto::LogRecord& record) const {
+  record.mutable_unconfirmed_shard_ids()->Add(unconfirmed_ids_.begin(), unconfirmed_ids_.end());
+}
+
+}  // namespace waybill
