@@ -413,6 +413,8 @@ paths:
       tags: [operations]
       summary: Read the live settings
       x-required-role: admin
+      parameters:
+        - {name: with_revision, in: query, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Settings"}
         default: {$ref: "#/components/responses/Error"}
@@ -1286,6 +1288,7 @@ components:
         max_concurrent_seeds: {type: integer, minimum: 1, maximum: 1000}
         rebuild_delay: {type: string, example: 1h30m}
         maintenance_mode: {type: boolean}
+        revision: {type: integer, description: The revision that a change is meant for.}
 
     ReplicaVerification:
       type: object

@@ -1,0 +1,70 @@
+"""Known issues of etcd and `recover`. The README describes them."""
+
+import json
+
+import pytest
+
+from harness.commands import BINARY_PATH
+from harness.etcd import erase_etcd
+from harness.events import make_batch
+from harness.single_shard import NODE_NAMES, save_merged_part
+from harness.slow_processes import delay_syncs
+from harness.upgrades import start_release_1_cluster
+from harness.waiting import wait_until
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
+
+
+@mark_known_issue("nothing shows that the absent member did not commit the writer's last part")
+def test_two_members_resume_after_a_writer_crashed_during_a_commit(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+    api.save_events(make_batch(1))
+    writer_name = cluster.get_status()["shards"][0]["writer"]
+    cluster.kill_processes("etcd-0", "etcd-1")
+    api.post_events(make_batch(1))
+    cluster.kill_processes(writer_name)
+    cluster.start_processes("etcd-1", writer_name)
+
+    def get_outcome():
+        status = cluster.run_json_command("status", expected_exit_code=None)
+        if "may have acknowledged" in json.dumps(status):
+            return "no proof"
+        return not status.get("coordinator_error", "unknown") and "resumed"
+
+    assert wait_until(get_outcome, "a proof or its failure") == "resumed"
+
+
+@mark_known_issue("a commit then takes longer than a write's timeout")
+def test_writes_continue_while_every_etcd_sync_takes_500_ms(cluster):
+    api = cluster.get_api()
+    with delay_syncs(
+        [member["pid"] for member in cluster.list_processes("etcd").values()], 500_000
+    ):
+        for _ in range(5):
+            assert api.post_events(make_batch(1)).status_code == 200
+
+
+@mark_known_issue("the journal of release 1 then looks as if a part file had been deleted")
+def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
+    cluster = new_cluster
+    cluster.directory.mkdir(parents=True, exist_ok=True)
+    (cluster.directory / "node.toml").write_text("merge_fan_in = 2\n")
+    start_release_1_cluster(cluster, "--shards", 1)
+    _, paths = save_merged_part(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    journals = {path: path.read_bytes() for path in cluster.directory.glob("*/data/manifests/*")}
+    cluster.start_processes(*NODE_NAMES)
+    for event_count in (1, 999):
+        cluster.get_api().save_events(make_batch(event_count))
+    wait_until(lambda: not any(path.exists() for path in paths), "the next merge")
+    # Release 1 has not synced the journals, so a power loss can undo their last edits.
+    cluster.kill_processes(*NODE_NAMES)
+    for path, contents in journals.items():
+        path.write_bytes(contents)
+    erase_etcd(cluster)
+    cluster.run_command("local", "start", *NODE_NAMES, "--binary", BINARY_PATH)
+    cluster.run_command("recover")
