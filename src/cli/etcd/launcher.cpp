@@ -338,7 +338,7 @@ Status RunEtcdLauncher(EtcdConfig config) {
                                       {"peer_address", config.peer_advertised_address},
                                       {"data_dir", config.data_directory}});
     const Status status = LaunchAndSupervise(config);
-    if (status.ok()) return status;
+    if (status.ok()) return OkStatus();
     if (!absl::IsAborted(status)) ExitOnFatalError(status);
     LogWarning("etcd was stopped, and needs a new launch plan", {{"reason", status}});
     config.should_force_start = false;
