@@ -325,8 +325,10 @@ TEST_F(CoordinatorTest, FortyLargeSnapshotsAreAllServedWithoutDelayingCommits) {
 
 TEST_F(CoordinatorTest, RollingRestartKeepsTheLogConfirmed) {
   StartCluster();
+  StartHeartbeats(1);
   for (Host& host : hosts_) {
     CrashCoordinator(host);
+    world_.RunFor(2s);
     StartCoordinator(host);
     world_.RunFor(2s);
   }
