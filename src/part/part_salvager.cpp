@@ -12,16 +12,44 @@ constexpr size_t kSearchWindowBytes = 64 * kKiB;
 // overlapping entries takes linear time.
 constexpr uint64_t kMaxReadAmplification = 4;
 
-// Format 1 stores its times relative to the entry's earliest time, which the block's checksum does
-// not cover. The latest time confirms it, unless both were overwritten with zeros or ones.
 bool IsPlausibleBlockEntry(const IndexEntry& entry, uint64_t entry_offset) {
   const RowBounds& bounds = entry.bounds;
   const PageReference& page = entry.page;
   return bounds.row_count >= 1 && bounds.row_count <= kMaxBlockRows && page.size > 0 &&
          page.offset < entry_offset && page.size <= entry_offset - page.offset &&
-         !bounds.hash_range.IsEmpty() && !bounds.time_range.IsEmpty() &&
-         bounds.time_range.first != 0 && bounds.time_range.first != -1;
+         !bounds.hash_range.IsEmpty() && !bounds.time_range.IsEmpty();
 }
+
+// Format 1 stores its times relative to the entry's earliest time, which the block's checksum does
+// not cover. The latest time confirms it, unless both were overwritten with zeros or ones.
+bool HasAmbiguousTimes(const IndexEntry& entry) {
+  const TimeRange times = entry.bounds.time_range;
+  return times.first == times.last && (times.first == 0 || times.first == -1);
+}
+
+class MemoryFile final : public File {
+ public:
+  explicit MemoryFile(std::string bytes) : bytes_(std::move(bytes)) {}
+
+  std::string_view GetBytes() const { return bytes_; }
+
+  Status ReadAt(uint64_t offset, std::span<char> output, ReadMode /*mode*/) const override {
+    if (offset > bytes_.size() || output.size() > bytes_.size() - offset) {
+      return MakeCorruptionError("{} bytes at offset {} exceed the part size {}", output.size(),
+                                 offset, bytes_.size());
+    }
+    bytes_.copy(output.data(), output.size(), offset);
+    return OkStatus();
+  }
+  Status WriteAt(uint64_t /*offset*/, std::string_view /*bytes*/) override {
+    return absl::UnknownError("a part in memory is read-only");
+  }
+  Status SyncData() override { return OkStatus(); }
+  StatusOr<uint64_t> GetSize() const override { return bytes_.size(); }
+
+ private:
+  const std::string bytes_;
+};
 
 }  // namespace
 
@@ -35,12 +63,22 @@ StatusOr<std::shared_ptr<PartSalvager>> PartSalvager::Open(FileSystem& file_syst
   ASSIGN_OR_RETURN(std::unique_ptr<File> file, file_system.OpenFile(path, OpenMode::kRead));
   ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
   std::shared_ptr<PartSalvager> salvager(new PartSalvager(std::move(file), file_size));
-  RETURN_IF_ERROR(AddContext(salvager->LocateBlocks(file_system, path), path));
+  PageSource source(PartFile{&file_system, std::make_shared<PartCache>(PartCacheLimits{}), path});
+  RETURN_IF_ERROR(AddContext(salvager->LocateBlocks(source), path));
   return salvager;
 }
 
-Status PartSalvager::LocateBlocks(FileSystem& file_system, const std::string& path) {
-  PageSource source(PartFile{&file_system, std::make_shared<PartCache>(PartCacheLimits{}), path});
+StatusOr<std::shared_ptr<PartSalvager>> PartSalvager::OpenFromMemory(std::string bytes) {
+  const uint64_t size = bytes.size();
+  auto file = std::make_unique<MemoryFile>(std::move(bytes));
+  const std::string_view file_bytes = file->GetBytes();
+  std::shared_ptr<PartSalvager> salvager(new PartSalvager(std::move(file), size));
+  PageSource source(file_bytes);
+  RETURN_IF_ERROR(salvager->LocateBlocks(source));
+  return salvager;
+}
+
+Status PartSalvager::LocateBlocks(PageSource& source) {
   if (const Status status = source.LoadDescription(); !status.ok()) {
     RETURN_IF_ERROR(IgnoreDamage(status));
     RETURN_IF_ERROR(TryLoadDictionary(0));
@@ -107,6 +145,7 @@ Status PartSalvager::SearchBlockEntries(uint64_t begin_offset, uint64_t end_offs
         continue;
       }
       searched_block_bytes_ += entry.page.size;
+      if (HasAmbiguousTimes(entry)) ambiguous_block_indexes_.insert(blocks_.size());
       blocks_.push_back(entry);
       index += IndexEntry::kFormat1Size - 1;
     }
@@ -118,10 +157,11 @@ StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
   std::string rows;
   stamps_.clear();
   while (rows.size() < target_bytes && next_block_index_ < blocks_.size()) {
+    const bool has_ambiguous_times = ambiguous_block_indexes_.contains(next_block_index_);
     const IndexEntry& block = blocks_[next_block_index_++];
     // A search also finds the entries of other pages, whose rows have been counted.
     if (block.page.offset < read_end_offset_) continue;
-    if (const Status status = DecodeBlock(block); !status.ok()) {
+    if (const Status status = DecodeBlock(block, has_ambiguous_times); !status.ok()) {
       RETURN_IF_ERROR(IgnoreDamage(status));
       continue;
     }
@@ -135,7 +175,7 @@ StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
   return rows;
 }
 
-Status PartSalvager::DecodeBlock(const IndexEntry& block) {
+Status PartSalvager::DecodeBlock(const IndexEntry& block, bool has_ambiguous_times) {
   const PageReference& page = block.page;
   if (page.size > std::min(kMaxBlockBytes, file_size_)) {
     return MakeCorruptionError("block at offset {} has the invalid size {}", page.offset,
@@ -154,6 +194,10 @@ Status PartSalvager::DecodeBlock(const IndexEntry& block) {
   if (!status.ok()) {
     if (is_block) damaged_row_count_ += block.bounds.row_count;
     return status;
+  }
+  if (has_ambiguous_times && !is_format2) {
+    damaged_row_count_ += block.bounds.row_count;
+    return MakeCorruptionError("nothing confirms the times of the block at offset {}", page.offset);
   }
   RETURN_IF_ERROR(decoder.DecodeRows(0, block.bounds.row_count, scratch_.decoded));
   RowBounds bounds;

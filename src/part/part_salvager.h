@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ class PartSalvager {
   // Locates the blocks. Where an index page is damaged, it searches the bytes for block entries.
   static StatusOr<std::shared_ptr<PartSalvager>> Open(FileSystem& file_system,
                                                       const std::string& path);
+
+  static StatusOr<std::shared_ptr<PartSalvager>> OpenFromMemory(std::string bytes);
 
   // Empty if the footer is damaged.
   const std::optional<PartDescription>& GetDescription() const { return description_; }
@@ -39,11 +42,11 @@ class PartSalvager {
       : file_(std::move(file)), file_size_(file_size) {}
 
   Status IgnoreDamage(const Status& status);
-  Status LocateBlocks(FileSystem& file_system, const std::string& path);
+  Status LocateBlocks(PageSource& source);
   // Leaves dictionary_ null unless an intact dictionary begins at offset.
   Status TryLoadDictionary(uint64_t offset);
   Status SearchBlockEntries(uint64_t begin_offset, uint64_t end_offset);
-  Status DecodeBlock(const IndexEntry& block);
+  Status DecodeBlock(const IndexEntry& block, bool has_ambiguous_times);
 
   const std::unique_ptr<File> file_;
   const uint64_t file_size_;
@@ -51,6 +54,8 @@ class PartSalvager {
   std::shared_ptr<const PartDictionary> dictionary_;
   std::vector<IndexEntry> blocks_;
   uint64_t searched_block_bytes_ = 0;
+  // The indexes in blocks_ of the entries that a search found, and whose times may be overwritten.
+  std::set<size_t> ambiguous_block_indexes_;
 
   size_t next_block_index_ = 0;
   uint64_t read_end_offset_ = 0;  // The end of the last intact block.

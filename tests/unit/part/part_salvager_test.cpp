@@ -100,6 +100,16 @@ TEST_P(PartSalvagerFormatTest, RejectsABlockEntryWhoseTimesAreZeroed) {
   EXPECT_EQ(salvage.unreadable_count, 1);
 }
 
+TEST_P(PartSalvagerFormatTest, FindsABlockThatStartsAtTheUnixEpoch) {
+  for (const int64_t time_us : {0, -1}) {
+    RowList rows = MakeShipmentRows(20, kEventTimeUs);
+    rows.push_back(MakeShipmentRows(1, time_us, "unset-clock").front());
+    rows = SortRows(std::move(rows));
+    const std::string bytes = BuildPart(rows, MakeLayout());
+    EXPECT_EQ(SalvageBytes(bytes.substr(0, bytes.size() - 1)).rows, rows);
+  }
+}
+
 TEST_P(PartSalvagerFormatTest, SkipsAnUnreadableSector) {
   const RowList rows = SortRows(MakeShipmentRows(5000, kEventTimeUs));
   PartFiles files;
