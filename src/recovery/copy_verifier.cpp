@@ -2,13 +2,14 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "manifest/manifest.h"
 #include "part/part.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
-#include "storage/quarantine.h"
+#include "storage/quarantine_contents.h"
 #include "storage/segment_format.h"
 
 namespace waybill {
@@ -51,9 +52,18 @@ class CopyVerifier {
     const Quarantine quarantine(file_system_, data_directory_, cluster_id_, FormatVersions());
     ASSIGN_OR_RETURN(const auto entries, quarantine.ListEntries());
     for (const QuarantineEntry& entry : entries) {
-      const auto part = remaining_parts_.find(entry.record.part_id);
-      if (part != remaining_parts_.end() && IsIntactFile(entry.path, part->second)) {
-        AddOtherCopy(part->first);
+      std::set<PartId> ids = {entry.record.part_id};
+      if (Status read_error; entry.record.part_id == PartId{}) {
+        ids = ListContainedParts(file_system_, entry, read_error).value_or(ids);
+      }
+      for (const PartId id : ids) {
+        const auto part = remaining_parts_.find(id);
+        if (part != remaining_parts_.end() &&
+            OpenQuarantinedCopy(file_system_, std::make_shared<PartCache>(PartCacheLimits{}), entry,
+                                {cluster_id_, part->second}, OpenMode::kReadDirect)
+                .ok()) {
+          AddOtherCopy(id);
+        }
       }
     }
     return OkStatus();
@@ -61,7 +71,7 @@ class CopyVerifier {
 
   Status SearchSegments() {
     const std::string directory = JoinPath(data_directory_, kSegmentsDirectoryName);
-    ASSIGN_OR_RETURN(const auto files, file_system_.ListDirectory(directory));
+    ASSIGN_OR_RETURN(const auto files, file_system_.ListDirectoryWithErrors(directory));
     for (const DirectoryEntry& file : files) {
       if (const auto generation = ParseSegmentFileName(file.name)) {
         SearchSegment(JoinPath(directory, file.name), *generation).IgnoreError();

@@ -60,6 +60,9 @@ class File {
   virtual Status CheckPath() const { return OkStatus(); }
   // Waits until every other handle that took this lock is closed and its writes have ended.
   virtual Status LockExclusively() { return OkStatus(); }
+  // For a handle of kRead: whether any process is known to have the file open for writing. Only the
+  // file's owner can find that out.
+  virtual bool HasWriter() const { return false; }
   // For WorkerPool::TryWriteDurably. -1 if the file is not one of the operating system.
   virtual int GetDescriptor() const { return -1; }
 };
@@ -68,6 +71,7 @@ struct DirectoryEntry {
   std::string name;
   uint64_t size = 0;
   bool is_directory = false;
+  Status status;  // Unless it is OK, only the name is known.
 };
 
 // Destruction releases the lock.
@@ -111,6 +115,11 @@ class FileSystem {
   virtual void RestrictModes(const std::string& /*path*/) {}
   // Sorted by name.
   virtual StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) = 0;
+  // As ListDirectory, but an entry whose attributes cannot be read has an error instead of failing
+  // the listing.
+  virtual StatusOr<std::vector<DirectoryEntry>> ListDirectoryWithErrors(const std::string& path) {
+    return ListDirectory(path);
+  }
   // Makes the creations, renames and removals in path durable.
   virtual Status SyncDirectory(const std::string& path) = 0;
   // Changes no file. Fails with kFailedPrecondition while another process holds the lock.

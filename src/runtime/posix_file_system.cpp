@@ -59,6 +59,14 @@ StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   return FileDescriptor(number);
 }
 
+// Takes a lease of lease_type and releases it. Sets errno on failure.
+bool TryLease(const FileDescriptor& descriptor, int lease_type) {
+  const int number = descriptor.Get();
+  // An open during the lease raises this signal, which is ignored by default, instead of SIGIO.
+  return fcntl(number, F_SETSIG, SIGURG) == 0 && fcntl(number, F_SETLEASE, lease_type) == 0 &&
+         fcntl(number, F_SETLEASE, F_UNLCK) == 0;
+}
+
 class BufferedFile : public File {
  public:
   BufferedFile(FileDescriptor descriptor, std::string path)
@@ -104,6 +112,8 @@ class BufferedFile : public File {
     if (TEMP_FAILURE_RETRY(flock(descriptor_.Get(), LOCK_EX)) == 0) return OkStatus();
     return MakeSystemError("lock", path_);
   }
+
+  bool HasWriter() const override { return !TryLease(descriptor_, F_RDLCK) && errno == EAGAIN; }
 
   int GetDescriptor() const override { return descriptor_.Get(); }
 
@@ -170,6 +180,11 @@ class SequentialFile final : public BufferedFile {
   Status StartWriteback(uint64_t end_offset) {
     if (sync_file_range(GetDescriptorNumber(), 0, off_t(end_offset),
                         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) == 0) {
+      return OkStatus();
+    }
+    // A sandbox or the file does not support the call, so the sync writes everything.
+    if (errno == ENOSYS || errno == EINVAL || errno == EOPNOTSUPP || errno == EPERM ||
+        errno == ESPIPE) {
       return OkStatus();
     }
     return MakeSystemError("write", GetPath());
@@ -242,12 +257,7 @@ class PosixUnlinkedFile final : public UnlinkedFile {
 };
 
 // Linux grants a write lease only on a file's sole open description.
-bool IsOnlyOpener(const FileDescriptor& descriptor) {
-  const int number = descriptor.Get();
-  // An open during the lease raises this signal, which is ignored by default, instead of SIGIO.
-  return fcntl(number, F_SETSIG, SIGURG) == 0 && fcntl(number, F_SETLEASE, F_WRLCK) == 0 &&
-         fcntl(number, F_SETLEASE, F_UNLCK) == 0;
-}
+bool IsOnlyOpener(const FileDescriptor& descriptor) { return TryLease(descriptor, F_WRLCK); }
 
 struct PosixDirectoryLock final : DirectoryLock {
   explicit PosixDirectoryLock(FileDescriptor directory) : directory(std::move(directory)) {}
@@ -347,6 +357,13 @@ Status PosixFileSystem::RemoveDirectory(const std::string& path) {
 }
 
 StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries, ListDirectoryWithErrors(path));
+  for (const DirectoryEntry& entry : entries) RETURN_IF_ERROR(entry.status);
+  return entries;
+}
+
+StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectoryWithErrors(
+    const std::string& path) {
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path.c_str()), closedir);
   if (directory == nullptr) return MakeSystemError("list", path);
   std::vector<DirectoryEntry> entries;
@@ -361,7 +378,10 @@ StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectory(const std::
     if (fstatat(dirfd(directory.get()), entry->d_name, &attributes, 0) != 0) {
       const int error = errno;
       if (error == ENOENT) continue;  // Removed since readdir.
-      return MakeSystemError("stat", fmt::format("{}/{}", path, name), error);
+      const Status status = MakeSystemError("stat", fmt::format("{}/{}", path, name), error);
+      if (!IsFileAccessError(status)) return status;
+      entries.push_back({.name = std::string(name), .status = status});
+      continue;
     }
     const bool is_directory = S_ISDIR(attributes.st_mode);
     entries.push_back(

@@ -20,6 +20,7 @@ class PosixFileSystem final : public FileSystem {
     if (!IsModeRestricted(path)) RestrictTreeModes(path);
   }
   StatusOr<std::vector<DirectoryEntry>> ListDirectory(const std::string& path) override;
+  StatusOr<std::vector<DirectoryEntry>> ListDirectoryWithErrors(const std::string& path) override;
   Status SyncDirectory(const std::string& path) override;
   StatusOr<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override;
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/cord.h>
 
+#include <algorithm>
+
 #include "storage/layout.h"
 
 namespace waybill {
@@ -30,6 +32,31 @@ StatusOr<std::string> ReadFileContents(const File& file) {
 StatusOr<std::string> ReadFileContents(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
   return ReadFileContents(*file);
+}
+
+StatusOr<std::string> ReadReadableBlocks(FileSystem& file_system, const std::string& path,
+                                         uint64_t size, Status& read_error) {
+  std::string bytes(size, '\0');
+  const auto file = RetryAfterIoError([&] { return file_system.OpenFile(path, OpenMode::kRead); });
+  read_error.Update(file.status());
+  if (absl::IsInternal(file.status())) return bytes;
+  RETURN_IF_ERROR(file.status());
+  for (uint64_t offset = 0; offset < size; offset += kDiskBlockSize) {
+    const auto block = RetryAfterIoError([&]() -> StatusOr<std::string> {
+      std::string buffer(std::min(kDiskBlockSize, size - offset), '\0');
+      RETURN_IF_ERROR((*file)->ReadAt(offset, buffer, ReadMode::kBlocking));
+      return buffer;
+    });
+    read_error.Update(block.status());
+    if (block.ok()) bytes.replace(offset, block->size(), *block);
+  }
+  return bytes;
+}
+
+Status CheckInode(FileSystem& file_system, const std::string& path) {
+  const Status status =
+      RetryAfterIoError([&] { return file_system.OpenFile(path, OpenMode::kPath); }).status();
+  return absl::IsInternal(status) ? status : OkStatus();
 }
 
 Status WriteAndSyncFile(FileSystem& file_system, const std::string& path, std::string_view bytes) {

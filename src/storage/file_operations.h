@@ -22,6 +22,12 @@ bool IsSyncFailure(const Status& status);
 StatusOr<std::string> ReadFileContents(const File& file);
 StatusOr<std::string> ReadFileContents(FileSystem& file_system, const std::string& path);
 
+// Returns the first size bytes of path. An unreadable block becomes zeros, and updates read_error.
+StatusOr<std::string> ReadReadableBlocks(FileSystem& file_system, const std::string& path,
+                                         uint64_t size, Status& read_error);
+// Fails with kInternal if the file's inode is damaged. Such a file cannot be moved or replaced.
+Status CheckInode(FileSystem& file_system, const std::string& path);
+
 // Calls operation, which returns a StatusOr, up to three times while it fails with an I/O error.
 template <typename Operation>
 auto RetryAfterIoError(Operation operation) {

@@ -1,9 +1,11 @@
 #include "storage/part_files.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/log.h"
 #include "storage/layout.h"
+#include "storage/quarantine_contents.h"
 
 namespace waybill {
 namespace {
@@ -15,6 +17,12 @@ constexpr size_t kMaxRemovalBatchSize = 64;
 // the disk (journal/disk-traffic.md). This frees up to 500 MiB/s.
 constexpr uint64_t kFreeStepBytes = 1 * kMiB;
 constexpr Duration kFreeStepPause = 2ms;
+constexpr Duration kIndexInterval = 2s;
+
+struct EntryIndex {
+  std::set<PartId> part_ids;
+  std::optional<uint64_t> size;
+};
 
 struct RemovalResult {
   Status status;
@@ -27,11 +35,12 @@ RemovalResult UnlinkFileIfPresent(FileSystem& file_system, const std::string& pa
   return {absl::IsNotFound(file.status()) ? OkStatus() : file.status()};
 }
 
-Task<> FreeSpaceGradually(Runtime& runtime, std::shared_ptr<UnlinkedFile> file) {
+Task<> FreeSpaceGradually(Runtime& runtime, std::shared_ptr<UnlinkedFile> file,
+                          uint64_t step_bytes) {
   while (file) {
     file = co_await RunOnWorker(runtime.workers, Lane::kMetadata,
-                                [remainder = std::move(file)]() mutable {
-                                  if (!remainder->FreeBytes(kFreeStepBytes)) remainder.reset();
+                                [remainder = std::move(file), step_bytes]() mutable {
+                                  if (!remainder->FreeBytes(step_bytes)) remainder.reset();
                                   return remainder;
                                 });
     co_await SleepFor(runtime.clock, kFreeStepPause);
@@ -60,10 +69,10 @@ PartFiles::PartFiles(Runtime& runtime, JobRunner jobs, const std::string& data_d
     : runtime_(runtime),
       jobs_(std::move(jobs)),
       directory_(JoinPath(data_directory, kPartsDirectoryName)),
+      staging_directory_(JoinPath(data_directory, kStagingDirectoryName)),
       cluster_id_(cluster_id),
       cache_(std::make_shared<PartCache>(cache_limits)),
-      staging_(runtime.file_system, cache_, JoinPath(data_directory, kStagingDirectoryName),
-               cluster_id),
+      staging_(runtime.file_system, cache_, staging_directory_, cluster_id),
       quarantine_(runtime.file_system, data_directory, cluster_id, formats) {
   for (const QuarantineEntry& entry : quarantine_entries) RememberEntry(entry);
 }
@@ -200,7 +209,9 @@ Task<Status> PartFiles::RemoveFiles(std::vector<PartId> ids) {
   }
   ticket.reset();
   for (RemovalResult& result : results) {
-    co_await FreeSpaceGradually(runtime_, std::move(result.file));
+    const bool is_paced = runtime_.clock.GetTime() >= pacing_start_time_;
+    co_await FreeSpaceGradually(runtime_, std::move(result.file),
+                                is_paced ? kFreeStepBytes : UINT64_MAX);
   }
   co_return first_error;
 }
@@ -216,13 +227,13 @@ uint64_t PartFiles::CountQuarantineEntries(ShardId shard_id) const {
 
 void PartFiles::RememberEntry(const QuarantineEntry& entry) {
   ForgetEntry(entry.id);
-  known_entries_[entry.id] = {entry.record.cause.shard_id, entry.path};
+  known_entries_[entry.id] = {.entry = entry};
   ++entry_counts_[entry.record.cause.shard_id];
 }
 
 void PartFiles::ForgetEntry(const std::string& entry_id) {
   const auto node = known_entries_.extract(entry_id);
-  if (!node.empty()) --entry_counts_[node.mapped().shard_id];
+  if (!node.empty()) --entry_counts_[node.mapped().entry.record.cause.shard_id];
 }
 
 Task<StatusOr<std::vector<QuarantineEntry>>> PartFiles::ListQuarantineEntries() {
@@ -248,24 +259,77 @@ Task<Status> PartFiles::RemoveQuarantineEntries(std::vector<QuarantineEntry> ent
   co_return OkStatus();
 }
 
-Task<std::shared_ptr<const Part>> PartFiles::FindQuarantinedCopy(PartInfo expected) {
-  const std::string prefix = FormatPartId(expected.id);
-  for (std::string entry_id = prefix;;) {
-    const auto next = known_entries_.upper_bound(entry_id);
-    if (next == known_entries_.end() || !next->first.starts_with(prefix)) co_return nullptr;
-    entry_id = next->first;
-    if (next->second.intact_copy) co_return next->second.intact_copy;
-    if (next->second.is_damaged) continue;
+std::vector<std::string> PartFiles::ListEntryIds(PartId part_id) const {
+  const std::string prefix = FormatPartId(part_id);
+  std::vector<std::string> ids;
+  for (auto next = known_entries_.upper_bound(prefix);
+       next != known_entries_.end() && next->first.starts_with(prefix); ++next) {
+    ids.push_back(next->first);
+  }
+  return ids;
+}
 
-    const auto part =
-        Part::OpenFromFile(runtime_.file_system, cache_, next->second.path, cluster_id_, expected);
-    const Status status = co_await RunOnWorker(runtime_.workers, Lane::kBackground,
-                                               [part] { return part->VerifyChecksums(); });
-    if (const auto found = known_entries_.find(entry_id); found != known_entries_.end()) {
-      found->second.is_damaged = absl::IsDataLoss(status);
-      if (status.ok()) co_return found->second.intact_copy = part;
+Task<std::vector<std::string>> PartFiles::FindUnnamedEntries(PartId part_id) {
+  std::vector<std::string> ids;
+  for (const std::string& entry_id : ListEntryIds(PartId{})) {
+    co_await IndexUnnamedEntry(entry_id);
+    const auto found = known_entries_.find(entry_id);
+    if (found != known_entries_.end() && found->second.contained_parts.contains(part_id)) {
+      ids.push_back(entry_id);
     }
   }
+  co_return ids;
+}
+
+// It is repeated, because the file may have been unreadable, or incomplete.
+Task<> PartFiles::IndexUnnamedEntry(std::string entry_id) {
+  auto found = known_entries_.find(entry_id);
+  const TimePoint now = runtime_.clock.GetTime();
+  if (found == known_entries_.end() || now < found->second.next_index_time) co_return;
+  found->second.next_index_time = now + kIndexInterval;
+  auto index_entry = [&file_system = runtime_.file_system, entry = found->second.entry,
+                      indexed_size = found->second.indexed_size]() -> StatusOr<EntryIndex> {
+    ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(entry.path, OpenMode::kRead));
+    const bool has_writer = file->HasWriter();
+    ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+    if (size == indexed_size) return EntryIndex{.size = size};
+    Status read_error;
+    ASSIGN_OR_RETURN(auto part_ids, ListContainedParts(file_system, entry, read_error));
+    return EntryIndex{std::move(part_ids),
+                      read_error.ok() && !has_writer ? std::optional(size) : std::nullopt};
+  };
+  StatusOr<EntryIndex> index =
+      co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(index_entry));
+  found = known_entries_.find(entry_id);
+  if (found == known_entries_.end() || !index.ok()) co_return;
+  found->second.contained_parts.merge(index->part_ids);
+  found->second.indexed_size = index->size;
+}
+
+Task<std::shared_ptr<const Part>> PartFiles::FindQuarantinedCopy(PartInfo expected) {
+  std::vector<std::string> entry_ids = ListEntryIds(expected.id);
+  std::ranges::move(co_await FindUnnamedEntries(expected.id), std::back_inserter(entry_ids));
+  for (const std::string& entry_id : entry_ids) {
+    auto found = known_entries_.find(entry_id);
+    if (found == known_entries_.end()) continue;
+    const auto checked = found->second.checked_copies.find(expected.id);
+    if (checked != found->second.checked_copies.end()) {
+      if (checked->second) co_return checked->second;
+      continue;
+    }
+    auto open_copy = [&file_system = runtime_.file_system, cache = cache_,
+                      entry = found->second.entry,
+                      description = PartDescription{cluster_id_, expected}] {
+      return OpenQuarantinedCopy(file_system, cache, entry, description);
+    };
+    const auto copy =
+        co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(open_copy));
+    found = known_entries_.find(entry_id);
+    if (found == known_entries_.end() || !(copy.ok() || absl::IsDataLoss(copy.status()))) continue;
+    found->second.checked_copies[expected.id] = copy.value_or(nullptr);
+    if (copy.ok()) co_return *copy;
+  }
+  co_return nullptr;
 }
 
 Task<bool> PartFiles::WaitForQuarantineMoves(TimePoint deadline) {
@@ -290,7 +354,7 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
     co_await queue_ticket.WaitForPredecessors();
     const Status status = co_await AddQuarantineEntry(request);
     if (status.ok()) break;
-    if (absl::IsNotFound(status)) {
+    if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status)) {
       LogWarning("a part has no file to quarantine",
                  {{"part", request.part_id}, {"error", status}});
       break;

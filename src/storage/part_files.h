@@ -4,6 +4,8 @@
 #include <absl/container/btree_set.h>
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +42,7 @@ class PartFiles {
 
   const std::string& GetDirectory() const { return directory_; }
   const StagingArea& GetStagingArea() const { return staging_; }
+  const std::string& GetStagingDirectory() const { return staging_directory_; }
   std::string GetPath(PartId id) const;
   // Performs no I/O.
   std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
@@ -52,6 +55,7 @@ class PartFiles {
 
   // Removes the file in the background, once all readers have expired.
   void ScheduleRemoval(PartId id, Readers readers);
+  void SuspendRemovalPacing(TimePoint end_time) { pacing_start_time_ = end_time; }
   // Must precede each operation that creates the file. Returns the readers of the earlier file.
   Readers CancelRemoval(PartId id);
   // The files whose removal is not durable yet, in id order.
@@ -83,15 +87,21 @@ class PartFiles {
   };
 
   struct KnownEntry {
-    ShardId shard_id = 0;
-    std::string path;
-    // What FindQuarantinedCopy has found out, so that it reads an entry once.
-    bool is_damaged = false;
-    std::shared_ptr<const Part> intact_copy;
+    QuarantineEntry entry;
+    // What FindQuarantinedCopy has found out, so that it reads a copy once. Null if it is damaged.
+    absl::btree_map<PartId, std::shared_ptr<const Part>> checked_copies;
+    // The remaining members are for an entry with the part id zero.
+    std::set<PartId> contained_parts;
+    std::optional<uint64_t> indexed_size;  // Set if contained_parts is complete for that size.
+    TimePoint next_index_time = TimePoint::min();
   };
 
   void RememberEntry(const QuarantineEntry& entry);
   void ForgetEntry(const std::string& entry_id);
+  std::vector<std::string> ListEntryIds(PartId part_id) const;
+  // Returns the ids of the entries with the part id zero that contain the part.
+  Task<std::vector<std::string>> FindUnnamedEntries(PartId part_id);
+  Task<> IndexUnnamedEntry(std::string entry_id);
 
   Task<> RunRemovalLoop();
   std::vector<PartId> SelectRemovalBatch();
@@ -102,6 +112,7 @@ class PartFiles {
   Runtime& runtime_;
   const JobRunner jobs_;
   const std::string directory_;
+  const std::string staging_directory_;
   const ClusterId cluster_id_;
   const std::shared_ptr<PartCache> cache_;
   const StagingArea staging_;
@@ -113,6 +124,7 @@ class PartFiles {
   OperationSequencer quarantine_queue_;  // With a single id: a first-in, first-out mutex.
   absl::btree_map<PartId, Removal> removals_;
   Signal removal_scheduled_;
+  TimePoint pacing_start_time_ = TimePoint::min();
   absl::btree_map<std::string, KnownEntry> known_entries_;  // By entry id.
   absl::btree_map<ShardId, uint64_t> entry_counts_;
   uint64_t last_request_number_ = 0;

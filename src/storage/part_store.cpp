@@ -69,8 +69,9 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
   for (const auto& [id, size] : recovered.file_sizes) {
     Entry& entry = CreateEntry(id);
     entry.may_have_file = true;
-    entry.file_size = size;
-    file_bytes_ += size;
+    entry.has_unknown_size = size == kUnknownFileSize;
+    entry.file_size = entry.has_unknown_size ? 0 : size;
+    file_bytes_ += entry.file_size;
     entry.state->is_durable = true;
     entry.state->path = files_->GetPath(id);
   }
@@ -317,7 +318,7 @@ void PartStore::SwitchToFile(Entry& entry) {
 Status PartStore::BindPartInfo(const Entry& entry, const PartInfo& expected) {
   std::shared_ptr<const Part>& part = entry.state->part;
   if (!part) {
-    if (entry.file_size != expected.byte_count) {
+    if (!entry.has_unknown_size && entry.file_size != expected.byte_count) {
       return MakeError(StatusCode::kDataLoss, "{} has {} bytes, expected {}", entry.state->path,
                        entry.file_size, expected.byte_count);
     }

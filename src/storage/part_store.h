@@ -48,6 +48,7 @@ struct StrayFile {
   std::string name;
   PartId part_id;  // Zero if name is not that of a part file.
   StatusOr<PartDescription> description;
+  Status access_error;  // Set if the file cannot be opened, or is still being written.
 };
 
 struct FileDifferences {
@@ -142,8 +143,8 @@ class PartStore {
   Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
   // Returns a reader for a quarantine entry that is an intact copy of expected, or null.
   Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
-  // Durably deletes listed entries. It first waits a few seconds for the segment records of their
-  // parts to be reclaimed, from which a restart would create them again.
+  // Durably deletes listed entries. It first reclaims or erases the segment records of their parts,
+  // from which a restart would create them again.
   Task<Status> PurgeQuarantineEntries(std::vector<QuarantineEntry> entries);
 
   // Checks the part's file or segment record, bypassing every cache. Succeeds for a part that is
@@ -152,6 +153,10 @@ class PartStore {
   // Compares a listing of the parts directory with the store.
   Task<StatusOr<FileDifferences>> CompareFiles();
   void QuarantineStrayFile(const StrayFile& file, QuarantineCause cause);
+  // For the file of a resumable download that will not continue.
+  void QuarantinePartialFile(PartId id, QuarantineCause cause);
+  // Until end_time, frees the space of each removed file at once, which may delay syncs.
+  void SuspendRemovalPacing(TimePoint end_time);
 
   DiskSpaceMonitor& GetDiskSpace() { return disk_space_; }
   uint64_t GetFileBytes() const { return file_bytes_; }
@@ -169,10 +174,11 @@ class PartStore {
     std::shared_ptr<MemoryCopy> memory_copy;  // Null once the part has a durable file.
     // Earlier Part objects of this id, whose holders also delay the removal of the file.
     std::vector<std::weak_ptr<const Part>> replaced_parts;
-    uint64_t file_size = 0;      // The state of a recovered file has no Part until FindPart.
-    uint64_t file_number = 0;    // Orders the creation of files. Zero for a recovered one.
-    bool may_have_file = false;  // A file exists, or an operation that creates it has started.
-    bool is_readable = true;     // False while a staged file is being moved.
+    uint64_t file_size = 0;         // The state of a recovered file has no Part until FindPart.
+    uint64_t file_number = 0;       // Orders the creation of files. Zero for a recovered one.
+    bool may_have_file = false;     // A file exists, or an operation that creates it has started.
+    bool is_readable = true;        // False while a staged file is being moved.
+    bool has_unknown_size = false;  // The attributes of a recovered file could not be read.
   };
 
   PartStore(Runtime& runtime, const std::string& data_directory, ClusterId cluster_id,

@@ -1,10 +1,12 @@
 // The methods of PartStore that compare the store with the disk, and purge the quarantine.
 #include <algorithm>
+#include <utility>
 
 #include "storage/layout.h"
 #include "storage/part_files.h"
 #include "storage/part_store.h"
 #include "storage/part_store_state.h"
+#include "storage/store_recovery.h"
 
 namespace waybill {
 namespace {
@@ -21,12 +23,13 @@ struct FileListing {
 };
 
 StatusOr<FileListing> ListFiles(FileSystem& file_system, const std::string& directory) {
-  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files, file_system.ListDirectory(directory));
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files,
+                   file_system.ListDirectoryWithErrors(directory));
   FileListing listing;
   for (const DirectoryEntry& file : files) {
     if (file.is_directory) continue;
     if (const std::optional<PartId> id = ParsePartFileName(file.name)) {
-      listing.part_sizes.emplace(*id, file.size);
+      listing.part_sizes.emplace(*id, file.status.ok() ? file.size : kUnknownFileSize);
     } else {
       listing.other_names.push_back(file.name);
     }
@@ -34,16 +37,22 @@ StatusOr<FileListing> ListFiles(FileSystem& file_system, const std::string& dire
   return listing;
 }
 
-// Omits the files that no longer exist or cannot be opened now.
+// Omits the files that no longer exist.
 std::vector<StrayFile> DescribeStrayFiles(FileSystem& file_system, const std::string& directory,
                                           const std::vector<std::string>& names) {
   std::vector<StrayFile> files;
   for (const std::string& name : names) {
     const std::string path = JoinPath(directory, name);
-    StatusOr<PartDescription> description = Part::DescribeFile(file_system, path);
-    if (file_system.OpenFile(path, OpenMode::kRead).ok()) {
-      files.push_back({name, ParsePartFileName(name).value_or(PartId{}), std::move(description)});
+    const auto file = file_system.OpenFile(path, OpenMode::kRead);
+    const bool has_writer = file.ok() && (*file)->HasWriter();
+    StrayFile stray{name, ParsePartFileName(name).value_or(PartId{}),
+                    Part::DescribeFile(file_system, path)};
+    stray.access_error = file_system.OpenFile(path, OpenMode::kRead).status();
+    if (absl::IsNotFound(stray.access_error)) continue;
+    if (has_writer && !stray.description.ok()) {
+      stray.access_error = MakeError(StatusCode::kUnavailable, "{} is still being written", path);
     }
+    files.push_back(std::move(stray));
   }
   return files;
 }
@@ -68,6 +77,7 @@ Task<> PartStore::RunPathChecks() {
     co_await SleepFor(runtime_.clock, kPathCheckInterval);
     jobs_.ReportIfFatal(jobs_.GetGuard().CheckPaths());
     jobs_.ReportIfFatal(segments_->CheckPaths());
+    jobs_.ReportIfFatal(files_->GetStagingArea().GetSyncFailure());
   }
 }
 
@@ -90,10 +100,15 @@ Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
   FileDifferences differences;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const PartId id = next->first;
-    const Entry& entry = next->second;
+    Entry& entry = next->second;
     if (!entry.state->path.empty() && entry.file_number <= listed_file_number) {
       const auto file = listing.part_sizes.find(id);
-      if (file == listing.part_sizes.end() || file->second != entry.file_size) {
+      const bool is_listed = file != listing.part_sizes.end() && file->second != kUnknownFileSize;
+      if (is_listed && std::exchange(entry.has_unknown_size, false)) {
+        entry.file_size = file->second;
+        file_bytes_ += entry.file_size;
+      }
+      if (!is_listed || file->second != entry.file_size) {
         differences.changed_parts.push_back(id);
       }
     }
@@ -126,6 +141,15 @@ void PartStore::QuarantineStrayFile(const StrayFile& file, QuarantineCause cause
                               .file_name = file.name});
 }
 
+void PartStore::QuarantinePartialFile(PartId id, QuarantineCause cause) {
+  files_->ScheduleQuarantine({.part_id = id,
+                              .cause = std::move(cause),
+                              .directory = files_->GetStagingDirectory(),
+                              .file_name = FormatPartFileName(id).append(kPartialSuffix)});
+}
+
+void PartStore::SuspendRemovalPacing(TimePoint end_time) { files_->SuspendRemovalPacing(end_time); }
+
 Task<std::shared_ptr<const Part>> PartStore::FindQuarantinedCopy(PartInfo expected) {
   return files_->FindQuarantinedCopy(expected);
 }
@@ -152,7 +176,17 @@ Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entr
   std::vector<PartId> ids;
   ids.reserve(entries.size());
   for (const QuarantineEntry& entry : entries) ids.push_back(entry.record.part_id);
-  co_await ReclaimRecords(std::move(ids));
+  co_await ReclaimRecords(ids);
+  // On a full disk, the other parts of such a segment cannot leave it.
+  std::vector<SegmentLog::PinnedRecord> live_records;
+  for (const PartId id : ids) {
+    const Entry* const entry = FindReadableEntry(id);
+    if (entry != nullptr && entry->memory_copy) {
+      live_records.push_back(entry->memory_copy->segment_record);
+    }
+  }
+  CO_RETURN_IF_ERROR(
+      co_await segments_->EraseRecords({ids.begin(), ids.end()}, std::move(live_records)));
   co_return co_await files_->RemoveQuarantineEntries(std::move(entries));
 }
 

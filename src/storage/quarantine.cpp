@@ -111,6 +111,13 @@ StatusOr<QuarantineEntry> Quarantine::AddBytes(std::string_view bytes,
 StatusOr<QuarantineEntry> Quarantine::AddFile(const std::string& directory, const std::string& name,
                                               const QuarantineRecord& record) const {
   const std::string source_path = JoinPath(directory, name);
+  if (const Status status = CheckInode(*file_system_, source_path); !status.ok()) {
+    return absl::FailedPreconditionError(status.message());
+  }
+  // An entry must not change at a power loss. A file that cannot be synced is still moved.
+  if (const auto file = file_system_->OpenFile(source_path, OpenMode::kRead); file.ok()) {
+    (*file)->SyncData().IgnoreError();
+  }
   uint64_t size = 0;
   const StatusOr<uint64_t> content_hash = HashFile(*file_system_, source_path, size);
   // An unreadable file must also leave its directory, or its part could never be replaced.
@@ -128,7 +135,7 @@ StatusOr<QuarantineEntry> Quarantine::AddFile(const std::string& directory, cons
 }
 
 StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
-  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectory(directory_));
+  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectoryWithErrors(directory_));
   std::vector<QuarantineEntry> entries;
   for (const DirectoryEntry& file : files) {
     const auto id = RemoveSuffix(file.name, kDataSuffix);
@@ -139,7 +146,7 @@ StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
 }
 
 StatusOr<QuarantineEntry> Quarantine::FindEntry(std::string_view entry_id) const {
-  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectory(directory_));
+  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectoryWithErrors(directory_));
   for (const DirectoryEntry& file : files) {
     if (RemoveSuffix(file.name, kDataSuffix) == entry_id) return ReadEntry(entry_id, file.size);
   }

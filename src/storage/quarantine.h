@@ -50,7 +50,8 @@ class Quarantine {
   void SetFormat(MetadataFormat format) { format_version_ = format; }
 
   StatusOr<QuarantineEntry> AddBytes(std::string_view bytes, const QuarantineRecord& record) const;
-  // Moves the file name out of directory. Fails with kNotFound if it does not exist.
+  // Moves the file name out of directory. Fails with kNotFound if it does not exist, and with
+  // kFailedPrecondition if its inode is damaged.
   StatusOr<QuarantineEntry> AddFile(const std::string& directory, const std::string& name,
                                     const QuarantineRecord& record) const;
 

@@ -113,4 +113,19 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
   return records;
 }
 
+StatusOr<std::vector<SegmentRecord>> ScanAllGenerations(std::string_view bytes) {
+  std::vector<SegmentRecord> records;
+  for (uint64_t offset = kSegmentHeaderBytes; offset < bytes.size(); offset += kDiskBlockSize) {
+    const auto header = ReadHeader<RecordHeader>(bytes.substr(offset), offset, kRecordMagic);
+    if (!header) continue;
+    ASSIGN_OR_RETURN(const auto record,
+                     ParseSegmentRecord(bytes.substr(offset), offset, header->generation));
+    if (!record) continue;
+    records.push_back(*record);
+    // A later generation may have written its records over a payload that is not intact.
+    if (record->is_intact) offset += GetSegmentRecordSize(record->payload.size()) - kDiskBlockSize;
+  }
+  return records;
+}
+
 }  // namespace waybill

@@ -58,5 +58,7 @@ StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes
 // Returns each record of generation whose header is valid, in file order; the payloads point into
 // bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
+// As ScanSegment, for a file that has lost its name: it returns the records of every generation.
+StatusOr<std::vector<SegmentRecord>> ScanAllGenerations(std::string_view bytes);
 
 }  // namespace waybill

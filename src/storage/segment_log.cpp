@@ -34,6 +34,23 @@ Status CompareRecord(FileSystem& file_system, const std::string& path, uint64_t 
   return MakeCorruptionError("the record at offset {} of {} is corrupt", offset, path);
 }
 
+// Returns the part id of each record that it has erased.
+StatusOr<std::vector<PartId>> EraseHeaders(FileSystem& file_system, const std::string& path,
+                                           uint64_t generation, const std::set<PartId>& ids,
+                                           const std::set<uint64_t>& kept_offsets) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kUpdateDirect));
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
+  ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
+  std::vector<PartId> erased_ids;
+  for (const SegmentRecord& record : records) {
+    if (!ids.contains(record.part_id) || kept_offsets.contains(record.offset)) continue;
+    RETURN_IF_ERROR(file->WriteAt(record.offset, std::string(kDiskBlockSize, '\0')));
+    erased_ids.push_back(record.part_id);
+  }
+  RETURN_IF_ERROR(MarkSyncResult(file->SyncData()));
+  return erased_ids;
+}
+
 }  // namespace
 
 class SegmentLog::Pin {
@@ -131,6 +148,45 @@ void SegmentLog::DiscardUsedFiles() {
   if (active_) active_->is_preallocated = false;
   RequestSeal();
   maintenance_needed_.NotifyAll();
+}
+
+Task<Status> SegmentLog::EraseRecords(std::set<PartId> ids,
+                                      std::vector<PinnedRecord> kept_records) {
+  const auto has_record = [&](const Segment& segment) {
+    return std::ranges::any_of(segment.part_ids, [&](PartId id) { return ids.contains(id); });
+  };
+  const auto is_busy = [&](const Segment& segment) {
+    return segment.pin.expired() && has_record(segment);
+  };
+  if ((active_ && has_record(*active_)) || std::ranges::any_of(sealed_, is_busy)) {
+    RequestSeal();
+    co_return absl::UnavailableError("a segment with one of the records is busy");
+  }
+  // A pinned segment stays in sealed_.
+  std::vector<std::pair<Segment*, std::shared_ptr<Pin>>> segments;
+  for (Segment& segment : sealed_) {
+    if (has_record(segment)) segments.emplace_back(&segment, segment.pin.lock());
+  }
+  for (const auto& [segment, pin] : segments) {
+    std::set<uint64_t> kept_offsets;
+    for (const PinnedRecord& record : kept_records) {
+      if (record.pin == pin) kept_offsets.insert(record.offset);
+    }
+    const uint64_t generation = pin->GetGeneration();
+    auto erase_headers = [&file_system = runtime_.file_system, generation, ids, kept_offsets,
+                          path = JoinPath(directory_, FormatSegmentFileName(generation))] {
+      return EraseHeaders(file_system, path, generation, ids, kept_offsets);
+    };
+    CO_ASSIGN_OR_RETURN(const std::vector<PartId> erased_ids,
+                        co_await jobs_.RunJob(Lane::kMetadata, std::move(erase_headers)));
+    for (const PartId id : erased_ids) {
+      const auto found = std::ranges::find(segment->part_ids, id);
+      if (found == segment->part_ids.end()) continue;
+      segment->part_ids.erase(found);
+      ForgetRecord(id);
+    }
+  }
+  co_return OkStatus();
 }
 
 void SegmentLog::MarkPartDeleted(PartId id) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,9 @@ class SegmentLog {
   // Each file that has ever had a record is removed, not recycled, once its pin is released.
   void DiscardUsedFiles();
   bool HasRecord(PartId id) const { return records_.contains(id); }
+  // Durably overwrites the record headers of ids in place, which needs no space, apart from those
+  // of kept_records. Fails with kUnavailable if one is in a segment that is written or reclaimed.
+  Task<Status> EraseRecords(std::set<PartId> ids, std::vector<PinnedRecord> kept_records);
 
   // Has no effect unless a segment or the queue holds a record of id.
   void MarkPartDeleted(PartId id);

@@ -28,7 +28,14 @@ class StagingArea {
   Status CompletePartialFile(PartId id) const;
   void DiscardPartialFile(PartId id) const;
 
+  // The first sync of a file of this object or its copies that failed with an I/O error, or OK.
+  Status GetSyncFailure() const;
+
  private:
+  class ObservedFile;
+  struct SyncFailure;
+
+  StatusOr<std::unique_ptr<File>> OpenObservedFile(const std::string& path, OpenMode mode) const;
   std::string GetPartialPath(PartId id) const;
   void RemoveFile(const std::string& path) const;
 
@@ -36,6 +43,7 @@ class StagingArea {
   std::shared_ptr<PartCache> cache_;
   std::string path_prefix_;
   ClusterId cluster_id_;
+  std::shared_ptr<SyncFailure> sync_failure_;
 };
 
 }  // namespace waybill

@@ -39,24 +39,6 @@ Status PersistRecords(FileSystem& file_system, const std::string& path, std::str
   return file->SyncData();
 }
 
-// An unreadable block becomes zeros.
-StatusOr<std::string> ReadReadableBlocks(FileSystem& file_system, const std::string& path,
-                                         uint64_t size) {
-  std::string bytes(size, '\0');
-  const auto file = RetryAfterIoError([&] { return file_system.OpenFile(path, OpenMode::kRead); });
-  if (absl::IsInternal(file.status())) return bytes;
-  RETURN_IF_ERROR(file.status());
-  for (uint64_t offset = 0; offset < size; offset += kDiskBlockSize) {
-    const auto block = RetryAfterIoError([&]() -> StatusOr<std::string> {
-      std::string buffer(std::min(kDiskBlockSize, size - offset), '\0');
-      RETURN_IF_ERROR((*file)->ReadAt(offset, buffer, ReadMode::kBlocking));
-      return buffer;
-    });
-    if (block.ok()) bytes.replace(offset, block->size(), *block);
-  }
-  return bytes;
-}
-
 class StoreScanner {
  public:
   StoreScanner(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
@@ -74,11 +56,11 @@ class StoreScanner {
         store_(store) {}
 
   Status ListPartFiles() {
-    ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectory(parts_directory_));
+    ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectoryWithErrors(parts_directory_));
     for (const DirectoryEntry& entry : entries) {
       const auto id = ParsePartFileName(entry.name);
       if (id && !entry.is_directory) {
-        store_.file_sizes.emplace(*id, entry.size);
+        store_.file_sizes.emplace(*id, entry.status.ok() ? entry.size : kUnknownFileSize);
       } else {
         RejectUnknownEntry(parts_directory_, entry);
       }
@@ -88,10 +70,12 @@ class StoreScanner {
 
   // After a crash in ReplaceSegment, a staged segment may be the only one with its records.
   Status FinishSegmentReplacements() {
-    ASSIGN_OR_RETURN(const auto staged_entries, file_system_.ListDirectory(staging_directory_));
-    ASSIGN_OR_RETURN(const auto segments, file_system_.ListDirectory(segments_directory_));
+    ASSIGN_OR_RETURN(const auto staged_entries,
+                     file_system_.ListDirectoryWithErrors(staging_directory_));
+    ASSIGN_OR_RETURN(const auto segments,
+                     file_system_.ListDirectoryWithErrors(segments_directory_));
     for (const DirectoryEntry& entry : staged_entries) {
-      if (ParseSegmentFileName(entry.name) && !entry.is_directory &&
+      if (ParseSegmentFileName(entry.name) && !entry.is_directory && entry.status.ok() &&
           std::ranges::count(segments, entry.name, &DirectoryEntry::name) == 0) {
         RETURN_IF_ERROR(PublishReplacement(entry.name));
       }
@@ -100,8 +84,13 @@ class StoreScanner {
   }
 
   Status ScanSegments() {
-    ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectory(segments_directory_));
+    ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectoryWithErrors(segments_directory_));
     for (const DirectoryEntry& entry : entries) {
+      if (!entry.status.ok()) {
+        if (!replaces_unreadable_files_) return absl::UnavailableError(entry.status.message());
+        LogWarning("ignoring a segment that cannot be accessed", {{"error", entry.status}});
+        continue;
+      }
       const auto generation = ParseSegmentFileName(entry.name);
       if (generation && !entry.is_directory) {
         const std::string path = JoinPath(segments_directory_, entry.name);
@@ -150,7 +139,7 @@ class StoreScanner {
     Status io_error;
     if (absl::IsInternal(contents.status())) {
       io_error = contents.status();
-      contents = ReadReadableBlocks(file_system_, path, entry.size);
+      contents = ReadReadableBlocks(file_system_, path, entry.size, io_error);
     }
     ASSIGN_OR_RETURN(const std::string bytes, std::move(contents));
     ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
@@ -172,8 +161,12 @@ class StoreScanner {
     if (io_error.ok() && !segment.parts.empty()) {
       io_error = PersistRecords(file_system_, path, bytes, records.back());
     }
-    RETURN_IF_ERROR(absl::IsInternal(io_error) ? ReplaceSegment(entry.name, bytes, io_error)
-                                               : io_error);
+    if (absl::IsInternal(io_error)) {
+      RETURN_IF_ERROR(ReplaceSegment(entry.name, bytes, io_error));
+      ASSIGN_OR_RETURN(segment.handle, file_system_.OpenFile(path, OpenMode::kPath));
+    } else {
+      RETURN_IF_ERROR(io_error);
+    }
     segment.is_reusable =
         io_error.ok() && segment.rejected_records.empty() && bytes.starts_with(segment_header_);
     store_.segments.push_back(std::move(segment));
@@ -259,9 +252,10 @@ class StoreScanner {
 
 Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory,
                          RecoveredStore& store) {
-  ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(directory));
+  ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
   for (const DirectoryEntry& entry : entries) {
-    if (entry.is_directory) continue;
+    if (!entry.status.ok()) LogWarning("ignoring a staged file", {{"error", entry.status}});
+    if (entry.is_directory || !entry.status.ok()) continue;
     if (const auto id = ParsePartFileName(RemoveSuffix(entry.name, kPartialSuffix).value_or(""))) {
       store.partial_files.emplace(*id, entry.size);
     } else {
@@ -304,7 +298,7 @@ StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
   std::set<PartId> ids;
   for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
     const std::string directory = JoinPath(data_directory, name);
-    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(directory));
+    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
     for (const DirectoryEntry& entry : entries) {
       if (const auto id = ParsePartFileName(entry.name)) ids.insert(*id);
       const auto generation = ParseSegmentFileName(entry.name);

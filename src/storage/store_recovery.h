@@ -12,6 +12,9 @@
 
 namespace waybill {
 
+// Of a file whose attributes cannot be read.
+inline constexpr uint64_t kUnknownFileSize = UINT64_MAX;
+
 struct RecoveredRecord {
   std::shared_ptr<const Part> part;
   uint64_t offset = 0;

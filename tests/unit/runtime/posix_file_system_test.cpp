@@ -41,6 +41,28 @@ class PosixFileSystemTest : public testing::Test {
   PosixFileSystem file_system_;
 };
 
+TEST_F(PosixFileSystemTest, ListsAnEntryWithoutAttributesOnlyOnRequest) {
+  ASSERT_EQ(symlink(path_.c_str(), path_.c_str()), 0);  // stat fails with ELOOP.
+  EXPECT_EQ(file_system_.ListDirectory(directory_.GetPath()).status().code(), StatusCode::kUnknown);
+  const auto entries = file_system_.ListDirectoryWithErrors(directory_.GetPath()).value();
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0].name, "file");
+  EXPECT_THAT(entries[0].status.ToString(), HasSubstr(path_));
+}
+
+TEST_F(PosixFileSystemTest, DetectsAWriter) {
+  auto writer = OpenFile(OpenMode::kWrite);
+  EXPECT_TRUE(OpenFile(OpenMode::kRead)->HasWriter());
+  writer.reset();
+  EXPECT_FALSE(OpenFile(OpenMode::kRead)->HasWriter());
+}
+
+TEST_F(PosixFileSystemTest, WritesWithoutSyncFileRange) {
+  // sync_file_range refuses a character device.
+  const auto file = file_system_.OpenFile("/dev/null", OpenMode::kTruncate).value();
+  EXPECT_EQ(file->WriteAt(0, MakeContents(kMiB)), OkStatus());
+}
+
 TEST_F(PosixFileSystemTest, OpenModesKeepOrTruncateTheContents) {
   const Status missing = file_system_.OpenFile(path_, OpenMode::kRead).status();
   EXPECT_EQ(missing.code(), StatusCode::kNotFound);
@@ -108,8 +130,9 @@ TEST_F(PosixFileSystemTest, CreatesListsRenamesAndRemoves) {
   EXPECT_EQ(file_system_.CreateDirectories(path_).code(), StatusCode::kUnknown);
   ASSERT_TRUE(file_system_.RenameFile(path_, root + "/a/a").ok());
   ASSERT_TRUE(file_system_.SyncDirectory(root + "/a").ok());
-  EXPECT_THAT(file_system_.ListDirectory(root + "/a").value(),
-              ElementsAre(FieldsAre("a", 3, false), FieldsAre("b", 0, true)));
+  EXPECT_THAT(
+      file_system_.ListDirectory(root + "/a").value(),
+      ElementsAre(FieldsAre("a", 3, false, OkStatus()), FieldsAre("b", 0, true, OkStatus())));
 
   ASSERT_TRUE(file_system_.RemoveFile(root + "/a/a").ok());
   EXPECT_EQ(ReadBytes(*file, 0, 3).value(), "abc");

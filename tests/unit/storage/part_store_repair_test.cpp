@@ -24,6 +24,13 @@ class PartStoreRepairTest : public testing::Test, public StoreFixture {
     const TimePoint deadline = process.GetRuntime().clock.GetTime() + 1min;
     ASSERT_TRUE(world.RunTask(store->WaitForQuarantineMoves(deadline)));
   }
+  void AddRecordsToOneSegment() {
+    store->StartMaintenance();
+    world.RunFor(1s);
+    ASSERT_OK(AddDurably(first_));
+    ASSERT_OK(AddDurably(second_));
+    ASSERT_EQ(FindRecord(first_).first, FindRecord(second_).first);
+  }
   void SetAvailableBytes(uint64_t byte_count) {
     disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + byte_count;
     world.RunFor(2s);
@@ -150,6 +157,86 @@ TEST_F(PartStoreRepairTest, PurgesOnAFullDisk) {
   SetAvailableBytes(0);
   ASSERT_OK(world.RunTask(store->PurgeQuarantineEntries(ListQuarantine())));
   EXPECT_THAT(ListQuarantine(), IsEmpty());
+}
+
+TEST_F(PartStoreRepairTest, PartThatIsPurgedOnAFullDiskStaysGoneAfterARestart) {
+  AddRecordsToOneSegment();
+  QuarantineDurably(first_);
+  SetAvailableBytes(0);
+  ASSERT_OK(world.RunTask(store->PurgeQuarantineEntries(ListQuarantine())));
+  RestartAfterPowerLoss();
+  EXPECT_THAT(store->ListParts(), ElementsAre(second_->GetInfo().id));
+  EXPECT_TRUE(HasIntactPart(second_));
+}
+
+TEST_F(PartStoreRepairTest, PurgeOnAFullDiskKeepsTheRecordOfTheReplacement) {
+  AddRecordsToOneSegment();
+  QuarantineDurably(first_);
+  ASSERT_OK(AddDurably(first_));
+  SetAvailableBytes(0);
+  ASSERT_OK(world.RunTask(store->PurgeQuarantineEntries(ListQuarantine())));
+  RestartAfterPowerLoss();
+  EXPECT_TRUE(HasIntactPart(first_));
+}
+
+TEST_F(PartStoreRepairTest, FindsAPartInAQuarantinedSegment) {
+  AddRecordsToOneSegment();
+  disk.GetOptions().read_error = absl::InternalError("injected");
+  RestartAfterPowerLoss();
+  ASSERT_THAT(store->ListParts(), IsEmpty());
+  EXPECT_EQ(world.RunTask(store->FindQuarantinedCopy(second_->GetInfo())), nullptr);
+
+  disk.GetOptions().read_error = OkStatus();
+  world.RunFor(5s);
+  const PartPointer copy = world.RunTask(store->FindQuarantinedCopy(second_->GetInfo()));
+  ASSERT_NE(copy, nullptr);
+  EXPECT_EQ(copy->GetMemoryBytes(), second_->GetMemoryBytes());
+}
+
+TEST_F(PartStoreRepairTest, FindsACopyThatWasCompletedInTheQuarantine) {
+  store->StartMaintenance();
+  for (const PartPointer& part : {first_, second_}) {
+    // A file in a backup has its checksum before its part id.
+    const std::string name = (part == first_ ? "" : "0-") + FormatPartFileName(part->GetInfo().id);
+    ASSERT_OK(WriteAndSyncFile(disk, "/data/parts/" + name, part->GetMemoryBytes().substr(0, 99)));
+    store->QuarantineStrayFile(world.RunTask(store->CompareFiles()).value().stray_files.at(0), {});
+    world.RunFor(1s);
+    EXPECT_EQ(world.RunTask(store->FindQuarantinedCopy(part->GetInfo())), nullptr);
+
+    for (const QuarantineEntry& entry : ListQuarantine()) {
+      if (entry.byte_count == 99)
+        disk.OverwriteFile(entry.path, std::string(part->GetMemoryBytes()));
+    }
+    world.RunFor(5s);
+    EXPECT_NE(world.RunTask(store->FindQuarantinedCopy(part->GetInfo())), nullptr) << name;
+  }
+}
+
+TEST_F(PartStoreRepairTest, UnsyncedFileKeepsItsBytesInTheQuarantine) {
+  ASSERT_OK(disk.OpenFile("/data/parts/notes", OpenMode::kWrite).value()->WriteAt(0, "contents"));
+  store->QuarantineStrayFile(world.RunTask(store->CompareFiles()).value().stray_files.at(0), {});
+  world.RunFor(1s);
+  EXPECT_EQ(disk.GetDurableFiles().at(ListQuarantine().at(0).path), "contents");
+}
+
+TEST_F(PartStoreRepairTest, FailedSyncOfAStagedFileIsFatal) {
+  store->StartMaintenance();
+  world.RunFor(1s);
+  const auto file = store->GetStagingArea().CreateFile(first_->GetInfo().id).value();
+  disk.FailMutation(0, absl::InternalError("injected"));
+  EXPECT_FALSE(file->SyncData().ok());
+  world.RunFor(1s);
+  EXPECT_THAT(sync_failures, SizeIs(1));
+}
+
+TEST_F(PartStoreRepairTest, ReplacedSegmentDoesNotEndTheRun) {
+  AddRecordsToOneSegment();
+  const auto [path, offset] = FindRecord(first_);
+  disk.MakeByteUnreadable(path, offset);
+  RestartAfterPowerLoss();
+  store->StartMaintenance();
+  world.RunFor(2s);
+  EXPECT_THAT(sync_failures, IsEmpty());
 }
 
 TEST_F(PartStoreRepairTest, OpensDespiteAnUnreadableSegmentBlock) {

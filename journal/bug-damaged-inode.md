@@ -1,0 +1,15 @@
+# One damaged inode failed every start of its node
+
+**Symptom.** An independent model tester found that two nodes that could not `stat` one part file
+each never started, which stopped the shard.
+
+**Cause.** One entry failed the whole listing of a directory.
+
+**Fix.** The store uses `ListDirectoryWithErrors`. Such a part counts as stored and unreadable, so
+peers answer its reads and `verify` names it. It is not replaced, because the file system refuses to
+rename or remove it.
+
+**Cost.** None.
+
+**Test.** `test_file_without_attributes_does_not_prevent_a_start`,
+`ListsAnEntryWithoutAttributesOnlyOnRequest`.
