@@ -20,8 +20,12 @@ void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses) {
 }
 
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry) {
-  if (entry.part.IsExpired(manifest.GetCutoff())) return false;
-  return std::ranges::any_of(manifest.GetLosses(), [&](const ManifestEntry& loss) {
+  return !entry.part.IsExpired(manifest.GetCutoff()) &&
+         MayHoldLostRows(manifest.GetLosses(), entry);
+}
+
+bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry& entry) {
+  return std::ranges::any_of(losses, [&](const ManifestEntry& loss) {
     return entry.part.id == loss.part.id ||
            (entry.level <= loss.level && entry.insert_versions.Overlaps(loss.insert_versions) &&
             entry.part.hash_range.Overlaps(loss.visible_range) &&

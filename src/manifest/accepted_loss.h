@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -16,11 +17,15 @@ inline constexpr size_t kMaxLossCount = 64;
 // The detail of the quarantine entry of such a copy.
 inline constexpr std::string_view kLostRowsDetail =
     "it may hold events of a part whose loss was accepted";
+// The same for a released replica's copy, while the part is still in the manifest.
+inline constexpr std::string_view kMissingRowsDetail =
+    "it may hold events of a live part that every replica lacks";
 
 // Once losses has kMaxLossCount elements, the last one is widened to cover entry.
 void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses);
 
 // Whether entry is a lost part of manifest, or may have been merged into one.
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry);
+bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry& entry);
 
 }  // namespace waybill

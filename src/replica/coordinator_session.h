@@ -48,6 +48,13 @@ class CoordinatorSession {
   // outcome is unknown.
   Task<StatusOr<proto::CommitOutcome>> SendCommit(ShardState& shard, proto::CommitRequest request);
 
+  // Asks for a snapshot of a shard that is not on this node. It applies nothing of the reply.
+  Task<StatusOr<proto::SyncResponse>> RequestSnapshot(ShardId shard_id) {
+    proto::SyncRequest request = MakeSyncRequest(proto::SYNC_MODE_IMMEDIATE);
+    request.add_cursors()->set_shard_id(shard_id);
+    return client_.Call(kSyncMethod, std::move(request));
+  }
+
   // Why no coordinator could serve the last request, or OK. A refusal concerns only its request.
   const Status& GetLastError() const { return last_error_; }
   // The topology reflects every record that was appended before this time.

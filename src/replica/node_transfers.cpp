@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/accepted_loss.h"
 #include "replica/shard_state.h"
 
 namespace waybill {
@@ -36,6 +37,42 @@ void NodeTransfers::SetPartialFile(PartId id, uint64_t received_size) {
   partial_file_added_.NotifyAll();
 }
 
+void NodeTransfers::RemoveReplica(const ShardState& state) {
+  PreserveLostPartialFiles();
+  std::erase(replicas_, &state);
+}
+
+void NodeTransfers::ForgetPartialFile(PartId id) {
+  partial_files_.erase(id);
+  partial_entries_.erase(id);
+  quarantine_causes_.erase(id);
+}
+
+void NodeTransfers::PreservePartialFile(PartId id, const QuarantineCause& cause) {
+  const auto file = partial_files_.find(id);
+  if (file != partial_files_.end() && file->second > 0) quarantine_causes_.emplace(id, cause);
+}
+
+size_t NodeTransfers::CountPreservedPartialFiles() {
+  PreserveLostPartialFiles();
+  return quarantine_causes_.size();
+}
+
+void NodeTransfers::PreserveLostPartialFiles() {
+  for (const auto& [id, size] : partial_files_) {
+    ManifestEntry& entry = partial_entries_[id];
+    entry.part.id = id;
+    for (const ShardState* state : replicas_) {
+      if (const LivePart* part = state->GetIndex().FindPart(id)) {
+        entry = part->entry;
+      } else if (MayHoldLostRows(state->GetManifest(), entry)) {
+        PreservePartialFile(
+            id, {state->GetShardId(), QuarantineReason::kUnknown, std::string(kLostRowsDetail)});
+      }
+    }
+  }
+}
+
 bool NodeTransfers::IsMissingPart(PartId id) const {
   return std::ranges::any_of(
       replicas_, [&](const ShardState* state) { return state->GetIncompleteParts().contains(id); });
@@ -47,12 +84,18 @@ Task<> NodeTransfers::RunCleanup() {
     co_await SleepFor(runtime_.clock, kCleanupInterval);
     // Until then the replicas do not know their current manifests.
     if (!store_.IsMaintenanceStarted()) continue;
+    PreserveLostPartialFiles();
     std::vector<PartId> ids;
     for (const auto& [id, size] : partial_files_) {
       if (!sequencer_.HasOperation(id) && !IsMissingPart(id)) ids.push_back(id);
     }
+    std::erase_if(ids, [this](PartId id) {
+      const auto cause = quarantine_causes_.extract(id);
+      if (cause) store_.QuarantinePartialFile(id, cause.mapped());
+      ForgetPartialFile(id);
+      return !cause.empty();
+    });
     if (ids.empty()) continue;
-    for (const PartId id : ids) ForgetPartialFile(id);
     const OperationSequencer::Ticket ticket(sequencer_, ids);
     co_await RunOnWorker(runtime_.workers, Lane::kTransfer,
                          [staging = store_.GetStagingArea(), ids] {

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "manifest/manifest.h"
 #include "replica/transfer_pacer.h"
 #include "rpc/rpc_client.h"
 #include "storage/operation_sequencer.h"
@@ -29,15 +30,21 @@ class NodeTransfers {
 
   // A partial file is kept while one of the added replicas lacks its part.
   void AddReplica(const ShardState& state) { replicas_.push_back(&state); }
-  void RemoveReplica(const ShardState& state) { std::erase(replicas_, &state); }
+  void RemoveReplica(const ShardState& state);
 
   // The received bytes of each resumable download, whether it is running or was interrupted.
   const absl::btree_map<PartId, uint64_t>& GetPartialFiles() const { return partial_files_; }
   void SetPartialFile(PartId id, uint64_t received_size);
-  void ForgetPartialFile(PartId id) { partial_files_.erase(id); }
+  void ForgetPartialFile(PartId id);
+  // Once no replica lacks the part, its partial file, if any, is quarantined instead of removed.
+  void PreservePartialFile(PartId id, const QuarantineCause& cause);
+  // The partial files that are on their way to the quarantine.
+  size_t CountPreservedPartialFiles();
 
  private:
   bool IsMissingPart(PartId id) const;
+  // The verified prefix of a part whose loss was accepted may be the only copy of its rows.
+  void PreserveLostPartialFiles();
   Task<> RunCleanup();
 
   Runtime& runtime_;
@@ -48,6 +55,8 @@ class NodeTransfers {
   OperationSequencer sequencer_;
   std::vector<const ShardState*> replicas_;
   absl::btree_map<PartId, uint64_t> partial_files_;
+  absl::btree_map<PartId, ManifestEntry> partial_entries_;  // From when their parts were live.
+  absl::btree_map<PartId, QuarantineCause> quarantine_causes_;
   Signal partial_file_added_;
   TaskScope tasks_;
 };

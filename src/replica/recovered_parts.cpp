@@ -18,6 +18,7 @@ RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<Recovered
   for (const RecoveredJournal& journal : journals) {
     retired_parts_.insert(journal.retired_parts.begin(), journal.retired_parts.end());
   }
+  context_.has_unassigned_parts = HasUnassignedParts();
 }
 
 Task<> RecoveredParts::AssignParts() {
@@ -72,13 +73,16 @@ bool RecoveredParts::AssignToReplicas(const PartInfo& info) {
       released = state;
     }
   }
-  if (is_assigned) return true;
-  // No local replica has these hashes any more, so a committed release covers the part, unless it
-  // comes from an earlier epoch and may still have to be restored.
-  if (released != nullptr && GetEpoch(info.id.incarnation) == GetEpoch(context_.incarnation)) {
-    released->AddRetiredPart(MakeEntry(info));
+  // The released replica checks whether other nodes hold the rows, unless the part comes from an
+  // earlier epoch and may still have to be restored.
+  const bool is_current_epoch = GetEpoch(info.id.incarnation) == GetEpoch(context_.incarnation);
+  if (released != nullptr && (is_retired || (is_current_epoch && !is_assigned))) {
+    ManifestEntry entry = MakeEntry(info);
+    entry.insert_versions = {0, context_.incarnation};
+    released->AddRetiredPart(entry);
     return true;
   }
+  if (is_assigned) return true;
   if (is_retired) context_.store.DeletePart(info.id);
   return is_retired;
 }

@@ -178,7 +178,10 @@ Task<Status> Replica::FillResponse(proto::FetchPartRequest request,
   const PartId id = FromProto(request.id());
   const Status status = co_await fetcher_.GetDonor().FillResponse(std::move(request), response);
   reconciler_.ReportReadError(id, status);
-  co_return absl::IsDataLoss(status) ? OkStatus() : status;
+  // An error would keep the recipient waiting for this copy, and from catching up.
+  const bool has_no_copy =
+      absl::IsDataLoss(status) || (IsFileAccessError(status) && GetScrubber().IsUnreadable(id));
+  co_return has_no_copy ? OkStatus() : status;
 }
 
 // A refusal is a response, not an error, because its state tells the caller what it has missed.

@@ -5,6 +5,8 @@
 #include "common/log.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/recovered_parts.h"
+#include "replica/release_check.h"
+#include "runtime/backoff.h"
 #include "storage/file_operations.h"
 
 namespace waybill {
@@ -14,6 +16,7 @@ constexpr Duration kAssignmentRetryDelay = 2s;
 // A retired replica still confirms rows for the writes that its shard's writer has in progress.
 constexpr Duration kMinRetirementDuration = 500ms;
 constexpr Duration kDisposalPollInterval = 100ms;
+constexpr Backoff kReleaseCheckBackoff(100ms, 5s);
 
 // Parts that leave a manifest are deleted, so a replica continues only from a journal that the
 // coordinator has found to be in its log. The position vouches for no later edit.
@@ -194,10 +197,19 @@ Task<> ReplicaLifecycle::DisposeOfReplica(Replica* replica) {
     replica->GetState().RewriteJournal();
     co_await replica->GetState().GetJournal()->Flush(clock.GetTime() + kStorageRetryDelay);
   }
-  while (!CanDisposeOfReplica(
-      *std::ranges::find(unassigned_, replica, &std::shared_ptr<Replica>::get), retirement_time)) {
+  ReleaseCheck check(context_, session_, replica->GetState());
+  for (Backoff backoff = kReleaseCheckBackoff;;) {
+    Duration delay = kDisposalPollInterval;
+    if (CanDisposeOfReplica(
+            *std::ranges::find(unassigned_, replica, &std::shared_ptr<Replica>::get),
+            retirement_time)) {
+      if (check.IsComplete()) break;
+      co_await check.CheckParts();
+      if (check.IsComplete()) continue;
+      delay = backoff.GetNextDelay();
+    }
     if (context_.store.GetDiskSpace().IsFull()) DeleteExpiredParts(context_, replica->GetState());
-    co_await SleepFor(clock, kDisposalPollInterval);
+    co_await SleepFor(clock, delay);
   }
   co_await RemoveJournal(identity.replica_id, ReleaseParts(replica, is_replaced));
 }
@@ -271,6 +283,8 @@ Task<> ReplicaLifecycle::RemoveJournal(ReplicaId replica_id, std::vector<PartId>
     if (released_parts.empty()) break;
     co_await SleepFor(clock, kDisposalPollInterval);
   }
+  // Nothing will overwrite the old records in the spare segments of a node without replicas.
+  if (context_.shard_states.empty()) context_.store.DiscardUsedSegments();
   for (std::vector<PartId> residual_parts = context_.store.ListResidualParts();
        !residual_parts.empty(); co_await SleepFor(clock, kDisposalPollInterval)) {
     co_await context_.store.ReclaimRecords(residual_parts);

@@ -74,6 +74,13 @@ bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
   });
 }
 
+bool RowBatch::HasInputRowWithin(const ManifestEntry& entry) const {
+  const TimeRange times = entry.part.time_range;
+  return std::any_of(std::ranges::lower_bound(keys_, times.first, {}, &RowKey::time_us),
+                     std::ranges::upper_bound(keys_, times.last, {}, &RowKey::time_us),
+                     [&](const RowKey& key) { return entry.visible_range.Contains(key.hash); });
+}
+
 StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
                                                     LogIndex checked_version) const {
   std::vector<VisiblePart> candidates;

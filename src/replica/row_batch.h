@@ -36,6 +36,9 @@ class RowBatch {
   HashRange GetStoredHashRange() const { return stored_hash_range_; }
   TimeRange GetStoredTimeRange() const { return stored_time_range_; }
 
+  // Whether entry's ranges contain an input row, removed or not.
+  bool HasInputRowWithin(const ManifestEntry& entry) const;
+
   // Pins the parts that may hold one of the rows and have rows inserted after checked_version.
   // Fails with kUnavailable if one of them is missing.
   StatusOr<CandidateParts> SelectCandidates(const PartIndex& index, LogIndex checked_version) const;

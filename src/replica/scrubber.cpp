@@ -29,6 +29,8 @@ constexpr Duration kHealPollInterval = 100ms;
 constexpr Duration kHealTimeout = 60s;
 constexpr Duration kUnavailableTimeout = 3s;
 constexpr Duration kQuarantineMoveTimeout = 5s;
+// For one listing of the directory, or the reading of one part.
+constexpr Duration kDiskTimeout = 60s;
 
 constexpr Duration kMinDirectoryCheckInterval = 5s;
 constexpr Duration kDirectoryCheckIntervalPerPart = 3ms;
@@ -64,11 +66,17 @@ Task<bool> Scrubber::CheckSuspectPart(PartId id) {
   co_return (co_await CheckPart(id, ReadPath::kPageCache)).value_or(false);
 }
 
+bool Scrubber::IsUnreadable(PartId id) const {
+  const auto part = unreadable_parts_.find(id);
+  return part != unreadable_parts_.end() && part->second.is_irreplaceable;
+}
+
 Task<> Scrubber::RunSuspectChecks() {
   while (true) {
     while (suspect_parts_.empty()) co_await suspect_added_.Wait();
     const PartId id = *suspect_parts_.rbegin();
-    co_await CheckSuspectPart(id);
+    // A bulk transfer bypasses the page cache, which may still have the intact bytes.
+    if (!co_await CheckSuspectPart(id)) (co_await CheckPart(id, ReadPath::kDisk)).IgnoreError();
     suspect_parts_.erase(id);
   }
 }
@@ -92,6 +100,15 @@ Task<> Scrubber::RecheckUnreadablePart(PartId id) {
         context_.GetTime() < part.first_failure_time + kUnreadableFileTimeout) {
       co_return;
     }
+    const Status inode_status =
+        co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
+                             [&file_system = context_.runtime.file_system, path = stored->path] {
+                               return path.empty() ? OkStatus() : CheckInode(file_system, path);
+                             });
+    if (!inode_status.ok()) {
+      part.is_irreplaceable = true;
+      co_return;
+    }
     // If the whole disk fails, the copy may be intact, and no new one could be stored.
     const Status disk_status = co_await RunOnWorker(
         context_.runtime.workers, Lane::kBackground,
@@ -100,8 +117,10 @@ Task<> Scrubber::RecheckUnreadablePart(PartId id) {
         });
     if (!disk_status.ok()) {
       LogWarning("the disk is unusable", {{"error", disk_status}});
-      for (auto& [other_id, other] : unreadable_parts_)
+      for (auto& [other_id, other] : unreadable_parts_) {
         other.first_failure_time = context_.GetTime();
+        other.is_irreplaceable = true;
+      }
       co_return;
     }
   }
@@ -176,16 +195,29 @@ void Scrubber::RecordDamage(PartId id, const Status& error) {
     ToProto(id, part.mutable_id());
     part.set_detail(detail);
   }
-  if (!is_checking) StartSweep();
+  // A running verification has passed some parts before this damage, unless it found it itself.
+  if (!is_checking || id != verified_part_id_) StartSweep();
 }
 
 // Finds what no read would: a file that was removed or truncated under a cached descriptor.
 Task<Status> Scrubber::CheckDirectory() {
+  CO_ASSIGN_OR_RETURN(const std::vector<Status> errors, co_await CheckStrayFiles());
+  if (errors.empty()) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable, "{} stray files cannot be used: {}", errors.size(),
+                      errors.front());
+}
+
+Task<StatusOr<std::vector<Status>>> Scrubber::CheckStrayFiles() {
   CO_ASSIGN_OR_RETURN(const FileDifferences differences, co_await context_.store.CompareFiles());
   for (const PartId id : differences.changed_parts) {
     ReportReadError(id, absl::DataLossError("the file is missing or has changed its size"));
   }
+  std::vector<Status> errors;
   for (const StrayFile& file : differences.stray_files) {
+    if (!file.access_error.ok()) {
+      errors.push_back(file.access_error);
+      continue;
+    }
     context_.store.QuarantineStrayFile(file, ClassifyStrayFile(file));
     for (const auto& job : verifications_) {
       proto::VerifyResponse& progress = job->progress;
@@ -196,7 +228,7 @@ Task<Status> Scrubber::CheckDirectory() {
       progress.add_stray_files(file.name);
     }
   }
-  co_return OkStatus();
+  co_return errors;
 }
 
 QuarantineCause Scrubber::ClassifyStrayFile(const StrayFile& file) const {
@@ -227,6 +259,13 @@ Task<proto::VerifyResponse> Scrubber::RunVerification(uint64_t job_id, TimePoint
                                    [&] { return job->progress.is_finished(); });
   proto::VerifyResponse response = job->progress;
   response.set_checked_part_count(response.part_count() - job->unchecked_parts.size());
+  const TimePoint wait_start_time = std::min(
+      job->listing_start_time, job->unchecked_parts.empty() ? TimePoint::max() : read_start_time_);
+  if (wait_start_time < context_.GetTime() - kDiskTimeout) {
+    response.set_is_finished(true);
+    response.set_error(fmt::format("the disk has not completed a read for {} s",
+                                   (context_.GetTime() - wait_start_time) / 1s));
+  }
   for (proto::DamagedPart& part : *response.mutable_damaged_parts()) {
     const PartId id = FromProto(part.id());
     // A part that has left the manifest is healed once what replaced it is here.
@@ -266,8 +305,11 @@ std::shared_ptr<Scrubber::Verification> Scrubber::StartVerification(uint64_t job
 }
 
 void Scrubber::StartSweep() {
+  const std::shared_ptr<Verification> sweep = FindVerification(kSweepJobId);
+  should_repeat_sweep_ = sweep != nullptr && !sweep->progress.is_finished();
+  if (should_repeat_sweep_) return;
   LogInfo("checking every part, because one was damaged", {{"shard", state_.GetShardId()}});
-  std::erase(verifications_, FindVerification(kSweepJobId));
+  std::erase(verifications_, sweep);
   StartVerification(kSweepJobId);
 }
 
@@ -282,12 +324,15 @@ Task<> Scrubber::CompleteVerification(std::shared_ptr<Verification> job) {
                                       {"parts", progress.part_count()},
                                       {"damaged_parts", progress.damaged_part_count()},
                                       {"missing_parts", progress.missing_part_count()}});
+  if (job->job_id == kSweepJobId && should_repeat_sweep_) StartSweep();
 }
 
 Task<Status> Scrubber::CheckAndHeal(Verification& job) {
   Clock& clock = context_.runtime.clock;
   const TimePoint start_time = clock.GetTime();
+  job.listing_start_time = start_time;
   Status status = co_await CheckDirectory();
+  job.listing_start_time = TimePoint::max();
   while (!job.unchecked_parts.empty()) co_await unchecked_parts_changed_.Wait();
   status.Update(co_await WaitUntilReadable());
   if (!co_await state_.GetChangeSignal().WaitUntil(clock, clock.GetTime() + kFreshnessTimeout, [&] {
@@ -353,7 +398,11 @@ Task<> Scrubber::RunVerificationChecks() {
     const uint64_t byte_count = is_stored ? part->entry.part.byte_count : 0;
     if (is_stored) co_await SleepFor(context_.runtime.clock, DrawSharedDiskDelay(byte_count));
     const TimePoint start_time = context_.GetTime();
+    verified_part_id_ = id;
+    read_start_time_ = start_time;
     const StatusOr<bool> is_damaged = co_await CheckPart(id, ReadPath::kDisk);
+    verified_part_id_ = {};
+    read_start_time_ = TimePoint::max();
     for (const auto& job : jobs) {
       if (job->unchecked_parts.erase(id) == 0) continue;
       job->progress.set_checked_byte_count(job->progress.checked_byte_count() + byte_count);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "proto/repair.pb.h"
 #include "replica/peer_group.h"
@@ -23,6 +24,10 @@ class Scrubber {
   void ReportReadError(PartId id, const Status& error);
   // Checks the local copy as a read sees it. Returns whether it was damaged, and is now missing.
   Task<bool> CheckSuspectPart(PartId id);
+  // Whether the local copy has stayed unreadable, and cannot be replaced either.
+  bool IsUnreadable(PartId id) const;
+  // Quarantines the stray files. Returns an error for each one that it cannot use or move yet.
+  Task<StatusOr<std::vector<Status>>> CheckStrayFiles();
 
   // Starts the verification job_id unless it is known. Returns its progress when it ends, or at
   // deadline.
@@ -36,6 +41,7 @@ class Scrubber {
     std::set<PartId> unchecked_parts;
     proto::VerifyResponse progress;
     Signal finished;
+    TimePoint listing_start_time = TimePoint::max();  // While it lists the directory.
   };
 
   struct UnreadablePart {
@@ -43,6 +49,7 @@ class Scrubber {
     ReadPath path = ReadPath::kDisk;
     TimePoint first_failure_time;
     Status error;
+    bool is_irreplaceable = false;
   };
 
   // Returns true if it quarantined the part, and leaves an unreadable one to RunUnreadableChecks.
@@ -79,6 +86,10 @@ class Scrubber {
   Signal unreadable_parts_changed_;
   std::deque<std::shared_ptr<Verification>> verifications_;  // Oldest first.
   Signal unchecked_parts_changed_;
+  // The part that the verifications are reading, and since when.
+  PartId verified_part_id_;
+  TimePoint read_start_time_ = TimePoint::max();
+  bool should_repeat_sweep_ = false;
   TaskScope tasks_;
 };
 

@@ -104,8 +104,10 @@ class ShardState {
   bool IsKnownPart(PartId id) const;
   // Returns the local copy of a live or unlisted part, or null.
   std::shared_ptr<const StoredPart> FindStoredPart(PartId id) const;
-  // Whether every live part that may hold rows within all three ranges is durable here.
-  bool HoldsRows(VersionRange insert_versions, HashRange hash_range, TimeRange time_range) const;
+  // Whether every live part that may hold rows within all three ranges is durable here, apart
+  // from excluded_parts.
+  bool HoldsRows(VersionRange insert_versions, HashRange hash_range, TimeRange time_range,
+                 const std::set<PartId>& excluded_parts = {}) const;
   // Whether this replica needs no row of entry within hash_range: it holds them, or they have all
   // expired.
   bool CanDeletePart(const ManifestEntry& entry, HashRange hash_range) const;

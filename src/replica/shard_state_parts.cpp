@@ -77,14 +77,15 @@ std::shared_ptr<const StoredPart> ShardState::FindStoredPart(PartId id) const {
   return context_.store.FindPart(unlisted->second.entry.part).value_or(nullptr);
 }
 
-bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range,
-                           TimeRange time_range) const {
+bool ShardState::HoldsRows(VersionRange insert_versions, HashRange hash_range, TimeRange time_range,
+                           const std::set<PartId>& excluded_parts) const {
   // This skips the whole backlog of a seeding replica for each new part that it retires.
   const auto first = incomplete_parts_by_version_.lower_bound({insert_versions.first, PartId()});
   return std::none_of(first, incomplete_parts_by_version_.end(), [&](const auto& element) {
     const ManifestEntry& entry = element.second->entry;
     return entry.insert_versions.Overlaps(insert_versions) &&
-           entry.visible_range.Overlaps(hash_range) && entry.part.time_range.Overlaps(time_range);
+           entry.visible_range.Overlaps(hash_range) && entry.part.time_range.Overlaps(time_range) &&
+           !excluded_parts.contains(entry.part.id);
   });
 }
 

@@ -1,5 +1,7 @@
 #include "replica/writer.h"
 
+#include <set>
+
 #include "event/expiry.h"
 #include "manifest/retention.h"
 
@@ -169,6 +171,12 @@ Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) 
   request.set_version(version);
   ToProto(batch.GetStoredHashRange(), request.mutable_hash_range());
   ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
+  // The ranges are hulls, so they can span a lost part that has none of the rows.
+  for (const auto& [key, part] : state_.GetIncompletePartsByVersion()) {
+    if (part->is_unavailable && !batch.HasInputRowWithin(part->entry)) {
+      ToProto(part->entry.part.id, request.add_excluded_parts());
+    }
+  }
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
   for (Peer* peer : peers_.GetPeers()) {
@@ -182,11 +190,13 @@ Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) 
 }
 
 Task<Status> Writer::WaitUntilRowsHeld(proto::ConfirmRowsRequest request) {
+  std::set<PartId> excluded_parts;
+  for (const proto::PartId& id : request.excluded_parts()) excluded_parts.insert(FromProto(id));
   const bool is_held = co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kConfirmTimeout, [&] {
         return state_.GetVersion() >= request.version() &&
                state_.HoldsRows({0, request.version()}, FromProto(request.hash_range()),
-                                FromProto(request.time_range()));
+                                FromProto(request.time_range()), excluded_parts);
       });
   if (is_held) co_return OkStatus();
   co_return MakeError(StatusCode::kUnavailable, "a part of version {:#x} is missing",

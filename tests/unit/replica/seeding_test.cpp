@@ -329,6 +329,25 @@ TEST_F(SeedingTest, ContinuesFromAnotherDonorAtACorruptBlock) {
   EXPECT_EQ(nodes_[donor]->GetReport().quarantined_part_count(), 1);
 }
 
+// A part in a segment is read from memory, as a file is from the page cache.
+TEST_F(SeedingTest, SuspectPartIsAlsoReadFromTheDisk) {
+  StartDonors(0, kMiB);
+  const PartPointer part = parts_.emplace_back(MakePart(10, PartOrigin::kInsert));
+  PartStore& store = nodes_[0]->GetStore();
+  ASSERT_TRUE(world_.RunTask(store.WaitUntilDurable(store.AddPart(part).value())).ok());
+  ++version_;
+  ApplyManifest(*nodes_[0]);
+  SimulatedDisk& disk = processes_[0]->GetDisk();
+  for (const auto& [path, bytes] : disk.TakeSnapshot().files) {
+    const size_t offset = bytes.find(part->GetMemoryBytes());
+    if (offset != std::string::npos) disk.CorruptByte(path, offset);
+  }
+
+  nodes_[0]->GetReplicas().front().ReportReadError(part->GetInfo().id, absl::DataLossError(""));
+  world_.RunFor(1s);
+  EXPECT_EQ(nodes_[0]->GetReport().quarantined_part_count(), 1);
+}
+
 TEST_F(SeedingTest, DropsAPartThatIsReplacedInTransitAndPinsNothing) {
   StartSeeding(1, 10 * kKiB);
   const size_t donor = RunUntilHalfIsSent();
