@@ -80,36 +80,71 @@ Task<StatusOr<std::vector<ManifestEntry>>> FindLostParts(Router& router, const T
   co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is catching up", shard.id());
 }
 
-// Inserts the readable rows of the quarantined copies, which the duplicate check refuses for as
-// long as the lost parts are live. Sets "finished", "salvaged_events" and "failures" in document.
+// Returns the shard's accepted losses. With should_check_directory it fails if a replica has a file
+// that it cannot use yet, such as a copy from a backup that belongs to root.
+Task<StatusOr<std::vector<ManifestEntry>>> FetchLosses(Router& router, const Topology& topology,
+                                                       const proto::Shard& shard,
+                                                       bool should_check_directory) {
+  proto::DescribeLossesRequest request;
+  request.set_shard_id(shard.id());
+  request.set_should_check_directory(should_check_directory);
+  std::vector<ManifestEntry> losses;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    const proto::Process& node = *topology.FindProcess(replica.node_id());
+    const auto response =
+        co_await router.CallNode(kDescribeLossesMethod, node, request, kCallTimeout);
+    if (absl::IsUnimplemented(response.status())) continue;  // SalvageCopies reports that node.
+    CO_RETURN_IF_ERROR(AddContext(response.status(), "node " + QuoteText(node.name())));
+    if (!response->file_errors().empty()) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "node {} may have a copy that it cannot use yet ({}); complete the file "
+                          "and give it to the node's user, or remove it",
+                          QuoteText(node.name()), response->file_errors(0));
+    }
+    losses.clear();
+    for (const proto::ManifestEntry& loss : response->losses()) losses.push_back(FromProto(loss));
+  }
+  co_return losses;
+}
+
+// Inserts the readable rows of the copies, which the duplicate check refuses for as long as the
+// lost parts are live. Any node may have one, since a quarantine stays when its replica moves. Sets
+// "finished", "salvaged_events" and "failures" in document.
 Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto::Shard& shard,
                            const std::set<PartId>& lost_ids, uint64_t job_id, Json& document) {
   proto::SalvageRequest request;
   request.set_job_id(job_id);
   request.set_should_insert(true);
   *request.mutable_hash_range() = shard.hash_range();
-  uint64_t inserted_count = 0;
-  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-    const proto::Process& node = *topology.FindProcess(replica.node_id());
-    CO_ASSIGN_OR_RETURN(const auto list,
-                        co_await router.CallNode(kListQuarantineMethod, node, {}, kCallTimeout));
-    for (const proto::ListedQuarantineEntry& entry : list.entries()) {
-      if (!lost_ids.contains(FromProto(entry.record().part_id())) &&
-          entry.record().detail() != kLostRowsDetail) {
-        continue;
-      }
-      request.set_entry_id(entry.id());
-      CO_ASSIGN_OR_RETURN(const auto progress,
-                          co_await router.CallNode(kSalvageMethod, node, request, kCallTimeout));
-      inserted_count += progress.inserted_count();
-      document["salvaged_events"] = inserted_count;
-      if (!progress.is_finished()) co_return OkStatus();
-      if (progress.error().empty()) continue;
-      document["failures"].push_back(
-          fmt::format("entry {} of {}: {}", entry.id(), node.name(), progress.error()));
-    }
+  for (const PartId id : lost_ids) ToProto(id, request.add_lost_parts());
+  CO_ASSIGN_OR_RETURN(const auto losses, co_await FetchLosses(router, topology, shard, false));
+  for (const ManifestEntry& loss : losses) ToProto(loss, request.add_losses());
+
+  std::vector<std::pair<const proto::Process*, Task<StatusOr<proto::SalvageResponse>>>> replies;
+  for (const proto::Process& node : topology.GetMessage().processes()) {
+    if (node.role() != proto::ROLE_NODE || node.rpc_address().empty()) continue;
+    replies.emplace_back(&node, router.CallNode(kSalvageLossMethod, node, request, kCallTimeout));
   }
-  document["finished"] = true;
+  uint64_t inserted_count = 0;
+  bool is_finished = true;
+  for (auto& [node, reply] : replies) {
+    const StatusOr<proto::SalvageResponse> progress = co_await reply;
+    const Status& status = progress.status();
+    if (absl::IsResourceExhausted(status) ||
+        (IsRetryable(status) && FindAssignment(shard, node->id()) != nullptr)) {
+      co_return AddContext(status, "node " + QuoteText(node->name()));
+    }
+    std::string error = absl::IsUnimplemented(status) ? "it runs an older release"
+                                                      : std::string(GetMessage(status));
+    if (progress.ok()) {
+      inserted_count += progress->inserted_count();
+      is_finished &= progress->is_finished();
+      error = progress->error();
+    }
+    if (!error.empty()) document["failures"].push_back(fmt::format("{}: {}", node->name(), error));
+  }
+  document["salvaged_events"] = inserted_count;
+  document["finished"] = is_finished;
   co_return OkStatus();
 }
 
@@ -125,10 +160,10 @@ Json RenderLoss(ShardId shard_id, uint64_t job_id, const std::vector<ManifestEnt
                      {"first_hash", fmt::format("{:016x}", entry.visible_range.first)},
                      {"last_hash", fmt::format("{:016x}", entry.visible_range.last)}});
   }
-  return {{"shard", shard_id},        {"parts", std::move(parts)},
-          {"events", row_count},      {"job", fmt::format("{:016x}", job_id)},
-          {"finished", false},        {"salvaged_events", 0},
-          {"failures", Json::array()}};
+  return {{"shard", shard_id},         {"parts", std::move(parts)},
+          {"events", row_count},       {"job", fmt::format("{:016x}", job_id)},
+          {"finished", false},         {"salvaged_events", 0},
+          {"failures", Json::array()}, {"removed_parts", Json::array()}};
 }
 
 }  // namespace
@@ -155,6 +190,13 @@ EndpointResult AcceptLoss(EndpointCall& call) {
                         named_ids.size() - entries.size(), shard.id());
   }
   Json document = RenderLoss(shard.id(), job_id, entries);
+  if (is_dry_run || !entries.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto losses,
+                        co_await FetchLosses(call.router, *topology, shard, !entries.empty()));
+    for (const ManifestEntry& loss : losses) {
+      document["removed_parts"].push_back(FormatPartId(loss.part.id));
+    }
+  }
   if (is_dry_run) co_return MakeJsonResponse(document);
   if (!is_confirmed) {
     co_return MakeErrorResponse(

@@ -2,6 +2,8 @@
 // lives on the nodes, and a request that repeats its id returns its progress.
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
 
 #include "event/json_text.h"
 #include "gateway/cursor.h"
@@ -56,6 +58,26 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   co_return MakeJsonResponse(document);
 }
 
+// A job continues on the successors of a shard that is replaced meanwhile. The topology has only
+// the last step of each shard's descent, so beyond that every shard that may be one is selected.
+std::set<ShardId> SelectShards(const Topology& topology, std::optional<ShardId> shard_id) {
+  if (shard_id && topology.FindShard(*shard_id) != nullptr) return {*shard_id};
+  std::set<ShardId> successor_ids;
+  std::set<ShardId> later_ids;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    if (!shard_id) {
+      later_ids.insert(shard.id());
+    } else if (std::ranges::count(shard.predecessor_ids(), *shard_id) > 0) {
+      if (shard.predecessor_ids_size() > 1) return {shard.id()};  // It is the result of a merge.
+      successor_ids.insert(shard.id());
+    }
+    if (shard_id > 0 && shard.id() > shard_id && shard.creation_version() != 0) {
+      later_ids.insert(shard.id());
+    }
+  }
+  return successor_ids.size() > 1 ? successor_ids : later_ids;
+}
+
 }  // namespace
 
 StatusOr<uint64_t> GetJobId(const EndpointCall& call) {
@@ -71,23 +93,18 @@ EndpointResult VerifyReplicas(EndpointCall& call) {
   CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));
   CO_ASSIGN_OR_RETURN(const auto shard_id, call.parameters.GetInteger("shard", 0, UINT32_MAX));
   CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
-  // A job continues on the successors of a shard that is replaced meanwhile.
-  const auto is_selected = [&](const proto::Shard& shard) {
-    return !shard_id || shard.id() == *shard_id ||
-           std::ranges::count(shard.predecessor_ids(), *shard_id) > 0;
-  };
-  if (shard_id &&
-      std::ranges::none_of(call.router.GetTopology()->GetMessage().shards(), is_selected)) {
+  if (shard_id && SelectShards(*call.router.GetTopology(), shard_id).empty()) {
     CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
   }
   const SharedTopology topology = call.router.GetTopology();
+  const std::set<ShardId> shard_ids = SelectShards(*topology, shard_id);
 
   std::vector<ReplicaVerification> replicas;
   std::vector<Task<StatusOr<proto::VerifyResponse>>> replies;
   proto::VerifyRequest request;
   request.set_job_id(job_id);
   for (const proto::Shard& shard : topology->GetMessage().shards()) {
-    if (!is_selected(shard)) continue;
+    if (!shard_ids.contains(shard.id())) continue;
     request.set_shard_id(shard.id());
     for (const proto::ReplicaAssignment& replica : shard.replicas()) {
       if (replica.state() == proto::REPLICA_STATE_SEEDING) continue;  // It is incomplete.

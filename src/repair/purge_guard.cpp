@@ -1,6 +1,9 @@
 #include "repair/purge_guard.h"
 
 #include <algorithm>
+#include <set>
+
+#include "storage/quarantine_contents.h"
 
 namespace waybill {
 namespace {
@@ -31,8 +34,9 @@ std::set<ShardId> ListIncompleteShards(const proto::ClusterStatusResponse& statu
 
 }  // namespace
 
-Task<StatusOr<std::set<PartId>>> FindNeededParts(const ReplicaSet& replicas, Router& router,
-                                                 const std::vector<QuarantineEntry>& entries) {
+Task<StatusOr<std::map<std::string, PartId>>> FindNeededParts(
+    Runtime& runtime, const ReplicaSet& replicas, Router& router,
+    const std::vector<QuarantineEntry>& entries) {
   CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status,
                       co_await router.GetClusterStatus());
   CO_RETURN_IF_ERROR(CheckNoRecovery(replicas, status));
@@ -55,13 +59,24 @@ Task<StatusOr<std::set<PartId>>> FindNeededParts(const ReplicaSet& replicas, Rou
       if (part.is_missing()) missing_parts.insert(FromProto(part.entry().id()));
     }
   }
-  std::set<PartId> needed_parts;
+  std::map<std::string, PartId> needed_parts;
+  if (missing_parts.empty() && !has_unknown_manifest) co_return needed_parts;
   for (const QuarantineEntry& entry : entries) {
-    const QuarantineRecord& record = entry.record;
-    if (missing_parts.contains(record.part_id) ||
-        (has_unknown_manifest && record.part_id != PartId{} &&
-         !local_shard_ids.contains(record.cause.shard_id))) {
-      needed_parts.insert(record.part_id);
+    std::set<PartId> ids = {entry.record.part_id};
+    if (entry.record.part_id == PartId{}) {
+      // An entry that cannot be read may contain any of the missing parts.
+      ids = co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                 [&file_system = runtime.file_system, entry, missing_parts] {
+                                   Status read_error;
+                                   auto found = ListContainedParts(file_system, entry, read_error);
+                                   return found.ok() && read_error.ok() ? *found : missing_parts;
+                                 });
+    }
+    for (const PartId id : ids) {
+      if (missing_parts.contains(id) ||
+          (has_unknown_manifest && !local_shard_ids.contains(entry.record.cause.shard_id))) {
+        needed_parts.emplace(entry.id, id);
+      }
     }
   }
   co_return needed_parts;

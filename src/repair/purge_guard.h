@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "gateway/router.h"
@@ -8,9 +9,10 @@
 
 namespace waybill {
 
-// Returns the parts of entries that are live, or may be, and that no replica is known to hold.
-// Fails with kFailedPrecondition if a recovery may need any of the node's entries.
-Task<StatusOr<std::set<PartId>>> FindNeededParts(const ReplicaSet& replicas, Router& router,
-                                                 const std::vector<QuarantineEntry>& entries);
+// Returns, by entry id, the parts of entries that are live, or may be, and that no replica is known
+// to hold. Fails with kFailedPrecondition if a recovery may need any of the node's entries.
+Task<StatusOr<std::map<std::string, PartId>>> FindNeededParts(
+    Runtime& runtime, const ReplicaSet& replicas, Router& router,
+    const std::vector<QuarantineEntry>& entries);
 
 }  // namespace waybill

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "part/part_salvager.h"
+#include "storage/quarantine_contents.h"
 
 namespace waybill {
 namespace {
@@ -11,16 +12,17 @@ namespace {
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
 
-Status CheckOrigin(const QuarantineEntry& entry, const std::optional<PartDescription>& description,
+// origin is the cluster in the part's footer or record header.
+Status CheckOrigin(const QuarantineEntry& entry, std::optional<ClusterId> origin,
                    ClusterId cluster_id) {
-  if (description && description->cluster_id != cluster_id) {
+  if (origin && *origin != cluster_id) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "entry {} belongs to cluster {:016x}, not {:016x}; restoring it needs "
                      "--allow-foreign",
-                     entry.id, description->cluster_id, cluster_id);
+                     entry.id, *origin, cluster_id);
   }
   // A shard id proves that one of this cluster's replicas owned the part.
-  if (description || entry.record.cause.shard_id != 0) return OkStatus();
+  if (origin || entry.record.cause.shard_id != 0) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition,
                    "entry {} has no intact footer, so its cluster is unknown; restoring it needs "
                    "--allow-foreign",
@@ -37,6 +39,43 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager, ClusterId cluster_id) 
                                              : stamp.order_version);
   }
   return rows;
+}
+
+// Adds to counts. origin is the cluster in the header of the part's segment record, if it has one.
+Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
+                         std::shared_ptr<PartSalvager> salvager, std::optional<ClusterId> origin,
+                         const RestoreOptions& options, const RowWriter& write_rows,
+                         RestoreCounts& counts) {
+  const std::optional<PartDescription> description = salvager->GetDescription();
+  if (description) {
+    if (!description->info.hash_range.Overlaps(options.hash_range)) co_return OkStatus();
+    origin = description->cluster_id;
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
+                        co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                             [salvager, cluster_id = options.cluster_id] {
+                                               return ReadRows(*salvager, cluster_id);
+                                             }));
+    if (rows.bytes.empty()) break;
+    if (options.is_selected) {
+      rows.KeepRows([&](size_t, RowView row) { return options.is_selected(row); });
+      if (rows.bytes.empty()) continue;
+    }
+    if (!options.allows_foreign) {
+      if (!origin && entry.record.cause.shard_id == 0) CO_RETURN_IF_ERROR(salvager->GetIoError());
+      CO_RETURN_IF_ERROR(CheckOrigin(entry, origin, options.cluster_id));
+    }
+    rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
+    if (rows.bytes.empty()) continue;
+    CO_RETURN_IF_ERROR(
+        co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
+    if (options.on_progress) options.on_progress(counts);
+  }
+  counts.unreadable_count += salvager->GetUnreadableRowCount();
+  counts.is_unreadable_count_exact &= description.has_value();
+  counts.io_error.Update(salvager->GetIoError());
+  co_return OkStatus();
 }
 
 }  // namespace
@@ -63,36 +102,34 @@ Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const Resto
 
 Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
                                                      RestoreOptions options, RowWriter write_rows) {
+  CO_ASSIGN_OR_RETURN(QuarantinedSegment segment,
+                      co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                           [&file_system = runtime.file_system, entry] {
+                                             return ReadQuarantinedSegment(file_system, entry);
+                                           }));
+  RestoreCounts counts{.io_error = segment.read_error};
+  for (QuarantinedRecord& record : segment.records) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartSalvager> salvager,
+                        co_await RunOnWorker(runtime.workers, Lane::kBackground,
+                                             [payload = std::move(record.payload)] {
+                                               return PartSalvager::OpenFromMemory(payload);
+                                             }));
+    CO_RETURN_IF_ERROR(co_await RestorePart(runtime, entry, salvager, record.cluster_id, options,
+                                            write_rows, counts));
+  }
+  if (segment.is_segment) co_return counts;
+
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartSalvager> salvager,
                       co_await RunOnWorker(runtime.workers, Lane::kBackground,
                                            [&file_system = runtime.file_system, path = entry.path] {
                                              return PartSalvager::Open(file_system, path);
                                            }));
-  RestoreCounts counts{.description = salvager->GetDescription()};
-  if (counts.description && !counts.description->info.hash_range.Overlaps(options.hash_range)) {
-    co_return counts;
-  }
-  while (true) {
-    CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
-                        co_await RunOnWorker(runtime.workers, Lane::kBackground,
-                                             [salvager, cluster_id = options.cluster_id] {
-                                               return ReadRows(*salvager, cluster_id);
-                                             }));
-    if (rows.bytes.empty()) break;
-    if (!options.allows_foreign) {
-      if (!counts.description && entry.record.cause.shard_id == 0) {
-        CO_RETURN_IF_ERROR(salvager->GetIoError());
-      }
-      CO_RETURN_IF_ERROR(CheckOrigin(entry, counts.description, options.cluster_id));
-    }
-    rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
-    if (rows.bytes.empty()) continue;
-    CO_RETURN_IF_ERROR(
-        co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
-    if (options.on_progress) options.on_progress(counts);
-  }
-  counts.unreadable_count = salvager->GetUnreadableRowCount();
-  counts.io_error = salvager->GetIoError();
+  counts.description = salvager->GetDescription();
+  CO_RETURN_IF_ERROR(
+      co_await RestorePart(runtime, entry, salvager, std::nullopt, options, write_rows, counts));
+  // Nothing suggests that such a file has ever been a part.
+  counts.is_unreadable_count_exact |= entry.record.part_id == PartId{} &&
+                                      salvager->GetReadRowCount() + counts.unreadable_count == 0;
   co_return counts;
 }
 

@@ -17,11 +17,12 @@ using RowWriter = std::function<Task<WriteResult>(ReinsertedRows rows)>;
 struct RestoreCounts {
   uint64_t inserted_count = 0;
   uint64_t duplicate_count = 0;
-  uint64_t unreadable_count = 0;               // A lower bound if description is empty.
-  std::optional<PartDescription> description;  // Empty if the footer is damaged.
+  uint64_t unreadable_count = 0;
+  std::optional<PartDescription> description;  // Empty for a damaged footer, and for a segment.
   LogIndex token_index = 0;
   uint64_t expired_count = 0;
-  Status io_error;  // Unless it is OK, another attempt may read more rows.
+  Status io_error;                        // Unless it is OK, another attempt may read more rows.
+  bool is_unreadable_count_exact = true;  // Without a footer, it is a lower bound.
 };
 
 struct RestoreOptions {
@@ -34,6 +35,8 @@ struct RestoreOptions {
   Duration retry_timeout = 30s;
   // Returns the current retention cutoff. The rows below it are skipped.
   std::function<int64_t()> get_cutoff = [] { return kNoCutoff; };
+  // If set, the rows for which it returns false are skipped, and not counted.
+  std::function<bool(RowView)> is_selected;
   // If set, it is called after each batch.
   std::function<void(const RestoreCounts&)> on_progress;
 };
@@ -43,9 +46,10 @@ struct RestoreOptions {
 Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts);
 
-// Inserts the rows of entry that still verify, in bounded batches, and leaves the entry unchanged.
-// It is safe to repeat, also after an error. Fails before any insert with kFailedPrecondition for
-// rows that need options.allows_foreign, and with kUnimplemented for an unknown part format.
+// Inserts the rows of entry, a part or a segment, that still verify, in bounded batches. It leaves
+// the entry unchanged, and is safe to repeat, also after an error. Fails before any insert with
+// kFailedPrecondition for rows that need options.allows_foreign, and with kUnimplemented for an
+// unknown part format.
 Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
                                                      RestoreOptions options, RowWriter write_rows);
 

@@ -3,7 +3,6 @@
 #include "repair/quarantine_restore.h"
 #include "repair/row_search.h"
 #include "replica/shard_state.h"
-#include "storage/segment_format.h"
 
 namespace waybill {
 namespace {
@@ -12,16 +11,6 @@ namespace {
 constexpr size_t kMaxWorkerCount = 4;
 // Results that no request has taken are then discarded, because the live copies may be lost later.
 constexpr Duration kResultLifetime = 5min;
-
-// A renamed or unreadable segment is quarantined whole, and no restore reads its records.
-Status CheckNotSegment(FileSystem& file_system, const QuarantineEntry& entry) {
-  if (entry.byte_count <= kSegmentHeaderBytes) return OkStatus();
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(entry.path, OpenMode::kRead));
-  std::string header(kSegmentHeaderBytes, '\0');
-  RETURN_IF_ERROR(file->ReadAt(0, header, ReadMode::kBlocking));
-  if (!HasSegmentHeader(header)) return OkStatus();
-  return absl::FailedPreconditionError("it is a segment file, whose events cannot be looked up");
-}
 
 }  // namespace
 
@@ -43,7 +32,7 @@ Task<StatusOr<std::map<std::string, Status>>> RedundancyChecker::FindNeededEntri
     if (!result) {
       co_return MakeError(StatusCode::kUnavailable,
                           "the node is still comparing {} entries with the stored events; repeat "
-                          "the purge",
+                          "the command",
                           queue_.size() + worker_count_);
     }
     if (!result->ok()) needed_entries.emplace(entry.id, *result);
@@ -67,10 +56,6 @@ Task<> RedundancyChecker::RunChecks() {
 
 Task<Status> RedundancyChecker::CheckEntry(QuarantineEntry entry) {
   if (co_await IsCopyOfHeldPart(entry)) co_return OkStatus();
-  CO_RETURN_IF_ERROR(co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
-                                          [&file_system = context_.runtime.file_system, entry] {
-                                            return CheckNotSegment(file_system, entry);
-                                          }));
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(

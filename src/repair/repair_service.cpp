@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
 #include "repair/row_search.h"
 
@@ -15,6 +16,11 @@ constexpr Duration kMaxProgressDelay = 1s;
 constexpr Duration kMaxRedundancyCheckDelay = 3s;
 constexpr size_t kMaxRunningJobs = 2;
 constexpr size_t kMaxRetainedJobs = 32;
+// Without progress, as behind a hung disk. It exceeds the retries of one batch.
+constexpr Duration kJobTimeout = 90s;
+constexpr Duration kMaxDisposalDelay = 3s;
+constexpr Duration kDisposalPollInterval = 50ms;
+constexpr Duration kPacingSuspension = 1min;
 
 void FillEntry(const QuarantineEntry& entry, proto::ListedQuarantineEntry* message) {
   message->set_id(entry.id);
@@ -28,6 +34,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_duplicate_count(counts.duplicate_count);
   progress.set_unreadable_count(counts.unreadable_count);
   progress.set_expired_count(counts.expired_count);
+  progress.set_is_unreadable_count_exact(counts.is_unreadable_count_exact);
   progress.set_token_index(counts.token_index);
   if (!counts.description) return;
   const PartInfo& info = counts.description->info;
@@ -48,7 +55,12 @@ void RepairService::AddMethods(RpcServer& server) {
   server.AddMethod(kVerifyMethod, std::bind_front(&RepairService::HandleVerify, this));
   server.AddMethod(kListQuarantineMethod,
                    [this](const proto::ListQuarantineRequest&) { return HandleList(); });
-  server.AddMethod(kSalvageMethod, std::bind_front(&RepairService::HandleSalvage, this));
+  server.AddMethod(kSalvageMethod, std::bind_front(&RepairService::HandleSalvage, this, false));
+  server.AddMethod(kSalvageLossMethod, std::bind_front(&RepairService::HandleSalvage, this, true));
+  server.AddMethod(kDescribeLossesMethod,
+                   std::bind_front(&RepairService::HandleDescribeLosses, this));
+  server.AddMethod(kPrepareRemovalMethod,
+                   std::bind_front(&RepairService::HandlePrepareRemoval, this));
   server.AddMethod(kPurgeQuarantineMethod, std::bind_front(&RepairService::HandlePurge, this));
   server.AddMethod(kFindRowsMethod, std::bind_front(&RepairService::HandleFindRows, this));
 }
@@ -84,11 +96,10 @@ Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
   std::erase_if(entries, [&](const QuarantineEntry& entry) {
     return !request.is_all() && !(request.has_entry_id() && entry.id == request.entry_id());
   });
-  CO_ASSIGN_OR_RETURN(const std::set<PartId> needed_parts,
-                      co_await FindNeededParts(replicas_, router_, entries));
-  const size_t kept_count = std::erase_if(entries, [&](const QuarantineEntry& entry) {
-    return needed_parts.contains(entry.record.part_id);
-  });
+  CO_ASSIGN_OR_RETURN(const auto needed_parts,
+                      co_await FindNeededParts(context_->runtime, replicas_, router_, entries));
+  const size_t kept_count = std::erase_if(
+      entries, [&](const QuarantineEntry& entry) { return needed_parts.contains(entry.id); });
   std::map<std::string, Status> needed_entries;
   if (!request.allows_data_loss()) {
     const TimePoint deadline = context_->GetTime() + kMaxRedundancyCheckDelay;
@@ -113,7 +124,7 @@ Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
   co_return MakeError(StatusCode::kFailedPrecondition,
                       "purged {} entries, but kept {} that may be the last copies of live parts, "
                       "such as {}; purge them once `waybill verify` finds no missing part",
-                      response.entries_size(), kept_count, *needed_parts.begin());
+                      response.entries_size(), kept_count, needed_parts.begin()->second);
 }
 
 Task<StatusOr<proto::FindRowsResponse>> RepairService::HandleFindRows(
@@ -122,16 +133,85 @@ Task<StatusOr<proto::FindRowsResponse>> RepairService::HandleFindRows(
   co_return co_await FindLocalRows(context_->runtime.workers, replicas_, std::move(request));
 }
 
-Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(proto::SalvageRequest request) {
+Task<StatusOr<proto::DescribeLossesResponse>> RepairService::HandleDescribeLosses(
+    proto::DescribeLossesRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+                      replicas_.FindReplica(request.shard_id()));
+  proto::DescribeLossesResponse response;
+  if (request.should_check_directory()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Status> errors,
+                        co_await replica->GetScrubber().CheckStrayFiles());
+    for (const Status& error : errors) {
+      // No operator can make a file with a damaged inode usable.
+      if (!absl::IsInternal(error)) response.add_file_errors(std::string(GetMessage(error)));
+    }
+  }
+  for (const ManifestEntry& loss : replica->GetState().GetManifest().GetLosses()) {
+    ToProto(loss, response.add_losses());
+  }
+  co_return response;
+}
+
+Status RepairService::CheckNoPartsRemain(LogIndex topology_version) const {
+  if (context_->topology->GetVersion() < topology_version || !replicas_.ListStates().empty()) {
+    return absl::UnavailableError("it still runs a replica");
+  }
+  const PartStore& store = context_->store;
+  if (!context_->shard_states.empty() || context_->has_unassigned_parts) {
+    return MakeError(StatusCode::kUnavailable,
+                     "it keeps {} parts until the current replicas confirm that they hold the rows",
+                     store.ListParts().size());
+  }
+  const size_t file_count = store.ListResidualParts().size() +
+                            store.GetPendingQuarantineMoveCount() +
+                            context_->transfers->GetPartialFiles().size();
+  if (file_count == 0) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "it is still removing {} parts", file_count);
+}
+
+Task<StatusOr<proto::PrepareRemovalResponse>> RepairService::HandlePrepareRemoval(
+    proto::PrepareRemovalRequest request) {
   CO_RETURN_IF_ERROR(CheckStarted());
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<SalvageJob> job, FindOrStartJob(request));
+  replicas_.RequestTopology();
+  const TimePoint deadline = context_->GetTime() + kMaxDisposalDelay;
+  for (Status status; !(status = CheckNoPartsRemain(request.topology_version())).ok();) {
+    if (context_->GetTime() >= deadline) co_return status;
+    if (replicas_.ListStates().empty()) {
+      context_->store.SuspendRemovalPacing(context_->GetTime() + kPacingSuspension);
+    }
+    co_await SleepFor(context_->runtime.clock, kDisposalPollInterval);
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries, co_await ListEntries());
+  std::erase_if(entries, [](const QuarantineEntry& entry) {
+    return entry.record.cause.reason == QuarantineReason::kUncommitted;
+  });
+  CO_ASSIGN_OR_RETURN(const auto needed_entries,
+                      co_await redundancy_checker_->FindNeededEntries(
+                          std::move(entries), context_->GetTime() + kMaxRedundancyCheckDelay));
+  if (needed_entries.empty()) co_return proto::PrepareRemovalResponse();
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "{} entries of its quarantine may hold the only copies of events, such as {} "
+                      "({})",
+                      needed_entries.size(), needed_entries.begin()->first,
+                      needed_entries.begin()->second);
+}
+
+Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(bool is_loss,
+                                                                    proto::SalvageRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<SalvageJob> job, FindOrStartJob(is_loss, request));
   co_await job->finished.WaitUntil(context_->runtime.clock, context_->GetTime() + kMaxProgressDelay,
                                    [&] { return job->progress.is_finished(); });
-  co_return job->progress;
+  proto::SalvageResponse response = job->progress;
+  if (!response.is_finished() && job->progress_time < context_->GetTime() - kJobTimeout) {
+    response.set_is_finished(true);
+    response.set_error(fmt::format("the node has read nothing for {} s", kJobTimeout / 1s));
+  }
+  co_return response;
 }
 
 StatusOr<std::shared_ptr<RepairService::SalvageJob>> RepairService::FindOrStartJob(
-    const proto::SalvageRequest& request) {
+    bool is_loss, const proto::SalvageRequest& request) {
   for (const auto& job : jobs_) {
     if (job->request.SerializeAsString() == request.SerializeAsString()) return job;
   }
@@ -143,37 +223,59 @@ StatusOr<std::shared_ptr<RepairService::SalvageJob>> RepairService::FindOrStartJ
   if (jobs_.size() == kMaxRetainedJobs) jobs_.erase(std::ranges::find_if(jobs_, is_finished));
   auto job = jobs_.emplace_back(std::make_shared<SalvageJob>());
   job->request = request;
+  job->is_loss = is_loss;
+  job->progress_time = context_->GetTime();
   tasks_.Spawn(RunJob(job));
   return job;
 }
 
 Task<> RepairService::RunJob(std::shared_ptr<SalvageJob> job) {
-  const Status status = co_await SalvageEntry(*job);
+  const Status status = co_await (job->is_loss ? SalvageLoss(*job) : SalvageEntry(*job));
   job->progress.mutable_error()->assign(GetMessage(status));
   job->progress.set_is_finished(true);
   job->finished.NotifyAll();
+}
+
+RestoreOptions RepairService::MakeRestoreOptions(SalvageJob& job) const {
+  const proto::SalvageRequest& request = job.request;
+  return {.cluster_id = context_->topology->GetClusterId(),
+          .hash_range = request.has_hash_range() ? FromProto(request.hash_range()) : HashRange(),
+          .allows_foreign = request.allows_foreign() || !request.should_insert(),
+          .get_cutoff =
+              [this, is_inspection = !request.should_insert()] {
+                return is_inspection ? kNoCutoff : context_->topology->GetCutoff();
+              },
+          .on_progress =
+              [this, &job](const RestoreCounts& counts) {
+                FillProgress(counts, job.progress);
+                job.progress_time = context_->GetTime();
+              }};
+}
+
+RowWriter RepairService::MakeRowWriter() {
+  return [this](ReinsertedRows rows) {
+    return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
+  };
+}
+
+Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
+  LostParts lost_parts;
+  for (const proto::PartId& id : job.request.lost_parts()) lost_parts.ids.insert(FromProto(id));
+  for (const proto::ManifestEntry& loss : job.request.losses()) {
+    lost_parts.ids.insert(lost_parts.losses.emplace_back(FromProto(loss)).part.id);
+  }
+  return SalvageLostRows(*context_, std::move(lost_parts), MakeRestoreOptions(job),
+                         MakeRowWriter());
 }
 
 Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   const proto::SalvageRequest& request = job.request;
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
-  const RestoreOptions options{
-      .cluster_id = context_->topology->GetClusterId(),
-      .hash_range = request.has_hash_range() ? FromProto(request.hash_range()) : HashRange(),
-      .allows_foreign = request.allows_foreign() || !request.should_insert(),
-      .get_cutoff =
-          [this, is_inspection = !request.should_insert()] {
-            return is_inspection ? kNoCutoff : context_->topology->GetCutoff();
-          },
-      .on_progress = [&job](const RestoreCounts& counts) { FillProgress(counts, job.progress); }};
-  const RowWriter write_rows = [this](ReinsertedRows rows) {
-    return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
-  };
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
-      co_await RestoreQuarantineEntry(context_->runtime, entry, options,
-                                      request.should_insert() ? write_rows : CountRows));
+      co_await RestoreQuarantineEntry(context_->runtime, entry, MakeRestoreOptions(job),
+                                      request.should_insert() ? MakeRowWriter() : CountRows));
   FillProgress(counts, job.progress);
   if (request.should_insert()) {
     LogInfo("restored a quarantine entry", {{"entry", entry.id},
@@ -181,7 +283,7 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                                             {"duplicate_rows", counts.duplicate_count},
                                             {"unreadable_rows", counts.unreadable_count}});
   }
-  co_return OkStatus();
+  co_return counts.io_error;
 }
 
 }  // namespace waybill

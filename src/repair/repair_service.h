@@ -28,19 +28,31 @@ class RepairService {
     proto::SalvageRequest request;
     proto::SalvageResponse progress;
     Signal finished;
+    bool is_loss = false;  // It was requested with kSalvageLossMethod.
+    TimePoint progress_time;
   };
 
   Task<StatusOr<proto::VerifyResponse>> HandleVerify(proto::VerifyRequest request);
   Task<StatusOr<proto::ListQuarantineResponse>> HandleList();
-  Task<StatusOr<proto::SalvageResponse>> HandleSalvage(proto::SalvageRequest request);
+  Task<StatusOr<proto::SalvageResponse>> HandleSalvage(bool is_loss, proto::SalvageRequest request);
+  Task<StatusOr<proto::DescribeLossesResponse>> HandleDescribeLosses(
+      proto::DescribeLossesRequest request);
+  Task<StatusOr<proto::PrepareRemovalResponse>> HandlePrepareRemoval(
+      proto::PrepareRemovalRequest request);
   Task<StatusOr<proto::PurgeQuarantineResponse>> HandlePurge(proto::PurgeQuarantineRequest request);
   Task<StatusOr<proto::FindRowsResponse>> HandleFindRows(proto::FindRowsRequest request);
 
   Status CheckStarted() const;
   Task<StatusOr<std::vector<QuarantineEntry>>> ListEntries();
-  StatusOr<std::shared_ptr<SalvageJob>> FindOrStartJob(const proto::SalvageRequest& request);
+  StatusOr<std::shared_ptr<SalvageJob>> FindOrStartJob(bool is_loss,
+                                                       const proto::SalvageRequest& request);
   Task<> RunJob(std::shared_ptr<SalvageJob> job);
   Task<Status> SalvageEntry(SalvageJob& job);
+  Task<Status> SalvageLoss(SalvageJob& job);
+  RestoreOptions MakeRestoreOptions(SalvageJob& job) const;
+  RowWriter MakeRowWriter();
+  // Fails while the node has a replica, or a part that is neither removed nor quarantined.
+  Status CheckNoPartsRemain(LogIndex topology_version) const;
 
   ReplicaSet& replicas_;
   Router& router_;

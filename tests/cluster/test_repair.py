@@ -166,6 +166,14 @@ def test_verify_and_the_quarantine_follow_a_split_and_a_replacement(cluster):
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
+def test_verify_follows_two_splits(cluster):
+    first_id, second_id = cluster.run_json_command("shard", "split", 1, "--wait")["created_shards"]
+    later_ids = cluster.run_json_command("shard", "split", second_id, "--wait")["created_shards"]
+    cluster.wait_until_healthy()
+    report = cluster.run_json_command("verify", "--shard", 1)
+    assert {replica["shard"] for replica in report["replicas"]} == {first_id, *later_ids}
+
+
 def test_commands_name_a_node_that_did_not_answer(cluster):
     entry = plant_file(cluster, "notes", b"no rows")
     cluster.kill_processes("node-2")
@@ -233,11 +241,13 @@ def test_foreign_entry_is_restored_only_with_the_flag(cluster, tmp_path):
         assert "--allow-foreign" in result.stderr
     assert cluster.get_api().count_events() == 0
 
-    def restore_entry(entry_id):
-        result = cluster.run_json_command("quarantine", "restore", "--allow-foreign", entry_id)
+    def restore_entry(entry_id, exit_code=0):
+        result = cluster.run_json_command(
+            "quarantine", "restore", "--allow-foreign", entry_id, expected_exit_code=exit_code
+        )
         return result["inserted"], result["duplicates"]
 
-    first_count, _ = restore_entry(truncated_entry["id"])
+    first_count, _ = restore_entry(truncated_entry["id"], exit_code=1)  # Rows are missing.
     assert 0 < first_count < EVENT_COUNT
     assert restore_entry(entry["id"]) == (EVENT_COUNT - first_count, first_count)
     assert restore_entry(entry["id"]) == (0, EVENT_COUNT)
@@ -268,13 +278,24 @@ def test_purge_keeps_the_only_copy_of_a_row(cluster, tmp_path, remedy):
     assert cluster.get_api().count_events() == len(events) - (remedy == "discard")
 
 
-def test_purge_keeps_a_whole_segment(cluster):
-    cluster.get_api().save_events(make_batch(1))
-    data_directory = cluster.get_data_directory("node-1")
-    path = max(list_segment_files(data_directory), key=lambda path: path.stat().st_size)
-    plant_file(cluster, "renamed", path.read_bytes())
+def test_purge_keeps_a_whole_segment_until_it_is_restored(cluster, tmp_path):
+    events = make_batch(10)
+    with reserve_cluster(tmp_path / "other" / "cluster") as other_cluster:
+        other_cluster.bring_up("--shards", 1)
+        other_cluster.get_api().save_events(events)
+        other_cluster.kill_processes(*NODE_NAMES)
+        segments = [
+            path.read_bytes()
+            for name in NODE_NAMES
+            for path in list_segment_files(other_cluster.get_data_directory(name))
+        ]
+    plant_file(cluster, "renamed", max(segments, key=lambda segment: len(segment.rstrip(b"\0"))))
     refusal = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1).stderr
-    assert "it is a segment file" in refusal
+    assert "lacks at least 10 of its events" in refusal
+
+    cluster.run_command("quarantine", "restore", "--allow-foreign")
+    assert_stored_once(cluster.get_api().export_events(), events)
+    cluster.run_command("quarantine", "purge", "--all")
 
 
 def test_purge_deletes_only_the_selected_entries(cluster):

@@ -25,18 +25,41 @@ std::string FormatLostParts(const Json& report) {
   return FormatTable(rows);
 }
 
-// Removes exactly the parts of plan, which the operator has confirmed.
+// Removes exactly those of part_ids that are still live, which the operator has confirmed.
 Task<StatusOr<Json>> RemoveAndSalvageParts(Runtime& runtime, const AcceptLossOptions& options,
-                                           const Json& plan) {
+                                           const Json& part_ids) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
-  Json body = {{"shard", options.shard_id}, {"confirm", true}, {"job", GenerateJobId(runtime)}};
-  for (const Json& part : GetArray(plan, "parts")) body["parts"].push_back(FormatCell(part, "id"));
+  const Json body = {{"shard", options.shard_id},
+                     {"parts", part_ids},
+                     {"confirm", true},
+                     {"job", GenerateJobId(runtime)}};
   co_return co_await PollJob(
       runtime, *client, kLossTarget, body,
       [](const Json& progress) { return IsTrue(progress, "finished"); },
       [](const Json& progress) {
         return "salvaged " + FormatCount(GetCount(progress, "salvaged_events"), "event");
       });
+}
+
+Status CheckSalvageFailures(const Json& report) {
+  const Json& failures = GetArray(report, "failures");
+  if (failures.empty()) return OkStatus();
+  return MakeError(StatusCode::kUnavailable,
+                   "some copies may not be salvaged; repeat the command, or run `waybill "
+                   "quarantine restore`: {}",
+                   failures.dump());
+}
+
+// Completes an interrupted command, and collects the copies that have returned since.
+Status SalvageRemovedParts(const AcceptLossOptions& options, const Json& plan,
+                           OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json report,
+                   RunTask(RemoveAndSalvageParts, options, GetArray(plan, "removed_parts")));
+  format == OutputFormat::kJson
+      ? PrintJson(report)
+      : PrintText(fmt::format("Removed no part. Salvaged {} of the parts removed earlier.\n",
+                              FormatCount(GetCount(report, "salvaged_events"), "event")));
+  return CheckSalvageFailures(report);
 }
 
 }  // namespace
@@ -47,6 +70,9 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
                    FetchJsonObject(options.connection, MakeJsonRequest(kLossTarget, body)));
   const Json& parts = GetArray(plan, "parts");
   if (parts.empty()) {
+    if (!options.is_dry_run && !GetArray(plan, "removed_parts").empty()) {
+      return SalvageRemovedParts(options, plan, format);
+    }
     return MakeError(StatusCode::kNotFound,
                      "some replica holds each part of shard {}; `waybill verify` checks whether "
                      "the copies are intact",
@@ -63,10 +89,10 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
                   FormatCount(event_count, "event"), options.shard_id);
   RETURN_IF_ERROR(FlushOutput());
   RETURN_IF_ERROR(ConfirmChange("this permanently removes " + summary, options.is_confirmed));
-  StatusOr<Json> report = RunTask(RemoveAndSalvageParts, options, plan);
-  RETURN_IF_ERROR(AddContext(report.status(),
-                             "repeat the command, or if the parts were removed already, run "
-                             "`waybill quarantine restore`"));
+  Json part_ids = Json::array();
+  for (const Json& part : parts) part_ids.push_back(FormatCell(part, "id"));
+  StatusOr<Json> report = RunTask(RemoveAndSalvageParts, options, part_ids);
+  RETURN_IF_ERROR(AddContext(report.status(), "repeat the command, without part ids"));
   const uint64_t salvaged_count = GetCount(*report, "salvaged_events");
   const uint64_t lost_count = event_count - std::min(event_count, salvaged_count);
   report->update({{"parts", parts}, {"events", event_count}, {"lost_events", lost_count}});
@@ -75,11 +101,7 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
       : PrintText(fmt::format("Removed {}: {} salvaged, up to {} lost. Restore a backup, or send "
                               "the events of these times again.\n",
                               summary, salvaged_count, lost_count));
-  const Json& failures = GetArray(*report, "failures");
-  if (failures.empty()) return OkStatus();
-  return MakeError(StatusCode::kUnavailable,
-                   "some copies were not salvaged; run `waybill quarantine restore`: {}",
-                   failures.dump());
+  return CheckSalvageFailures(*report);
 }
 
 }  // namespace waybill

@@ -1,5 +1,6 @@
 #include "cli/client/quarantine.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -140,10 +141,19 @@ std::string FormatInspection(const Json& report) {
   return text.empty() ? "No entries.\n" : text;
 }
 
+// The entries that may have had more rows than they show, such as truncated ones.
+size_t CountEntriesWithoutFooter(const Json& report) {
+  const Json& entries = report.at("entries");
+  return std::count_if(entries.begin(), entries.end(), [](const Json& entry) {
+    return !IsTrue(entry, "unreadable_is_exact") && !entry.value("footer", Json()).is_object();
+  });
+}
+
 std::string FormatRestoration(const Json& report) {
-  std::string text = fmt::format("Inserted {}; {} already stored, {} unreadable.\n",
-                                 FormatCount(GetCount(report, "inserted"), "new event"),
-                                 GetCount(report, "duplicates"), GetCount(report, "unreadable"));
+  std::string text = fmt::format(
+      "Inserted {}; {} already stored, {}{} unreadable.\n",
+      FormatCount(GetCount(report, "inserted"), "new event"), GetCount(report, "duplicates"),
+      CountEntriesWithoutFooter(report) > 0 ? "at least " : "", GetCount(report, "unreadable"));
   if (const uint64_t count = GetCount(report, "expired"); count > 0) {
     text +=
         fmt::format("Skipped {} older than the retention cutoff.\n", FormatCount(count, "event"));
@@ -200,6 +210,12 @@ Status RunQuarantineInspect(const QuarantineOptions& options, OutputFormat forma
 Status RunQuarantineRestore(const QuarantineOptions& options, OutputFormat format) {
   const StatusOr<Json> report = RunAndPrint(RestoreEntries, options, format, FormatRestoration);
   RETURN_IF_ERROR(CheckCompleted(report, !options.entry_id));
+  if (const size_t entry_count = CountEntriesWithoutFooter(*report); entry_count > 0) {
+    return MakeError(StatusCode::kDataLoss,
+                     "{} of {} entries have no intact footer, and may have lost any number of "
+                     "rows; the readable ones are restored",
+                     entry_count, report->at("entries").size());
+  }
   const uint64_t unreadable_count = GetCount(*report, "unreadable");
   if (unreadable_count == 0) return OkStatus();
   return MakeError(StatusCode::kDataLoss, "could not read {}; the others are restored",

@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "common/log.h"
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -84,6 +87,17 @@ class HealingTest : public testing::Test {
     while (!response.is_finished()) {
       response = world_.RunTask(GetRouter().CallNode(kVerifyMethod, GetProcess(index), request, 5s))
                      .value();
+    }
+    return response;
+  }
+  proto::SalvageResponse RunSalvage(Method<proto::SalvageRequest, proto::SalvageResponse> method,
+                                    size_t index, proto::SalvageRequest request) {
+    request.set_job_id(++last_job_id_);
+    request.set_should_insert(true);
+    proto::SalvageResponse response;
+    while (!response.is_finished()) {
+      response =
+          world_.RunTask(GetRouter().CallNode(method, GetProcess(index), request, 5s)).value();
     }
     return response;
   }
@@ -258,6 +272,106 @@ TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt)
   ASSERT_TRUE(world_.RunUntil([&] { return CountQuarantineEntries(2) == 2; }, 20s));
   for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(WaitForFile(index, path, bytes));
   EXPECT_EQ(WriteRow(1, 2), OkStatus());
+}
+
+TEST_F(HealingTest, ResendOnBothSidesOfAnUnavailablePartIsConfirmed) {
+  const std::string path = SavePart(2);
+  SavePart(1);
+  SavePart(3);
+  for (size_t index = 0; index < 3; ++index) GetDisk(index).CorruptByte(path, 0);
+  ASSERT_EQ(RunVerify(0).missing_part_count(), 1);
+
+  const WriteResult result =
+      world_.RunTask(GetRouter().WriteRows(MakeRow(1, 0) + MakeRow(1, 1) + MakeRow(3, 0)));
+  EXPECT_EQ(result.error, OkStatus());
+  EXPECT_EQ(result.duplicate_count, 3);
+  EXPECT_TRUE(IsRetryable(WriteRow(2, 0)));
+}
+
+TEST_F(HealingTest, UnreadableOnlyHolderBlocksOnlyItsPart) {
+  const std::string path = SavePart(1);
+  const std::string bytes = ReadFile(0, path);
+  world_.RunFor(20s);
+  GetDisk(0).GetOptions().read_error = absl::InternalError("injected");
+  for (const size_t index : {1, 2}) {
+    GetNode(index).process.Crash();
+    GetDisk(index).Wipe();
+    cluster_.StartServer(GetNode(index));
+  }
+  world_.RunFor(20s);
+  EXPECT_EQ(WriteRow(2, 0), OkStatus());
+
+  GetDisk(0).GetOptions().read_error = OkStatus();
+  EXPECT_TRUE(WaitForFile(1, path, bytes));
+}
+
+TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
+  constexpr size_t kRowCount = 40;
+  const size_t index = GetWriterIndex() + 1;
+  for (size_t row_index = 0; row_index < kRowCount; ++row_index) {
+    ASSERT_EQ(WriteRow(1, row_index), OkStatus());
+  }
+  world_.RunFor(300ms);
+  ASSERT_EQ(ListParts(index).parts_size(), kRowCount);
+  GetNode(index).process.Crash();
+  world_.RunFor(20s);
+  const auto list = world_.RunTask(GetRouter(index + 1).ListParts(1, "")).value();
+  ASSERT_EQ(list.parts_size(), 1);
+  for (const size_t other : {index + 1, index + 2}) GetDisk(other).EraseFile(list.parts(0).path());
+  world_.RunFor(10s);
+  cluster_.StartServer(GetNode(index));
+  WaitUntilReady();
+
+  proto::AcceptLossRequest removal;
+  removal.set_shard_id(GetShardId());
+  removal.set_membership_version(GetStatus().topology().shards(0).membership_version());
+  *removal.add_parts() = list.parts(0).entry().id();
+  ASSERT_EQ(world_.RunTask(GetRouter().CallCoordinator(kAcceptLossMethod, removal)).status(),
+            OkStatus());
+  proto::SalvageRequest request;
+  *request.add_losses() = list.parts(0).entry();
+  const proto::SalvageResponse response = RunSalvage(kSalvageLossMethod, index, request);
+  EXPECT_EQ(response.error(), "");
+  EXPECT_EQ(response.inserted_count(), kRowCount);
+}
+
+TEST_F(HealingTest, RestoreFailsForAnUnreadableEntry) {
+  GetDisk(0).CorruptByte(SavePart(1), 0);
+  RunVerify(0);
+  proto::SalvageRequest request;
+  request.set_entry_id(Quarantine(GetDisk(0), kDataDirectory, 0, {}).ListEntries()->at(0).id);
+  GetDisk(0).GetOptions().read_error = absl::InternalError("injected");
+  EXPECT_THAT(RunSalvage(kSalvageMethod, 0, request).error(), testing::HasSubstr("injected"));
+}
+
+TEST_F(HealingTest, VerificationFailsBehindAHungDisk) {
+  SavePart(1);
+  GetNode(1).process.GetWorkerOptions().disk_delay = {1h, 1h};
+  const auto start_time = world_.GetElapsedTime();
+  EXPECT_THAT(RunVerify(1).error(), testing::HasSubstr("has not completed a read"));
+  EXPECT_LT(world_.GetElapsedTime() - start_time, 2min);
+}
+
+TEST_F(HealingTest, DamageThatAVerificationHasPassedStartsAnother) {
+  scenario_.node.replica.scrub.verify_bytes_per_second = 100;
+  std::vector<std::string> paths;
+  for (int64_t day = 1; day <= 8; ++day) paths.push_back(SavePart(day));
+  GetNode(0).process.Crash();
+  cluster_.StartServer(GetNode(0));
+  WaitUntilReady();
+  proto::VerifyRequest request;
+  request.set_shard_id(GetShardId());
+  request.set_job_id(1);
+  while (world_.RunTask(GetRouter().CallNode(kVerifyMethod, GetProcess(0), request, 5s))
+             ->checked_part_count() < 2) {
+  }
+
+  // The verification starts with the greatest names. A listing finds only the removed file.
+  std::ranges::sort(paths, std::greater());
+  const std::string bytes = ReadFile(0, paths[0]);
+  GetDisk(0).CorruptByte(paths[0], 0);
+  GetDisk(0).EraseFile(paths[1]);
+  EXPECT_TRUE(world_.RunUntil([&] { return ReadFile(0, paths[0]) == bytes; }, 3min));
 }
 
 TEST_F(HealingTest, MergeCommitsAlthoughTheOnlyCheckerHasACorruptCopy) {

@@ -7,6 +7,7 @@
 #include "part/part_writer.h"
 #include "simulation/world/world.h"
 #include "storage/file_operations.h"
+#include "storage/segment_format.h"
 
 namespace waybill {
 namespace {
@@ -110,6 +111,23 @@ TEST_F(QuarantineRestoreTest, RowsOfAnotherOrAnUnknownClusterNeedTheFlag) {
   options_.allows_foreign = true;
   EXPECT_EQ(RestoreBytes(truncated_bytes, 0).value().inserted_count, kRowCount);
   EXPECT_EQ(RestoreBytes(bytes).value().duplicate_count, kRowCount);
+}
+
+TEST_F(QuarantineRestoreTest, RestoresTheRecordsOfASegment) {
+  const auto encode_segment = [](ClusterId cluster_id) {
+    const SegmentIdentity identity{cluster_id, 1, 77};
+    std::string bytes = EncodeSegmentHeader(identity);
+    AppendSegmentRecord(identity, {1, 2}, EncodeTestPart(cluster_id), 0, bytes);
+    return bytes;
+  };
+  EXPECT_TRUE(absl::IsFailedPrecondition(RestoreBytes(encode_segment(kClusterId + 1), 0).status()));
+
+  std::string bytes = encode_segment(kClusterId);
+  bytes[0] = 'x';  // The records do not depend on the file's header.
+  const RestoreCounts counts = RestoreBytes(bytes, 0).value();
+  EXPECT_EQ(counts.inserted_count, kRowCount);
+  EXPECT_EQ(counts.unreadable_count, 0);
+  EXPECT_TRUE(counts.is_unreadable_count_exact);
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+# `accept-loss` reported readable events as lost, or never ended
+
+**Symptom.** An independent model tester found that it skipped merge inputs that were still on their
+way to the quarantine and the copies on a released node, deleted the verified start of a transfer,
+and looped for good on over 32 entries.
+
+**Cause.** The gateway listed the quarantines of the current replicas once, and relied on the nodes
+to remember one job for each entry. A node remembers 32.
+
+**Fix.** Each node of the cluster runs one job. It waits until its copies and partial files are
+quarantined, and restores every entry that may have rows of the losses. A node that does not answer
+is a failure. A repeated command salvages the losses in the manifest again, which completes an
+interrupted one. The refusal while a replica is down stays, because that replica may have a copy.
+
+**Cost.** It exits with 1 while any node is down or runs an older release. An `unknown` insert that
+never committed counts as salvaged if its rows lie in the lost range.
+
+**Test.** `test_accept_loss_salvages_many_entries_and_a_partial_file`,
+`test_released_node_keeps_the_last_copy_of_a_live_part`, `AcceptedLossSalvagesRetainedMergeInputs`.

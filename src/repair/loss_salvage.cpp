@@ -1,0 +1,124 @@
+#include "repair/loss_salvage.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "manifest/accepted_loss.h"
+#include "replica/shard_state.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+// For the next copy to reach the quarantine.
+constexpr Duration kMoveTimeout = 30s;
+
+// The copies that may have lost rows, and that are not on their way to the quarantine yet.
+size_t CountRetainedCopies(NodeContext& context, const LostParts& lost_parts) {
+  size_t count = context.transfers->CountPreservedPartialFiles();
+  if (context.has_unassigned_parts) ++count;
+  const auto add_part = [&](const ManifestEntry& entry) {
+    if (context.store.HasPart(entry.part.id) && MayHoldLostRows(lost_parts.losses, entry)) ++count;
+  };
+  for (const ShardState* state : context.shard_states) {
+    for (const auto& [id, part] : state->GetUnlistedParts()) {
+      if (state->IsRetired() || part.state == UnlistedPart::State::kRetired) add_part(part.entry);
+    }
+    if (!state->IsRetired()) continue;
+    for (const auto& [id, part] : state->GetIndex().GetParts()) add_part(part.entry);
+  }
+  return count;
+}
+
+Task<Status> WaitUntilQuarantined(NodeContext& context, const LostParts& lost_parts,
+                                  const std::function<void()>& on_progress) {
+  size_t min_count = SIZE_MAX;
+  for (TimePoint deadline;; co_await SleepFor(context.runtime.clock, kPollInterval)) {
+    const size_t retained_count = CountRetainedCopies(context, lost_parts);
+    if (retained_count == 0 &&
+        co_await context.store.WaitForQuarantineMoves(context.GetTime() + kPollInterval)) {
+      co_return OkStatus();
+    }
+    const size_t count = retained_count + context.store.GetPendingQuarantineMoveCount();
+    if (count < min_count) {
+      min_count = count;
+      deadline = context.GetTime() + kMoveTimeout;
+      on_progress();
+    }
+    if (context.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable, "{} parts have not reached the quarantine",
+                          count);
+    }
+  }
+}
+
+bool IsKnownCopy(const QuarantineEntry& entry, const LostParts& lost_parts) {
+  const QuarantineRecord& record = entry.record;
+  return lost_parts.ids.contains(record.part_id) || record.cause.detail == kLostRowsDetail ||
+         record.cause.detail == kMissingRowsDetail;
+}
+
+bool OverlapsLoss(const LostParts& lost_parts, HashRange hash_range, TimeRange time_range) {
+  return std::ranges::any_of(lost_parts.losses, [&](const ManifestEntry& loss) {
+    return loss.visible_range.Overlaps(hash_range) && loss.part.time_range.Overlaps(time_range);
+  });
+}
+
+// A segment, a damaged merge input or a part that a crash left unexplained can have lost rows too.
+Task<bool> MayHaveLostRows(NodeContext& context, QuarantineEntry entry,
+                           const LostParts& lost_parts) {
+  if (entry.record.cause.reason == QuarantineReason::kUncommitted) co_return false;
+  const StatusOr<PartDescription> description =
+      co_await RunOnWorker(context.runtime.workers, Lane::kBackground,
+                           [&file_system = context.runtime.file_system, path = entry.path] {
+                             return Part::DescribeFile(file_system, path);
+                           });
+  if (!description.ok()) co_return entry.record.cause.reason != QuarantineReason::kForeign;
+  co_return description->cluster_id == context.topology->GetClusterId() &&
+      OverlapsLoss(lost_parts, description->info.hash_range, description->info.time_range);
+}
+
+// An entry that fails later returns no counts, so they are taken from each write.
+Task<WriteResult> AddToTotals(Task<WriteResult> write, RestoreCounts& totals,
+                              const std::function<void()>& on_progress) {
+  WriteResult result = co_await write;
+  totals.inserted_count += result.inserted_count;
+  totals.duplicate_count += result.duplicate_count;
+  on_progress();
+  co_return result;
+}
+
+}  // namespace
+
+Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, RestoreOptions options,
+                             RowWriter write_rows) {
+  RestoreCounts totals;
+  const std::function<void()> report_totals =
+      [&totals, on_progress = std::exchange(options.on_progress, nullptr)] { on_progress(totals); };
+  const RowWriter count_and_write_rows = [&](ReinsertedRows rows) {
+    return AddToTotals(write_rows(std::move(rows)), totals, report_totals);
+  };
+  const auto is_lost_row = [&lost_parts](RowView row) {
+    return OverlapsLoss(lost_parts, {row.GetHash(), row.GetHash()}, {row.GetTime(), row.GetTime()});
+  };
+
+  Status first_error = co_await WaitUntilQuarantined(context, lost_parts, report_totals);
+  CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries,
+                      co_await context.store.ListQuarantineEntries());
+  for (const QuarantineEntry& entry : entries) {
+    report_totals();
+    options.is_selected = nullptr;
+    if (!IsKnownCopy(entry, lost_parts)) {
+      if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;
+      options.is_selected = is_lost_row;
+    }
+    const StatusOr<RestoreCounts> counts =
+        co_await RestoreQuarantineEntry(context.runtime, entry, options, count_and_write_rows);
+    const Status status = counts.ok() ? counts->io_error : counts.status();
+    first_error.Update(AddContext(status, "entry " + entry.id));
+  }
+  co_return first_error;
+}
+
+}  // namespace waybill

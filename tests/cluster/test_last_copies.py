@@ -1,0 +1,124 @@
+"""No release, `node forget` or `accept-loss` discards the last copy of an event."""
+
+import os
+
+import pytest
+
+from harness.backups import export_lines
+from harness.disk_faults import compute_digest, list_part_files
+from harness.events import assert_stored_once
+from harness.operations import (
+    add_node_beside,
+    run_operation,
+    save_bulk_events,
+)
+from harness.scenarios import wait_for_quarantine
+from harness.single_shard import NODE_NAMES, save_merged_part
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+def wait_for_lost_part(cluster):
+    def is_lost():
+        arguments = ("accept-loss", "--shard=1", "--dry-run")
+        return cluster.run_command(*arguments, expected_exit_code=None).returncode == 0
+
+    wait_until(is_lost, "a part that every replica lacks")
+
+
+def remove_part_files(cluster, node_names):
+    """Stop the nodes, and remove their parts. The caller starts them again."""
+    cluster.run_command("local", "stop", *node_names)
+    for name in node_names:
+        for path in list_part_files(cluster.get_data_directory(name)):
+            path.unlink()
+
+
+def lose_parts(cluster, node_names):
+    remove_part_files(cluster, node_names)
+    cluster.start_processes(*node_names)
+    wait_for_lost_part(cluster)
+
+
+def replace_stopped_node(cluster):
+    """Replace node-0 while it is down. Return the new replicas, and the digests of its parts."""
+    new_name = add_node_beside(cluster, "node-0")
+    cluster.run_command("local", "stop", "node-0")
+    run_operation(cluster, "node", "replace", "node-0", new_name)
+    paths = list_part_files(cluster.get_data_directory("node-0"))
+    return ["node-1", "node-2", new_name], [compute_digest(path) for path in paths]
+
+
+def test_released_node_keeps_the_last_copy_of_a_live_part(cluster):
+    events, _ = save_merged_part(cluster)
+    replica_names, digests = replace_stopped_node(cluster)
+    lose_parts(cluster, replica_names)
+
+    cluster.start_processes("node-0")
+    wait_for_quarantine(cluster, "node-0", digests)
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert (report["salvaged_events"], report["lost_events"]) == (len(events), 0)
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_accept_loss_salvages_many_entries_and_a_partial_file(cluster):
+    save_bulk_events(cluster)
+    all_lines = export_lines(cluster)
+    data_directory = cluster.get_data_directory("node-0")
+    [path] = wait_until(lambda: list_part_files(data_directory), "a merged part")
+    contents = path.read_bytes()
+    remove_part_files(cluster, NODE_NAMES)
+    # All but the footer, as an interrupted transfer leaves it.
+    (data_directory / "staging" / f"{path.name}.partial").write_bytes(contents[:-1])
+    # More entries than a node remembers jobs. None has a readable block.
+    for index in range(40):
+        (data_directory / "quarantine" / f"{path.stem}-{index:016x}.data").write_bytes(b"damaged")
+    cluster.start_processes(*NODE_NAMES)
+    wait_for_lost_part(cluster)
+
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert (report["salvaged_events"], report["lost_events"]) == (len(all_lines), 0)
+    assert export_lines(cluster) == all_lines
+
+
+@pytest.mark.parametrize("name_prefix", ["", "0123456789abcdef-"], ids=["part name", "backup name"])
+def test_slow_copy_of_a_lost_part_heals_the_shard(cluster, name_prefix):
+    events, paths = save_merged_part(cluster)
+    contents = paths[0].read_bytes()
+    lose_parts(cluster, NODE_NAMES)
+
+    with paths[0].with_name(name_prefix + paths[0].name).open("wb", buffering=0) as file:
+        file.write(contents[:1000])
+        refusal = cluster.run_command("accept-loss", "--shard=1", "--yes", expected_exit_code=1)
+        assert "still being written" in refusal.stderr
+        file.write(contents[1000:])
+    wait_until(lambda: paths[1].exists() and paths[2].exists(), "a new copy on the other replicas")
+    cluster.wait_until_healthy()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_file_without_attributes_does_not_prevent_a_start(cluster):
+    """A symbolic link to itself fails stat and open, as a damaged inode does."""
+    events, paths = save_merged_part(cluster)
+    cluster.run_command("local", "stop", "node-0")
+    paths[0].unlink()
+    for path in (paths[0], paths[0].parents[1] / "staging" / paths[0].name):
+        os.symlink(path, path)
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "node-0")
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_file_that_the_node_cannot_open_is_reported(cluster):
+    _, paths = save_merged_part(cluster)
+    lose_parts(cluster, NODE_NAMES)
+    os.symlink(paths[0], paths[0])  # Permissions would not stop a node that runs as root.
+
+    refusal = cluster.run_command("accept-loss", "--shard=1", "--yes", expected_exit_code=1)
+    assert f"cannot open {paths[0]}" in refusal.stderr
+    assert f"cannot open {paths[0]}" in cluster.run_command("verify", expected_exit_code=1).stdout
