@@ -19,6 +19,7 @@
 #include "common/url.h"
 #include "common/version.h"
 #include "coordinator/etcd_log.h"
+#include "node/descriptor_limit.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls_runtime.h"
 
@@ -136,6 +137,7 @@ Status RunNode(NodeConfig config) {
                                 {"rpc_address", options.rpc_advertised_address},
                                 {"http_url", options.http_url},
                                 {"data_dir", options.data_directory}});
+  FitToDescriptorLimit(sysconf(_SC_OPEN_MAX), options);
 
   EventLoop loop;
   TlsReloader reloader(loop.GetRuntime());

@@ -18,11 +18,12 @@ void WarnAboutMissingData(const std::string& data_directory, bool has_lost_files
       if (!store.HasPart(id)) ++missing_count;
     }
     if (missing_count == 0) continue;
-    LogWarning("the data directory lacks parts that its journal lists",
-               {{"data_dir", data_directory},
-                {"shard", journal.identity.shard_id},
-                {"missing_parts", missing_count},
-                {"listed_parts", journal.manifest.GetEntries().size()}});
+    // A replica journals a commit before it has fetched the part, so this proves no loss.
+    LogInfo("the journal lists parts that the previous run had not fetched yet, or that were lost",
+            {{"data_dir", data_directory},
+             {"shard", journal.identity.shard_id},
+             {"missing_parts", missing_count},
+             {"listed_parts", journal.manifest.GetEntries().size()}});
   }
 }
 

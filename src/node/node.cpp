@@ -44,7 +44,6 @@ struct RecoveredDirectory {
 StatusOr<RecoveredDirectory> ReadDirectory(FileSystem& file_system, const std::string& path) {
   RecoveredDirectory recovered;
   ASSIGN_OR_RETURN(recovered.directory, DataDirectory::Open(file_system, path));
-  file_system.RestrictModes(path);
   ASSIGN_OR_RETURN(recovered.journals, ReadManifestJournals(file_system, path));
   ASSIGN_OR_RETURN(recovered.topology, ReadStoredTopology(file_system, path));
   return recovered;
@@ -135,7 +134,9 @@ class Node::Implementation {
           AccessPolicy(
               options_.access, [this] { return CheckKeysAreCurrent(); },
               std::bind_front(&RevocationRelay::IsRevoked, &revocations_)),
-          HttpServerOptions{.has_tls = options_.access.has_tls, .network = options_.http_network});
+          HttpServerOptions{.max_connection_count = options_.max_http_connection_count,
+                            .has_tls = options_.access.has_tls,
+                            .network = options_.http_network});
       gateway_->AddMetricSource(std::bind_front(&Implementation::AddMetrics, this));
       traffic_reporter_.emplace(gateway_->GetRequestMetrics(), runtime_.clock.GetTime());
       RETURN_IF_ERROR(gateway_->Listen(options_.http_listen_address));
@@ -233,6 +234,7 @@ class Node::Implementation {
         runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard,
                    topology = topology_] {
           RETURN_IF_ERROR(guard->CheckPaths());
+          file_system.RestrictModes(path);
           return ProbeDataDirectory(file_system, path, *topology);
         }));
     CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage(), guard));

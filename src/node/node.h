@@ -7,6 +7,7 @@
 
 #include "backup/backup_options.h"
 #include "gateway/access_options.h"
+#include "gateway/http_options.h"
 #include "gateway/router.h"
 #include "metrics/metric_set.h"
 #include "replica/replica_options.h"
@@ -25,6 +26,7 @@ struct NodeOptions {
   std::string rpc_advertised_address;
   std::string http_listen_address;  // Empty: no HTTP server.
   std::string http_url;
+  size_t max_http_connection_count = HttpServerOptions().max_connection_count;
   Network* http_network = nullptr;            // Null: that of the runtime.
   Duration drain_delay = kDefaultDrainDelay;  // See LoadBalancerDrain.
   AccessOptions access;

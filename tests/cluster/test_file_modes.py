@@ -3,10 +3,12 @@
 import contextlib
 import os
 import stat
+from pathlib import Path
 
 import pytest
 
 from harness.commands import BINARY_PATH, run_tool, run_waybill
+from harness.disk_faults import copy_directory
 from harness.events import make_batch
 from harness.releases import get_release_binary
 
@@ -66,6 +68,18 @@ def test_files_of_release_1_are_restricted(new_cluster, tmp_path):
     back_up_and_stop(new_cluster, backup_directory)
     assert list_paths_with_rights(0o077, *roots) == []
     run_waybill("backup", "verify", backup_directory)
+
+
+def test_halted_node_changes_no_mode(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    command_line = Path(f"/proc/{new_cluster.get_pids()['node-0']}/cmdline").read_text()
+    new_cluster.run_command("local", "stop", "node-0", "node-1")
+    data_directory = new_cluster.get_data_directory("node-0")
+    copy_directory(new_cluster.get_data_directory("node-1"), data_directory)
+    data_directory.chmod(0o755)
+    # `local start` would restrict the modes itself.
+    run_waybill(*command_line.split("\0")[1:-1], expected_exit_code=1)
+    assert stat.S_IMODE(data_directory.stat().st_mode) == 0o755
 
 
 def test_other_files_in_a_cluster_directory_keep_their_modes(new_cluster):
