@@ -98,6 +98,7 @@ Task<StatusOr<std::vector<ReleaseCheck::Verdict>>> ReleaseCheck::JudgeParts(
   }
   // A replica that does not answer has an empty list, so it neither holds nor lacks any part.
   std::vector<proto::ListPartsResponse> lists;
+  lists.reserve(shard.replicas_size());
   for (auto& reply : replies)
     lists.push_back((co_await reply).value_or(proto::ListPartsResponse()));
   lists.resize(shard.replicas_size());

@@ -378,7 +378,7 @@ StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectoryWithErrors(
     if (fstatat(dirfd(directory.get()), entry->d_name, &attributes, 0) != 0) {
       const int error = errno;
       if (error == ENOENT) continue;  // Removed since readdir.
-      const Status status = MakeSystemError("stat", fmt::format("{}/{}", path, name), error);
+      Status status = MakeSystemError("stat", fmt::format("{}/{}", path, name), error);
       if (!IsFileAccessError(status)) return status;
       entries.push_back({.name = std::string(name), .status = status});
       continue;
