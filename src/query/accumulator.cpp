@@ -90,19 +90,30 @@ Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
     }
     return OkStatus();
   }
-  if (HasSums()) return AddNumbers(reader_->ReadNumbers(batch, rows), rows, group_ids);
+  if (HasSums()) {
+    RETURN_IF_ERROR(AddNumbers(reader_->ReadNumbers(batch, rows), rows, group_ids));
+  } else {
+    AddCells(reader_->ReadCells(batch, rows), rows, group_ids);
+  }
+  const std::span<const RowCell> skipped_numbers = reader_->GetSkippedNumbers();
+  const bool is_count = aggregate_.function() == proto::AGGREGATE_FUNCTION_COUNT;
+  if (skipped_numbers.empty() || is_count) return OkStatus();
+  return MakeNotationError(skipped_numbers.front().cell);
+}
+
+void Accumulator::AddCells(StringColumn column, const RowSelection& rows,
+                           std::span<const uint32_t> group_ids) {
   const bool should_check_type = HasExtremes() && reader_->GetKind() == FieldKind::kExtra;
-  const StringColumn column = reader_->ReadCells(batch, rows);
   for (size_t index = 0; index < rows.size(); ++index) {
     const std::string_view cell = column.GetValue(rows[index]);
     if (IsAbsent(cell) || (should_check_type && !IsNumberOrString(cell))) continue;
     AddCell(group_ids[index], cell, 1);
   }
-  return OkStatus();
 }
 
 Status Accumulator::AddFlexibleValues(uint32_t group_id, const PathValues& values) {
   for (const std::string_view cell : values.cells) {
+    if (IsLocalizedNumber(cell)) return MakeNotationError(cell);
     if (HasExtremes()) {
       if (IsNumberOrString(cell)) AddCell(group_id, ConvertNumericString(cell, number_buffer_), 1);
     } else if (const std::optional<JsonNumber> number = ParseNumericCell(cell)) {
@@ -190,6 +201,16 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
     AppendCellJson(FieldKind::kNumber, EncodeNumberCell(result), output);
   }
   return OkStatus();
+}
+
+Status Accumulator::MakeNotationError(std::string_view cell) const {
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "aggregate {}: field {} has the text {}, a number with a decimal comma or grouped "
+      "digits, so the result would not be exact; store such numbers as 1250.5, or exclude these "
+      "events",
+      QuoteText(FormatAggregateName(aggregate_)), QuoteText(aggregate_.field()),
+      QuoteText(GetJsonContents(cell)));
 }
 
 Status Accumulator::MakeOverflowError() const {

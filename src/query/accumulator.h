@@ -26,7 +26,7 @@ class Accumulator {
   bool IsRowCount() const { return !reader_; }
   void SetGroupCount(size_t group_count);
 
-  // rows[i] belongs to the group group_ids[i]. Fails on a number that cannot be summed.
+  // rows[i] belongs to the group group_ids[i]. Fails on a number that it cannot use.
   Status AddBatch(ColumnBatch& batch, const RowSelection& rows,
                   std::span<const uint32_t> group_ids);
   // Requires IsRowCount().
@@ -49,7 +49,9 @@ class Accumulator {
   Status AddFlexibleValues(uint32_t group_id, const PathValues& values);
   Status AddNumbers(std::span<const double> numbers, const RowSelection& rows,
                     std::span<const uint32_t> group_ids);
+  void AddCells(StringColumn column, const RowSelection& rows, std::span<const uint32_t> group_ids);
   void AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count);
+  Status MakeNotationError(std::string_view cell) const;
   Status MakeOverflowError() const;
 
   proto::Aggregate aggregate_;

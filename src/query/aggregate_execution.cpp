@@ -26,8 +26,8 @@ bool AggregateExecution::TryAddBounds(TimeRange time_range, uint64_t row_count) 
 
 void AggregateExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
   if (HasFailed()) return;
-  GetInput().filter.FilterRows(batch, rows);
-  if (!rows.empty()) UpdateStatus(table_->AddBatch(batch, rows));
+  UpdateStatus(GetInput().filter.FilterRows(batch, rows));
+  if (!HasFailed() && !rows.empty()) UpdateStatus(table_->AddBatch(batch, rows));
 }
 
 }  // namespace waybill

@@ -60,6 +60,8 @@ class FieldReader {
   StringColumn ReadCells(ColumnBatch& batch, const RowSelection& rows);
   // For a number or an extra field. Any value but a number is NaN.
   std::span<const double> ReadNumbers(ColumnBatch& batch, const RowSelection& rows);
+  // As KnownFieldFallback::GetSkippedNumbers.
+  std::span<const RowCell> GetSkippedNumbers() const { return fallback_.GetSkippedNumbers(); }
   // For a flexible field: FindValues takes one of the rows of the last LoadColumns.
   void LoadColumns(ColumnBatch& batch, const RowSelection& rows);
   const PathValues& FindValues(size_t row_index);

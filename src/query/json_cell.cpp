@@ -1,9 +1,15 @@
 #include "query/json_cell.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <iterator>
 #include <limits>
 #include <tuple>
 
 #include "event/json_number.h"
+#include "event/spreadsheet_damage.h"
 
 namespace waybill {
 namespace {
@@ -54,6 +60,42 @@ std::string_view ConvertNumericString(std::string_view cell, std::string& buffer
   const std::optional<JsonNumber> number = ParseNumericCell(cell);
   buffer.clear();
   return number && AppendDecimal(NormalizeNumber(*number), buffer) ? buffer : cell;
+}
+
+std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char decimal_mark) {
+  constexpr auto kSeparators =
+      std::to_array<std::string_view>({",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"});
+  if (!cell.starts_with('"')) return std::nullopt;
+  std::string_view text = GetJsonContents(cell);
+  const bool is_negative = text.starts_with('-');
+  if (is_negative || text.starts_with('+')) text.remove_prefix(1);
+  if (text.empty() || !absl::ascii_isdigit(text.back()) || ParseJsonNumber(text)) {
+    return std::nullopt;
+  }
+  const std::string_view integer = text.substr(0, text.find(decimal_mark));
+  const bool has_fraction = integer.size() < text.size();
+  const bool has_decimal_comma =
+      decimal_mark == ',' && has_fraction && std::ranges::all_of(integer, absl::ascii_isdigit);
+  const auto is_grouped_by = [&](std::string_view separator) {
+    return CountThousandsSeparators(integer, separator) > 0;
+  };
+  if (!has_decimal_comma && std::ranges::none_of(kSeparators, is_grouped_by)) return std::nullopt;
+  const std::string fraction =
+      has_fraction ? "0." + std::string(text.substr(integer.size() + 1)) : "0";
+  std::optional<JsonNumber> number = ParseJsonNumber(fraction);
+  if (!number) return std::nullopt;
+  std::string integer_digits;
+  std::ranges::copy_if(integer, std::back_inserter(integer_digits), absl::ascii_isdigit);
+  number->is_negative = is_negative;
+  number->integer_digits = integer_digits;
+  std::string number_cell;
+  if (!AppendDecimal(NormalizeNumber(*number), number_cell)) return std::nullopt;
+  return number_cell;
+}
+
+bool IsLocalizedNumber(std::string_view cell) {
+  return std::ranges::any_of(
+      kDecimalMarks, [&](char mark) { return ConvertLocalizedNumber(cell, mark).has_value(); });
 }
 
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name) {

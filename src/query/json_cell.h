@@ -23,6 +23,12 @@ JsonType GetJsonType(std::string_view cell);
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
 // Returns the number's cell, in buffer, for a string that spells one, and otherwise cell.
 std::string_view ConvertNumericString(std::string_view cell, std::string& buffer);
+// Whether cell is a string that spells a number with a decimal comma or with grouped digits, such
+// as "12,5", "1,250.5" or "1 250". Its value may be ambiguous, so no result depends on it.
+bool IsLocalizedNumber(std::string_view cell);
+inline constexpr std::string_view kDecimalMarks = ",.";
+// Returns the cell of the number that such a string spells if its decimal mark is decimal_mark.
+std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char decimal_mark);
 
 // Returns the value of a top-level member, or an absent cell. members is RowFields::extra_fields.
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name);

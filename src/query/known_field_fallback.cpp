@@ -16,7 +16,7 @@ bool KnownFieldFallback::FindCells(ColumnBatch& batch, const RowSelection& rows,
   for (const uint16_t row_index : rows) {
     if (!members.GetValue(row_index).empty() && lacks_field(row_index) &&
         FindPathValues(members.GetValue(row_index), quoted_name_, LetterCase::kAny, values_)) {
-      found_cells_.emplace_back(row_index, values_.cells[0]);
+      found_cells_.push_back({row_index, values_.cells[0]});
     }
   }
   return !found_cells_.empty();
@@ -48,6 +48,7 @@ StringColumn KnownFieldFallback::FillStrings(ColumnBatch& batch, const RowSelect
 std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
                                                         const RowSelection& rows,
                                                         std::span<const double> numbers) {
+  skipped_numbers_.clear();
   // Unlike a search, the count is vectorized.
   if (std::ranges::count_if(numbers, [](double number) { return std::isnan(number); }) == 0 ||
       !FindCells(batch, rows, [&](size_t index) { return std::isnan(numbers[index]); })) {
@@ -57,6 +58,7 @@ std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
   for (const auto& [row_index, cell] : found_cells_) {
     const auto number = ParseJsonDouble(cell.starts_with('"') ? GetJsonContents(cell) : cell);
     if (number) numbers_[row_index] = *number;
+    if (!number && IsLocalizedNumber(cell)) skipped_numbers_.push_back({row_index, cell});
   }
   return numbers_;
 }

@@ -12,6 +12,11 @@
 
 namespace waybill {
 
+struct RowCell {
+  uint16_t row_index = 0;
+  std::string_view cell;
+};
+
 // Gives the rows that lack a known field the value of an extra field with its name in another
 // letter case, as JSON input with "Status" is stored. It reads the extra fields only if one of the
 // given rows lacks the field. A result is valid until the next call, and only for those rows.
@@ -24,6 +29,8 @@ class KnownFieldFallback {
   // Takes a number, or a string that spells one.
   std::span<const double> FillNumbers(ColumnBatch& batch, const RowSelection& rows,
                                       std::span<const double> numbers);
+  // The cells that the last FillNumbers has skipped although IsLocalizedNumber accepts them.
+  std::span<const RowCell> GetSkippedNumbers() const { return skipped_numbers_; }
 
  private:
   // Sets found_cells_, and returns whether there is one.
@@ -32,11 +39,12 @@ class KnownFieldFallback {
 
   std::string quoted_name_;
   PathValues values_;
-  std::vector<std::pair<uint16_t, std::string_view>> found_cells_;  // With their row indexes.
-  std::deque<std::string> unescaped_strings_;                       // Its elements never move.
+  std::vector<RowCell> found_cells_;
+  std::deque<std::string> unescaped_strings_;  // Its elements never move.
   std::vector<std::string_view> strings_;
   std::vector<uint16_t> codes_;
   std::vector<double> numbers_;
+  std::vector<RowCell> skipped_numbers_;
 };
 
 }  // namespace waybill

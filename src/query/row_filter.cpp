@@ -20,6 +20,29 @@ Status CheckCondition(FieldKind kind, const proto::Condition& condition) {
   return OkStatus();
 }
 
+bool HasNumber(FieldKind kind, const proto::Condition& condition) {
+  if (kind != FieldKind::kExtra) return kind == FieldKind::kNumber;
+  const auto is_number = [](std::string_view cell) {
+    return !cell.empty() && GetJsonType(cell) == JsonType::kNumber;
+  };
+  return is_number(condition.lower().cell()) || is_number(condition.upper().cell()) ||
+         std::ranges::any_of(condition.cells(), is_number);
+}
+
+// Whether is_accepted holds for cell or, at any depth of arrays, for one of its elements.
+template <typename Predicate>
+bool HasAcceptedValue(std::string_view cell, const Predicate& is_accepted) {
+  if (is_accepted(cell)) return true;
+  if (!cell.starts_with('[')) return false;
+  for (std::string_view elements = GetJsonContents(cell); !elements.empty();) {
+    const std::string_view element = ConsumeJsonToken(elements);
+    if (!element.empty() && element != "null" && HasAcceptedValue(element, is_accepted)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& filter) {
@@ -52,10 +75,13 @@ StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
   return filter;
 }
 
-void RowFilter::FilterRows(ColumnBatch& batch, RowSelection& rows) {
+Status RowFilter::FilterRows(ColumnBatch& batch, RowSelection& rows) {
   for (Condition& condition : conditions_) {
     if (!rows.empty()) condition.FilterRows(batch, rows);
   }
+  // Only now, since another condition may have excluded the row.
+  for (const Condition& condition : conditions_) RETURN_IF_ERROR(condition.CheckNotation(rows));
+  return OkStatus();
 }
 
 StatusOr<RowFilter::Condition> RowFilter::Condition::Create(const proto::Condition& message,
@@ -71,12 +97,16 @@ StatusOr<RowFilter::Condition> RowFilter::Condition::Create(const proto::Conditi
 }
 
 RowFilter::Condition::Condition(Field field, proto::Condition message)
-    : reader_(std::move(field)), message_(std::move(message)) {
+    : reader_(std::move(field)),
+      message_(std::move(message)),
+      has_number_(HasNumber(GetKind(), message_)) {
   std::sort(message_.mutable_cells()->begin(), message_.mutable_cells()->end());
 }
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
+  localized_matches_.clear();
   if (!extra_condition_) return FilterRowsByOwnField(batch, rows);
+  extra_condition_->localized_matches_.clear();
   const StringColumn members = batch.ReadExtraFields();
   PathValues values;
   RowSelection extra_rows;
@@ -99,8 +129,17 @@ void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection
     return rows.clear();
   const StringColumn column = reader_.ReadCells(batch, rows);
   if (reader_.IsFlexible()) {
-    KeepRows(rows,
-             [&](size_t row_index) { return AcceptsFlexibleCell(column.GetValue(row_index)); });
+    KeepRows(rows, [&](uint16_t row_index) {
+      return AcceptsFlexibleCell({row_index, column.GetValue(row_index)});
+    });
+    return;
+  }
+  for (const RowCell& value : reader_.GetSkippedNumbers()) AcceptsLocalizedNumber(value);
+  if (!localized_matches_.empty()) {
+    KeepRows(rows, [&](uint16_t row_index) {
+      return AcceptsCell(column.GetValue(row_index)) ||
+             std::ranges::binary_search(localized_matches_, row_index, {}, &RowCell::row_index);
+    });
     return;
   }
   if (column.dictionary.size() >= rows.size()) {
@@ -128,17 +167,41 @@ bool RowFilter::Condition::AcceptsCell(std::string_view cell) const {
          (!message_.has_upper() || IsWithinBound(cell, message_.upper(), /*is_lower=*/false));
 }
 
-bool RowFilter::Condition::AcceptsFlexibleCell(std::string_view cell) {
-  if (AcceptsCell(cell)) return true;
-  if (!cell.starts_with('[')) {
+bool RowFilter::Condition::AcceptsFlexibleCell(RowCell value) {
+  const auto is_exact_match = [this](std::string_view cell) {
+    if (AcceptsCell(cell)) return true;
+    if (!has_number_) return false;
     const std::string_view number = ConvertNumericString(cell, number_buffer_);
     return number.data() != cell.data() && AcceptsCell(number);
+  };
+  const auto is_localized_match = [&](std::string_view cell) {
+    return AcceptsLocalizedNumber({value.row_index, cell});
+  };
+  return HasAcceptedValue(value.cell, is_exact_match) ||
+         (has_number_ && HasAcceptedValue(value.cell, is_localized_match));
+}
+
+bool RowFilter::Condition::AcceptsLocalizedNumber(RowCell value) {
+  const bool is_accepted = std::ranges::any_of(kDecimalMarks, [&](char decimal_mark) {
+    const std::optional<std::string> cell = ConvertLocalizedNumber(value.cell, decimal_mark);
+    if (!cell) return false;
+    if (GetKind() == FieldKind::kExtra) return AcceptsCell(*cell);
+    return AcceptsCell(EncodeNumberCell(ConvertJsonCellToDouble(*cell)));
+  });
+  if (is_accepted) localized_matches_.push_back(value);
+  return is_accepted;
+}
+
+Status RowFilter::Condition::CheckNotation(const RowSelection& rows) const {
+  for (const auto& [row_index, cell] : localized_matches_) {
+    if (!std::binary_search(rows.begin(), rows.end(), row_index)) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "\"where\": field {} has the text {}, which may match as a number with a "
+                     "decimal comma or grouped digits; store such numbers as 1250.5, match them as "
+                     "strings, or exclude these events",
+                     QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
   }
-  for (std::string_view elements = GetJsonContents(cell); !elements.empty();) {
-    const std::string_view element = ConsumeJsonToken(elements);
-    if (!element.empty() && element != "null" && AcceptsFlexibleCell(element)) return true;
-  }
-  return false;
+  return extra_condition_ ? extra_condition_->CheckNotation(rows) : OkStatus();
 }
 
 bool RowFilter::Condition::IsWithinBound(std::string_view cell, const proto::Bound& bound,

@@ -25,8 +25,9 @@ class RowFilter {
   static StatusOr<RowFilter> Create(const proto::Filter& message);
 
   bool IsEmpty() const { return conditions_.empty(); }
-  // Removes the rows that fail a condition. It reads no further column once none is left.
-  void FilterRows(ColumnBatch& batch, RowSelection& rows);
+  // Removes the rows that fail a condition. It reads no further column once none is left. Fails
+  // if a row matches only by a possible value of a localized number (IsLocalizedNumber).
+  Status FilterRows(ColumnBatch& batch, RowSelection& rows);
 
  private:
   class Condition {
@@ -37,18 +38,24 @@ class RowFilter {
 
     FieldKind GetKind() const { return reader_.GetKind(); }
     void FilterRows(ColumnBatch& batch, RowSelection& rows);
+    // Fails if the last FilterRows has kept one of rows only because of a localized number.
+    Status CheckNotation(const RowSelection& rows) const;
 
    private:
     void FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows);
     bool AcceptsCell(std::string_view cell) const;
-    // Also tries the number that a string spells, and the elements of an array.
-    bool AcceptsFlexibleCell(std::string_view cell);
+    // Also tries the numbers that a string may spell, and the elements of an array.
+    bool AcceptsFlexibleCell(RowCell value);
+    // Adds an accepted value to localized_matches_.
+    bool AcceptsLocalizedNumber(RowCell value);
     bool IsWithinBound(std::string_view cell, const proto::Bound& bound, bool is_lower) const;
 
     FieldReader reader_;
     proto::Condition message_;  // Its cells are sorted.
     std::vector<uint8_t> accepted_codes_;
     std::string number_buffer_;
+    bool has_number_ = false;  // Among the values and bounds.
+    std::vector<RowCell> localized_matches_;
     std::unique_ptr<Condition> extra_condition_;  // See proto::Condition.
   };
 

@@ -175,8 +175,8 @@ TimeRange ScanExecution::GetNeededTimes() const {
 }
 
 void ScanExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
-  GetInput().filter.FilterRows(batch, rows);
-  if (rows.empty()) return;
+  UpdateStatus(GetInput().filter.FilterRows(batch, rows));
+  if (HasFailed() || rows.empty()) return;
   if (phase_ == Phase::kReadingRows) {
     batch.VisitRows(rows, [this](const StampedRow& row) {
       if (order_.GetPosition(row.GetTime(), row.GetHash()) <= page_positions_.GetLast()) {

@@ -214,3 +214,36 @@ def test_a_scan_keeps_its_matching_across_finalize(new_cluster):
     for cursor, expected_values in (old_cursor, [1]), (new_cursor, ["1", 1]):
         page = events.send_query({"n": 1}, cursor=cursor).parse_json()
         assert [event["n"] for event in page["events"]] == expected_values
+
+
+@pytest.mark.parametrize("function", ["sum", "avg", "min", "max"])
+def test_an_aggregate_refuses_numbers_in_another_notation(events, function):
+    events.save_csv_column("volume", '"12,5"', "1.250")
+    events.save_fields({"volume": 3, "status": "delivered"}, {"Weight_KG": "1,250.5"})
+    for field, text in ("volume", "12,5"), ("weight_kg", "1,250.5"):
+        error = events.send_query(aggregates=[f"{function}:{field}"]).parse_error(400)
+        assert f'field "{field}" has the text "{text}"' in error["message"]
+    assert events.get_rows(aggregates=["count:volume"]) == [[3]]
+    where = {"status": "delivered"}
+    assert events.get_rows(where=where, aggregates=[f"{function}:volume"]) == [[3]]
+
+
+def test_a_condition_refuses_a_number_in_another_notation_that_may_match(events):
+    events.save_csv_column("volume", '"12,5"')
+    events.save_fields({"volume": 11, "status": "delivered"}, {"Weight_KG": "1,250"})
+    events.save_fields({"sizes": ["1 250", 7]})
+    for where, text in (
+        ({"volume": {"gt": 10}}, "12,5"),
+        ({"volume": 12.5}, "12,5"),
+        ({"weight_kg": {"lt": 2}}, "1,250"),
+        ({"weight_kg": 1250}, "1,250"),
+        ({"sizes": {"gt": 1000}}, "1 250"),
+    ):
+        for members in {}, {"aggregates": ["count"]}:
+            error = events.send_query(where=where, **members).parse_error(400)
+            assert f'has the text "{text}"' in error["message"]
+    assert events.count_matches({"volume": {"gt": 10}, "status": "delivered"}) == 1
+    assert events.count_matches({"volume": {"lt": 12}}) == 1
+    assert events.count_matches({"volume": "12,5"}) == 1
+    assert events.count_matches({"sizes": {"gt": 5}}) == 1
+    assert events.count_matches({"weight_kg": 1250, "sizes": 7}) == 0

@@ -66,5 +66,25 @@ TEST(JsonCellTest, ConvertsOnlyNumbers) {
   }
 }
 
+TEST(JsonCellTest, RecognizesLocalizedNumbers) {
+  for (const std::string text : {"12,5", "-0,25", ",5", "1,5E+03", "1,250", "1,250.5", "1.250,5",
+                                 "1.250.000", "1,250,000", "+1 250,5", "1\u00a0250", "1'250.50"}) {
+    EXPECT_TRUE(IsLocalizedNumber('"' + text + '"')) << text;
+  }
+  for (const std::string text : {"", "-", ",", "12", "1.250", "007", "1,", "1,2,3", "1, 2",
+                                 "10.0.0.1", "05.03.2026", "2026-03-05", "A1,5", "12 34"}) {
+    EXPECT_FALSE(IsLocalizedNumber('"' + text + '"')) << text;
+  }
+  EXPECT_FALSE(IsLocalizedNumber("[1,5]"));
+}
+
+TEST(JsonCellTest, ConvertsALocalizedNumberForEachDecimalMark) {
+  EXPECT_EQ(ConvertLocalizedNumber(R"("1,250")", ','), "1.25");
+  EXPECT_EQ(ConvertLocalizedNumber(R"("1,250")", '.'), "1250");
+  EXPECT_EQ(ConvertLocalizedNumber(R"("-1.250,50")", ','), "-1250.5");
+  EXPECT_EQ(ConvertLocalizedNumber(R"(",5E+03")", ','), "500");
+  EXPECT_EQ(ConvertLocalizedNumber(R"("12,5")", '.'), std::nullopt);
+}
+
 }  // namespace
 }  // namespace waybill
