@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/late_events.h"
 #include "event/expiry.h"
 #include "runtime/task_group.h"
 
@@ -22,8 +23,6 @@ constexpr size_t kMaxBytesPerEvent = kMiB;
 constexpr Duration kLingerInterval = 4ms;
 constexpr size_t kMaxLingeringRowCount = 100;
 constexpr size_t kMinLingeringBatchCount = 4;
-// Far above the delay of a live batch that is retried under overload.
-constexpr Duration kMinLateAge = 1min;
 constexpr Duration kRecentWriteAge = 5s;
 
 bool IsLateBatch(std::span<const RowView> rows, const Clock& clock) {
@@ -31,6 +30,12 @@ bool IsLateBatch(std::span<const RowView> rows, const Clock& clock) {
   return std::ranges::all_of(
       rows.first(std::min<size_t>(rows.size(), WriteRouter::kSampleRowCount)),
       [&](RowView row) { return row.GetTime() < cutoff_us; });
+}
+
+// The unchanged error of PeerGroup::CheckDiskSpace, which a writer gives before it stores a row.
+bool IsFullDiskRefusal(const Status& status) {
+  return absl::IsResourceExhausted(status) &&
+         GetMessage(status).starts_with("too few replicas of shard");
 }
 
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
@@ -55,10 +60,30 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 }  // namespace
 
 struct WriteRouter::ShardWrite {
+  void RecordCallEnd(const Status& status, TimePoint now) {
+    --call_count;
+    may_have_saved_rows |= !IsFullDiskRefusal(status);
+    if (status.ok()) {
+      ++saved_piece_count;
+      last_progress_time = now;
+    }
+    call_ended.NotifyAll();
+  }
+
+  // Returns when a piece is saved, or no call is in flight.
+  Task<> WaitForSavedPiece() {
+    const uint64_t old_count = saved_piece_count;
+    while (saved_piece_count == old_count && call_count > 0) co_await call_ended.Wait();
+  }
+
   HashRange hash_range;
   std::span<const PartitionedBatch::Piece> unsent_pieces;
   TimePoint last_progress_time;
   bool has_failed = false;
+  bool may_have_saved_rows = false;
+  size_t call_count = 0;  // In flight.
+  uint64_t saved_piece_count = 0;
+  Signal call_ended;
   std::optional<WriteWindow::Lease> lease;  // Absent if the batch has no row for the shard.
 };
 
@@ -116,6 +141,8 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   }
   co_await batch.senders.WaitForAll();
   std::ranges::sort(batch.result.unsaved_indexes);
+  batch.result.was_refused = absl::IsResourceExhausted(batch.result.error) &&
+                             std::ranges::none_of(batch.shards, &ShardWrite::may_have_saved_rows);
   co_return std::move(batch.result);
 }
 
@@ -207,7 +234,6 @@ Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows r
     result.duplicate_count += response->duplicate_count();
     result.has_client_writes |= response->has_client_writes();
     result.token_index = std::max(result.token_index, response->version());
-    shard.last_progress_time = runtime_.clock.GetTime();
   } else if (IsMisrouted(response.status())) {
     TaskGroup writes;
     for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
@@ -224,8 +250,7 @@ Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows r
 }
 
 Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
-                                                           PieceRows rows,
-                                                           const ShardWrite& shard) {
+                                                           PieceRows rows, ShardWrite& shard) {
   Clock& clock = runtime_.clock;
   Status last_error;
   for (Backoff backoff = kRoundBackoff;;) {
@@ -238,7 +263,10 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       request_.set_is_first_attempt(last_error.ok());
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
+      const uint64_t saved_piece_count = shard.saved_piece_count;
+      ++shard.call_count;
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
+      shard.RecordCallEnd(response.status(), clock.GetTime());
       WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
         // A slow writer's last responses may arrive after its successor's first one.
@@ -263,7 +291,13 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       // Another replica would only forward the rows to the same overloaded writer.
       if (absl::IsResourceExhausted(last_error) && !IsSaturated(last_error)) {
         RecordCongestion(window);
-        co_return MakeShardError(assignment->id(), last_error);
+        // The batch's own pieces may have filled the writer, as they would at every retry.
+        co_await shard.WaitForSavedPiece();
+        if (shard.saved_piece_count == saved_piece_count) {
+          co_return MakeShardError(assignment->id(), last_error);
+        }
+        shard.last_progress_time = clock.GetTime();
+        break;
       }
       if (clock.GetTime() - shard.last_progress_time > kCallTimeout + kRetryWindow) break;
       if (!IsMisrouted(last_error)) continue;

@@ -18,7 +18,7 @@ struct WriteResult {
   // The rows that were not confirmed, ascending. They may or may not be stored.
   std::vector<uint32_t> unsaved_indexes;
   Status error;  // Not OK exactly when unsaved_indexes is not empty.
-  // Whether the batch was refused before any row was sent, because a shard is congested.
+  // Whether the batch was refused before any row was stored: a shard is congested or full.
   bool was_refused = false;
   bool has_client_writes = false;  // As in proto::WriteResponse, for any shard.
 };
@@ -79,7 +79,7 @@ class WriteRouter {
   Task<> WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows);
   // Fails with a misrouted error only if the rows' range spans shards of the current topology.
   Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
-                                                const ShardWrite& shard);
+                                                ShardWrite& shard);
 
   // The last known writer and the other active replicas, then the leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/late_events.h"
+
 namespace waybill {
 namespace {
 
@@ -23,11 +25,17 @@ constexpr size_t kMaxWaitingBackfillBytes = 8 * kMiB;
 constexpr Duration kProgressCheckInterval = 300ms;
 
 // Whether more rows have to be read than a live feed's late events and false positives explain.
-bool IsBackfill(const RowBatch& batch, const CandidateParts& candidates) {
+// Beside a backfill, recent rows also become candidates unprobed, so their age counts too.
+bool IsBackfill(const RowBatch& batch, const CandidateParts& candidates, const Clock& clock) {
   constexpr size_t kMinBackfillRows = 8;
   constexpr size_t kMaxLiveRows = 64;
-  return candidates.row_count >
-         std::clamp(batch.GetInputRowCount() / 4, kMinBackfillRows, kMaxLiveRows);
+  const size_t quarter_count = batch.GetInputRowCount() / 4;
+  if (candidates.row_count <= std::clamp(quarter_count, kMinBackfillRows, kMaxLiveRows)) {
+    return false;
+  }
+  const int64_t cutoff_us = clock.GetWallTimeUs() - kMinLateAge / 1us;
+  const auto is_late = [cutoff_us](RowView row) { return row.GetTime() < cutoff_us; };
+  return size_t(std::ranges::count_if(batch.GetRows(), is_late)) > batch.GetRows().size() / 4;
 }
 
 }  // namespace
@@ -44,7 +52,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
     CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                         co_await WaitForCandidates(*batch, checked_version));
     const LogIndex version = state_.GetVersion();
-    const bool is_backfill = IsBackfill(*batch, candidates);
+    const bool is_backfill = IsBackfill(*batch, candidates, context_.runtime.clock);
     JobQueue& queue = is_backfill ? backfill_jobs_ : live_jobs_;
     std::vector<VisiblePart>& parts = candidates.parts;
     if (!is_backfill) CheckCachedParts(*batch, parts);

@@ -74,6 +74,7 @@ class FakeReplica {
   size_t request_count = 0;
   size_t pending_count = 0;
   size_t max_pending_count = 0;
+  size_t slot_count = SIZE_MAX;  // Further concurrent requests are refused.
   size_t max_write_size = 0;
   std::optional<RpcServer> server;
 
@@ -87,6 +88,7 @@ class FakeReplica {
   template <typename Request, typename Response>
   Task<StatusOr<Response>> HandleRequest(Request request) {
     ++request_count;
+    if (pending_count >= slot_count) co_return absl::ResourceExhaustedError("no slot");
     max_pending_count = std::max(max_pending_count, ++pending_count);
     co_await SleepFor(process.GetRuntime().clock, delay);
     --pending_count;

@@ -117,6 +117,25 @@ TEST_F(RouterTest, WriteSkipsAReplicaWhoseRpcServerIsSaturated) {
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 0));
 }
 
+TEST_F(RouterTest, BatchIsNotRefusedBecauseOfItsOwnPieces) {
+  replicas_[0].slot_count = 2;
+  replicas_[0].delay = 1500ms;
+  const WriteResult result = WriteRows(MakeRows(4000, {.padding_size = 7000}));
+  EXPECT_EQ(result.error, OkStatus());
+  EXPECT_EQ(result.inserted_count, 4000);
+}
+
+TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
+  for (FakeReplica& replica : replicas_) {
+    replica.error = absl::ResourceExhaustedError("too few replicas of shard 1 have space");
+  }
+  EXPECT_TRUE(WriteRows(batch_).was_refused);
+  replicas_[0].error = absl::UnavailableError("the commit timed out");
+  const WriteResult result = WriteRows(batch_);
+  EXPECT_FALSE(result.was_refused);
+  EXPECT_EQ(result.unsaved_indexes.size(), 100);
+}
+
 TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
   replicas_[0].delay = 300ms;
   ExpectSaved(batch_);

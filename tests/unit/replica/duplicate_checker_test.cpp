@@ -34,12 +34,12 @@ SharedTopology MakeTopology() {
 }
 
 // The shard holds the rows with the numbers below kStoredRowCount.
-std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count) {
+std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count, int64_t start_us = 0) {
   const std::string padding(kRowPaddingSize, 'x');
   std::string rows;
   for (int number = first_number; number < first_number + row_count; ++number) {
     AppendRow({.shipment_id = std::to_string(number),
-               .time_us = number,
+               .time_us = start_us + number,
                .presence_mask = GetStringFieldBit(0),
                .strings = {padding}},
               rows);
@@ -56,9 +56,9 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     std::optional<Status> result;
   };
 
-  DuplicateCheckerTest() {
+  explicit DuplicateCheckerTest(int64_t start_us = 0) : start_us_(start_us) {
     const PartId id = PartId::Make(1, 1, 1, PartOrigin::kMerge);
-    const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount)}).part;
+    const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount, start_us)}).part;
     const auto file = store_->GetStagingArea().CreateFile(id).value();
     EXPECT_TRUE(file->WriteAt(0, part->GetMemoryBytes()).ok());
     EXPECT_TRUE(world_.RunTask(store_->PublishParts({part->GetInfo()})).ok());
@@ -72,7 +72,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
   }
 
   Check& StartCheck(int first_number, int row_count) {
-    Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count));
+    Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count, start_us_));
     tasks_.Spawn(
         World::StoreResult(checker_.CheckBatch(check.batch, check.checked_version), check.result));
     world_.RunFor(5ms);
@@ -88,6 +88,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     }
   }
 
+  int64_t start_us_;  // The time of row 0.
   World world_;
   Runtime& base_ = world_.AddProcess("node").GetRuntime();
   Runtime runtime_{base_.clock, base_.network, base_.file_system, *this, base_.random};
@@ -145,6 +146,16 @@ TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
     EXPECT_THAT(checks_[index].batch->GetRows(), IsEmpty());
   }
   EXPECT_EQ(checker_.GetBackfillByteCount(), 0);
+}
+
+class RecentDuplicateCheckerTest : public DuplicateCheckerTest {
+ protected:
+  RecentDuplicateCheckerTest() : DuplicateCheckerTest(kSimulatedEpochUs) {}
+};
+
+TEST_F(RecentDuplicateCheckerTest, RecentRowsAreNoBackfillHoweverManyAreCandidates) {
+  EXPECT_EQ(StartCheck(0, 103).result, OkStatus());
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kDuplicateCheck));
 }
 
 }  // namespace

@@ -1,0 +1,10 @@
+# A backfill caused the refusal of live batches
+
+Found by an independent model tester.
+
+- **Symptom.** 35 to 41% of live batches got a 503 for "late or repeated events".
+- **Cause.** The writer classified a batch by its candidate rows, and beside a backfill its probe budget ends
+  early and makes every row a candidate. The gateway classifies by age.
+- **Fix.** A batch is a backfill only if over a quarter of its rows are also over a minute old.
+- **Cost.** A resent batch of recent events shares the live queue.
+- **Test.** `RecentRowsAreNoBackfillHoweverManyAreCandidates`.
