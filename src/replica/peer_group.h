@@ -120,8 +120,10 @@ class PeerGroup {
 
   template <typename Request>
   HolderVote RequestVote(Method<Request, proto::HoldResponse> method, Peer& peer, Request request,
-                         Duration timeout) {
+                         Duration timeout,
+                         std::function<void(const proto::HoldResponse&)> on_response = nullptr) {
     const auto response = co_await Call(method, peer, std::move(request), timeout);
+    if (response.ok() && on_response) on_response(*response);
     if (!response.ok() || !response->is_holder() || peer.state != proto::REPLICA_STATE_ACTIVE) {
       co_return std::nullopt;
     }
