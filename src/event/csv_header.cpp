@@ -148,6 +148,17 @@ bool IsTimeCell(std::string_view cell) {
          ParseTimestamp(cell, absl::UTCTimeZone()).ok();
 }
 
+Status CheckNoAppendedHeader(std::string_view text) {
+  const std::string normalized_text = NormalizeFieldName(text);
+  if (normalized_text.find(kFieldNames[kShipmentIdIndex]) == std::string::npos ||
+      normalized_text.find(kFieldNames[kEventTimeIndex]) == std::string::npos) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the row {} contains a second CSV header; send each file separately",
+                   QuoteText(text));
+}
+
 StatusOr<bool> IsRepeatedHeader(std::string_view text, std::span<const std::string_view> cells,
                                 const CsvHeader& header) {
   if (HasTime(cells, header)) return false;

@@ -41,6 +41,10 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
 // Whether cell has a valid time, if a time zone is given.
 bool IsTimeCell(std::string_view cell);
 
+// Fails if the malformed row text contains a header, as when a file without a final line end is
+// concatenated with another.
+Status CheckNoAppendedHeader(std::string_view text);
+
 // Concatenated files have a header each. Returns whether the row text is one, and fails if its
 // columns differ from those of header, since the next rows would then fill the wrong fields.
 // cells are those of text, or those before a misplaced quote.

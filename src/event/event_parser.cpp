@@ -56,11 +56,15 @@ Status ReadDouble(const JsonValue& value, double& number) {
 size_t FindEventField(std::string_view name) { return FindFieldIndex(name, 0); }
 
 size_t FindEventFieldInAnySpelling(std::string_view name) {
+  return FindEventField(NormalizeFieldName(name));
+}
+
+std::string NormalizeFieldName(std::string_view name) {
   std::string key(name);
   for (char& character : key) {
     character = character == ' ' || character == '-' ? '_' : absl::ascii_tolower(character);
   }
-  return FindEventField(key);
+  return key;
 }
 
 Status ValidateShipmentId(std::string_view shipment_id) {

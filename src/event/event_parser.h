@@ -44,6 +44,8 @@ constexpr bool IsIdField(size_t field_index) {
 size_t FindEventField(std::string_view name);
 // The same, but ignores letter case, and reads a space or a hyphen as an underscore.
 size_t FindEventFieldInAnySpelling(std::string_view name);
+// Applies those two rules.
+std::string NormalizeFieldName(std::string_view name);
 
 Status ValidateShipmentId(std::string_view shipment_id);
 

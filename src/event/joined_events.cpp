@@ -1,10 +1,9 @@
 #include "event/joined_events.h"
 
-#include <simdjson.h>
-
 #include <algorithm>
 
 #include "event/byte_search.h"
+#include "event/event_limits.h"
 #include "event/json_text.h"
 
 namespace waybill {
@@ -12,16 +11,60 @@ namespace {
 
 constexpr std::string_view kIdKey = "\"shipment_id\"";
 
-// Splits at every delimiter, which is exact for a line that lies within a quoted cell.
-bool HasEventCells(std::string_view line, const CsvHeader& header) {
-  if (std::ranges::count(line, header.delimiter) + 1 != std::ssize(header.columns)) return false;
-  for (size_t index = 0; index < header.time_index; ++index) {
-    line.remove_prefix(line.find(header.delimiter) + 1);
+// Splits at every delimiter, which is exact for a line that lies within a quoted cell. The first
+// and the last line may have other quoted cells, whose delimiters add to the count.
+bool HasEventCells(std::string_view line, const CsvHeader& header, bool is_inner_line) {
+  const size_t cell_count = std::ranges::count(line, header.delimiter) + 1;
+  if (cell_count < header.columns.size()) return false;
+  const size_t surplus_count = cell_count - header.columns.size();
+  if (is_inner_line && surplus_count > 0) return false;
+  for (size_t index = 0; index <= header.time_index + surplus_count; ++index) {
+    std::string_view cell = line.substr(0, line.find(header.delimiter));
+    line.remove_prefix(std::min(cell.size() + 1, line.size()));
+    constexpr std::string_view kPadding = " \t\"";
+    cell.remove_prefix(std::min(cell.find_first_not_of(kPadding), cell.size()));
+    cell = cell.substr(0, cell.find_last_not_of(kPadding) + 1);
+    if (index >= header.time_index && IsTimeCell(cell)) return true;
   }
-  line = line.substr(0, line.find(header.delimiter));
-  constexpr std::string_view kPadding = " \t\"";
-  line.remove_prefix(std::min(line.find_first_not_of(kPadding), line.size()));
-  return IsTimeCell(line.substr(0, line.find_last_not_of(kPadding) + 1));
+  return false;
+}
+
+// Returns the first character of the next token, or 0 at the end.
+char ConsumeToken(std::string_view& text) {
+  constexpr std::string_view kPunctuation = "{}[]:,";
+  while (!text.empty() && IsJsonWhitespace(text[0])) text.remove_prefix(1);
+  if (text.empty()) return 0;
+  const char first = text[0];
+  size_t size = 1;
+  if (first == '"') {
+    while (size < text.size() && text[size] != '"') size += text[size] == '\\' ? 2 : 1;
+    ++size;
+  } else if (kPunctuation.find(first) == std::string_view::npos) {
+    size = text.find_first_of("{}[]:,\" \t\r\n");
+  }
+  text.remove_prefix(std::min(size, text.size()));
+  return first;
+}
+
+// Checks only the punctuation. A defect within a number or a string cannot join events.
+bool ConsumeValue(char first, std::string_view& text, int depth) {
+  if (first != '{' && first != '[') {
+    return first != 0 && first != '}' && first != ']' && first != ':' && first != ',';
+  }
+  if (depth == kMaxNestingDepth) return false;
+  const char last = first == '{' ? '}' : ']';
+  char token = ConsumeToken(text);
+  while (token != last) {
+    if (first == '{') {
+      if (token != '"' || ConsumeToken(text) != ':') return false;
+      token = ConsumeToken(text);
+    }
+    if (!ConsumeValue(token, text, depth + 1)) return false;
+    token = ConsumeToken(text);
+    if (token != ',') return token == last;
+    token = ConsumeToken(text);
+  }
+  return true;
 }
 
 }  // namespace
@@ -47,8 +90,9 @@ bool InnerEventFinder::HasFoundEvent() const { return matched_key_size_ == kIdKe
 
 Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finder) {
   if (!finder.HasFoundEvent()) return OkStatus();
-  simdjson::dom::parser parser;
-  if (text.starts_with('{') && !parser.parse(text.data(), text.size()).error()) return OkStatus();
+  if (std::string_view unread = text; ConsumeToken(unread) == '{' && ConsumeValue('{', unread, 0)) {
+    return OkStatus();
+  }
   return MakeError(StatusCode::kInvalidArgument,
                    "invalid JSON: the {} that starts here contains other events; look for an "
                    "unescaped quote or an unbalanced bracket",
@@ -61,7 +105,7 @@ Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header, bool is
     const size_t end = FindAnyByte(text, offset, '\n', '\r');
     const std::string_view line = text.substr(offset, end - offset);
     const bool is_inner_line = offset > 0 && end < text.size();
-    if (HasEventCells(line, header) && (is_inner_line || ++event_line_count > 1)) {
+    if (HasEventCells(line, header, is_inner_line) && (is_inner_line || ++event_line_count > 1)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "a quoted cell extends into the row {}; look for a stray quote, or send "
                        "the event as JSON if that text belongs to the cell",

@@ -63,7 +63,10 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
       continue;
     }
     const StatusOr<bool> is_event = ClassifyCsvRecord(record);
-    if (!is_event.ok()) return AddContext(is_event.status(), record.position.FormatText());
+    if (!is_event.ok()) {
+      failed_line_ = record.position.line;
+      return AddContext(is_event.status(), record.position.FormatText());
+    }
     if (*is_event) return true;
   }
   if (decoder_error_.ok()) return false;
@@ -139,6 +142,7 @@ StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
     ASSIGN_OR_RETURN(const bool is_header, IsRepeatedHeader(RemoveByteOrderMark(record.text),
                                                             csv_cells_.GetCells(), header));
     if (is_header) return false;
+    if (!csv_cells_error_.ok()) RETURN_IF_ERROR(CheckNoAppendedHeader(record.text));
   }
   if (record.line_count == 1) return true;
   // A stray quote may have joined valid rows, which one rejection would not account for.

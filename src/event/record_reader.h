@@ -39,7 +39,8 @@ class RecordReader {
   // size limit and has a cell for each column.
   StatusOr<std::span<const std::string_view>> GetCsvCells() const;
 
-  uint64_t GetLine() const { return splitter_ ? splitter_->GetLine() : 1; }
+  // No record that starts before this line is unread or has failed.
+  uint64_t GetLine() const { return failed_line_.value_or(splitter_ ? splitter_->GetLine() : 1); }
   uint64_t GetDecompressedSize() const { return decoder_.GetDecompressedSize(); }
   // Of the text that is decoded and not yet read.
   size_t GetUnreadSize() const { return text_.size(); }
@@ -59,6 +60,7 @@ class RecordReader {
   std::string buffer_;
   std::string_view text_;  // A suffix of buffer_, or borrowed.
   bool is_at_end_ = false;
+  std::optional<uint64_t> failed_line_;
   std::optional<RecordSplitter> splitter_;
   std::optional<char> declared_delimiter_;
   std::optional<CsvHeader> csv_header_;

@@ -56,10 +56,10 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
   record.position = scan_.position;
   RemoveScannedText(text);
   record.line_count = line_ - scan_.position.line + 1;
-  is_within_record_ = false;
-  ++record_count_;
   const Status status = CheckSingleJsonValue(record.text, inner_event_finder_);
   if (!status.ok()) return AddContext(record.AddLineCount(status), record.position.FormatText());
+  is_within_record_ = false;
+  ++record_count_;
   return true;
 }
 

@@ -148,5 +148,15 @@ TEST(BatchReaderTest, LastCsvRowNeedsALineEndOnlyInAPipe) {
   EXPECT_THAT(ListBatches(file_reader), ElementsAre(testing::_, testing::EndsWith("\n3,4\n")));
 }
 
+TEST(BatchReaderTest, NextLineStaysAtTheStartOfJoinedRecords) {
+  for (const char* const input :
+       {"shipment_id,event_time\n1,2\n\"3,4\n5,6\n7,8\"\n",
+        "[\n{},\n{\"a\":\"5\"\"},\n{\"shipment_id\":1},\n{\"a\":\"5\"\"}]"}) {
+    BatchReader reader = OpenText(input, 10);
+    EXPECT_THAT(ListBatches(reader), testing::Contains(StartsWith("input: line 3")));
+    EXPECT_EQ(reader.GetNextLine(), 3);
+  }
+}
+
 }  // namespace
 }  // namespace waybill

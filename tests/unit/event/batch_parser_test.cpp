@@ -184,5 +184,20 @@ TEST(BatchParserTest, RefusesALongIdThatIsWrittenAsADouble) {
       ElementsAre(HasSubstr("formatted as a number")));
 }
 
+TEST(BatchParserTest, DefectOfAScalarDoesNotMakeAnEventJoined) {
+  const auto parse_value = [](std::string_view value) {
+    return ParseBatch(
+        fmt::format(R"({{"a":[{{"b":{}}},{{}}],"event_time":1772716680000,"shipment_id":1}})",
+                    value),
+        {.format = BatchFormat::kJson, .should_report_invalid = true});
+  };
+  for (const char* const value : {"9400111899223197428490", "1e400", R"("\"")"}) {
+    EXPECT_THAT(ListIds(parse_value(value)), ElementsAre("1"));
+  }
+  for (const char* const value : {"NaN", "007", "\"K\xf6ln\"", R"("C:\dir")", "1,"}) {
+    EXPECT_THAT(ListIds(parse_value(value)), ElementsAre());
+  }
+}
+
 }  // namespace
 }  // namespace waybill

@@ -293,5 +293,20 @@ TEST(CsvTest, RowsWithoutLineEndsAreNotAHeader) {
   EXPECT_EQ(RenderBatch(ParseBatch("shipment_id,event_time,city", kCsv)), "");
 }
 
+TEST(CsvTest, HeaderAfterARowWithoutALineEndEndsTheInput) {
+  for (const char* const row : {"a,1772716680000,Bonn", "a,1772716680000,\"Bonn\""}) {
+    const std::string text = fmt::format("{}{}Shipment ID,event_time,status\n", kHeader, row);
+    EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("second CSV header"));
+  }
+}
+
+TEST(CsvTest, QuotedDelimiterDoesNotHideJoinedRows) {
+  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,city,event_time,note\n"
+                                     "a,\"Bonn, DE\",1772716680000,\"fragile\n"
+                                     "b,Kiel,1772716680000,pipe 12\"\n",
+                                     kCsv)),
+              HasSubstr("stray quote"));
+}
+
 }  // namespace
 }  // namespace waybill
