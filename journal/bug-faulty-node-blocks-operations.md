@@ -10,3 +10,5 @@
 - **Regression:** The first version also dropped such a node's reports. An independent model tester showed
   that a last copy on a read-only disk could then be neither moved nor backed up. The reports now stay.
 - **Tests:** `FaultyNodeTest`, `test_node_that_cannot_read_its_disk_is_reported_and_rebuilt`.
+  It also took one caller's word that a node was unreachable, so one cut link made two nodes down. Two
+  callers must now agree, and a node that can call no other is down too.

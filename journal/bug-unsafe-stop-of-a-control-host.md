@@ -6,8 +6,10 @@
 - **Cause:** A commit through a follower proves only its link to the leader. The check asked for one
   coordinator, but the offsets of a zone need a majority.
 - **Fix:** Coordinators read `etcd_network_active_peers` from each member every 2 s. A link that is
-  inactive twice is `link_down`, and the remaining members must include a connected majority. A majority
+  not active in the last sample is `link_down`, and a connected majority of the members must remain. A majority
   of the coordinators must remain.
 - **Cost:** etcd notices a silent link after 5 s, so the report follows the fault by up to about 9 s.
 - **Tests:** `test_remaining_etcd_members_must_reach_each_other`,
   `ClusterHealthTest.MajorityOfTheCoordinatorsMustRemain`.
+- **Second tester:** A link without a sample first counted as up, so a member's return hid a cut link; and
+  a coordinator that one node could not reach counted toward the majority. Both now count as failed.

@@ -12,6 +12,7 @@ void LinkTable::AddReport(NodeId node_id, const proto::HealthReport& report) {
       inbound.is_reached |= link.process_id() != node_id;
     } else {
       inbound.error = link.error();
+      ++inbound.error_count;
     }
   }
 }
@@ -35,6 +36,23 @@ LinkState LinkTable::GetMutualState(const proto::Process& first,
 std::string_view LinkTable::FindUnreachableError(const proto::Process& process) const {
   const auto inbound = inbound_links_.find({process.id(), process.incarnation()});
   return inbound == inbound_links_.end() || inbound->second.is_reached ? "" : inbound->second.error;
+}
+
+bool LinkTable::IsConfirmedUnreachable(const proto::Process& process) const {
+  return !FindUnreachableError(process).empty() &&
+         inbound_links_.at({process.id(), process.incarnation()}).error_count >= 2;
+}
+
+bool LinkTable::CannotCallNodes(NodeId node_id) const {
+  const auto report = reports_.find(node_id);
+  if (report == reports_.end()) return false;
+  int error_count = 0;
+  for (const proto::LinkReport& link : report->second->links()) {
+    if (link.process_id() == node_id || !reports_.contains(link.process_id())) continue;
+    if (link.error().empty()) return false;
+    error_count += inbound_links_.at({link.process_id(), link.incarnation()}).is_reached;
+  }
+  return error_count >= 2;
 }
 
 }  // namespace waybill

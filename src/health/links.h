@@ -27,11 +27,17 @@ class LinkTable {
   LinkState GetMutualState(const proto::Process& first, const proto::Process& second) const;
   // A caller's error if calls to process fail and no other node reaches it, or else empty.
   std::string_view FindUnreachableError(const proto::Process& process) const;
+  // Whether two callers, of which one may be process, agree with that error. A single one may
+  // itself be at fault, or lack a route to its own address.
+  bool IsConfirmedUnreachable(const proto::Process& process) const;
+  // Whether the node fails to call two nodes that others reach, and reaches none but itself.
+  bool CannotCallNodes(NodeId node_id) const;
 
  private:
   struct InboundLinks {
     bool is_reached = false;
     std::string_view error;
+    int error_count = 0;
   };
 
   absl::flat_hash_map<NodeId, const proto::HealthReport*> reports_;

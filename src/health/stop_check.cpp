@@ -175,7 +175,6 @@ void AddLogObstacles(const ClusterHealth& health, const StopRequest& request,
                                     FormatNames(endpoints)));
   }
   details.clear();
-  bool can_commit = false;
   bool stops_coordinator = false;
   size_t running_count = 0;
   for (const CoordinatorHealth& coordinator : health.GetCoordinators()) {
@@ -183,14 +182,13 @@ void AddLogObstacles(const ClusterHealth& health, const StopRequest& request,
       stops_coordinator = true;
       continue;
     }
-    running_count += coordinator.state == HealthState::kUp;
     const std::string defect = FindCoordinatorDefect(health, coordinator, request, endpoints);
-    can_commit |= defect.empty();
+    running_count += defect.empty();
     if (!defect.empty()) details += fmt::format("; {} {}", coordinator.process->name(), defect);
   }
   // A node resolves a local time only with offsets that a majority of the coordinators confirm.
   const size_t majority_size = health.GetCoordinators().size() / 2 + 1;
-  if (!can_commit) {
+  if (running_count == 0) {
     obstacles.push_back("no coordinator could commit" + details);
   } else if (stops_coordinator && running_count < majority_size) {
     obstacles.push_back(

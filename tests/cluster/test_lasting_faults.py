@@ -76,6 +76,10 @@ def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
     with cluster.network.partition_two_way([first_name], [second_name]):
         wait_until(lambda: not cluster.get_status()["healthy"], "an unhealthy status")
         assert "etcd" in get_stop_refusal(cluster, leader_name)
+        with cluster.pause_processes(first_name):
+            wait_until(lambda: "etcd_member_down" in get_problems(cluster), "a member that is down")
+        wait_until(lambda: "etcd_member_down" not in get_problems(cluster), "its return")
+        assert "etcd" in get_stop_refusal(cluster, leader_name)
     wait_until_safe_to_stop(cluster, leader_name)
 
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <utility>
 
 #include "cli/http_client.h"
 #include "coordinator/etcd_admin.h"
@@ -15,6 +14,7 @@ namespace {
 constexpr Duration kCallTimeout = 750ms;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLinkPollInterval = 2s;
+constexpr Duration kLinkRetryDelay = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kSyncsPerCommitTimeout = 10;
 // A shorter series of failures can be a leader election.
@@ -104,22 +104,21 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
 // A commit through a follower proves only its link to the leader.
 Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   const auto client = CreateClient(runtime_, endpoint, tls_);
-  // A single sample may precede the first connection of a member that starts.
-  for (std::vector<std::string> suspected_endpoints; client.ok();) {
-    co_await SleepFor(runtime_.clock, kLinkPollInterval);
+  for (TimePoint sample_time = TimePoint::min(); client.ok();) {
+    co_await SleepFor(runtime_.clock, kLinkRetryDelay);
+    const bool is_confirmed = std::ranges::all_of(members_, [&](const auto& entry) {
+      return entry.second.is_up != true || member.IsConnectedTo(entry.second);
+    });
+    if (is_confirmed && runtime_.clock.GetTime() < sample_time + kLinkPollInterval) continue;
+    sample_time = runtime_.clock.GetTime();
     const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/metrics"});
-    const std::vector<std::string> previous_endpoints = std::exchange(suspected_endpoints, {});
-    member.disconnected_endpoints.clear();
-    if (!text.ok() || member.id == 0) continue;
+    if (!text.ok() && member.is_up == true) continue;
+    member.connected_ids.clear();
     for (const auto& [peer_endpoint, peer] : members_) {
-      if (&peer == &member || peer.id == 0 || peer.is_up != true) continue;
       const std::string name = fmt::format(
           R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}})", member.id, peer.id);
-      if (ParseMetric(*text, name).value_or(0) > 0) continue;
-      suspected_endpoints.push_back(peer_endpoint);
-      if (std::ranges::count(previous_endpoints, peer_endpoint) > 0) {
-        member.disconnected_endpoints.push_back(peer_endpoint);
-      }
+      if (text.ok() && ParseMetric(*text, name).value_or(0) > 0)
+        member.connected_ids.insert(peer.id);
     }
   }
 }
@@ -164,8 +163,9 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
     entry.set_name(member.name);
     entry.set_is_up(member.is_up.value_or(false));
     entry.set_is_unknown(!member.is_up.has_value());
-    entry.mutable_disconnected_endpoints()->Add(member.disconnected_endpoints.begin(),
-                                                member.disconnected_endpoints.end());
+    for (const auto& [peer_endpoint, peer] : members_) {
+      if (!member.IsConnectedTo(peer)) entry.add_disconnected_endpoints(peer_endpoint);
+    }
   }
 }
 

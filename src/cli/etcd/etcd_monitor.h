@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "coordinator/etcd_leadership.h"
 #include "coordinator/etcd_log.h"
@@ -33,10 +34,14 @@ class EtcdMonitor {
   };
 
   struct Member {
+    bool IsConnectedTo(const Member& peer) const {
+      return &peer == this || connected_ids.contains(peer.id);
+    }
+
     std::string name;
     uint64_t id = 0;
     std::optional<bool> is_up;
-    std::vector<std::string> disconnected_endpoints;
+    std::set<uint64_t> connected_ids;  // According to its last metrics.
     TaskScope poll;
   };
 

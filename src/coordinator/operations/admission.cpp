@@ -122,12 +122,18 @@ Status CheckAllHostsAreUp(const ClusterView& view) {
 
 // With swapped names, a replacement would move nothing, drain the new node and report success.
 Status CheckReplacementOrder(const ClusterView& view, NodeId old_id, NodeId new_id) {
-  if (!view.nodes[old_id].is_up || view.nodes[old_id].is_drained ||
+  const bool was_rebuilt = std::ranges::any_of(view.operations, [&](const auto& entry) {
+    const proto::OperationSpec& spec = entry.second.spec();
+    return spec.kind() == proto::OPERATION_KIND_REBUILD_NODE &&
+           spec.node_name() == view.nodes.GetName(old_id);
+  });
+  if (was_rebuilt || !view.nodes[old_id].is_up || view.nodes[old_id].is_drained ||
       !view.ListShardsOfNode(old_id).empty() || view.ListShardsOfNode(new_id).empty()) {
     return OkStatus();
   }
   return MakeError(StatusCode::kInvalidArgument,
-                   "node {:?} has no replica to move, but node {:?} has; name the old node first",
+                   "node {:?} has no replica to move, but node {:?} has; name the old node first, "
+                   "or use `node drain`",
                    view.nodes.GetName(old_id), view.nodes.GetName(new_id));
 }
 

@@ -92,7 +92,9 @@ void ClusterView::SetNodeUp(
     NodeId id, const proto::DiskReport& disk,
     const google::protobuf::RepeatedPtrField<proto::ReplicaReport>& reports) {
   NodeView& node = nodes[id];
-  if (!links.FindUnreachableError(*node.process).empty()) node.fault = "is unreachable";
+  if (links.IsConfirmedUnreachable(*node.process)) node.fault = "is unreachable";
+  if (links.CannotCallNodes(id)) node.fault = "cannot reach other nodes";
+  node.may_be_unreachable = !links.FindUnreachableError(*node.process).empty();
   node.is_up = node.fault.empty();
   node.is_lost &= !node.is_up;
   node.is_disk_full = disk.is_full();

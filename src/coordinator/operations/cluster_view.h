@@ -37,6 +37,7 @@ struct NodeView {
   bool is_up = false;
   // Set if it sends heartbeats but cannot hold a replica.
   std::string_view fault;
+  bool may_be_unreachable = false;  // It is the last choice as a target.
   // Down and not expected back, according to the OutageMonitor.
   bool is_lost = false;
   bool is_drained = false;

@@ -11,6 +11,8 @@ using testing::ElementsAre;
 using enum proto::OperationKind;
 using enum proto::OperationState;
 
+constexpr char kError[] = "Connection refused";
+
 enum class Fault : uint8_t { kFailedDisk, kClosedPort, kFullDisk };
 
 // Shard 1 is on nodes 1 to 3. Nodes 4 and 7 are the spares in the rack of node 1.
@@ -22,15 +24,19 @@ class FaultyNodeTest : public testing::TestWithParam<Fault> {
       model_.disks[id].set_is_full(true);
       return;
     }
-    proto::HealthReport& report = model_.health_reports[id];
     if (GetParam() == Fault::kFailedDisk) {
-      report.set_disk_error("Input/output error");
+      model_.health_reports[id].set_disk_error("Input/output error");
       return;
     }
-    proto::LinkReport& link = *report.add_links();
-    link.set_process_id(id);
-    link.set_incarnation(model_.GetTopology().FindProcess(id)->incarnation());
-    link.set_error("Connection refused");
+    AddLink(id, id, kError);
+    if (id <= 3) AddLink(3, id, kError);  // Only the other replicas call a node.
+  }
+
+  void AddLink(NodeId caller_id, NodeId callee_id, const std::string& error) {
+    proto::LinkReport& link = *model_.health_reports[caller_id].add_links();
+    link.set_process_id(callee_id);
+    link.set_incarnation(model_.GetTopology().FindProcess(callee_id)->incarnation());
+    link.set_error(error);
   }
 
   OperationModel model_{1, 3, 6};
@@ -64,6 +70,28 @@ TEST_P(FaultyNodeTest, SuppliesTheLastCopy) {
   model_.RunUntilIdle();
   EXPECT_THAT(model_.ListNodes(1), testing::Contains(5));
   EXPECT_EQ(model_.CountReplicas(proto::REPLICA_STATE_SEEDING), 0);
+}
+
+using LinkFaultTest = FaultyNodeTest;
+
+TEST_F(LinkFaultTest, OneCallerDoesNotMakeANodeDown) {
+  model_.down_ids = model_.lost_ids = {1};
+  AddLink(2, 3, kError);
+  AddLink(3, 2, kError);
+  AddLink(4, 4, kError);
+  const ClusterView view = model_.MakeView();
+  for (const NodeId id : {2, 3, 4}) EXPECT_TRUE(view.nodes[id].is_up) << id;
+}
+
+TEST_F(LinkFaultTest, NodeThatCallsNoOtherIsDown) {
+  for (const NodeId id : {2, 3}) {
+    AddLink(id, 5 - id, "");
+    AddLink(id, 4, "");
+    AddLink(4, id, kError);
+  }
+  const ClusterView view = model_.MakeView();
+  EXPECT_EQ(view.nodes[4].fault, "cannot reach other nodes");
+  EXPECT_TRUE(view.nodes[2].is_up);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, FaultyNodeTest,

@@ -76,6 +76,10 @@ TEST(SchedulerTest, RefusesAReplacementWithSwappedNames) {
   EXPECT_THAT(
       GetMessage(model.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 4, 1)).status()),
       HasSubstr("name the old node first"));
+  model.down_ids = model.lost_ids = {1};
+  model.RunOperation(MakeSpec(OPERATION_KIND_REBUILD_NODE, {}, 1));
+  model.down_ids.clear();
+  EXPECT_TRUE(model.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4)).ok());
 }
 
 TEST(SchedulerTest, GrowsShrinksMergesAndReplacesEveryNode) {

@@ -152,7 +152,9 @@ TEST_F(ClusterHealthTest, ControlHostIncludesItsEtcdMemberEvenIfItIsUnnamed) {
 
 TEST_F(ClusterHealthTest, RemainingCoordinatorMustBeReachableFromEveryNode) {
   GetLink(2, 6).set_error("refused");
-  EXPECT_THAT(ListObstacles({.names = {"control-1"}}), IsEmpty());
+  EXPECT_THAT(ListObstacles({.names = {"control-3"}}), IsEmpty());
+  EXPECT_THAT(ListObstacles({.names = {"host-1:1"}}), IsEmpty());
+  EXPECT_THAT(ListObstacles({.names = {"control-1"}}), ElementsAre(HasSubstr("local times need")));
   status_.add_down_coordinator_ids(5);
   EXPECT_THAT(ListObstacles({.names = {"control-1"}}),
               ElementsAre(HasSubstr("control-2 is down; control-3 is unreachable from node-2")));
