@@ -219,7 +219,10 @@ Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
   proto::NodeStatusResponse response;
   if (session_) session_->FillDiskReport(response.mutable_disk());
   for (const ShardState* state : ListStates()) {
-    state->FillReport(response.add_reports());
+    proto::ReplicaReport* const report = response.add_reports();
+    state->FillReport(report);
+    // This status also serves while no coordinator answers, when an old manifest is no failure.
+    report->set_is_caught_up(state->IsCaughtUp());
     proto::ShardStatus& shard = *response.add_shards();
     shard.set_shard_id(state->GetShardId());
     shard.set_writer_node_id(state->GetManifest().GetHead().GetCreator());

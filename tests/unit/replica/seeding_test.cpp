@@ -57,6 +57,7 @@ class TestNode {
   PartStore& GetStore() { return *store_; }
   std::deque<Replica>& GetReplicas() { return replicas_; }
   TransferPacer& GetPacer() { return context_.transfers->GetPacer(); }
+  void FailDisk() { context_.is_disk_failed = true; }
   TimePoint GetTime() const { return context_.GetTime(); }
   uint64_t GetSentBytes() const { return sent_bytes_; }
 
@@ -447,6 +448,15 @@ TEST_F(SeedingTest, ReplicaThatWasCutOffReportsItsWholeBacklogAtOnce) {
   // A part that has just committed is still exempt.
   add_missing_part();
   EXPECT_EQ(node.GetReport().missing_part_count(), 1);
+}
+
+TEST_F(SeedingTest, CopyIsNotPacedWhileFailedDisksLeaveNoQuorum) {
+  StartDonors(2, 16 * kKiB);
+  for (size_t index = 1; index < kDonorCount; ++index) nodes_[index]->FailDisk();
+  world_.RunFor(1s);
+  StartNode(kDonorCount);
+  world_.RunFor(10s);
+  EXPECT_EQ(nodes_[kDonorCount]->GetReport().missing_part_count(), 0);
 }
 
 TEST_F(SeedingTest, InsertPartOnAHungDiskDoesNotHoldItsRequest) {
