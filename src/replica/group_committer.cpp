@@ -1,5 +1,8 @@
 #include "replica/group_committer.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "common/log.h"
 #include "runtime/backoff.h"
 
@@ -16,6 +19,17 @@ constexpr Duration kSyncTimeout = 2s;
 // Added to the deadline of a request whose part is in flight. A failure would only make the client
 // send rows that are about to be stored.
 constexpr Duration kInFlightTimeout = 1500ms;
+
+// Returns 0 if the rows are new.
+uint64_t FindMaxOrderVersion(const RowBatch& batch) {
+  uint64_t max_version = 0;
+  for (const RowView row : batch.GetRows()) {
+    const std::optional<uint64_t> version = batch.FindOrderVersion(row);
+    if (!version) break;
+    max_version = std::max(max_version, *version);
+  }
+  return max_version;
+}
 
 }  // namespace
 
@@ -180,6 +194,9 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
     in_flight_.push_back(submission);
     batches.push_back(submission->batch);
     trace.row_count += submission->batch->GetRows().size();
+    // A backup may come from further along this cluster's log. Later parts must follow its rows.
+    link->identity.commit_version =
+        std::max(link->identity.commit_version, FindMaxOrderVersion(*submission->batch));
   }
   auto build = [identity = link->identity, batches = std::move(batches)] {
     return BuildGroupPart(identity, batches);
