@@ -14,6 +14,9 @@ constexpr uint64_t kMaxBulkChunkBytes = 256 * kKiB;
 constexpr size_t kMaxBulkChunksInFlight = 8;
 // A throttled transfer keeps fewer chunks in flight, since a failure discards them.
 constexpr Duration kSlowChunkDelay = 250ms;
+// A node with a failed disk drops what it fetches, so it must not ask its peers at full speed.
+constexpr Duration kFailedDiskDelay = 5s;
+constexpr Duration kFailedDiskPollInterval = 100ms;
 
 struct PendingChunk {
   TimePoint request_time;
@@ -65,6 +68,11 @@ Task<> PartFetcher::RunTransfer(std::shared_ptr<Transfer> transfer) {
 
 Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
   const PartInfo& info = transfer.entry.part;
+  for (const TimePoint deadline = context_.GetTime() + kFailedDiskDelay;
+       context_.is_disk_failed && context_.GetTime() < deadline;) {
+    co_await SleepFor(context_.runtime.clock, kFailedDiskPollInterval);
+    CO_RETURN_IF_ERROR(CheckStillNeeded(info.id));
+  }
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(info.byte_count));
   if (info.id.GetOrigin() == PartOrigin::kInsert) {

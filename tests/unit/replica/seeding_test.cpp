@@ -37,7 +37,7 @@ class TestNode {
       : runtime_(process.GetRuntime()),
         store_(world
                    .RunTask(PartStore::Open(runtime_, kDirectory, kTestClusterId, kLatestFormats,
-                                            {}, nullptr))
+                                            {}, [](const Status&) {}))
                    .value()),
         context_{runtime_, rpc_, *store_, topology, options, kDirectory, node_id, kIncarnation} {
     for (const proto::Shard& shard : topology->GetMessage().shards()) {
@@ -59,6 +59,7 @@ class TestNode {
   TransferPacer& GetPacer() { return context_.transfers->GetPacer(); }
   void FailDisk() { context_.is_disk_failed = true; }
   TimePoint GetTime() const { return context_.GetTime(); }
+  void SetDiskFailed(bool is_failed) { context_.is_disk_failed = is_failed; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
 
   proto::ReplicaReport GetReport() {
@@ -328,6 +329,22 @@ TEST_F(SeedingTest, ContinuesFromAnotherDonorAtACorruptBlock) {
   ExpectCompleteCopy();
   EXPECT_LE(GetRecipient().GetReport().copied_byte_count(), SumPartSizes() + 2 * kMaxLostBytes);
   EXPECT_EQ(nodes_[donor]->GetReport().quarantined_part_count(), 1);
+}
+
+TEST_F(SeedingTest, FailedDiskDoesNotFloodTheDonors) {
+  StartDonors(0, kMiB);
+  parts_.push_back(MakePart(100, PartOrigin::kInsert));
+  ++version_;
+  for (size_t donor = 1; donor < kDonorCount; ++donor) StorePart(*nodes_[donor], *parts_[0]);
+  processes_[0]->GetDisk().GetOptions().io_error_probability = 1;
+  nodes_[0]->SetDiskFailed(true);
+  for (size_t index = 0; index < kDonorCount; ++index) ApplyManifest(*nodes_[index]);
+  world_.RunFor(20s);
+  EXPECT_LE(SumSentBytes(), 5 * SumPartSizes());
+
+  processes_[0]->GetDisk().GetOptions().io_error_probability = 0;
+  nodes_[0]->SetDiskFailed(false);
+  EXPECT_TRUE(world_.RunUntil([&] { return nodes_[0]->GetReport().missing_part_count() == 0; }));
 }
 
 // A part in a segment is read from memory, as a file is from the page cache.
