@@ -7,6 +7,7 @@
 #include "coordinator/operations/backup_status.h"
 #include "gateway/operation_json.h"
 #include "gateway/read_request.h"
+#include "gateway/removal_check.h"
 #include "gateway/settings_json.h"
 
 namespace waybill {
@@ -23,7 +24,7 @@ Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
     spec.add_shard_ids(*shard_id);
     return OkStatus();
   };
-  return ReadJsonBody(call, reader, {"shards", "dry_run"},
+  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss"},
                       [&](std::string_view key, JsonValue& value) {
                         return key == "shards" ? reader.ReadElements(value, add_shard_id)
                                                : AddBooleanParameter(call, key, value);
@@ -98,6 +99,14 @@ Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings
 
 EndpointResult SubmitOperation(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const auto request, ReadSubmitRequest(call));
+  CO_ASSIGN_OR_RETURN(const bool allows_data_loss,
+                      call.parameters.GetChoice("allow_data_loss", {"false", "true"}));
+  if (request.spec().kind() == proto::OPERATION_KIND_FORGET_NODE) {
+    CO_RETURN_IF_ERROR(
+        co_await PrepareNodeRemoval(call.router, request.spec().node_name(), allows_data_loss));
+  } else if (allows_data_loss) {
+    co_return absl::InvalidArgumentError(R"(only forget_node takes "allow_data_loss")");
+  }
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call.router.CallCoordinator(kSubmitOperationMethod, request));
   // An older coordinator answers with the running operation in these cases too.

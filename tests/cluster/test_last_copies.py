@@ -5,10 +5,12 @@ import os
 import pytest
 
 from harness.backups import export_lines
-from harness.disk_faults import compute_digest, list_part_files
+from harness.disk_faults import compute_digest, list_part_files, list_segment_files
 from harness.events import assert_stored_once
 from harness.operations import (
     add_node_beside,
+    forget_node,
+    get_refusal,
     run_operation,
     save_bulk_events,
 )
@@ -35,7 +37,9 @@ def remove_part_files(cluster, node_names):
     """Stop the nodes, and remove their parts. The caller starts them again."""
     cluster.run_command("local", "stop", *node_names)
     for name in node_names:
-        for path in list_part_files(cluster.get_data_directory(name)):
+        data_directory = cluster.get_data_directory(name)
+        # The segments may still have the inputs of a merged part.
+        for path in list_part_files(data_directory) + list_segment_files(data_directory):
             path.unlink()
 
 
@@ -64,6 +68,41 @@ def test_released_node_keeps_the_last_copy_of_a_live_part(cluster):
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
     assert (report["salvaged_events"], report["lost_events"]) == (len(events), 0)
     assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_forget_keeps_a_node_that_may_have_lost_events(cluster):
+    events, _ = save_merged_part(cluster)
+    replica_names, digests = replace_stopped_node(cluster)
+    lose_parts(cluster, replica_names)
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes", expected_exit_code=1)
+    assert report["salvaged_events"] == 0
+    assert [failure.split(":")[0] for failure in report["failures"]] == ["node-0"]
+    assert "accepted loss" in get_refusal(cluster, "node", "forget", "node-0")
+    cluster.run_command("node", "forget", "node-0", "--allow-data-loss", "--dry-run")
+
+    cluster.start_processes("node-0")
+    wait_for_quarantine(cluster, "node-0", digests)
+    wait_until(
+        lambda: "quarantine restore" in get_refusal(cluster, "node", "forget", "node-0"),
+        "a refusal by the node",
+    )
+    # A repetition collects the copies that have returned.
+    assert cluster.run_json_command("accept-loss", "--shard=1")["salvaged_events"] == len(events)
+    forget_node(cluster, "node-0")
+    assert_stored_once(cluster.get_api("node-1").export_events(), events)
+
+
+def test_forgotten_node_has_deleted_its_parts(cluster):
+    events, _ = save_merged_part(cluster)
+    # A part stores text verbatim unless it ends with digits.
+    cluster.get_api().save_events([events[0] | {"description": "<marker>"}])
+    new_name = add_node_beside(cluster, "node-0")
+    run_operation(cluster, "node", "replace", "node-0", new_name)
+    forget_node(cluster, "node-0")
+    wait_until(lambda: "node-0" not in cluster.get_pids(), "the exit of node-0")
+    data_directory = cluster.get_data_directory("node-0")
+    assert list_part_files(data_directory) == []
+    assert not any(b"<marker>" in path.read_bytes() for path in list_segment_files(data_directory))
 
 
 def test_accept_loss_salvages_many_entries_and_a_partial_file(cluster):

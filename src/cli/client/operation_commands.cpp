@@ -129,15 +129,12 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
   const std::string request_id = options.request_id.empty()
                                      ? fmt::format("{:08x}{:08x}", device(), device())
                                      : options.request_id;
-  const HttpRequest request =
-      MakeJsonRequest(kOperationsTarget, {{"kind", options.kind},
-                                          {"shards", options.shard_ids},
-                                          {"node", options.node_name},
-                                          {"target_node", options.target_node_name},
-                                          {"directory", options.directory},
-                                          {"backup", options.backup_name},
-                                          {"dry_run", options.is_dry_run},
-                                          {"request_id", request_id}});
+  Json body = {{"kind", options.kind},           {"shards", options.shard_ids},
+               {"node", options.node_name},      {"target_node", options.target_node_name},
+               {"directory", options.directory}, {"backup", options.backup_name},
+               {"dry_run", options.is_dry_run},  {"request_id", request_id}};
+  if (options.allows_data_loss) body["allow_data_loss"] = true;
+  const HttpRequest request = MakeJsonRequest(kOperationsTarget, body);
   const std::string retry_hint =
       options.is_dry_run
           ? ""

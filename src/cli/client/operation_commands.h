@@ -17,6 +17,7 @@ struct SubmitOptions {
   std::string backup_name;
   std::string request_id;  // Empty: a random one.
   bool is_dry_run = false;
+  bool allows_data_loss = false;
   bool should_wait = false;
 };
 

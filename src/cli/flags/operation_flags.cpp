@@ -66,9 +66,11 @@ void AddNodeCommands(CommandSet& commands) {
   AddSubmitCommand(commands, group, "undrain", "undrain_node",
                    "Let a drained node receive replicas again")
       .AddNodeArgument("name", "Node name");
-  AddSubmitCommand(commands, group, "forget", "forget_node",
-                   "Permanently remove a node that has no replica")
-      .AddNodeArgument("name", "Node name");
+  SubmitCommand forget = AddSubmitCommand(commands, group, "forget", "forget_node",
+                                          "Permanently remove a node that has no replica");
+  forget.AddNodeArgument("name", "Node name");
+  forget.command.add_flag("--allow-data-loss", forget.options.allows_data_loss,
+                          "Remove it even if its disk may hold the only copies of events");
 
   auto& options = commands.CreateOptions<SafeToStopOptions>();
   CLI::App& command = AddClientCommand(
