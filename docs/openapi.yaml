@@ -342,6 +342,7 @@ paths:
                 backup: {type: string, description: "For restore: the backup's name."}
                 dry_run: {type: boolean, default: false, description: "Returns the plan, and changes nothing."}
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
+                allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
         default: {$ref: "#/components/responses/Error"}
@@ -521,6 +522,7 @@ paths:
                   finished: {type: boolean}
                   salvaged_events: {$ref: "#/components/schemas/Count"}
                   failures: {$ref: "#/components/schemas/Strings"}
+                  removed_parts: {$ref: "#/components/schemas/Strings"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/verify:
@@ -916,6 +918,7 @@ components:
               finished: {type: boolean}
               failure: {$ref: "#/components/schemas/OptionalString"}
               unreadable: {$ref: "#/components/schemas/Count"}
+              unreadable_is_exact: {type: boolean, description: False if a part has lost its footer.}
               readable: {type: integer, format: int64, description: For an inspection.}
               inserted: {type: integer, format: int64, description: For a restore.}
               duplicates: {type: integer, format: int64, description: For a restore.}
