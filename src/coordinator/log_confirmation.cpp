@@ -8,7 +8,7 @@ namespace waybill {
 void LogConfirmation::FollowState(const ClusterState& state) {
   if (!std::exchange(is_loaded_, true)) {
     load_index_ = state.GetIndex();
-    if (!state.IsInitialized()) return;
+    if (!state.IsInitialized() || !state.GetTopology()->HasFeature(kLogConfirmationFeature)) return;
     for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
       unconfirmed_ids_.insert(shard.id());
     }

@@ -211,6 +211,7 @@ Status RequestHandler::CheckLoaded() const {
 }
 
 void RequestHandler::SetPosition(proto::Topology& topology) const {
+  if (!state_.GetTopology()->HasFeature(kLogConfirmationFeature)) return;
   *topology.mutable_position() = state_.GetPositionAt(topology.version());
 }
 

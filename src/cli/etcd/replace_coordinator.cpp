@@ -64,7 +64,7 @@ class Replacer {
       if (clock_.GetTime() >= accepted_time + kRefusalDelay) {
         co_return AddContext(status, fmt::format("refusing to replace {}", options_.old_name));
       }
-      if (clock_.GetTime() >= deadline) {
+      if (clock_.GetTime() >= deadline + deadline_extension_) {
         co_return MakeError(StatusCode::kDeadlineExceeded,
                             "the replacement is incomplete after {} s ({}); repeat the command to "
                             "resume it",
@@ -118,6 +118,8 @@ class Replacer {
     const std::string address(SplitUrlScheme(GetPeerUrl(member)).address);
     if (silence >= kUnreachableRemovalDelay) co_return true;
     if (co_await IsHostReachable(plain_runtime_, address)) co_return true;
+    // A repeated command would start this wait again, so it does not count towards the timeout.
+    deadline_extension_ = kUnreachableRemovalDelay;
     ReportProgress(fmt::format("waiting {} s for etcd's connections to {} to time out",
                                kUnreachableRemovalDelay / 1s, address));
     co_return false;
@@ -238,6 +240,7 @@ class Replacer {
   std::string last_progress_;
   std::set<std::string> reported_progress_;
   std::optional<TimePoint> silent_since_;  // Of an old member that does not serve.
+  Duration deadline_extension_{};
   bool has_checked_names_ = false;
   bool is_done_ = false;
 };
