@@ -49,6 +49,8 @@ class PartitionedBatch {
                         std::vector<uint32_t>& indexes) const;
 
  private:
+  // Starts a new piece unless the shard's last one has room for required_bytes.
+  void AddRow(const Topology& topology, uint32_t index, size_t required_bytes);
   template <typename Visitor>
   void VisitRowIndexes(const Piece& piece, HashRange hash_range, Visitor visitor) const;
 

@@ -207,6 +207,7 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
           : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(build));
   WAYBILL_CHECK(built.ok());
   link->part = built->part;
+  link->identity.commit_version = built->commit_version;
   trace.encoding_end_time = trace.quorum_time = context_.GetTime();
   tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
 }

@@ -20,6 +20,16 @@ struct SortKey {
   bool operator==(const SortKey& other) const { return hash == other.hash && row == other.row; }
 };
 
+// The rows of a batch are views of one buffer, in the client's order.
+std::pair<size_t, const char*> GetArrivalPosition(const SortKey& key) {
+  return {key.batch_index, key.row.GetBytes().data()};
+}
+
+bool IsTie(const SortKey& left, const SortKey& right) {
+  return left.hash == right.hash && left.row.GetTime() == right.row.GetTime() &&
+         left.row.GetShipmentId() == right.row.GetShipmentId();
+}
+
 }  // namespace
 
 StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range,
@@ -46,7 +56,10 @@ StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange
     }
     keys.push_back({row.GetHash(), row, 0});
   }
-  std::sort(keys.begin(), keys.end());
+  // Of equal rows the first stays, since its position orders it among equal times.
+  std::sort(keys.begin(), keys.end(), [](const SortKey& left, const SortKey& right) {
+    return left == right ? GetArrivalPosition(left) < GetArrivalPosition(right) : left < right;
+  });
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
 
   batch->rows_.clear();
@@ -149,18 +162,33 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
     std::stable_sort(keys.begin(), keys.end());
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   }
-  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
+  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size()),
+                  .commit_version = identity.commit_version};
   std::vector<RowView> rows;
   rows.reserve(keys.size());
   std::vector<uint64_t> order_versions;
   order_versions.reserve(keys.size());
-  for (const SortKey& key : keys) {
+  std::vector<size_t> tie_indexes;  // The new rows with the current shipment and time.
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const SortKey& key = keys[index];
     rows.push_back(key.row);
-    order_versions.push_back(
-        batches[key.batch_index]->FindOrderVersion(key.row).value_or(identity.commit_version));
+    const std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
+    order_versions.push_back(version.value_or(identity.commit_version));
     ++group.inserted_counts[key.batch_index];
+    if (!version) tie_indexes.push_back(index);
+    if (index + 1 < keys.size() && IsTie(key, keys[index + 1])) continue;
+    std::ranges::sort(tie_indexes, {},
+                      [&](size_t tie_index) { return GetArrivalPosition(keys[tie_index]); });
+    for (size_t rank = 1; rank < tie_indexes.size(); ++rank) {
+      order_versions[tie_indexes[rank]] += rank;
+      group.commit_version = std::max(group.commit_version, identity.commit_version + rank);
+    }
+    tie_indexes.clear();
   }
-  ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(identity, rows, order_versions)));
+  PartIdentity final_identity = identity;
+  final_identity.commit_version = group.commit_version;
+  ASSIGN_OR_RETURN(group.part,
+                   Part::OpenFromMemory(EncodePart(final_identity, rows, order_versions)));
   return group;
 }
 

@@ -66,9 +66,11 @@ struct GroupPart {
   std::shared_ptr<const Part> part;
   // For each batch, how many of its rows are not in an earlier batch of the group too.
   std::vector<uint64_t> inserted_counts;
+  uint64_t commit_version = 0;  // The highest order version of a new row.
 };
 
-// Encodes the union of the batches' rows, which must not be empty.
+// Encodes the union of the batches' rows, which must not be empty. The new rows of one shipment and
+// time get consecutive order versions from identity.commit_version on, in their order of arrival.
 StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
                                    std::span<const std::shared_ptr<RowBatch>> batches);
 
