@@ -10,6 +10,9 @@ namespace waybill {
 namespace {
 
 // With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
+// A seed of an older release may be promoted without telling a peer.
+constexpr Feature kUnseededPeerFeature{"agreeing without a seeding replica", 3};
+
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kMinHeartbeatInterval = 2ms;
 // A replica that no coordinator has confirmed for this long starts to rely on agreements.
@@ -179,6 +182,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->incarnation = state.incarnation();
     peer->version = state.update().version();
     peer->is_caught_up = state.is_caught_up();
+    peer->is_unseeded = state.is_unseeded();
     peer->can_commit = state.can_commit();
     peer->health = state.health();
     peer->has_failed_disk = state.has_failed_disk();
@@ -203,6 +207,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_replica_id(state_.GetReplicaId());
   state->set_incarnation(context_.incarnation);
   state->set_is_caught_up(state_.IsCaughtUp());
+  state->set_is_unseeded(state_.IsSeeding() && !state_.IsSeeded());
   state->set_can_commit(CheckCanCommit().ok());
   state->set_is_taking_over(is_taking_over_);
   state->set_is_reclaiming_writer_role(IsReclaimingWriterRole());
@@ -247,6 +252,7 @@ Task<> PeerGroup::RunHeartbeats() {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
     const bool needs_agreement = std::exchange(is_agreement_requested_, false) ||
+                                 state_.NeedsSeededWitness() ||
                                  state_.GetCurrentTime() < start_time - kMaxConfirmationAge;
     const bool is_agreed =
         co_await RunHeartbeatRound(needs_agreement ? GetPeers() : ListSilentPeers()) &&
@@ -278,23 +284,40 @@ PeerList PeerGroup::ListSilentPeers() const {
 
 Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
   const LogIndex membership_version = state_.GetMembershipVersion();
-  size_t agreeing_count = 0;
+  std::vector<proto::HeartbeatResponse> responses;
   TaskScope calls;
-  for (Peer* peer : recipients) calls.Spawn(SendHeartbeat(*peer, agreeing_count));
+  for (Peer* peer : recipients) calls.Spawn(SendHeartbeat(*peer, responses));
   while (!calls.IsEmpty()) co_await heartbeat_changed_.Wait();
-  co_return agreeing_count == peers_.size() && state_.GetMembershipVersion() == membership_version;
+  const auto is_accounted_for = [&](const Peer* peer) {
+    const auto is_from_peer = [peer](const proto::HeartbeatResponse& response) {
+      return response.state().replica_id() == peer->replica_id;
+    };
+    const auto lists_peer = [peer](const proto::HeartbeatResponse& response) {
+      return std::ranges::count(response.unseeded_replica_ids(), peer->replica_id) > 0;
+    };
+    // A seed that no replica has seen complete cannot have been promoted, so it need not answer.
+    return std::ranges::any_of(responses, is_from_peer) ||
+           (peer->state == proto::REPLICA_STATE_SEEDING && peer->is_unseeded &&
+            context_.topology->HasFeature(kUnseededPeerFeature) &&
+            std::ranges::all_of(responses, lists_peer));
+  };
+  co_return state_.GetMembershipVersion() ==
+      membership_version&& std::ranges::all_of(peers_, is_accounted_for);
 }
 
-Task<> PeerGroup::SendHeartbeat(Peer& peer, size_t& agreeing_count) {
+Task<> PeerGroup::SendHeartbeat(Peer& peer,
+                                std::vector<proto::HeartbeatResponse>& agreeing_responses) {
+  const bool is_witness = state_.IsSeeded() && peer.state != proto::REPLICA_STATE_SEEDING;
   const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
   peer.is_responding = response.ok();
+  if (response.ok() && is_witness) state_.MarkSeededWitness();
   // A replica that is seeding in its own topology has never acknowledged a write.
   if (response.ok() &&
       (response->state().is_caught_up() || peer.state == proto::REPLICA_STATE_SEEDING) &&
       response->membership_digest() == ComputeMembershipDigest() &&
       response->state().update().version() <= state_.GetVersion() &&
       state_.IsSameHistory(response->state().update(), response->state().entry_digest())) {
-    ++agreeing_count;
+    agreeing_responses.push_back(*response);
   }
   heartbeat_changed_.NotifyAll();
 }

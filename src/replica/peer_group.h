@@ -20,6 +20,7 @@ struct Peer {
   LogIndex version = 0;
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
   bool is_caught_up = false;
+  bool is_unseeded = false;
   bool can_commit = false;
   bool has_failed_disk = false;
   bool is_taking_over = false;
@@ -153,7 +154,8 @@ class PeerGroup {
   PeerList ListSilentPeers() const;
   // Returns whether every peer agreed with this replica on the membership and the version.
   Task<bool> RunHeartbeatRound(PeerList recipients);
-  Task<> SendHeartbeat(Peer& peer, size_t& agreeing_count);
+  // Adds the response to agreeing_responses if the peer agrees on the membership and the version.
+  Task<> SendHeartbeat(Peer& peer, std::vector<proto::HeartbeatResponse>& agreeing_responses);
 
   NodeContext& context_;
   ShardState& state_;

@@ -156,6 +156,9 @@ proto::ListPartsResponse Replica::ListParts() const {
 Task<Status> Replica::FillResponse(proto::HeartbeatRequest /*request*/,
                                    proto::HeartbeatResponse& response) {
   response.set_membership_digest(peers_.ComputeMembershipDigest());
+  for (const Peer* peer : peers_.GetPeers()) {
+    if (peer->is_unseeded) response.add_unseeded_replica_ids(peer->replica_id);
+  }
   co_return OkStatus();
 }
 
