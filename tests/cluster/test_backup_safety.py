@@ -95,11 +95,43 @@ def test_upgraded_nodes_do_not_trust_release_1_coordinators(new_cluster, tmp_pat
     assert "lacks its descriptor" in get_failure(cluster, "restore", directory, name)
 
 
-def test_backup_waits_for_a_paused_release_1_copier(new_cluster, tmp_path):
-    cluster, directory = new_cluster, tmp_path / "backups"
-    start_release_1_cluster(cluster, "--shards", 1)
-    save_bulk_events(cluster)
-    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"))
+@pytest.fixture
+def mixed_cluster(new_cluster):
+    """One shard of release 1 nodes, with upgraded coordinators."""
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    save_bulk_events(new_cluster)
+    restart_processes(new_cluster, BINARY_PATH, *new_cluster.list_processes("coordinator"))
+    return new_cluster
+
+
+def test_release_1_copier_of_a_cancelled_backup_does_not_damage_the_next(mixed_cluster, tmp_path):
+    cluster, directory = mixed_cluster, tmp_path / "backups"
+    with contextlib.ExitStack() as pause:
+        with limit_transfers(cluster):
+            operation_id = submit_operation(cluster, "backup", directory)
+            name = wait_until(lambda: find_copier(cluster, directory), "a staged part")
+            pause.enter_context(cluster.pause_processes(name))
+        cancel_operation(cluster, operation_id)
+        operation_id = submit_operation(cluster, "backup", directory)
+        time.sleep(2)  # For a copy, which must not happen.
+    wait_for_operation(cluster, operation_id)
+    wait_until(lambda: not find_copier(cluster, directory), "the end of the cancelled task")
+    run_waybill("backup", "verify", directory)
+
+
+def test_takeover_does_not_fail_a_backup_beside_a_dead_release_1_node(mixed_cluster, tmp_path):
+    cluster, directory = mixed_cluster, tmp_path / "backups"
+    cluster.kill_processes("node-2")
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "backup", directory)
+        wait_until(lambda: find_copier(cluster, directory), "a staged part")
+        coordinators = cluster.get_status()["coordinators"]
+        cluster.kill_processes(*[row["name"] for row in coordinators if row["active"]])
+    wait_for_operation(cluster, operation_id)
+
+
+def test_backup_waits_for_a_paused_release_1_copier(mixed_cluster, tmp_path):
+    cluster, directory = mixed_cluster, tmp_path / "backups"
     with contextlib.ExitStack() as pause:
         with limit_transfers(cluster):
             operation_id = submit_operation(cluster, "backup", directory)

@@ -5,12 +5,15 @@
 #include "coordinator/operations/backup_status.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr int kMaxTasksPerNode = 2;
 constexpr Duration kSchedulingInterval = 200ms;
+// Longer than the lease of a task.
+constexpr Duration kDrainTimeout = 15s;
 constexpr int kMaxFileErrorCount = 12;
 constexpr size_t kMaxFileErrorSize = 2 * kKiB;
 
@@ -35,6 +38,32 @@ NodeSet PreferUpgradedNodes(const ClusterView& view, const NodeSet& nodes) {
   return upgraded_nodes.empty() ? nodes : upgraded_nodes;
 }
 
+// Unlike the abort of a backup, this task stops the others without touching the directory.
+proto::BackupTaskRequest MakeStopRequest(uint64_t request_id) {
+  proto::BackupTaskRequest request;
+  request.set_request_id(request_id);
+  request.set_kind(proto::BACKUP_TASK_KIND_ABORT_RESTORE);
+  return request;
+}
+
+Task<> StopTasks(BackupTaskClient& client, NodeId node_id, std::vector<uint64_t> request_ids) {
+  for (Status last_error; const uint64_t request_id : request_ids) {
+    (co_await client.RunOnNode(node_id, MakeStopRequest(request_id), last_error)).IgnoreError();
+  }
+}
+
+// The request ids of the backups that have failed or were cancelled since the last successful one.
+std::vector<uint64_t> ListAbortedBackups(const ClusterView& view) {
+  std::vector<uint64_t> request_ids;
+  for (const auto& [id, operation] : view.operations) {
+    if (operation.spec().kind() != proto::OPERATION_KIND_BACKUP || !HasFinished(operation))
+      continue;
+    request_ids.push_back(operation.request_id());
+    if (operation.state() == proto::OPERATION_STATE_DONE) request_ids.clear();
+  }
+  return request_ids;
+}
+
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
@@ -53,32 +82,40 @@ BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
 }
 
 Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& last_error) {
+  const bool is_backup = request.kind() == proto::BACKUP_TASK_KIND_COPY_RANGE;
+  // Their staged files are gone already, so they must end before this backup verifies any part.
+  if (is_backup) co_await DrainRelease1Nodes(ListAbortedBackups(client_.MakeView()));
   TaskScope tasks;
   while (error_.ok() && CountDoneRanges() < ranges_.size()) {
     file_errors_ = ListFileErrors();  // The next attempt at a range replaces its report.
     StartTasks(request, last_error, tasks);
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
-  if (!error_.ok() || request.kind() != proto::BACKUP_TASK_KIND_COPY_RANGE) co_return error_;
-  co_return co_await StopRelease1Copiers(std::move(request), last_error);
-}
-
-Task<Status> BackupRanges::StopRelease1Copiers(proto::BackupTaskRequest request,
-                                               Status& last_error) {
-  // Unlike the abort of a backup, this task stops the others without touching the directory.
-  request.set_kind(proto::BACKUP_TASK_KIND_ABORT_RESTORE);
-  std::vector<NodeId> node_ids;
-  for (const ClusterView view = client_.MakeView(); const NodeId id : view.nodes.GetIds()) {
-    if (RunsRelease1(*view.nodes[id].process) &&
-        (abandoned_node_ids_.contains(id) || (is_resumed_ && !view.ListShardsOfNode(id).empty()))) {
-      node_ids.push_back(id);
-    }
-  }
-  for (const NodeId id : node_ids) {
-    CO_RETURN_IF_ERROR(AddContext(co_await client_.RunOnNode(id, request, last_error),
-                                  "a node with release 1 may still be copying a part"));
+  if (!error_.ok() || !is_backup) co_return error_;
+  if (is_resumed_) co_await DrainRelease1Nodes(std::vector(1, request.request_id()));
+  for (const NodeId id : abandoned_node_ids_) {
+    if (!RunsRelease1(*client_.MakeView().GetTopology().FindProcess(id))) continue;
+    const Status status =
+        co_await client_.RunOnNode(id, MakeStopRequest(request.request_id()), last_error);
+    CO_RETURN_IF_ERROR(AddContext(status, "a node with release 1 may still be copying a part"));
   }
   co_return OkStatus();
+}
+
+// Any of the nodes may have a task, but one that stays silent is more likely down. If it is paused,
+// its task's lease has ended by the time that it resumes.
+Task<> BackupRanges::DrainRelease1Nodes(std::vector<uint64_t> request_ids) {
+  if (request_ids.empty()) co_return;
+  std::set<NodeId> node_ids;
+  for (const ClusterView view = client_.MakeView(); const ShardView& shard : view.shards) {
+    for (const ReplicaView& replica : shard.replicas) {
+      const NodeId id = replica.GetNodeId();
+      if (RunsRelease1(*view.nodes[id].process)) node_ids.insert(id);
+    }
+  }
+  TaskGroup tasks;
+  for (const NodeId id : node_ids) tasks.Spawn(StopTasks(client_, id, request_ids));
+  co_await tasks.WaitForAll(clock_, clock_.GetTime() + kDrainTimeout);
 }
 
 void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& last_error,
@@ -137,7 +174,6 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
                              proto::BackupTaskRequest request, Status& last_error) {
   *request.mutable_range() = range.report.range();
   const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
-  const uint64_t initial_part_count = request.range().counts().copied_part_count();
   ++task_counts_[node.id()];
   const Status status = co_await client_.RunTask(node, std::move(request), range.report);
   --task_counts_[node.id()];
@@ -148,8 +184,9 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
   last_error = status;
   proto::BackupTaskResponse& report = range.report;
   if (!report.is_finished()) abandoned_node_ids_.insert(node.id());
-  // Under load every attempt finds new parts, so copying one is not enough.
-  const bool has_backup_progressed = report.counts().copied_part_count() > initial_part_count &&
+  // Copied parts are no measure: under load every attempt finds new ones, and a node may crash
+  // before it reports them.
+  const bool has_backup_progressed = report.has_remaining_byte_count() &&
                                      report.remaining_byte_count() < range.min_remaining_byte_count;
   if (has_backup_progressed) range.min_remaining_byte_count = report.remaining_byte_count();
   // The parts that a backup has copied stay in the directory, but a restore repeats its last rows.

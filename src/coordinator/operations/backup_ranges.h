@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "coordinator/operations/backup_task_client.h"
 
@@ -17,8 +18,7 @@ class BackupRanges {
   // If progress has no ranges, it starts from the beginning.
   BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
 
-  // request lacks only the range. Keeps the cause of the last failed attempt in last_error. After
-  // a backup's tasks have succeeded, no node can damage their files.
+  // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
 
   // A bounded sample of the files that the tasks of a restore could not read.
@@ -43,7 +43,8 @@ class BackupRanges {
   void StartTasks(const proto::BackupTaskRequest& request, Status& last_error, TaskScope& tasks);
   void CutRange(RangeState& range, uint64_t last_hash);
   NodeId ChooseNode(NodeSet nodes, const RangeState& range) const;
-  Task<Status> StopRelease1Copiers(proto::BackupTaskRequest request, Status& last_error);
+  // Asks each release 1 node to stop the tasks of these operations, for a limited time.
+  Task<> DrainRelease1Nodes(std::vector<uint64_t> request_ids);
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
                  Status& last_error);
   size_t CountDoneRanges() const;
