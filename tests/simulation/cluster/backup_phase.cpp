@@ -62,7 +62,7 @@ class BackupPhase {
     for (const auto& [path, bytes] : disk_.GetDurableFiles()) {
       if (IsPartPath(path)) paths.push_back(path);
     }
-    if (paths.empty() || has_release_1_) return;
+    if (paths.empty() || has_release_1_nodes_) return;
     const std::string path = run_.random.DrawElement(paths);
     run_.random.DrawBool(0.2)
         ? disk_.EraseFile(path)
@@ -105,22 +105,29 @@ class BackupPhase {
     process.Resume();
   }
 
+  Task<StatusOr<uint64_t>> SubmitOperation(proto::OperationSpec spec) {
+    const StatusOr<uint64_t> id = co_await run_.operation_client.SubmitOperation(spec);
+    start_cutoff_us_ = run_.model.GetIngestCutoff();
+    co_return id;
+  }
+
   // Returns the finished operation, or null if its request or the run has failed.
   const proto::Operation* RunOperation(proto::OperationKind kind) {
     proto::OperationSpec spec;
     spec.set_kind(kind);
     spec.set_directory(kBackupPath);
-    !has_release_1_&& run_.random.DrawBool(0.7) ? run_.fault_injector.StartFaults()
-                                                : run_.fault_injector.StartAimedFaults();
+    !has_release_1_coordinators_&& run_.random.DrawBool(0.7)
+        ? run_.fault_injector.StartFaults()
+        : run_.fault_injector.StartAimedFaults();
     run_.workload.StartClients();
     std::optional<StatusOr<uint64_t>> id;
     TaskScope request;
-    request.Spawn(World::StoreResult(run_.operation_client.SubmitOperation(spec), id));
+    request.Spawn(World::StoreResult(SubmitOperation(spec), id));
     const auto has_finished = [&] {
       return id.has_value() && run_.operation_checker.ListUnfinishedIds().empty();
     };
-    if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() && !has_release_1_ &&
-        run_.random.DrawBool(0.5)) {
+    if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() &&
+        !has_release_1_coordinators_ && run_.random.DrawBool(0.5)) {
       PauseCopier(has_finished);
     }
     run_.RunFor(run_.random.DrawDuration(kFaultDuration));
@@ -167,7 +174,10 @@ class BackupPhase {
                                          contents.error);
     }
     for (const ModelEvent* event : expected_events) {
-      if (contents.events.contains(event) || run_.model.HasExpired(*event)) continue;
+      const bool may_be_omitted =
+          run_.model.HasExpired(*event) &&
+          (has_release_1_coordinators_ || event->GetRow().GetTime() < start_cutoff_us_);
+      if (contents.events.contains(event) || may_be_omitted) continue;
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
     is_latest_intact_ = true;
@@ -193,8 +203,14 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
-  // Release 1 reuses a damaged file, and its superseded copier may publish one.
-  const bool has_release_1_ = run_.cluster.GetNodes().front()->may_run_release_1;
+  // Such a node reuses a damaged file.
+  const bool has_release_1_nodes_ = run_.cluster.GetNodes().front()->may_run_release_1;
+  // Such a coordinator lets events expire during a backup, and commits it while a superseded
+  // release 1 copier may still publish a damaged file.
+  const bool has_release_1_coordinators_ = std::ranges::any_of(
+      run_.cluster.GetServers(),
+      [](const Server& server) { return !server.IsNode() && server.may_run_release_1; });
+  int64_t start_cutoff_us_ = kNoCutoff;  // Not below the cutoff at the last operation's start.
   bool is_latest_intact_ = false;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSampleInterval = 20ms;
 constexpr int kMinMixedWorkloadCount = 3;
 constexpr double kReleaseChangeProbability = 0.3;
+// Only upgraded coordinators protect a backup from faults of release 1 nodes.
+constexpr double kUpgradedBackupProbability = 0.7;
 constexpr double kLateRollbackProbability = 0.05;
 
 // Each check of the disks visits every event, so a run of hours needs few of both.
@@ -80,8 +82,10 @@ class MixedRun {
     std::erase(faults.phases, Phase::kDuplicateProcess);
     selector_.SetProbabilities(kReleaseChangeProbability, kReleaseChangeProbability);
     RunSteps(run_, ListPhaseSteps(faults));
+    if (run_.random.DrawBool(kUpgradedBackupProbability)) UpgradeCoordinators();
     client_.StartRandomActions(/*may_finalize=*/false);
     RunFaultsAndConverge(CheckBackups);
+    for (Server& server : run_.cluster.GetServers()) server.may_run_release_1 = true;
     RunSteps(run_, {CheckFinalContents});
     for (const auto& [name, count] : CounterMap(run_.world.GetCounters())) {
       if (name.starts_with("fault.") || name.starts_with("recovery.") ||
@@ -89,6 +93,18 @@ class MixedRun {
         run_.world.IncrementCounter("before_finalize." + name, count);
       }
     }
+  }
+
+  // They do not roll back until may_run_release_1 is set again.
+  void UpgradeCoordinators() {
+    for (Server& server : run_.cluster.GetServers()) {
+      if (server.IsNode()) continue;
+      server.may_run_release_1 = false;
+      if (!server.runs_release_1) continue;
+      server.process.Crash();
+      run_.cluster.StartServer(server);
+    }
+    run_.WaitUntilReady();
   }
 
   void FinalizeUnderFaults() {

@@ -58,6 +58,7 @@ Release ReleaseSelector::SelectRelease(Server& server) {
   if (const auto next_release = next_releases_.extract(server.GetName())) {
     should_change = server.runs_release_1 != (next_release.mapped() == Release::kFirst);
   }
+  if (!server.may_run_release_1) should_change = server.runs_release_1;
   if (should_change) {
     server.runs_release_1 = !server.runs_release_1;
     const std::string_view change = server.runs_release_1 ? "rollback" : "upgrade";
