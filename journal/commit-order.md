@@ -24,7 +24,8 @@ and a backup. This one stays. Its first form did not keep the version in the man
 A backup's versions may exceed the log index of a younger target, whose own writes would then sort
 before the restored ones. An offset in the topology would need a log record and a wait for all writers.
 Instead, foreign versions map into epoch 0, which no cluster uses. That keeps the order through 15
-successive restores and 15 recoveries; beyond that, only the order of the oldest ties may change.
+successive restores and 15 recoveries. Beyond that, and where the target has ties already, a restore
+[looks up the ties](bug-reinserted-rows-reorder-ties.md).
 
 ## Cost
 

@@ -325,9 +325,9 @@ Status BackupDirectory::CheckPartIsPresent(const PartInfo& info) const {
                    info.byte_count);
 }
 
-std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info) const {
-  return Part::OpenFromFile(*file_system_, std::make_shared<PartCache>(PartCacheLimits{}),
-                            GetPartPath(info), cluster_id_, info);
+std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info,
+                                                      std::shared_ptr<PartCache> cache) const {
+  return Part::OpenFromFile(*file_system_, std::move(cache), GetPartPath(info), cluster_id_, info);
 }
 
 std::string BackupDirectory::MakeStagingPrefix(std::string_view name, uint64_t nonce) {

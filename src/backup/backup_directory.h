@@ -72,7 +72,9 @@ class BackupDirectory {
   // Fails unless the part has a file of the right size.
   Status CheckPartIsPresent(const PartInfo& info) const;
   // Performs no I/O. A read of the result keeps its file open.
-  std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
+  std::shared_ptr<const Part> OpenPart(
+      const PartInfo& info,
+      std::shared_ptr<PartCache> cache = std::make_shared<PartCache>(PartCacheLimits{})) const;
 
   // Begins the name of each file that one writer stages for a backup.
   static std::string MakeStagingPrefix(std::string_view name, uint64_t nonce);

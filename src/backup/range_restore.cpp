@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "backup/backup_reader.h"
+#include "backup/restore_order.h"
 #include "common/log.h"
 #include "repair/quarantine_restore.h"
 
@@ -45,6 +46,7 @@ class RangeRestore {
     const bool is_foreign =
         backup.descriptor.cluster_id() != context_.node.topology->GetClusterId();
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
+    RestoreOrder order(context_, backup.descriptor, start_version_);
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
@@ -57,7 +59,9 @@ class RangeRestore {
       }));
       ReportFileErrors(batch.file_errors);
       if (is_foreign) {
-        for (uint64_t& version : batch.rows.order_versions) version = ImportOrderVersion(version);
+        const bool may_have_ties =
+            !earlier_entries_.empty() && CountEarlierRows(batch.rows.bytes) > 0;
+        CO_RETURN_IF_ERROR(co_await order.ImportRows(batch.rows, may_have_ties));
       }
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <set>
 
 #include "manifest/api_keys.h"
@@ -265,6 +266,15 @@ void ClusterSurvey::RecoverReplicas(const Topology& topology, uint64_t epoch, pr
       add_replica(process, /*was_holder=*/false);
     }
   }
+  // The replicas restore in this order, so that the committed copy of a row precedes a failed
+  // attempt at it on a node that was cut off.
+  const auto get_highest_index = [&](ReplicaId id) {
+    const auto replica =
+        std::ranges::find(shard.replicas(), id, &proto::ReplicaAssignment::replica_id);
+    return FindNode(*topology.FindProcess(replica->node_id()))->highest_index();
+  };
+  std::ranges::stable_sort(*shard.mutable_restoring_replica_ids(), std::greater(),
+                           get_highest_index);
 }
 
 proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {

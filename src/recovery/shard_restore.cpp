@@ -74,7 +74,17 @@ class QuarantineRestore {
       return restored_ids_.contains(entry.id) ||
              GetEpoch(entry.record.part_id.incarnation) >= scope_.end_epoch;
     });
+    // The first copy of a row gives it its order. The entries are taken from the back, and those of
+    // failed attempts wait for a later listing, so that the copy which committed comes first.
+    std::ranges::stable_sort(entries_, {}, [](const auto& entry) { return entry.record.time_us; });
     ReportEntryCount();
+    const auto is_uncommitted = [](const QuarantineEntry& entry) {
+      return entry.record.cause.reason == QuarantineReason::kUncommitted;
+    };
+    const auto is_untried = [&](const QuarantineEntry& entry) {
+      return !is_uncommitted(entry) && !failed_ids_.contains(entry.id);
+    };
+    if (std::ranges::any_of(entries_, is_untried)) std::erase_if(entries_, is_uncommitted);
     co_return OkStatus();
   }
 
@@ -113,6 +123,7 @@ class QuarantineRestore {
         restored_ids_.insert(entry.id);
         ReportEntryCount();
       } else {
+        if (!is_write_error) failed_ids_.insert(entry.id);
         (IsFileAccessError(status) && !is_write_error ? read_error_ : error_)
             .Update(AddContext(status, "entry " + entry.id));
       }
@@ -125,6 +136,7 @@ class QuarantineRestore {
   const RowWriter write_rows_;
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
+  std::set<std::string> failed_ids_;  // Of the entries that could not be read.
   uint64_t inserted_count_ = 0;
   Status error_;
   Status read_error_;
@@ -144,9 +156,20 @@ HashRangeSet ListUnrestoredRanges(const NodeContext& context) {
   return ranges;
 }
 
+// The replicas restore one after the other, the most recent first. One that was cut off may have a
+// failed attempt at a row whose committed copy is on the others.
+bool IsPrecededByRestoringReplica(const NodeContext& context, const ShardState& shard) {
+  const proto::Shard* const message = context.topology->FindShard(shard.GetShardId());
+  return message != nullptr && IsRestoringReplica(*message, shard.GetReplicaId()) &&
+         message->restoring_replica_ids(0) != shard.GetReplicaId();
+}
+
 }  // namespace
 
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
+  while (IsPrecededByRestoringReplica(context, shard)) {
+    co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
+  }
   QuarantineRestore restore(context,
                             {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
                             std::move(write_rows));

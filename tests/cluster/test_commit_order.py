@@ -1,6 +1,9 @@
 """Events of one shipment with equal times are ordered by commit."""
 
+import shutil
+
 from harness.cluster import reserve_cluster
+from harness.commands import run_tool
 from harness.etcd import erase_etcd
 from harness.events import make_event, make_shipment_id
 from harness.upgrades import finalize_upgrade, replace_binary, start_release_1_cluster
@@ -72,6 +75,39 @@ def test_order_survives_a_restore_into_a_younger_cluster(cluster, tmp_path):
         target.run_command("restore", tmp_path / "backups", "--wait")
         save_ties(target.get_api(), shipment_id, events)
         assert_order(target.get_api(), events)
+
+
+def test_order_survives_a_failback(cluster, tmp_path):
+    shipment_id, events = make_shipment_id(), []
+    save_ties(cluster.get_api(), shipment_id, events)
+    cluster.run_command("backup", tmp_path / "primary", "--wait")
+    with reserve_cluster(tmp_path / "standby") as standby:
+        standby.bring_up("--shards", 1)
+        standby.run_command("restore", tmp_path / "primary", "--wait")
+        save_ties(standby.get_api(), shipment_id, events)
+        standby.run_command("backup", tmp_path / "secondary", "--wait")
+    cluster.run_command("restore", tmp_path / "secondary", "--wait")
+    save_ties(cluster.get_api(), shipment_id, events)
+    assert_order(cluster.get_api(), events)
+
+
+def test_order_survives_a_restore_into_a_snapshot(new_cluster, tmp_path):
+    cluster, shipment_id, events = new_cluster, make_shipment_id(), []
+    cluster.bring_up("--shards", 1)
+    save_ties(cluster.get_api(), shipment_id, events)
+    cluster.run_command("local", "down")
+    run_tool("cp", "--archive", "--sparse=always", cluster.directory, tmp_path / "snapshot")
+    cluster.bring_up()
+    save_ties(cluster.get_api(), make_shipment_id(), [], count=200)  # Advances the log.
+    save_ties(cluster.get_api(), shipment_id, events)
+    cluster.run_command("backup", tmp_path / "backups", "--wait")
+    cluster.run_command("local", "down")
+    shutil.rmtree(cluster.directory)
+    shutil.move(tmp_path / "snapshot", cluster.directory)
+    cluster.bring_up()
+    cluster.run_command("restore", tmp_path / "backups", "--wait")
+    save_ties(cluster.get_api(), shipment_id, events)
+    assert_order(cluster.get_api(), events)
 
 
 def test_cursor_of_release_1_stays_valid(new_cluster):

@@ -1,0 +1,185 @@
+#include "backup/restore_order.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "repair/tie_order.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kMissingPartTimeout = 5s;
+constexpr Duration kPollInterval = 20ms;
+constexpr size_t kMaxOpenPartCount = 256;
+constexpr size_t kMaxOpenFileCount = 16;
+// Keeps a job far below its timeout on a slow file system.
+constexpr size_t kGroupsPerJob = 64;
+
+// Consecutive rows of a batch that are ties.
+struct TieGroup {
+  size_t first_index = 0;
+  size_t end_index = 0;
+  TieMap source_ties;
+  TieMap stored_ties;
+};
+
+bool AreTies(RowView left, RowView right) {
+  return left.GetTime() == right.GetTime() && left.GetShipmentId() == right.GetShipmentId();
+}
+
+// The groups for which ImportOrderVersion may not suffice. Blocks.
+StatusOr<std::vector<TieGroup>> ListTieGroups(const ReinsertedRows& batch,
+                                              const std::vector<VisiblePart>& stored_parts) {
+  const std::vector<RowView> rows = SplitRows(batch.bytes);
+  std::vector<TieGroup> groups;
+  for (size_t index = 0; index < rows.size();) {
+    TieGroup group{.first_index = index};
+    const RowView row = rows[index];
+    for (const auto& [part, visible_range] : stored_parts) {
+      if (!visible_range.Contains(row.GetHash())) continue;
+      RETURN_IF_ERROR(AddTies(*part, row, group.stored_ties));
+    }
+    bool needs_ties = false;
+    for (; index < rows.size() && AreTies(rows[index], row); ++index) {
+      const uint64_t version = batch.order_versions[index];
+      group.source_ties.emplace(rows[index].GetBytes(), version);
+      if (group.stored_ties.contains(rows[index].GetBytes())) continue;
+      needs_ties |= !group.stored_ties.empty() || LosesOrderInImport(version);
+    }
+    group.end_index = index;
+    if (needs_ties) groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+}  // namespace
+
+// Finds ties in all parts of a backup. It skips damage, which BackupReader reports. Blocking.
+class BackupTieReader {
+ public:
+  BackupTieReader(BackupDirectory directory, std::string name, proto::BackupDescriptor descriptor)
+      : directory_(std::move(directory)),
+        name_(std::move(name)),
+        descriptor_(std::move(descriptor)) {}
+
+  // ties must not be empty.
+  Status CompleteTies(TieMap& ties) {
+    const RowView row(ties.begin()->first.data());
+    RETURN_IF_ERROR(LoadEntries(row.GetHash()));
+    for (const ManifestEntry& entry : entries_) {
+      if (!entry.visible_range.Contains(row.GetHash()) ||
+          !entry.part.time_range.Contains(row.GetTime())) {
+        continue;
+      }
+      if (parts_.size() > kMaxOpenPartCount) parts_.clear();
+      std::shared_ptr<const Part>& part = parts_[entry.part.id];
+      if (!part) part = directory_.OpenPart(entry.part, cache_);
+      if (const Status status = AddTies(*part, row, ties); IsRetryable(status)) return status;
+    }
+    return OkStatus();
+  }
+
+ private:
+  Status LoadEntries(uint64_t hash) {
+    if (hash_range_.Contains(hash)) return OkStatus();
+    for (const proto::BackupManifestReference& reference : descriptor_.manifests()) {
+      if (!FromProto(reference.hash_range()).Contains(hash)) continue;
+      ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name_, reference));
+      hash_range_ = FromProto(reference.hash_range());
+      entries_.clear();
+      for (const auto& entry : manifest.entries()) entries_.push_back(FromProto(entry));
+    }
+    return OkStatus();
+  }
+
+  const BackupDirectory directory_;
+  const std::string name_;
+  const proto::BackupDescriptor descriptor_;
+  HashRange hash_range_ = HashRange::MakeEmpty();  // Of entries_.
+  std::vector<ManifestEntry> entries_;
+  const std::shared_ptr<PartCache> cache_ =
+      std::make_shared<PartCache>(PartCacheLimits{.open_file_count = kMaxOpenFileCount});
+  std::map<PartId, std::shared_ptr<const Part>> parts_;
+};
+
+RestoreOrder::RestoreOrder(const BackupTaskContext& context,
+                           const proto::BackupDescriptor& descriptor, LogIndex start_version)
+    : context_(context),
+      start_version_(start_version),
+      reader_(context.worker.MakeShared<BackupTieReader>(context.directory, context.name,
+                                                         descriptor)) {}
+
+// A part is missing for a moment if this replica was slow to fetch it.
+Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds bounds) {
+  Clock& clock = context_.node.runtime.clock;
+  for (const TimePoint deadline = clock.GetTime() + kMissingPartTimeout;;) {
+    CO_ASSIGN_OR_RETURN(const ShardState* const state, context_.FindState(bounds.hash_range, 0));
+    std::vector<VisiblePart> parts;
+    std::optional<PartId> missing_id;
+    const SearchIndex& index = state->GetIndex().GetSearchIndex();
+    for (const LivePart* part : index.SelectByRanges(bounds.hash_range, bounds.time_range)) {
+      if (part->stored) {
+        parts.push_back(part->Pin());
+      } else if (!part->merge_inputs.empty()) {
+        for (const LivePart& input : part->merge_inputs) parts.push_back(input.Pin());
+      } else if (part->entry.insert_versions.first <= start_version_) {
+        missing_id = part->entry.part.id;
+      }
+    }
+    if (!missing_id) co_return parts;
+    if (clock.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} lacks part {}",
+                          state->GetShardId(), *missing_id);
+    }
+    co_await SleepFor(clock, kPollInterval);
+  }
+}
+
+Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows, bool may_have_stored_ties) {
+  std::vector<TieGroup> groups;
+  if (may_have_stored_ties || std::ranges::any_of(rows.order_versions, LosesOrderInImport)) {
+    std::vector<VisiblePart> parts;
+    if (may_have_stored_ties) {
+      RowBounds bounds;
+      for (const RowView row : SplitRows(rows.bytes)) {
+        bounds.IncludeRow(row.GetHash(), row.GetTime());
+      }
+      CO_ASSIGN_OR_RETURN(parts, co_await PinStoredParts(bounds));
+    }
+    auto listed = co_await RunOnWorker(
+        context_.node.runtime.workers, Lane::kBackfill,
+        [rows, parts = std::move(parts)] { return ListTieGroups(rows, parts); });
+    if (!listed.ok()) {
+      co_return MakeError(StatusCode::kUnavailable, "cannot read the replica: {}", listed.status());
+    }
+    groups = *std::move(listed);
+  }
+  const std::vector<uint64_t> source_versions = rows.order_versions;
+  for (uint64_t& version : rows.order_versions) version = ImportOrderVersion(version);
+  while (!groups.empty()) {
+    std::vector<TieGroup> job_groups;
+    for (; !groups.empty() && job_groups.size() < kGroupsPerJob; groups.pop_back()) {
+      job_groups.push_back(std::move(groups.back()));
+    }
+    auto complete_groups =
+        [reader = reader_,
+         job_groups = std::move(job_groups)]() mutable -> StatusOr<std::vector<TieGroup>> {
+      for (TieGroup& group : job_groups) RETURN_IF_ERROR(reader->CompleteTies(group.source_ties));
+      return std::move(job_groups);
+    };
+    CO_ASSIGN_OR_RETURN(const std::vector<TieGroup> completed_groups,
+                        co_await context_.worker.RunJob(std::move(complete_groups)));
+    for (const TieGroup& group : completed_groups) {
+      const auto versions = ImportTies(group.source_ties, group.stored_ties);
+      for (size_t index = group.first_index; index < group.end_index; ++index) {
+        rows.order_versions[index] = versions.at(source_versions[index]);
+      }
+    }
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "backup/task_context.h"
+#include "repair/reinserted_rows.h"
+
+namespace waybill {
+
+class BackupTieReader;
+
+// Gives the rows of another cluster's backup their order versions in this one. See
+// journal/commit-order.md.
+class RestoreOrder {
+ public:
+  // start_version is a log index before the restore's first insert.
+  RestoreOrder(const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
+               LogIndex start_version);
+
+  // Looks up the rows' ties in this node's replica only if may_have_stored_ties.
+  Task<Status> ImportRows(ReinsertedRows& rows, bool may_have_stored_ties);
+
+ private:
+  Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(RowBounds bounds);
+
+  const BackupTaskContext& context_;
+  const LogIndex start_version_;
+  const std::shared_ptr<BackupTieReader> reader_;
+};
+
+}  // namespace waybill

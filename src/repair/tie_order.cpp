@@ -1,0 +1,63 @@
+#include "repair/tie_order.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "repair/reinserted_rows.h"
+
+namespace waybill {
+namespace {
+
+// ImportOrderVersion does not tell this epoch from later ones.
+constexpr uint64_t kLastImportedEpoch = 15;
+
+}  // namespace
+
+Status AddTies(const Part& part, RowView row, TieMap& ties) {
+  const PartInfo& info = part.GetInfo();
+  if (!info.hash_range.Contains(row.GetHash()) || !info.time_range.Contains(row.GetTime())) {
+    return OkStatus();
+  }
+  const ShipmentScan scan{row.GetShipmentId(), row.GetHash(), {row.GetTime(), row.GetTime()}};
+  return part.ScanShipment(scan, ReadMode::kBlocking, [&](const StampedRow& tie) {
+    ties.emplace(tie.GetBytes(), tie.stamp.order_version);
+    return true;
+  });
+}
+
+bool LosesOrderInImport(uint64_t version) {
+  return GetEpoch(version) >= kLastImportedEpoch ||
+         (version != 0 && ImportOrderVersion(version) == 0);
+}
+
+std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap& stored_ties) {
+  std::map<uint64_t, uint64_t> versions;
+  std::map<uint64_t, uint64_t> stored_versions;
+  for (const auto& [row, version] : source_ties) {
+    versions[version] = ImportOrderVersion(version);
+    if (const auto stored = stored_ties.find(row); stored != stored_ties.end()) {
+      stored_versions[version] = std::max(stored_versions[version], stored->second);
+    }
+  }
+  // The versions that lose their order start from one value, and the last loop separates them.
+  for (auto& [version, result] : versions) {
+    if (GetEpoch(version) >= kLastImportedEpoch) {
+      result = ImportOrderVersion(GetFirstIndex(kLastImportedEpoch));
+    }
+  }
+  uint64_t max_version = UINT64_MAX;
+  for (auto& [version, result] : std::views::reverse(versions)) {
+    const auto stored = stored_versions.find(version);
+    result = stored != stored_versions.end() ? stored->second : std::min(result, max_version);
+    if (stored != stored_versions.end()) max_version = result;
+    if (max_version > 0) --max_version;
+  }
+  uint64_t min_version = 0;
+  for (auto& [version, result] : versions) {
+    if (!stored_versions.contains(version)) result = std::max(result, min_version);
+    min_version = result + 1;
+  }
+  return versions;
+}
+
+}  // namespace waybill
