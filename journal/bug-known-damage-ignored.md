@@ -13,4 +13,5 @@ other. The store observes the syncs of every staged file and of the journals.
 **Cost.** A suspect part is read twice.
 
 **Test.** `DamageThatAVerificationHasPassedStartsAnother`, `SuspectPartIsAlsoReadFromTheDisk`,
-`FailedSyncOfAStagedFileIsFatal`.
+`FailedSyncOfAStagedFileIsFatal`,
+`test_failed_sync_of_a_journal_ends_the_process`.

@@ -130,8 +130,7 @@ Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto
   for (auto& [node, reply] : replies) {
     const StatusOr<proto::SalvageResponse> progress = co_await reply;
     const Status& status = progress.status();
-    if (absl::IsResourceExhausted(status) ||
-        (IsRetryable(status) && FindAssignment(shard, node->id()) != nullptr)) {
+    if (IsRetryable(status) && FindAssignment(shard, node->id()) != nullptr) {
       co_return AddContext(status, "node " + QuoteText(node->name()));
     }
     std::string error = absl::IsUnimplemented(status) ? "it runs an older release"

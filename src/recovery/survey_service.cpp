@@ -17,14 +17,16 @@ constexpr uint64_t kMinAvailableBytes = 4 * kMiB;
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
                                                      const std::string& data_directory) {
   proto::SurveyReplicaResponse response;
-  const auto segments = file_system.ListDirectory(JoinPath(data_directory, kSegmentsDirectoryName));
+  const auto segments =
+      file_system.ListDirectoryWithErrors(JoinPath(data_directory, kSegmentsDirectoryName));
   response.set_has_lost_segments(!segments.ok() || segments->empty());
-  const auto entries = file_system.ListDirectory(JoinPath(data_directory, kPartsDirectoryName));
+  const auto entries =
+      file_system.ListDirectoryWithErrors(JoinPath(data_directory, kPartsDirectoryName));
   if (absl::IsNotFound(entries.status())) return response;
   RETURN_IF_ERROR(entries.status());
   for (const DirectoryEntry& entry : *entries) {
     const std::optional<PartId> id = ParsePartFileName(entry.name);
-    if (!id || entry.is_directory) continue;
+    if (!id || entry.is_directory || !entry.status.ok()) continue;
     proto::PartFile& file = *response.add_files();
     ToProto(*id, file.mutable_id());
     file.set_byte_count(entry.size);

@@ -40,6 +40,8 @@ Reconciler::Reconciler(NodeContext& context, ShardState& state, PeerGroup& peers
       scrubber_(context, state, peers) {}
 
 void Reconciler::Start() {
+  state_.GetJournal()->SetSyncFailureHandler(
+      [&store = context_.store](const Status& error) { store.ReportSyncFailure(error); });
   tasks_.Spawn(RunReconciliation());
   scrubber_.Start();
 }

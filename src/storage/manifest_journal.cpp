@@ -28,7 +28,7 @@ StatusOr<std::vector<RecoveredJournal>> ReadManifestJournals(FileSystem& file_sy
                                                              const std::string& data_directory) {
   const std::string directory = JoinPath(data_directory, kManifestsDirectoryName);
   std::vector<RecoveredJournal> journals;
-  const auto entries = file_system.ListDirectory(directory);
+  const auto entries = file_system.ListDirectoryWithErrors(directory);
   if (absl::IsNotFound(entries.status())) return journals;
   RETURN_IF_ERROR(entries.status());
 
@@ -201,6 +201,7 @@ Task<> ManifestJournal::RunWriteLoop() {
     LogWarning(
         "cannot write a manifest journal",
         {{"shard", identity_.shard_id}, {"replica", identity_.replica_id}, {"error", status}});
+    if (on_sync_failure_ && IsSyncFailure(status)) on_sync_failure_(status);
     // The pending edits follow the pending snapshot, if there is one, and not the failed write.
     if (!pending_snapshot_) StopAppending();
     co_await SleepFor(clock, kStorageRetryDelay);

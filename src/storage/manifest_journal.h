@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
@@ -53,6 +54,10 @@ class ManifestJournal {
   ~ManifestJournal();
 
   void SetFormat(MetadataFormat format) { format_version_ = format; }
+  // handler receives each sync that fails with an I/O error.
+  void SetSyncFailureHandler(std::function<void(const Status&)> handler) {
+    on_sync_failure_ = std::move(handler);
+  }
   // True until the first Rewrite, after a write error, and when the edits outgrow the snapshot.
   bool NeedsRewrite() const;
   // Atomically replaces the file. Later edits follow this snapshot.
@@ -88,6 +93,7 @@ class ManifestJournal {
   uint16_t format_version_;
   const std::shared_ptr<JournalFile> file_;  // Used by one worker job at a time.
 
+  std::function<void(const Status&)> on_sync_failure_;
   bool is_appending_ = false;
   std::unique_ptr<Snapshot> pending_snapshot_;
   std::string pending_edits_;  // Encoded records that follow the latest snapshot.

@@ -89,6 +89,9 @@ class PartStore {
     sync_observer_ = std::move(observer);
   }
 
+  // For the failed sync of another file on the same disk. It is fatal, as the store's own are.
+  void ReportSyncFailure(const Status& error) { jobs_.ReportIfFatal(error); }
+
   // In id order.
   std::vector<PartId> ListParts() const;
   bool HasPart(PartId id) const;

@@ -71,6 +71,13 @@ def test_persistently_unreadable_part_is_replaced(cluster, failing_io, call, err
     assert paths[0].read_bytes() == paths[1].read_bytes()
 
 
+def test_failed_sync_of_a_journal_ends_the_process(cluster, failing_io):
+    failing_io.start_failures("sync", "EIO", f"{cluster.get_data_directory('node-0')}/manifests/*")
+    save_merged_part(cluster, NODE_NAMES[1:])
+    wait_until(lambda: "node-0" not in cluster.get_pids(), "the exit of node-0")
+    assert "cannot sync" in cluster.read_log("node-0").splitlines()[-1]
+
+
 def test_transient_read_errors_at_start_up_cost_no_segment(cluster, failing_io):
     events = make_batch(100)
     cluster.get_api().save_events(events)

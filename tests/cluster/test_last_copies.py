@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness.backups import export_lines
-from harness.disk_faults import compute_digest, list_part_files, list_segment_files
+from harness.disk_faults import compute_digest, flip_bit, list_part_files, list_segment_files
 from harness.events import assert_stored_once
 from harness.operations import (
     add_node_beside,
@@ -123,6 +123,23 @@ def test_accept_loss_salvages_many_entries_and_a_partial_file(cluster):
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
     assert (report["salvaged_events"], report["lost_events"]) == (len(all_lines), 0)
     assert export_lines(cluster) == all_lines
+
+
+def test_copies_that_are_damaged_in_different_blocks_complete_each_other(cluster):
+    events, paths = save_merged_part(cluster, event_count=5000)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for index, (name, path) in enumerate(zip(NODE_NAMES, paths, strict=True)):
+        flip_bit(path, path.stat().st_size * (index + 1) // 8)
+        for segment_path in list_segment_files(cluster.get_data_directory(name)):
+            segment_path.unlink()
+    cluster.start_processes(*NODE_NAMES)
+    for name in NODE_NAMES:
+        wait_until(cluster.get_api(name).is_ready, name)
+    cluster.run_command("verify", expected_exit_code=1)
+    wait_for_lost_part(cluster)
+
+    assert cluster.run_json_command("accept-loss", "--shard=1", "--yes")["lost_events"] == 0
+    assert_stored_once(cluster.get_api().export_events(), events)
 
 
 @pytest.mark.parametrize("name_prefix", ["", "0123456789abcdef-"], ids=["part name", "backup name"])
