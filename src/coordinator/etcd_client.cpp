@@ -350,7 +350,8 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
 }
 
 bool EtcdClient::IsOwnCluster(uint64_t cluster_id) {
-  if (cluster_id != 0 && cluster_id == cluster_id_) return true;
+  // etcd 3.4 leaves the header of an alarm's response empty.
+  if (cluster_id == 0 || cluster_id == cluster_id_) return true;
   if (identification_.IsEmpty()) identification_.Spawn(IdentifyCluster());
   return false;
 }
