@@ -11,6 +11,8 @@ compared etcd's cluster id. Any empty launcher added itself while there were two
 back to the launcher. The client pins the cluster id, and a launcher ignores peers that share no member with
 it. A member marks its address in etcd before it removes itself. **Cost.** One more round trip at a start.
 
+The first version also rejected etcd 3.4's alarms, which have no header; `test_etcd_quota.py` showed it.
+
 **Tests.** `test_restart_for_a_longer_election_timeout_checks_the_directory`,
 `test_coordinator_ignores_an_address_that_another_cluster_reuses`, `OnlyTheRejoiningMemberAddsItself`,
 `IgnoresAnotherClusterAtTheAddressOfAReplacedHost`.

@@ -14,7 +14,8 @@ A history id in each token was rejected: it would not protect reads without a to
 coordinator could not check it.
 
 **Cost.** After a restart of all coordinators, a shard with one running replica serves no reads, and a
-starting node waits for all of its shards. Two new fields, which older releases ignore.
+starting node waits for all of its shards. Two new fields, which release 2 ignores. The mixed-version
+simulator refused them at cluster version 1, so both checks start at version 2.
 
 **Left.** A rollback is not noticed if a power loss has also erased the holders' last journal entries.
 
