@@ -17,6 +17,7 @@ constexpr std::string_view kLocksName = BackupDirectory::kLocksName;
 constexpr std::string_view kStagingName = BackupDirectory::kStagingName;
 constexpr std::string_view kBackupLockSuffix = "-backup";
 constexpr std::string_view kDeletionLockSuffix = "-deletion";
+constexpr std::string_view kStagedRecordName = "record";
 constexpr std::string_view kRemovedFileName = "removed";
 
 std::string GetBackupLockName(std::string_view name) {
@@ -66,12 +67,15 @@ Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirecto
 // Removes the selected locks and then the selected staged files, the order on which
 // PublishStagedFile depends. A backup that loses its lock unpublished also loses its manifests,
 // with which it would look like one whose descriptor is lost.
-Status ReleaseLocks(const BackupDirectory& directory,
+Status ReleaseLocks(const BackupDirectory& directory, StagedParts staged_parts,
                     absl::FunctionRef<bool(std::string_view)> is_selected) {
   ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
   ASSIGN_OR_RETURN(const auto manifests, directory.ListFiles(BackupDirectory::kManifestsName));
   RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, is_selected));
-  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, is_selected));
+  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [&](std::string_view file_name) {
+    return is_selected(file_name) &&
+           (staged_parts == StagedParts::kRemove || file_name.ends_with(kStagedRecordName));
+  }));
   for (const std::string& lock_name : lock_names) {
     const std::string name(GetOwnerName(lock_name));
     if (!is_selected(lock_name) || !absl::IsNotFound(directory.ReadDescriptor(name).status())) {
@@ -101,8 +105,8 @@ Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view ow
 Status PublishRecord(const BackupDirectory& directory, std::string_view name,
                      const std::string& path, std::string_view bytes, uint64_t nonce) {
   FileSystem& file_system = directory.GetFileSystem();
-  const std::string staged_path =
-      directory.GetPath(kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce) + "record");
+  const std::string staged_path = directory.GetPath(
+      kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce).append(kStagedRecordName));
   RETURN_IF_ERROR(CheckBackupLock(directory, name));
   Status status = WriteAndSyncFile(file_system, staged_path, bytes);
   if (status.ok()) status = PublishStagedFile(directory, name, staged_path, path);
@@ -130,9 +134,10 @@ StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
   return names;
 }
 
-Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
+Status BeginBackup(const BackupDirectory& directory, const std::string& name,
+                   StagedParts staged_parts) {
   RETURN_IF_ERROR(CheckIsLatest(directory, name));
-  RETURN_IF_ERROR(ReleaseLocks(directory, [&](std::string_view file_name) {
+  RETURN_IF_ERROR(ReleaseLocks(directory, staged_parts, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) < name;
   }));
   FileSystem& file_system = directory.GetFileSystem();
@@ -145,7 +150,8 @@ Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
   RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kLocksName)));
   // Other nodes may have finished the backup while this one was paused.
   if (Status status = CheckIsLatest(directory, name); !status.ok()) {
-    if (absl::IsFailedPrecondition(status)) RETURN_IF_ERROR(EndBackup(directory, name));
+    if (absl::IsFailedPrecondition(status))
+      RETURN_IF_ERROR(EndBackup(directory, name, staged_parts));
     return status;
   }
   return CheckHasNoOtherLock(directory, lock_name);
@@ -201,8 +207,9 @@ Status PublishDescriptor(const BackupDirectory& directory, const std::string& na
       directory.GetPath(BackupDirectory::kDescriptorsName));
 }
 
-Status EndBackup(const BackupDirectory& directory, std::string_view name) {
-  return ReleaseLocks(directory, [&](std::string_view file_name) {
+Status EndBackup(const BackupDirectory& directory, std::string_view name,
+                 StagedParts staged_parts) {
+  return ReleaseLocks(directory, staged_parts, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
   });
 }
@@ -219,7 +226,7 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   }
   RETURN_IF_ERROR(status);
   if (should_break_locks) {
-    RETURN_IF_ERROR(ReleaseLocks(directory, [&](std::string_view file_name) {
+    RETURN_IF_ERROR(ReleaseLocks(directory, StagedParts::kRemove, [&](std::string_view file_name) {
       return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
     }));
   }

@@ -7,9 +7,14 @@
 
 namespace waybill {
 
+// A node with release 1 recreates a staged part that was removed, with zeros for its earlier bytes,
+// and publishes it without a lock. So these files stay while a superseded task may run on one.
+enum class StagedParts : uint8_t { kRemove, kKeep };
+
 // Takes over from the earlier backups that did not end, since a cluster runs one at a time. Fails
 // with kUnavailable while a deletion holds its lock.
-Status BeginBackup(const BackupDirectory& directory, const std::string& name);
+Status BeginBackup(const BackupDirectory& directory, const std::string& name,
+                   StagedParts staged_parts = StagedParts::kRemove);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name);
 // Renames a file from staging/, unless the backup has lost its lock. Whoever removes the lock then
@@ -24,7 +29,8 @@ StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string
 Status PublishDescriptor(const BackupDirectory& directory, const std::string& name,
                          std::string_view bytes, uint64_t nonce);
 // Removes the lock and the staged files of the backup and of all earlier ones.
-Status EndBackup(const BackupDirectory& directory, std::string_view name);
+Status EndBackup(const BackupDirectory& directory, std::string_view name,
+                 StagedParts staged_parts = StagedParts::kRemove);
 
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.

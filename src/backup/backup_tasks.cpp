@@ -31,6 +31,17 @@ auto RunOnDirectory(const BackupTaskContext& context, const Function& function) 
   });
 }
 
+bool HasRelease1Process(const BackupTaskContext& context, proto::Role role) {
+  const auto& processes = context.node.topology->GetMessage().processes();
+  return std::ranges::any_of(processes, [role](const proto::Process& process) {
+    return process.role() == role && IsOutdated(process, 2);
+  });
+}
+
+StagedParts GetStagedPartPolicy(const BackupTaskContext& context) {
+  return HasRelease1Process(context, proto::ROLE_NODE) ? StagedParts::kKeep : StagedParts::kRemove;
+}
+
 Task<Status> CheckLock(const BackupTaskContext& context) {
   co_return AddMountHint(co_await RunOnDirectory(context, &CheckBackupLock));
 }
@@ -85,10 +96,10 @@ Task<Status> CommitBackup(const BackupTaskContext& context,
   *context.response.mutable_totals() = descriptor.totals();
   const auto commit =
       [bytes = EncodeBackupRecord(descriptor, context.node.topology->GetFormats().metadata),
-       nonce = context.node.runtime.random()](const BackupDirectory& directory,
-                                              const std::string& name) {
+       staged_parts = GetStagedPartPolicy(context), nonce = context.node.runtime.random()](
+          const BackupDirectory& directory, const std::string& name) {
         RETURN_IF_ERROR(PublishDescriptor(directory, name, bytes, nonce));
-        return EndBackup(directory, name);
+        return EndBackup(directory, name, staged_parts);
       };
   co_return AddMountHint(co_await RunOnDirectory(context, commit));
 }
@@ -101,15 +112,6 @@ Task<Status> BeginRestore(BackupTaskContext& context) {
   co_return OkStatus();
 }
 
-// Such a coordinator ignores file_errors, and compares the restored events only with the totals,
-// which lack those of a lost manifest too.
-bool HasRelease1Coordinator(const Topology& topology) {
-  return std::ranges::any_of(topology.GetMessage().processes(), [](const proto::Process& process) {
-    return process.role() == proto::ROLE_COORDINATOR &&
-           IsOutdated(process, kRestoreDetailsFeature.first_version);
-  });
-}
-
 Task<Status> RunRestoreTask(const BackupTaskContext& context,
                             const proto::BackupTaskRequest& request) {
   StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
@@ -118,7 +120,9 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
   }
   const Status coverage = CheckCoverage(backup->descriptor);
   CO_RETURN_IF_ERROR(co_await RestoreRange(context, *std::move(backup), request.start_version()));
-  if (coverage.ok() || !HasRelease1Coordinator(*context.node.topology)) co_return OkStatus();
+  // Such a coordinator ignores file_errors, and compares the restored events only with the totals,
+  // which lack those of a lost manifest too.
+  if (coverage.ok() || !HasRelease1Process(context, proto::ROLE_COORDINATOR)) co_return OkStatus();
   co_return MakeError(StatusCode::kDataLoss,
                       "backup {} lacks its descriptor and a manifest: {}; to restore all of its "
                       "other events, upgrade the coordinators and repeat the restore",
@@ -162,9 +166,13 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
   BackupTaskContext context{node_,          replicas_, topology_,
                             worker_,        options_,  std::move(directory),
                             request.name(), response};
+  const StagedParts staged_parts = GetStagedPartPolicy(context);
   switch (request.kind()) {
     case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:
-      co_return co_await RunOnDirectory(context, &BeginBackup);
+      co_return co_await RunOnDirectory(context,
+                                        [staged_parts](const auto& directory, const auto& name) {
+                                          return BeginBackup(directory, name, staged_parts);
+                                        });
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
@@ -172,7 +180,10 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
     case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
       co_return co_await CommitBackup(context, request);
     case proto::BACKUP_TASK_KIND_ABORT_BACKUP:
-      co_return co_await RunOnDirectory(context, &EndBackup);
+      co_return co_await RunOnDirectory(context,
+                                        [staged_parts](const auto& directory, const auto& name) {
+                                          return EndBackup(directory, name, staged_parts);
+                                        });
     case proto::BACKUP_TASK_KIND_BEGIN_RESTORE:
       co_return co_await BeginRestore(context);
     case proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR:

@@ -31,4 +31,18 @@ Status CheckCountsAreComplete(const Topology& topology, const proto::RetentionPl
       "the request when it has finished");
 }
 
+bool IsCopyingBackup(const proto::Operation& operation) {
+  return operation.spec().kind() == proto::OPERATION_KIND_BACKUP &&
+         operation.state() == proto::OPERATION_STATE_RUNNING &&
+         operation.backup().phase() != proto::BACKUP_PHASE_COMMITTING;
+}
+
+Status CheckBackupConflict(const proto::RetentionPlan& plan, const proto::Operation& operation) {
+  if (plan.max_expired_row_count() == 0 || !IsCopyingBackup(operation)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "operation {} is a backup, which needs the events that would expire; wait for "
+                   "it or cancel it",
+                   operation.id());
+}
+
 }  // namespace waybill

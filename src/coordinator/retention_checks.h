@@ -18,4 +18,9 @@ std::string MakeDeletionWarning(const proto::RetentionPlan& plan);
 // the events that await their reinsertion.
 Status CheckCountsAreComplete(const Topology& topology, const proto::RetentionPlan& plan);
 
+// Whether operation is a backup that has yet to copy some events.
+bool IsCopyingBackup(const proto::Operation& operation);
+// Fails with kInvalidArgument if plan deletes events that operation has yet to copy.
+Status CheckBackupConflict(const proto::RetentionPlan& plan, const proto::Operation& operation);
+
 }  // namespace waybill

@@ -38,23 +38,15 @@ std::string MakeWarning(const proto::Retention& current, const proto::RetentionP
       planned.duration_us() / (1s / 1us), FormatTimestamp(planned.cutoff_us()));
 }
 
-// Returns a backup that has yet to copy some events, or null.
-const proto::Operation* FindCopyingBackup(const ClusterState& state) {
-  for (const auto& [id, operation] : state.GetOperations()) {
-    if (operation.spec().kind() == proto::OPERATION_KIND_BACKUP &&
-        operation.state() == proto::OPERATION_STATE_RUNNING &&
-        operation.backup().phase() != proto::BACKUP_PHASE_COMMITTING) {
-      return &operation;
-    }
-  }
-  return nullptr;
+bool HasCopyingBackup(const ClusterState& state) {
+  return std::ranges::any_of(state.GetOperations(),
+                             [](const auto& element) { return IsCopyingBackup(element.second); });
 }
 
 // A backup follows the live manifests, so they keep their parts until it has copied them. But it
 // waits for a recovery, which ends only when the shards have the topology's cutoff.
 bool AreShardCutoffsHeld(const ClusterState& state) {
-  return FindCopyingBackup(state) != nullptr &&
-         !HasRestoringReplicas(state.GetTopology()->GetMessage());
+  return HasCopyingBackup(state) && !HasRestoringReplicas(state.GetTopology()->GetMessage());
 }
 
 }  // namespace
@@ -96,7 +88,7 @@ Task<> RetentionDriver::RunLoop() {
 Task<Status> RetentionDriver::AdvanceCutoff() {
   const Duration elapsed_time = clock_.GetTime() - cutoff_time_;
   if (elapsed_time < ComputeAdvanceInterval(GetRetention())) co_return OkStatus();
-  if (FindCopyingBackup(state_) != nullptr && !AreShardCutoffsHeld(state_)) co_return OkStatus();
+  if (HasCopyingBackup(state_) && !AreShardCutoffsHeld(state_)) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
                       node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
   const int64_t cutoff_us = ComputeNextCutoff(GetRetention(), wall_time_us, elapsed_time);
@@ -169,12 +161,8 @@ Task<Status> RetentionDriver::ChangeDuration(const proto::UpdateRetentionRequest
   const proto::RetentionPlan& plan = response.plan();
   const bool is_allowed = request.is_confirmed() || plan.warning().empty();
   if (request.is_dry_run() || !is_allowed) co_return OkStatus();
-  if (const proto::Operation* const backup = FindCopyingBackup(state_);
-      backup != nullptr && plan.max_expired_row_count() > 0) {
-    co_return MakeError(StatusCode::kInvalidArgument,
-                        "operation {} is a backup, which needs the events that would expire; wait "
-                        "for it or cancel it",
-                        backup->id());
+  for (const auto& [id, operation] : state_.GetOperations()) {
+    CO_RETURN_IF_ERROR(CheckBackupConflict(plan, operation));
   }
   CO_RETURN_IF_ERROR(co_await SubmitRetention(plan.retention()));
   LogInfo("changed the retention", {{"plan", plan.ShortDebugString()}});

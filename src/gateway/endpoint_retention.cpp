@@ -53,23 +53,31 @@ Task<StatusOr<proto::UpdateRetentionResponse>> SendUpdate(EndpointCall& call,
   co_return response;
 }
 
-// While an older coordinator may append, an unconfirmed change is first checked as a dry run.
+Task<Status> CheckPlan(EndpointCall& call, const proto::RetentionPlan& plan) {
+  CO_ASSIGN_OR_RETURN(const auto cluster,
+                      co_await call.router.CallCoordinator(kClusterStatusMethod, {}));
+  const Status status = CheckCountsAreComplete(Topology(cluster.topology()), plan);
+  if (!status.ok()) co_return absl::UnavailableError(status.message());
+  for (const proto::OperationStatus& entry : cluster.operations()) {
+    CO_RETURN_IF_ERROR(CheckBackupConflict(plan, entry.operation()));
+  }
+  co_return OkStatus();
+}
+
+// While an older coordinator may append, a change is first checked as a dry run.
 Task<StatusOr<proto::UpdateRetentionResponse>> CheckAndSendUpdate(
     EndpointCall& call, proto::UpdateRetentionRequest request) {
-  const SharedTopology& topology = call.router.GetTopology();
-  if (request.is_confirmed() || request.is_dry_run() || request.duration_us() == 0 ||
+  const SharedTopology topology = call.router.GetTopology();
+  if (request.is_dry_run() || request.duration_us() == 0 ||
       (topology && topology->HasFeature(kRetentionChecksFeature))) {
     co_return co_await SendUpdate(call, request);
   }
-  if (!topology) co_return absl::UnavailableError("the node has not registered yet");
   proto::UpdateRetentionRequest dry_run = request;
   dry_run.set_is_dry_run(true);
   auto preview = co_await SendUpdate(call, dry_run);
   if (preview.ok()) {
-    if (!preview->plan().warning().empty()) co_return preview;
-    if (const Status status = CheckCountsAreComplete(*topology, preview->plan()); !status.ok()) {
-      co_return absl::UnavailableError(status.message());
-    }
+    if (!request.is_confirmed() && !preview->plan().warning().empty()) co_return preview;
+    CO_RETURN_IF_ERROR(co_await CheckPlan(call, preview->plan()));
   } else if (!absl::IsInvalidArgument(preview.status())) {
     // With an outdated revision the request changes nothing, but succeeds if it is a repetition.
     co_return preview;

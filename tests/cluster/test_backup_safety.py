@@ -76,7 +76,7 @@ def test_upgraded_nodes_do_not_trust_release_1_coordinators(new_cluster, tmp_pat
     cluster, directory = new_cluster, tmp_path / "backups"
     start_release_1_cluster(cluster, "--shards", 2)
     save_merged_events(cluster, make_aged_events(60, 100 * DAY))
-    cluster.get_api().save_events(make_aged_events(10_000, DAY))
+    cluster.get_api().save_events(make_aged_events(10_000, DAY, random_byte_count=300))
     name = run_operation(cluster, "backup", directory)["backup"]["name"]
     # The command line checks the plan of a release 1 node.
     result = cluster.run_command("retention", "set", "30d", expected_exit_code=1)
@@ -88,11 +88,32 @@ def test_upgraded_nodes_do_not_trust_release_1_coordinators(new_cluster, tmp_pat
     cluster.wait_until_healthy()
     response = cluster.get_api().run_query("/v1/retention", {"duration": "30d"})
     assert "permanently deletes" in response.parse_error(409)["message"]
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "backup", tmp_path / "archive")
+        assert "is a backup" in get_refusal(cluster, "retention", "set", "30d", "--yes")
+        cancel_operation(cluster, operation_id)
     assert cluster.get_api().count_events() == 10_060
 
     (directory / "backups" / f"{name}.backup").unlink()
     max(directory.glob("manifests/*")).unlink()
     assert "lacks its descriptor" in get_failure(cluster, "restore", directory, name)
+
+
+def test_upgraded_node_keeps_the_staged_part_of_a_release_1_copier(new_cluster, tmp_path):
+    cluster, directory = new_cluster, tmp_path / "backups"
+    start_release_1_cluster(cluster, "--shards", 1)
+    save_bulk_events(cluster)
+    restart_processes(cluster, BINARY_PATH, "node-0")
+    cluster.wait_until_healthy()
+    with contextlib.ExitStack() as pause:
+        with limit_transfers(cluster):
+            operation_id = submit_operation(cluster, "backup", directory)
+            name = wait_until(lambda: find_copier(cluster, directory), "a staged part")
+            pause.enter_context(cluster.pause_processes(name))
+        wait_for_operation(cluster, operation_id)
+        assert list(directory.glob("staging/*"))
+    wait_until(lambda: not find_copier(cluster, directory), "the end of the superseded task")
+    run_waybill("backup", "verify", directory)
 
 
 @pytest.fixture

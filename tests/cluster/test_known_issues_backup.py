@@ -1,0 +1,53 @@
+"""Known faults of backups while older releases run."""
+
+import datetime
+
+import pytest
+
+from harness.backups import list_stored_parts
+from harness.commands import BINARY_PATH, run_waybill
+from harness.disk_faults import flip_bit
+from harness.operations import (
+    limit_transfers,
+    run_operation,
+    save_bulk_events,
+    submit_operation,
+    wait_for_operation,
+)
+from harness.retention import get_current_time, get_cutoff, make_aged_events
+from harness.upgrades import restart_processes, start_release_1_cluster, start_release_cluster
+from harness.waiting import wait_until
+
+
+@pytest.mark.xfail(
+    reason="a release 1 node reuses a part unverified", strict=False, raises=AssertionError
+)
+def test_backup_by_release_1_nodes_does_not_reuse_a_damaged_part(new_cluster, tmp_path):
+    cluster, directory = new_cluster, tmp_path / "backups"
+    start_release_1_cluster(cluster, "--shards", 1)
+    save_bulk_events(cluster)
+    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"))
+    run_operation(cluster, "backup", directory)
+    for path in list_stored_parts(directory).values():
+        flip_bit(path, path.stat().st_size // 2)
+    run_operation(cluster, "backup", directory)
+    run_waybill("backup", "verify", directory)
+
+
+@pytest.mark.xfail(
+    reason="an older coordinator expires events during a backup",
+    strict=False,
+    raises=AssertionError,
+)
+def test_backup_under_a_release_2_coordinator_has_expiring_events(new_cluster, tmp_path):
+    cluster, node_names = new_cluster, ["node-0", "node-1", "node-2"]
+    start_release_cluster(cluster, 2, "--shards", 1)
+    cluster.run_command("retention", "set", "1min", "--yes")
+    cluster.get_api().save_events(make_aged_events(200, datetime.timedelta(seconds=53), 10_000))
+    expiry_time = get_current_time() - datetime.timedelta(seconds=53)
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "backup", tmp_path / "backups")
+        wait_until(lambda: get_cutoff(cluster) > expiry_time, "the expiry of the events")
+        cluster.kill_processes(*node_names)
+        cluster.run_command("local", "start", *node_names, "--binary", BINARY_PATH)
+    assert wait_for_operation(cluster, operation_id)["backup"]["events"] == 200
