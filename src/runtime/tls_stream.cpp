@@ -1,5 +1,7 @@
 #include "runtime/tls_stream.h"
 
+#include <poll.h>
+
 #include <atomic>
 #include <optional>
 
@@ -25,12 +27,23 @@ std::string FormatPlaintextRefusal() {
       kBody.size(), kBody);
 }
 
+bool HasPeerClosed(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
 }  // namespace
 
 // While a step runs, its worker owns session, input, output and result.
 struct TlsStream::Handshake {
   void RunStep() {
     if (is_ended) return;
+    // Under overload most clients have left by now, and their key exchanges would starve the rest.
+    // Once is_ended, the descriptor may be another's, but the result is then unused.
+    if (session == nullptr && server_host.empty() && HasPeerClosed(accepted_descriptor)) {
+      result = absl::UnavailableError("the peer closed the connection before the TLS handshake");
+      return;
+    }
     if (session == nullptr) session = std::make_unique<TlsSession>(*tls, server_host);
     std::string_view remaining = input;
     result = session->AdvanceHandshake(remaining, [this](auto bytes) { output.append(bytes); });
@@ -38,7 +51,8 @@ struct TlsStream::Handshake {
   }
 
   std::shared_ptr<TlsContext> tls;
-  std::string server_host;  // Empty in a server.
+  std::string server_host;       // Empty in a server.
+  int accepted_descriptor = -1;  // Only in a server.
   TimerId failure_timer;
   bool has_started = false;
   bool is_step_running = false;
@@ -53,6 +67,7 @@ struct TlsStream::Handshake {
 TlsStream::TlsStream(TcpContext& context, TlsContext& tls, int descriptor)
     : EventSource(context.reactor), context_(context), socket_(context, descriptor) {
   BeginHandshake(tls, "");
+  handshake_->accepted_descriptor = descriptor;
   if (context_.tls_handshake_count <= kMaxHandshakeCount) return;
   state_ = State::kRefusing;
   ScheduleFailure(absl::UnavailableError("too many TLS handshakes are in progress"), 0s);
@@ -177,6 +192,8 @@ void TlsStream::FinishHandshakeStep() {
   Handshake& handshake = *handshake_;
   handshake.is_step_running = false;
   socket_.SendBytes(std::exchange(handshake.output, {}));
+  if (absl::IsUnavailable(handshake.result.status()))
+    return Fail(Status(handshake.result.status()));
   if (!handshake.result.ok()) return FailHandshake(handshake.result.status());
   if (*handshake.result) {
     session_ = std::move(handshake.session);

@@ -1,6 +1,8 @@
 // TLS over real sockets. It is in this layer because it needs the certificate issuer.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include <deque>
 #include <functional>
@@ -8,6 +10,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/tls_runtime.h"
 #include "runtime/tls_session.h"
 #include "support/recorded_connection.h"
@@ -93,6 +96,28 @@ TEST_P(TlsNetworkTest, KeepsWritesOfEverySizeInOrder) {
     }
   }
   EXPECT_TRUE(client.received == expected);
+}
+
+TEST_P(TlsNetworkTest, SkipsTheKeyExchangeOfAClientThatHasClosed) {
+  std::string hello;
+  std::string_view input;
+  internal::TlsSession session(*tls_, "127.0.0.1");
+  ASSERT_TRUE(session.AdvanceHandshake(input, [&](auto bytes) { hello += bytes; }).ok());
+  const std::string address = port_.GetAddress();
+  const sockaddr_in server_address{
+      .sin_family = AF_INET,
+      .sin_port = htons(uint16_t(std::stoi(address.substr(address.rfind(':') + 1)))),
+      .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const FileDescriptor client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(connect(client.Get(), reinterpret_cast<const sockaddr*>(&server_address),
+                    sizeof server_address),
+            0);
+  // The bytes leave in one segment with the FIN.
+  ASSERT_EQ(send(client.Get(), hello.data(), hello.size(), MSG_MORE), std::ssize(hello));
+  ASSERT_EQ(shutdown(client.Get(), SHUT_WR), 0);
+  ASSERT_TRUE(RunUntil([&] { return !servers_.empty() && servers_[0].close_cause.has_value(); }));
+  char byte = 0;
+  EXPECT_LE(recv(client.Get(), &byte, 1, MSG_DONTWAIT), 0);
 }
 
 TEST_P(TlsNetworkTest, AppliesBackpressureAndReportsTheDrain) {
