@@ -62,6 +62,10 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
       is_cutover && RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok();
   if (should_pause) {
     co_await PauseCommits(change, /*should_resume=*/false);
+    // One shard's pause may have run out while the other's writer finished its commit.
+    if (change.kind() == proto::SHARD_CHANGE_KIND_MERGE) {
+      co_await PauseCommits(change, /*should_resume=*/false);
+    }
     CO_RETURN_IF_ERROR(CheckIsAppender());
   }
 
