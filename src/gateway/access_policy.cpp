@@ -100,7 +100,9 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
   if (required_role == proto::KEY_ROLE_NONE) return std::nullopt;
   const proto::KeySet& keys =
       topology != nullptr ? topology->GetMessage().api_keys() : proto::KeySet::default_instance();
-  if (!options_.has_tls && topology == nullptr) {
+  const bool lacks_first_key =
+      keys.version() == 0 && has_seen_keys_() && !check_keys_are_current_().ok();
+  if (!options_.has_tls && (topology == nullptr || lacks_first_key)) {
     return MakeErrorResponse(503, fmt::format("the cluster's API keys are not known yet; {}",
                                               check_keys_are_current_()));
   }

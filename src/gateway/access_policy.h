@@ -14,13 +14,16 @@ namespace waybill {
 class AccessPolicy {
  public:
   // check_keys_are_current fails, with the reason, while the node may lack a recent key.
-  // is_revoked knows the revocations, by key id, that the topology may lack meanwhile.
+  // is_revoked knows the revocations, by key id, that the topology may lack meanwhile, and
+  // has_seen_keys whether it lacks the first key.
   AccessPolicy(
       AccessOptions options = {}, std::function<Status()> check_keys_are_current = OkStatus,
-      std::function<bool(uint64_t)> is_revoked = [](uint64_t) { return false; })
+      std::function<bool(uint64_t)> is_revoked = [](uint64_t) { return false; },
+      std::function<bool()> has_seen_keys = [] { return false; })
       : options_(std::move(options)),
         check_keys_are_current_(std::move(check_keys_are_current)),
-        is_revoked_(std::move(is_revoked)) {}
+        is_revoked_(std::move(is_revoked)),
+        has_seen_keys_(std::move(has_seen_keys)) {}
 
   // Refuses a request that a web page of another origin has caused, except for a link to a route
   // that needs no key.
@@ -38,6 +41,7 @@ class AccessPolicy {
   AccessOptions options_;
   std::function<Status()> check_keys_are_current_;
   std::function<bool(uint64_t)> is_revoked_;
+  std::function<bool()> has_seen_keys_;
 };
 
 // Null unless topology has the key that request presents.

@@ -13,11 +13,18 @@ constexpr int kMaxProcessesPerPoll = 16;
 
 }  // namespace
 
-RevocationRelay::RevocationRelay(Runtime& runtime, Router& router,
-                                 std::function<Status()> check_keys_are_current)
+RevocationRelay::RevocationRelay(
+    Runtime& runtime, Router& router, std::function<Status()> check_keys_are_current,
+    std::function<void(const proto::RevokedKeysResponse&)> store_revocations)
     : runtime_(runtime),
       router_(router),
-      check_keys_are_current_(std::move(check_keys_are_current)) {}
+      check_keys_are_current_(std::move(check_keys_are_current)),
+      store_revocations_(std::move(store_revocations)) {}
+
+void RevocationRelay::AdoptRevocations(proto::RevokedKeysResponse revocations) {
+  relayed_ = std::move(revocations);
+  std::sort(relayed_.mutable_revoked_ids()->begin(), relayed_.mutable_revoked_ids()->end());
+}
 
 void RevocationRelay::Start(RpcServer& server) {
   server.AddMethod(kRevokedKeysMethod, std::bind_front(&RevocationRelay::HandleRequest, this));
@@ -48,7 +55,7 @@ Task<> RevocationRelay::RunPolls() {
     const Topology* const topology = router_.GetLastKnownTopology();
     if (topology == nullptr) continue;
     const LogIndex version = topology->GetMessage().api_keys().version();
-    if (version == 0 || check_keys_are_current_().ok()) continue;
+    if (check_keys_are_current_().ok()) continue;
     proto::RevokedKeysRequest request;
     request.set_known_version(std::max(version, relayed_.version()));
     const auto& processes = topology->GetMessage().processes();
@@ -66,8 +73,8 @@ Task<> RevocationRelay::PollNode(ClusterId cluster_id, proto::Process node,
   // Before the registration, the RPC layer does not check the cluster.
   if (response.ok() && response->cluster_id() == cluster_id &&
       response->version() > relayed_.version()) {
-    relayed_ = *std::move(response);
-    std::sort(relayed_.mutable_revoked_ids()->begin(), relayed_.mutable_revoked_ids()->end());
+    AdoptRevocations(*std::move(response));
+    store_revocations_(relayed_);
   }
 }
 

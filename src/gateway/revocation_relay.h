@@ -13,13 +13,19 @@ namespace waybill {
 class RevocationRelay {
  public:
   // check_keys_are_current fails while no coordinator keeps this node's keys current.
-  RevocationRelay(Runtime& runtime, Router& router, std::function<Status()> check_keys_are_current);
+  // store_revocations gets each newer answer, to be passed to AdoptRevocations after a restart.
+  RevocationRelay(Runtime& runtime, Router& router, std::function<Status()> check_keys_are_current,
+                  std::function<void(const proto::RevokedKeysResponse&)> store_revocations);
+
+  void AdoptRevocations(proto::RevokedKeysResponse revocations);
 
   // Starts to answer other nodes, and to ask them whenever it is necessary.
   void Start(RpcServer& server);
 
   // Whether another node has reported the revocation.
   bool IsRevoked(uint64_t key_id) const;
+  // Whether another node has reported that the cluster has had a key.
+  bool HasSeenKeys() const { return relayed_.version() > 0; }
 
  private:
   Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;
@@ -29,6 +35,7 @@ class RevocationRelay {
   Runtime& runtime_;
   Router& router_;
   std::function<Status()> check_keys_are_current_;
+  std::function<void(const proto::RevokedKeysResponse&)> store_revocations_;
   proto::RevokedKeysResponse relayed_;  // The newest answer.
   TaskScope tasks_;
 };

@@ -133,7 +133,8 @@ class Node::Implementation {
           runtime_, router_, topology_, [this] { return IsReady(); },
           AccessPolicy(
               options_.access, [this] { return CheckKeysAreCurrent(); },
-              std::bind_front(&RevocationRelay::IsRevoked, &revocations_)),
+              std::bind_front(&RevocationRelay::IsRevoked, &revocations_),
+              std::bind_front(&RevocationRelay::HasSeenKeys, &revocations_)),
           HttpServerOptions{.max_connection_count = options_.max_http_connection_count,
                             .has_tls = options_.access.has_tls,
                             .network = options_.http_network});
@@ -194,6 +195,7 @@ class Node::Implementation {
       has_run_before_ = true;
       keeper_.AdoptStored(std::move(recovered.topology), identity->cluster_id, identity->node_id,
                           recovered.journals);
+      revocations_.AdoptRevocations(keeper_.GetStored().relayed_revocations());
       router_.SetStoredTopology(keeper_.GetStored().topology());
       coordinators_.AddFallbackAddresses(keeper_.GetStored().topology());
     }
@@ -409,7 +411,8 @@ class Node::Implementation {
   BackupService backups_;
   TopologyKeeper keeper_;
   SurveyService survey_;
-  RevocationRelay revocations_{runtime_, router_, [this] { return CheckKeysAreCurrent(); }};
+  RevocationRelay revocations_{runtime_, router_, [this] { return CheckKeysAreCurrent(); },
+                               std::bind_front(&TopologyKeeper::SetRelayedRevocations, &keeper_)};
   LogWitness witness_;
   RpcServer server_;
   std::optional<Gateway> gateway_;

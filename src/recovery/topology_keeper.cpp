@@ -115,6 +115,11 @@ HashRangeSet TopologyKeeper::ListRetainedRanges(const proto::Topology& topology)
   return ranges;
 }
 
+void TopologyKeeper::SetRelayedRevocations(const proto::RevokedKeysResponse& revocations) {
+  *latest_.mutable_relayed_revocations() = revocations;
+  RecordChange(/*is_local=*/true);
+}
+
 void TopologyKeeper::RecordChange(bool is_local) {
   ++latest_revision_;
   if (is_local) local_revision_ = latest_revision_;

@@ -28,6 +28,7 @@ class TopologyKeeper {
   Task<Status> Start(NodeId node_id, proto::Topology topology, SharedPathGuard directory_guard);
   // The hashes of a released replica stop being intact. Those of a replaced shard do not.
   void SetTopology(proto::Topology topology);
+  void SetRelayedRevocations(const proto::RevokedKeysResponse& revocations);
   // Returns once the file reflects the earlier calls. A replica's files may be deleted only then.
   Task<> WaitUntilStored();
   // Marks the replica's hashes as intact once it holds every event that was acknowledged before its

@@ -218,6 +218,37 @@ def test_revocation_fails_until_a_node_that_is_cut_off_confirms(isolated_cluster
     assert run_waybill_json(*command)["unconfirmed_nodes"] == []
 
 
+def test_node_that_misses_the_first_key_refuses_requests(isolated_cluster):
+    cluster = isolated_cluster
+    api = cluster.get_api("node-2").copy_with_key(None)
+    with cluster.network.partition_two_way(["node-2"], cluster.list_processes("coordinator")):
+        run_waybill("keys", "create", "--role=admin", "--endpoint", cluster.get_api("node-0").url)
+        wait_until(lambda: api.send_request("GET", "/metrics").status_code == 503, "a refusal")
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 401, "the first key")
+
+
+def test_relayed_revocation_survives_a_restart(isolated_cluster):
+    cluster = isolated_cluster
+    cluster.create_key("admin")
+    key = cluster.create_key("read")
+    api = cluster.get_api("node-2").copy_with_key(key["key"])
+    path = cluster.get_data_directory("node-2") / "TOPOLOGY"
+    key_id = bytes.fromhex(key["id"])
+    wait_until(lambda: key_id in path.read_bytes(), "node-2 to store the key")
+    coordinator_names = list(cluster.list_processes("coordinator"))
+    with cluster.network.partition_two_way(["node-2"], coordinator_names):
+        admin_api = cluster.get_api("node-0").copy_with_key(
+            cluster.admin_key_path.read_text().strip()
+        )
+        retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
+        # A revoked id is a little-endian integer.
+        wait_until(lambda: key_id[::-1] in path.read_bytes(), "node-2 to store the revocation")
+        cluster.kill_processes(*coordinator_names, *cluster.list_processes("node"))
+    cluster.start_processes("node-2")
+    wait_until(lambda: api.check_probe("/healthz"), "node-2 to start")
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 401, "a 401")
+
+
 def test_revocation_ends_an_export(secured_cluster):
     # More than the sockets' buffers hold.
     for _ in range(8):
