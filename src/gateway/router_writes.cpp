@@ -253,6 +253,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
                                                            PieceRows rows, ShardWrite& shard) {
   Clock& clock = runtime_.clock;
   Status last_error;
+  const uint64_t write_id = runtime_.random() | 1;
   for (Backoff backoff = kRoundBackoff;;) {
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const assignment,
@@ -261,6 +262,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
     for (const Recipient recipient : replicas) {
       batch.FillRequest(rows.piece, rows.hash_range, request_);
       request_.set_is_first_attempt(last_error.ok());
+      request_.set_write_id(write_id);
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
       const uint64_t saved_piece_count = shard.saved_piece_count;

@@ -60,6 +60,7 @@ bool CommitChain::FinishLink(LinkHandle link) {
 
 Task<Status> CommitChain::TryCommit(LinkHandle link) {
   ++link->trace.attempt_count;
+  receipts_.AddPart(link->identity.id, link->receipts);
   HolderPoll poll(context_.runtime.clock, votes_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(link->part, link->head_version)));
   for (Peer* peer : peers_.GetPeers()) {
@@ -67,6 +68,11 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
     proto::ReplicateRequest request;
     request.mutable_part()->assign(link->part->GetMemoryBytes());
     request.set_expected_head_version(link->head_version);
+    for (const auto& [write_id, inserted_count] : link->receipts) {
+      proto::WriteReceipt& receipt = *request.add_receipts();
+      receipt.set_write_id(write_id);
+      receipt.set_inserted_count(inserted_count);
+    }
     poll.AddVote(
         peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
   }

@@ -2,10 +2,12 @@
 
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "replica/commit_trace.h"
 #include "replica/peer_group.h"
 #include "replica/row_batch.h"
+#include "replica/write_receipts.h"
 
 namespace waybill {
 
@@ -18,6 +20,7 @@ class CommitChain {
     PartId expected_head;
     LogIndex head_version = 0;  // Of the manifest against which its rows were checked.
     std::shared_ptr<const Part> part;
+    std::vector<WriteReceipts::Receipt> receipts;
     CommitTrace trace;
     bool is_sent = false;  // Its commit request is on its way, or has succeeded.
     bool is_committed = false;
@@ -44,6 +47,8 @@ class CommitChain {
   // Returns whether the link is known to have committed.
   bool FinishLink(LinkHandle link);
 
+  WriteReceipts& GetReceipts() { return receipts_; }
+
  private:
   Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex head_version);
 
@@ -51,6 +56,7 @@ class CommitChain {
   ShardState& state_;
   CoordinatorSession& session_;
   PeerGroup& peers_;
+  WriteReceipts receipts_{context_.runtime.clock, state_};
   std::list<Link> links_;
   Signal changed_;
   TaskScope votes_;

@@ -47,9 +47,10 @@ void GroupCommitter::Start() { tasks_.Spawn(FormGroups()); }
 
 Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
                                                      LogIndex& checked_version,
-                                                     TimePoint arrival_time, TimePoint deadline) {
+                                                     TimePoint arrival_time, TimePoint deadline,
+                                                     uint64_t write_id) {
   const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
-                                                       arrival_time, context_.GetTime());
+                                                       arrival_time, context_.GetTime(), write_id);
   queue_.push_back(submission);
   changed_.NotifyAll();
   Clock& clock = context_.runtime.clock;
@@ -208,6 +209,10 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
   WAYBILL_CHECK(built.ok());
   link->part = built->part;
   link->identity.commit_version = built->commit_version;
+  for (size_t index = 0; index < group.size(); ++index) {
+    if (group[index]->write_id == 0 || built->inserted_counts[index] == 0) continue;
+    link->receipts.push_back({group[index]->write_id, built->inserted_counts[index]});
+  }
   trace.encoding_end_time = trace.quorum_time = context_.GetTime();
   tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
 }

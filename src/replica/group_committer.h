@@ -21,7 +21,9 @@ class GroupCommitter {
   // Resolves to the number of rows that the batch inserted. IsWouldBlock means that the batch needs
   // another DuplicateChecker::CheckBatch. After any other error its rows may still commit.
   Task<StatusOr<uint64_t>> CommitBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
-                                       TimePoint arrival_time, TimePoint deadline);
+                                       TimePoint arrival_time, TimePoint deadline,
+                                       uint64_t write_id);
+  WriteReceipts& GetReceipts() { return chain_.GetReceipts(); }
 
   // Starts no part before end_time, unless the replica is retired meanwhile.
   void PauseCommits(TimePoint end_time);
@@ -34,6 +36,7 @@ class GroupCommitter {
     LogIndex checked_version = 0;
     TimePoint arrival_time;
     TimePoint submission_time;
+    uint64_t write_id = 0;
     Future<StatusOr<uint64_t>> result;
   };
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <map>
 #include <span>
 #include <vector>

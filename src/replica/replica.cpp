@@ -168,7 +168,10 @@ Task<Status> Replica::FillResponse(proto::ReplicateRequest request, proto::HoldR
 
 Task<Status> Replica::FillResponse(proto::ConfirmRowsRequest request,
                                    proto::HoldResponse& response) {
-  return FillVote(writer_.WaitUntilRowsHeld(std::move(request)), response);
+  const uint64_t write_id = request.write_id();
+  const Status status = co_await FillVote(writer_.WaitUntilRowsHeld(std::move(request)), response);
+  response.set_inserted_count(writer_.GetCommitter().GetReceipts().FindInsertedCount(write_id));
+  co_return status;
 }
 
 Task<Status> Replica::FillResponse(proto::AdoptMergeRequest request,
@@ -201,6 +204,11 @@ Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
     co_return MakeError(StatusCode::kFailedPrecondition, "part {} does not belong to shard {}",
                         info.id, state_.GetShardId());
   }
+  std::vector<WriteReceipts::Receipt> receipts;
+  for (const proto::WriteReceipt& receipt : request.receipts()) {
+    receipts.push_back({receipt.write_id(), receipt.inserted_count()});
+  }
+  writer_.GetCommitter().GetReceipts().AddPart(info.id, std::move(receipts));
   CO_ASSIGN_OR_RETURN(auto stored,
                       state_.AddInsertPart(std::move(part), request.expected_head_version()));
   co_return co_await context_.store.WaitUntilDurable(std::move(stored),

@@ -1,5 +1,7 @@
 #include "replica/writer.h"
 
+#include <algorithm>
+#include <memory>
 #include <set>
 
 #include "event/expiry.h"
@@ -134,14 +136,17 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
     CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version));
     // Counted from here, so that a long first check is not wasted.
     if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
-    inserted_count =
-        batch->GetRows().empty()
-            ? 0
-            : co_await committer_.CommitBatch(batch, checked_version, arrival_time, *deadline);
+    inserted_count = batch->GetRows().empty()
+                         ? 0
+                         : co_await committer_.CommitBatch(batch, checked_version, arrival_time,
+                                                           *deadline, request.write_id());
   }
   CO_RETURN_IF_ERROR(inserted_count.status());
+  uint64_t earlier_count = 0;
   if (!batch->GetStoredHashRange().IsEmpty()) {
-    CO_RETURN_IF_ERROR(co_await ConfirmDuplicates(*batch, checked_version));
+    const uint64_t write_id = *inserted_count == 0 ? request.write_id() : 0;
+    CO_ASSIGN_OR_RETURN(earlier_count,
+                        co_await ConfirmDuplicates(*batch, checked_version, write_id));
   }
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
   if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
@@ -152,8 +157,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
 
   proto::WriteResponse response;
-  response.set_inserted_count(*inserted_count);
-  response.set_duplicate_count(batch->GetInputRowCount() - *inserted_count);
+  response.set_inserted_count(
+      std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
+  response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
   response.set_version(state_.GetVersion());
   response.set_writer_node_id(context_.node_id);
   co_return response;
@@ -166,9 +172,12 @@ Status Writer::CheckCutoff(const RowBatch& batch) const {
 }
 
 // The part that holds a duplicate had two holders when it committed, but may have lost one since.
-Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) {
+// Both holders have the receipts of its requests, so any quorum has them too.
+Task<StatusOr<uint64_t>> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version,
+                                                   uint64_t write_id) {
   proto::ConfirmRowsRequest request;
   request.set_version(version);
+  request.set_write_id(write_id);
   ToProto(batch.GetStoredHashRange(), request.mutable_hash_range());
   ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
   // The ranges are hulls, so they can span a lost part that has none of the rows.
@@ -177,13 +186,21 @@ Task<Status> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version) 
       ToProto(part->entry.part.id, request.add_excluded_parts());
     }
   }
+  // A vote may outlive this call.
+  const auto inserted_count = std::make_shared<uint64_t>();
+  const auto record_count = [inserted_count](const proto::HoldResponse& response) {
+    *inserted_count = std::max(*inserted_count, response.inserted_count());
+  };
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
   for (Peer* peer : peers_.GetPeers()) {
     if (!peers_.IsUsable(*peer)) continue;
-    poll.AddVote(peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout));
+    poll.AddVote(
+        peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout, record_count));
   }
-  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout)) co_return OkStatus();
+  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout)) {
+    co_return std::max(*inserted_count, committer_.GetReceipts().FindInsertedCount(write_id));
+  }
   co_return MakeError(StatusCode::kUnavailable,
                       "fewer than two replicas of shard {} hold the events that were sent before",
                       state_.GetShardId());

@@ -1,0 +1,13 @@
+# New events were counted as duplicates
+
+Found by an independent model tester.
+
+- **Symptom.** After a writer's pause of 0.3 s, 50 new events gave `inserted: 0, duplicates: 50`.
+- **Cause.** The gateway repeated the rows at the next replica, which found the first attempt's commit.
+- **Fix.** Each piece has a random `write_id`. A part travels with the count that each id has inserted, and its
+  holders keep those receipts for 15 s. A request that finds only duplicates asks for its receipt in the
+  confirmation that it needs anyway, whose quorum includes a holder. Counting every duplicate that is newer than
+  the request was rejected: two clients with the same events would both count them.
+- **Cost.** About 14 bytes per request in each replicated part, and no further message. Receipts are in memory, so a
+  split, a restart or an older release between two attempts still gives the old count.
+- **Test.** `WriteCountTest`.
