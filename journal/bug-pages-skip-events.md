@@ -16,3 +16,6 @@
   characters longer. A cursor from before finalize still names no cluster.
 - **Test:** `test_page_versions.py`, `ReadContinuationTest`, and the checker's rules
   `partial_version_read` and `stale_scan_page`.
+- **A regression of the fix:** A second tester found that replicas of release 2, being stricter, served no
+  later page without a coordinator. Such a replica is now asked again with a token that only an agreement
+  covers (`test_pages_continue_on_older_replicas_without_a_coordinator`).

@@ -5,9 +5,14 @@
   the hung disk ignored `timeout_ms`.
 - **Cause:** One replica got the whole timeout. The gateway combined the replies on the threads that the
   disk blocked, and checked its deadline only between them.
-- **Fix:** After a quarter of the timeout (2 s for an export page) a second replica is asked too. If it
-  wins, the first is cancelled and asked last for 30 s. Results are combined in a lane without disk
-  reads, and one deadline covers the whole request, with the checks of field names.
-- **Cost:** A query that needs over a quarter of its timeout, or 10 s, runs on two replicas from then on.
-- **Test:** `OvertakesAStalledReplicaAndThenAvoidsIt`, `CancelsTheReplicaThatWasOvertaken`,
+- **Fix:** A replica gives a query up when its slice runs, or no slice ends, for an eighth of the timeout.
+  If all replicas do, the query is repeated without that limit. An export page is hedged after 2 s.
+  Results are combined in a lane without disk reads, and one deadline covers the whole request.
+- **What failed:** The first fix asked a second replica after a quarter of the timeout. A second tester
+  showed that queueing alone then doubled the load: 75 of 84 concurrent queries timed out, against none
+  before. Elapsed time does not tell a fault from load; progress does.
+- **Cost:** A query that leaves a replica starts again on the next. A disk that is slow, but whose slices
+  stay below the limit, is not avoided.
+- **Test:** `LeavesTheReplicasWhoseDisksHang`, `WaitsForOneReplicaIfAllDisksAreSlow`,
+  `LongQueryThatProgressesRunsOnOneReplica`, `ExportPageOvertakesAStalledReplica`,
   `TimeoutCoversTheCheckOfFieldNames`.

@@ -30,4 +30,5 @@ successive restores and 15 recoveries. Beyond that, and where the target has tie
 ## Cost
 
 A part sorts equal times by hash, which is frozen. So a page can no longer bisect a run of equal times,
-and decodes the run. Events of one batch share a version and keep the hash order.
+and decodes the run. Events of one batch
+[get consecutive versions](bug-ties-within-batch.md).

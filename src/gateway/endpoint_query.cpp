@@ -75,6 +75,9 @@ StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_pr
 
 EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration timeout) {
   QueryRouter& queries = call.router.GetQueryRouter();
+  if (call.parameters.FindValue("cursor") == nullptr) {
+    CO_RETURN_IF_ERROR(co_await CheckExtraTimeFields(call.router, body, timeout));
+  }
   ServerResponse response;
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));

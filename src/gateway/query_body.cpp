@@ -16,10 +16,6 @@ namespace {
 // checked later; this one only bounds the work for a large body.
 constexpr int kMaxParsedCount = 2 * kMaxConditionValueCount;
 
-// An older replica ignores Condition::extra_condition, and would find nothing for such a value.
-constexpr Feature kExtraTimeFieldFeature{
-    "a value of another spelling of event_time that is no time", 3};
-
 Status CheckParsedCount(int count) {
   if (count < kMaxParsedCount) return OkStatus();
   return MakeError(StatusCode::kOutOfRange, "a query has at most {} values in one list",

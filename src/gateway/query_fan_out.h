@@ -15,6 +15,8 @@ struct RangeCall {
   HashRange hash_range;
   // Of the shard's earlier reply to this query, if there is one.
   std::optional<LogIndex> previous_version;
+  // Cleared once every replica has failed that way, since all disks may be slow.
+  bool has_stall_timeout = true;
 };
 
 // The calls of one query. Every hash of an added call is answered exactly once, however the shards
@@ -40,7 +42,10 @@ class QueryRouter::FanOut {
   FanOut(const FanOut&) = delete;
   FanOut& operator=(const FanOut&) = delete;
   ~FanOut() {
-    for (const PendingCall& call : pending_calls_) CancelCall(call);
+    for (const PendingCall& call : pending_calls_) {
+      cancellations_->calls.emplace_back(call.id, call.hash_range);
+    }
+    cancellations_->call_added.NotifyAll();
   }
 
   Status AdmitQuery() {
@@ -57,7 +62,7 @@ class QueryRouter::FanOut {
     for (const HashRange range : PartitionHashRange(*router_.topology_, call.hash_range)) {
       const auto is_within_range = [range](uint64_t hash) { return range.Contains(hash); };
       if (!shipment_hashes_ || std::ranges::any_of(*shipment_hashes_, is_within_range)) {
-        queued_calls_.push_back({range, call.previous_version});
+        queued_calls_.push_back({range, call.previous_version, call.has_stall_timeout});
       }
     }
   }
@@ -85,8 +90,9 @@ class QueryRouter::FanOut {
   }
 
  private:
-  // A long query is no sign of a fault, and asking a second replica doubles its cost.
-  static constexpr Duration kMaxStallDelay = 10s;
+  // A slice of a query takes some milliseconds, and a few reads.
+  static constexpr Duration kMinStallTimeout = 250ms;
+  static constexpr Duration kMaxStallTimeout = 2s;
 
   struct PendingCall {
     uint64_t id = 0;
@@ -94,13 +100,7 @@ class QueryRouter::FanOut {
     bool has_overlapped = false;  // With another call of this query.
   };
 
-  void CancelCall(const PendingCall& call) {
-    cancellations_->calls.emplace_back(call.id, call.hash_range);
-    cancellations_->call_added.NotifyAll();
-  }
-
-  Task<StatusOr<Response>> CallShard(const RangeCall& call, uint64_t call_id,
-                                     Duration stall_delay) {
+  Task<StatusOr<Response>> CallShard(const RangeCall& call, uint64_t call_id) {
     // The margin lets the deadline here pass first, since only its error advises the client.
     const Duration timeout = deadline_ - clock_.GetTime() + 100ms;
     Request request = request_;
@@ -108,6 +108,10 @@ class QueryRouter::FanOut {
     request.mutable_control()->set_query_id(call_id);
     request.mutable_control()->set_client_query_id(query_id_);
     request.mutable_control()->set_timeout_ms(uint32_t(timeout / 1ms));
+    if (call.has_stall_timeout) {
+      const Duration stall_timeout = std::clamp(timeout_ / 8, kMinStallTimeout, kMaxStallTimeout);
+      request.mutable_control()->set_stall_timeout_ms(uint32_t(stall_timeout / 1ms));
+    }
     if (call.previous_version) {
       RequirePreviousVersion(*call.previous_version, *request.mutable_options());
     }
@@ -116,22 +120,17 @@ class QueryRouter::FanOut {
                                      {.call_timeout = timeout,
                                       .should_hedge = false,
                                       .avoided_node_id = router_.writer_.GetKnownWriter(shard),
-                                      .affinity = uint32_t(affinity_),
-                                      .stall_delay = stall_delay});
+                                      .affinity = uint32_t(affinity_)});
   }
 
   Task<> RunNextCall() {
-    const RangeCall call = queued_calls_.front();
+    RangeCall call = queued_calls_.front();
     queued_calls_.pop_front();
     for (PendingCall& other_call : pending_calls_) other_call.has_overlapped = true;
     const auto pending_call = pending_calls_.insert(
         pending_calls_.end(),
         {router_.runtime_.random(), call.hash_range, !pending_calls_.empty()});
-    const TimePoint start_time = clock_.GetTime();
-    const Duration stall_delay = std::min((deadline_ - start_time) / 4, kMaxStallDelay);
-    StatusOr<Response> response = co_await CallShard(call, pending_call->id, stall_delay);
-    // A second replica may still be working on it.
-    if (clock_.GetTime() - start_time >= stall_delay) CancelCall(*pending_call);
+    StatusOr<Response> response = co_await CallShard(call, pending_call->id);
     const bool has_overlapped = pending_call->has_overlapped;
     pending_calls_.erase(pending_call);
     call_finished_.NotifyAll();
@@ -139,6 +138,10 @@ class QueryRouter::FanOut {
     if (absl::IsResourceExhausted(response.status()) && has_overlapped) {
       // The query's own calls may have taken the memory of a node with several shards.
       max_call_count_ = std::clamp<size_t>(pending_calls_.size(), 1, max_call_count_);
+      co_return AddCalls(call);
+    }
+    if (absl::IsResourceExhausted(response.status()) &&
+        std::exchange(call.has_stall_timeout, false)) {
       co_return AddCalls(call);
     }
     if (!response.ok()) co_return error_.Update(response.status());

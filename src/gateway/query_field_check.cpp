@@ -65,22 +65,29 @@ std::map<std::string, DoubtfulName> ListDoubtfulNames(const QueryBody& body,
 using FieldNames = std::set<std::string>;
 
 // Returns those of fields that some selected event has. The empty name stands for any event.
-// request has no aggregates yet.
-Task<StatusOr<FieldNames>> FindPresentFields(QueryRouter& queries, proto::AggregateRequest request,
-                                             const FieldNames& fields, Duration timeout) {
+// With AGGREGATE_FUNCTION_MIN, only a number counts. request has no aggregates yet.
+Task<StatusOr<FieldNames>> FindPresentFields(
+    QueryRouter& queries, proto::AggregateRequest request, const FieldNames& fields,
+    Duration timeout, proto::AggregateFunction function = proto::AGGREGATE_FUNCTION_COUNT) {
   FieldNames present_fields;
   proto::Grouping& grouping = *request.mutable_grouping();
   for (auto field = fields.begin(); field != fields.end();) {
     grouping.clear_aggregates();
     while (field != fields.end() && size_t(grouping.aggregates_size()) < kMaxAggregateCount) {
-      grouping.add_aggregates()->set_field(*field++);
+      proto::Aggregate& aggregate = *grouping.add_aggregates();
+      aggregate.set_function(function);
+      aggregate.set_field(*field++);
     }
     CO_ASSIGN_OR_RETURN(const std::string json,
                         co_await queries.ComputeAggregates(request, timeout));
     const nlohmann::json counts = nlohmann::json::parse(json).at("rows").at(0);
     for (const proto::Aggregate& aggregate : grouping.aggregates()) {
       const std::string& name = aggregate.field();
-      if (counts.at(name.empty() ? "count" : "count:" + name) != 0) present_fields.insert(name);
+      if (function == proto::AGGREGATE_FUNCTION_MIN
+              ? counts.at("min:" + name).is_number()
+              : counts.at(name.empty() ? "count" : "count:" + name) != 0) {
+        present_fields.insert(name);
+      }
     }
   }
   co_return present_fields;
@@ -125,17 +132,10 @@ Task<Status> CheckDoubtfulNames(QueryRouter& queries, const QueryBody& body,
   co_return FindRefusal(names, present_fields);
 }
 
-// For cluster version 1: fails with refusal if only flexible matching finds an event, or a value of
-// an aggregate or a key. A replica of release 1 counts literally both times.
-Task<Status> CompareMatchings(QueryRouter& queries, const QueryBody& body, Status refusal,
-                              Duration timeout) {
-  FieldNames fields = {""};
-  if (body.grouping) {
-    for (const auto& aggregate : body.grouping->aggregates()) fields.insert(aggregate.field());
-    for (const std::string& key : body.grouping->keys()) {
-      if (!TimeBuckets::IsUnitName(key, proto::FIELD_MATCHING_LITERAL)) fields.insert(key);
-    }
-  }
+// For cluster version 1: fails with refusal if FindPresentFields finds one of fields only with
+// flexible matching. A replica of release 1 matches literally both times.
+Task<Status> CompareMatchings(QueryRouter& queries, const QueryBody& body, FieldNames fields,
+                              proto::AggregateFunction function, Status refusal, Duration timeout) {
   proto::AggregateRequest request;
   *request.mutable_options() = body.options;
   *request.mutable_filter() = body.filter;
@@ -146,7 +146,7 @@ Task<Status> CompareMatchings(QueryRouter& queries, const QueryBody& body, Statu
     request.mutable_filter()->set_matching(matching);
     request.mutable_grouping()->set_matching(matching);
     CO_ASSIGN_OR_RETURN(const FieldNames present_fields,
-                        co_await FindPresentFields(queries, request, fields, timeout));
+                        co_await FindPresentFields(queries, request, fields, timeout, function));
     std::erase_if(fields, [&](const std::string& name) {
       return present_fields.contains(name) != is_flexible;
     });
@@ -177,7 +177,42 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration tim
   CO_RETURN_IF_ERROR(co_await CheckDoubtfulNames(queries, body, std::move(time_names),
                                                  proto::FIELD_MATCHING_LITERAL, timeout));
   if (feature_status.ok()) co_return OkStatus();
-  co_return co_await CompareMatchings(queries, body, feature_status, timeout);
+  FieldNames fields = {""};
+  FieldNames summed_fields;
+  if (body.grouping) {
+    for (const proto::Aggregate& aggregate : body.grouping->aggregates()) {
+      const bool is_sum = aggregate.function() == proto::AGGREGATE_FUNCTION_SUM ||
+                          aggregate.function() == proto::AGGREGATE_FUNCTION_AVG;
+      (is_sum ? summed_fields : fields).insert(aggregate.field());
+    }
+    for (const std::string& key : body.grouping->keys()) {
+      if (!TimeBuckets::IsUnitName(key, proto::FIELD_MATCHING_LITERAL)) fields.insert(key);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await CompareMatchings(
+      queries, body, std::move(fields), proto::AGGREGATE_FUNCTION_COUNT, feature_status, timeout));
+  co_return co_await CompareMatchings(queries, body, std::move(summed_fields),
+                                      proto::AGGREGATE_FUNCTION_MIN, feature_status, timeout);
+}
+
+Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout) {
+  const Status refusal = router.GetTopology()->CheckFeature(kExtraTimeFieldFeature);
+  if (refusal.ok()) co_return OkStatus();
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  request.mutable_filter()->set_matching(body.filter.matching());
+  FieldNames fields;
+  for (const proto::Condition& condition : body.filter.conditions()) {
+    if (condition.has_extra_condition()) {
+      fields.insert(condition.extra_condition().field());
+    } else {
+      *request.mutable_filter()->add_conditions() = condition;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(fields, co_await FindPresentFields(router.GetQueryRouter(),
+                                                         std::move(request), fields, timeout));
+  if (fields.empty()) co_return OkStatus();
+  co_return AddContext(refusal, "field " + QuoteText(*fields.begin()));
 }
 
 }  // namespace waybill

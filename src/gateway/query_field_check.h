@@ -16,4 +16,7 @@ bool MayLackValues(std::string_view rows_json);
 // so call it only after a result without values.
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
 
+// Before kExtraTimeFieldFeature: fails if the result would depend on the release of a replica.
+Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout);
+
 }  // namespace waybill

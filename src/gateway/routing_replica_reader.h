@@ -18,11 +18,12 @@ struct ReadPolicy {
   // If it is set, this replica is the last active one to be asked, and affinity selects the first.
   NodeId avoided_node_id = 0;
   uint32_t affinity = 0;
-  // Without should_hedge: after this long a second replica is asked too, and the first answer wins.
-  Duration stall_delay = 2s;
+  // Without should_hedge: after this long a second replica is asked too, within the hedge credit.
+  std::optional<Duration> stall_delay;
 };
 inline constexpr ReadPolicy kPointReadPolicy{kLookupTimeout, true};
-inline constexpr ReadPolicy kScanPolicy{kExportPageTimeout, false};
+inline constexpr ReadPolicy kScanPolicy{
+    .call_timeout = kExportPageTimeout, .should_hedge = false, .stall_delay = 2s};
 
 // Gets the answer to one read from any replica of a shard, with failover, hedging and retries.
 class ReplicaReader {
@@ -66,6 +67,15 @@ class ReplicaReader {
     TaskScope calls;
   };
 
+  // request and topology must outlive the task.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallReplica(Method<Request, Response> method, const Topology& topology,
+                                       Recipient replica, const Request& request, Duration timeout);
+  // For a replica that ignores ReadOptions::strong_fallback.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallOlderReplica(Method<Request, Response> method, Recipient replica,
+                                            Request request, Duration timeout);
+
   template <typename Response>
   Task<> RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id, const Topology& topology,
                        Round<Response>& round);
@@ -101,6 +111,31 @@ class ReplicaReader {
   std::map<NodeId, TimePoint> stall_expiry_times_;
   TaskScope probes_;
 };
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> ReplicaReader::CallReplica(Method<Request, Response> method,
+                                                    const Topology& topology, Recipient replica,
+                                                    const Request& request, Duration timeout) {
+  if constexpr (requires { request.options(); }) {
+    if (request.options().strong_fallback() != proto::STRONG_FALLBACK_NONE &&
+        !kStrongFallbackFeature.IsEnabledIn(
+            topology.FindProcess(replica.node_id)->max_cluster_version())) {
+      return CallOlderReplica(method, replica, request, timeout);
+    }
+  }
+  return rpc_.Call(method, replica, request, timeout);
+}
+
+template <typename Request, typename Response>
+Task<StatusOr<Response>> ReplicaReader::CallOlderReplica(Method<Request, Response> method,
+                                                         Recipient replica, Request request,
+                                                         Duration timeout) {
+  StatusOr<Response> response = co_await rpc_.Call(method, replica, request, timeout);
+  if (!absl::IsUnavailable(response.status())) co_return response;
+  RequireAgreement(*request.mutable_options());
+  StatusOr<Response> agreed_response = co_await rpc_.Call(method, replica, request, timeout);
+  co_return std::move(agreed_response.ok() ? agreed_response : response);
+}
 
 template <typename Request, typename Response>
 void ReplicaReader::ProbeSlowReplica(Method<Request, Response> method,
@@ -170,7 +205,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   CO_RETURN_IF_ERROR(CheckTopology(topology_.GetTopology()));
   Clock& clock = runtime_.clock;
   const TimePoint start_time = clock.GetTime();
-  if (policy.should_hedge) AddHedgeCredit();
+  if (policy.should_hedge || policy.stall_delay) AddHedgeCredit();
   bool can_hedge = policy.should_hedge;
   Status last_error;
 
@@ -192,7 +227,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
         const Recipient& replica = replicas[called_count++];
-        auto call = rpc_.Call(method, replica, request, policy.call_timeout);
+        auto call = CallReplica(method, *topology, replica, request, policy.call_timeout);
         if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
         round.calls.Spawn(RecordOutcome(std::move(call), replica.node_id, *topology, round));
       } else if (has_next_replica && can_hedge) {
@@ -201,11 +236,11 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
         if (round.pending_count == 0) continue;
         can_hedge = false;
         if (TakeHedgeCredit()) ++max_pending_count;
-      } else if (has_next_replica && !policy.should_hedge && stalled_node_id == 0) {
-        co_await round.call_finished.WaitUntil(clock, clock.GetTime() + policy.stall_delay);
+      } else if (has_next_replica && policy.stall_delay && stalled_node_id == 0) {
+        co_await round.call_finished.WaitUntil(clock, clock.GetTime() + *policy.stall_delay);
         if (round.pending_count == 0) continue;
         stalled_node_id = replicas[called_count - 1].node_id;
-        ++max_pending_count;
+        if (TakeHedgeCredit()) ++max_pending_count;
       } else {
         co_await round.call_finished.Wait();
       }

@@ -1,6 +1,7 @@
 #include "query/query_scheduler.h"
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "query/query_job.h"
@@ -12,7 +13,31 @@ uint64_t GetClientQueryId(const proto::QueryControl& control) {
   return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
 }
 
+Status MakeStallError() {
+  return absl::ResourceExhaustedError("the node's queries are waiting for its disk");
+}
+
 }  // namespace
+
+struct QueryScheduler::Slice {
+  static constexpr TimePoint kNotStarted = TimePoint::min();
+
+  std::atomic<TimePoint> start_time = kNotStarted;  // Set by the worker.
+  Future<StatusOr<bool>> result;
+  bool is_abandoned = false;
+  Reservation memory;  // Of the query, once that has abandoned the slice.
+};
+
+Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
+                                    std::shared_ptr<QueryExecution> execution) {
+  auto work = [slice, execution = std::move(execution), clock = &runtime_.clock] {
+    slice->start_time = clock->GetTime();
+    return execution->RunSlice(clock);
+  };
+  slice->result.SetValue(co_await RunQueryJob(runtime_.workers, Lane::kQuery, std::move(work)));
+  last_progress_time_ = runtime_.clock.GetTime();
+  if (slice->is_abandoned) --abandoned_slice_count_;
+}
 
 Status MakeQueryCountError() {
   return MakeError(StatusCode::kResourceExhausted,
@@ -37,18 +62,38 @@ QueryScheduler::Slot::Slot(QueryScheduler& scheduler, const proto::QueryControl&
       query_id_(control.query_id()),
       client_query_id_(GetClientQueryId(control)),
       deadline_(scheduler.runtime_.clock.GetTime() +
-                std::min(std::chrono::milliseconds(control.timeout_ms()), kMaxQueryTimeout)) {
+                std::min(std::chrono::milliseconds(control.timeout_ms()), kMaxQueryTimeout)),
+      stall_timeout_(std::chrono::milliseconds(control.stall_timeout_ms())) {
   scheduler_.slots_.push_back(this);
+}
+
+Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecution> execution) {
+  Clock& clock = scheduler_.runtime_.clock;
+  const TimePoint submission_time = clock.GetTime();
+  const auto slice = std::make_shared<Slice>();
+  scheduler_.tasks_.Spawn(scheduler_.ExecuteSlice(slice, std::move(execution)));
+  while (stall_timeout_ > 0s && !slice->result.IsReady()) {
+    // Waiting behind slices that end is load, which another replica is likely to have too.
+    const TimePoint start_time = slice->start_time;
+    const TimePoint progress_time = start_time != Slice::kNotStarted
+                                        ? start_time
+                                        : std::max(submission_time, scheduler_.last_progress_time_);
+    if (clock.GetTime() >= progress_time + stall_timeout_) {
+      slice->is_abandoned = true;
+      slice->memory = std::move(memory_);
+      ++scheduler_.abandoned_slice_count_;
+      ++scheduler_.expired_count_;
+      co_return MakeStallError();
+    }
+    co_await slice->result.WaitUntil(clock, progress_time + stall_timeout_);
+  }
+  co_return co_await slice->result.TakeValue();
 }
 
 Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> execution) {
   Runtime& runtime = scheduler_.runtime_;
   while (runtime.clock.GetTime() < deadline_) {
-    CO_ASSIGN_OR_RETURN(
-        const bool has_more,
-        co_await RunQueryJob(runtime.workers, Lane::kQuery, [execution, clock = &runtime.clock] {
-          return execution->RunSlice(clock);
-        }));
+    CO_ASSIGN_OR_RETURN(const bool has_more, co_await RunSlice(execution));
     if (!has_more) co_return OkStatus();
     if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
       ++scheduler_.memory_refusal_count_;
@@ -61,6 +106,11 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
 
 StatusOr<std::unique_ptr<QueryScheduler::Slot>> QueryScheduler::AdmitQuery(
     const proto::QueryControl& control) {
+  // This also bounds the abandoned slices, which have no slot.
+  if (abandoned_slice_count_ > 0 && control.stall_timeout_ms() > 0) {
+    ++slot_refusal_count_;
+    return MakeStallError();
+  }
   std::multiset<uint64_t> query_ids = {GetClientQueryId(control)};
   size_t query_count = 1;
   for (const Slot* const slot : slots_) {

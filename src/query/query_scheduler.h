@@ -28,16 +28,19 @@ class QueryScheduler {
     Slot& operator=(const Slot&) = delete;
     ~Slot() { scheduler_.slots_.remove(this); }
 
-    // Runs execution until it finishes, fails, times out or is cancelled.
+    // Runs execution until it finishes, fails, stalls, times out or is cancelled.
     Task<Status> RunQuery(std::shared_ptr<QueryExecution> execution);
 
    private:
     friend class QueryScheduler;
 
+    Task<StatusOr<bool>> RunSlice(std::shared_ptr<QueryExecution> execution);
+
     QueryScheduler& scheduler_;
     uint64_t query_id_;
     uint64_t client_query_id_;
     TimePoint deadline_;
+    Duration stall_timeout_;
     Reservation memory_;
   };
 
@@ -52,6 +55,11 @@ class QueryScheduler {
   void AddMetrics(MetricSet& metrics) const;
 
  private:
+  struct Slice;
+
+  // Outlives a query that has given up on slice.
+  Task<> ExecuteSlice(std::shared_ptr<Slice> slice, std::shared_ptr<QueryExecution> execution);
+
   Runtime& runtime_;
   Budget memory_budget_{kQueryMemoryBytes};
   std::list<Slot*> slots_;
@@ -59,6 +67,9 @@ class QueryScheduler {
   uint64_t slot_refusal_count_ = 0;
   uint64_t memory_refusal_count_ = 0;
   uint64_t expired_count_ = 0;
+  TimePoint last_progress_time_;  // When a slice last ended.
+  size_t abandoned_slice_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -7,11 +7,12 @@ import pytest
 
 from harness.checker import find_violations, summarize_violations
 from harness.cluster import reserve_cluster
+from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id, make_timeline
 from harness.history import History, Read
 from harness.recording_client import RecordingClient
 from harness.releases import get_release_binary
-from harness.upgrades import replace_binary
+from harness.upgrades import replace_binary, restart_processes
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 TRIAL_COUNT = 20
@@ -133,6 +134,18 @@ def test_pages_continue_without_a_coordinator(paged_cluster):
             )
             assert response.parse_json()["events"] == events[2:]
     paged_cluster.wait_until_healthy()
+
+
+def test_pages_continue_on_older_replicas_without_a_coordinator(new_cluster):
+    new_cluster.bring_up("--shards=1", "--spare-nodes=1", "--binary", get_release_binary(2))
+    restart_processes(new_cluster, BINARY_PATH, "node-3")
+    api = new_cluster.get_api("node-3")
+    events = make_timeline(5)
+    shipment_id = events[0]["shipment_id"]
+    api.save_events(events)
+    cursor = api.get_timeline(shipment_id, limit=2)["next_cursor"]
+    new_cluster.kill_processes(*new_cluster.list_processes("coordinator"))
+    assert api.get_timeline(shipment_id, "bounded", cursor=cursor)["events"] == events[2:]
 
 
 def test_stale_pages_continue_on_the_last_running_node(new_cluster):

@@ -342,40 +342,43 @@ TEST_F(QueryRouterTest, PageAfterACursorPinsOnlyNearbyParts) {
 
 TEST_F(QueryRouterTest, TimeoutAndCancellationStopTheReplica) {
   AddFilePart(200'000);
-  for (QueryNode& node : nodes_) node.slice_delay = 1s;
+  for (QueryNode& node : nodes_) node.slice_delay = 200ms;
   const auto request = MakeAggregateRequest({"status"}, {"count"});
-  const Status status = world_.RunTask(router_.ComputeAggregates(request, 1500ms)).status();
+  const Status status = world_.RunTask(router_.ComputeAggregates(request, 250ms)).status();
   EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
-  EXPECT_THAT(GetMessage(status), HasSubstr("1500 ms"));
+  EXPECT_THAT(GetMessage(status), HasSubstr("250 ms"));
   world_.RunFor(20s);
-  // The second replica was asked after a quarter of the timeout.
-  EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(0, 2, 2));
+  EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
 
   std::optional<StatusOr<std::string>> result;
   TaskScope client;
   client.Spawn(World::StoreResult(router_.ComputeAggregates(request, 60s), result));
-  world_.RunFor(1500ms);
+  world_.RunFor(300ms);
   gateway_.PostEvent([&] { client.CancelTasks(); }, 0s);
   world_.RunFor(20s);
   EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
 }
 
-TEST_F(QueryRouterTest, OvertakesAStalledReplicaAndThenAvoidsIt) {
+TEST_F(QueryRouterTest, LeavesTheReplicasWhoseDisksHang) {
   AddFilePart(1000);
-  nodes_[1].slice_delay = 1h;
+  nodes_[1].slice_delay = nodes_[2].slice_delay = 1h;
   const auto request = MakeAggregateRequest({"status"}, {"count"});
   for (int round = 0; round < 20; ++round)
     EXPECT_EQ(ComputeAggregates(request).status(), OkStatus());
-  EXPECT_THAT(TakeCounts(&QueryNode::request_count), ElementsAre(0, 1, 20));
+  EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(20, 1, 1));
 }
 
-TEST_F(QueryRouterTest, CancelsTheReplicaThatWasOvertaken) {
+TEST_F(QueryRouterTest, WaitsForOneReplicaIfAllDisksAreSlow) {
+  AddFilePart(1000);
+  for (QueryNode& node : nodes_) node.slice_delay = 3s;
+  EXPECT_EQ(ComputeAggregates(MakeAggregateRequest({"status"}, {"count"})).status(), OkStatus());
+}
+
+TEST_F(QueryRouterTest, LongQueryThatProgressesRunsOnOneReplica) {
   AddFilePart(200'000);
-  nodes_[1].slice_delay = 2s;
-  const auto request = MakeAggregateRequest({"status"}, {"count"});
-  while (nodes_[1].request_count == 0) ASSERT_EQ(ComputeAggregates(request).status(), OkStatus());
-  world_.RunFor(20s);
-  EXPECT_EQ(nodes_[1].slice_count, 2);
+  for (QueryNode& node : nodes_) node.slice_delay = 1s;
+  EXPECT_EQ(ComputeAggregates(MakeAggregateRequest({"status"}, {"count"})).status(), OkStatus());
+  EXPECT_EQ(TakeTotal(&QueryNode::request_count), 1);
 }
 
 TEST_F(QueryRouterTest, CallsOfOneQueryCountOnceOnANode) {

@@ -106,6 +106,17 @@ TEST_F(RouterTest, SlowPointReadIsHedgedOnce) {
   }
 }
 
+TEST_F(RouterTest, ExportPageOvertakesAStalledReplica) {
+  router_.SetLocalNodeId(replicas_[0].node_id);
+  replicas_[0].delay = 1h;
+  proto::ExportRequest request;
+  request.mutable_options()->set_token_index(77);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(RunTimed(router_.ReadExportPage(request)).status(), OkStatus());
+    EXPECT_LT(elapsed_, count == 0 ? 3s : 1s);  // Later pages avoid it.
+  }
+}
+
 TEST_F(RouterTest, HedgingStaysWithinItsBudget) {
   constexpr size_t kReadCount = 1000;
   for (FakeReplica& replica : replicas_) replica.delay = 40ms;
