@@ -1,0 +1,57 @@
+"""Open bugs in the input formats and in access control. The README lists them."""
+
+import os
+import shutil
+import unittest.mock
+
+import pytest
+
+from harness.api import retry_request
+from harness.events import make_event, make_shipment_id
+from harness.waiting import wait_until
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
+
+
+@mark_known_issue("a row stores only the UTC time, so the two events differ")
+def test_local_time_is_stored_once_across_a_tzdata_update(new_cluster, tmp_path):
+    cluster, event = new_cluster, make_event("a") | {"event_time": "2026-07-15T00:30:00"}
+    zone_path = tmp_path / "zoneinfo/Europe/Berlin"
+    zone_path.parent.mkdir(parents=True)
+    shutil.copy("/usr/share/zoneinfo/Europe/Berlin", zone_path)
+    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
+        cluster.bring_up("--shards", 1)
+        cluster.get_api().save_events([event], timezone="Europe/Berlin")
+        shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
+        names = [*cluster.list_processes("coordinator"), "node-0"]
+        cluster.kill_processes(*names)
+        cluster.bring_up()
+    retry_request(lambda: cluster.get_api().post_events([event], timezone="Europe/Berlin"))
+    assert cluster.get_api().count_events() == 1
+
+
+@mark_known_issue("a row does not record the decimal mark of its file")
+def test_extra_column_with_only_grouped_digits_is_not_summed_as_fractions(api):
+    shipment_id = make_shipment_id()
+    body = f"shipment_id;event_time;price\n{shipment_id};1772716680000;1.250\n".encode()
+    retry_request(
+        lambda: api.post_body(body, headers={"Content-Type": "text/csv"}, decimal_comma="true")
+    )
+    query = {"where": {"shipment_id": shipment_id}, "aggregates": ["sum:price"]}
+    response = api.run_query("/v1/query", query, consistency="strong")
+    assert response.status_code == 400 or response.parse_json()["rows"] == [{"sum:price": 1250}]
+
+
+@mark_known_issue("a node that reaches nobody cannot tell a revocation from an outage")
+def test_isolated_node_stops_accepting_a_revoked_key(isolated_cluster):
+    cluster = isolated_cluster
+    admin_api = cluster.get_api().copy_with_key(cluster.create_key("admin")["key"])
+    key = cluster.create_key("read")
+    api = cluster.get_api("node-2").copy_with_key(key["key"])
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 200, "the new key")
+    other_names = [name for name in cluster.list_processes() if name != "node-2"]
+    with cluster.network.partition_two_way(["node-2"], other_names):
+        retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
+        assert api.send_request("GET", "/metrics").status_code != 200
