@@ -13,9 +13,12 @@ position of their topology, and present it as one more cursor, which older coord
 A history id in each token was rejected: it would not protect reads without a token, and reads without a
 coordinator could not check it.
 
-**Cost.** After a restart of all coordinators, a shard with one running replica serves no reads, and a
+**Cost.** After a restart of all coordinators, a shard with two absent replicas does not serve, even if it has five, and a
 starting node waits for all of its shards. Two new fields, which release 2 ignores. The mixed-version
 simulator refused them at cluster version 1, so both checks start at version 2.
+
+A second tester broke the first version twice: coordinators that had loaded an empty log trusted a copy that
+was restored afterwards, and an automatic rebuild counted as a confirmation. Neither does now.
 
 **Left.** A rollback is not noticed if a power loss has also erased the holders' last journal entries.
 

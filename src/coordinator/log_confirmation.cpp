@@ -6,9 +6,14 @@
 namespace waybill {
 
 void LogConfirmation::FollowState(const ClusterState& state) {
+  // An old copy may yet replace an empty log.
+  if (!state.IsInitialized()) return;
   if (!std::exchange(is_loaded_, true)) {
     load_index_ = state.GetIndex();
-    if (!state.IsInitialized() || !state.GetTopology()->HasFeature(kLogConfirmationFeature)) return;
+    // Only `init` or a recovery has written such a log.
+    const bool is_new_log = load_index_ == kFirstLogIndex ||
+                            (GetEpoch(load_index_) > 1 && state.GetHistoryRunCount() == 1);
+    if (is_new_log || !state.GetTopology()->HasFeature(kLogConfirmationFeature)) return;
     for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
       unconfirmed_ids_.insert(shard.id());
     }
@@ -16,9 +21,7 @@ void LogConfirmation::FollowState(const ClusterState& state) {
   // Only a record that was appended after the load is certain not to be part of an old copy.
   if (state.GetIndex() == load_index_) return;
   std::erase_if(unconfirmed_ids_, [&](ShardId id) {
-    const proto::Shard* shard = state.GetTopology()->FindShard(id);
-    // A new replica replaces a lost one, and can only be seeded from a manifest that is served.
-    return shard == nullptr || shard->membership_version() > load_index_ ||
+    return state.GetTopology()->FindShard(id) == nullptr ||
            !std::ranges::binary_search(state.GetUnconfirmedShardIds(), id);
   });
 }

@@ -16,7 +16,7 @@ inline constexpr Feature kLogConfirmationFeature{"confirming the log", 2};
 // against their own positions. Records pass the result on to the other coordinators.
 class LogConfirmation {
  public:
-  // Call it after each change of state. The first call makes every shard unconfirmed.
+  // Call it after each change of state. The first one with a cluster makes every shard unconfirmed.
   void FollowState(const ClusterState& state);
   // The node's positions have passed the checks of a guarded write.
   void AddWitness(const Topology& topology, NodeId node_id);

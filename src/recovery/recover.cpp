@@ -320,10 +320,12 @@ class Recovery {
       co_await SleepFor(clock_, 5 * kRecoveryRetryDelay);
     }
     CO_RETURN_IF_ERROR(part_error);
-    co_return MakeError(StatusCode::kDeadlineExceeded,
-                        "no progress for {} s: {}; run `waybill recover` to keep waiting, or "
-                        "`waybill recover --force` if a listed replica is lost",
-                        options_.timeout / 1.0s, obstacle);
+    co_return MakeError(
+        StatusCode::kDeadlineExceeded,
+        "no progress for {} s: {}; run `waybill recover` to keep waiting, or "
+        "`waybill recover --force` if a listed replica is lost, with --allow-absent "
+        "if it cannot return or its disk is full",
+        options_.timeout / 1.0s, obstacle);
   }
 
   static RecoverResult MakeResult(const proto::ClusterStatusResponse& status) {

@@ -17,6 +17,7 @@ from harness.waiting import wait_until
 CONTROL_NAMES = [f"{role}-{index}" for role in ("etcd", "coordinator") for index in range(3)]
 MEMBER_NAMES = CONTROL_NAMES[:3]
 JOURNAL_SYNC_TIMEOUT_SECONDS = 5
+LOAD_MESSAGE = "restored the cluster state"
 
 
 @pytest.fixture
@@ -33,13 +34,22 @@ def save_etcd(cluster):
     cluster.start_processes(*MEMBER_NAMES)
 
 
-def restore_etcd(cluster):
+def restore_etcd(cluster, should_start_empty=False):
     """Stop every process, and start the control hosts on the copy."""
     cluster.kill_processes(*cluster.get_pids())
+    if should_start_empty:
+        load_count = cluster.read_log("coordinator-0").count(LOAD_MESSAGE)
+        erase_etcd(cluster)
+        cluster.start_processes("coordinator-0")
+        wait_until(
+            lambda: cluster.read_log("coordinator-0").count(LOAD_MESSAGE) > load_count,
+            "the load of the empty log",
+        )
+        cluster.kill_processes(*MEMBER_NAMES)
     for name in MEMBER_NAMES:
         directory = cluster.get_data_directory(name)
         disk_faults.copy_directory(directory.with_name("copy"), directory)
-    cluster.start_processes(*CONTROL_NAMES)
+    cluster.start_processes(*(MEMBER_NAMES if should_start_empty else CONTROL_NAMES))
 
 
 def get_status(cluster, node_name):
@@ -53,13 +63,14 @@ def wait_for_freeze(cluster):
     wait_until(lambda: get_status(cluster, "node-0").get("freeze_reason"), "the freeze")
 
 
-def test_one_replica_does_not_serve_a_restored_log(cluster):
+@pytest.mark.parametrize("should_start_empty", [False, True])
+def test_one_replica_does_not_serve_a_restored_log(cluster, should_start_empty):
     cluster.run_command("local", "stop", "node-2")
     save_etcd(cluster)
     events = make_timeline(5)
     token = cluster.get_api().save_events(events)["token"]
     cluster.run_command("local", "stop", "node-0", "node-1")
-    restore_etcd(cluster)
+    restore_etcd(cluster, should_start_empty)
     cluster.start_processes("node-2")
     wait_until(
         lambda: any(

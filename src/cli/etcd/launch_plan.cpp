@@ -130,6 +130,17 @@ std::vector<std::string> ListAbsentPeers(const LaunchInput& input, const EtcdMem
   return {required_urls.begin(), required_urls.end()};
 }
 
+std::string DescribeAbsenceRemedy(const EtcdMembers& members) {
+  if (members.empty()) return "";
+  // While a member rejoins, the quorum needs both voters, so no forced start can form one.
+  const bool needs_every_voter = CountVoters(members) < kEtcdVoterCount;
+  return fmt::format(". If it cannot return, {}{}", kForceStartRemedy,
+                     needs_every_voter ? ". etcd has fewer than three voters; if the absent member "
+                                         "is one of them, start three members with empty "
+                                         "directories and run `waybill recover` instead"
+                                       : "");
+}
+
 bool CanStartWithProof(const LaunchInput& input, const EtcdMembers& members) {
   const size_t present_count = std::ranges::count_if(members, [&](const etcd::Member& member) {
     return !member.is_learner() && GetPeer(input, GetPeerUrl(member)).IsPresent();
@@ -296,11 +307,10 @@ LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input) {
   const bool can_use_proof = CanStartWithProof(input, members);
   if (!absent_urls.empty() && (members.empty() || !input.should_force_start) &&
       !(can_use_proof && input.has_proof)) {
-    LaunchPlan plan = MakePlan(
-        LaunchAction::kWait,
-        "etcd has no quorum, and an absent member may have the latest log; start {}{}",
-        fmt::join(absent_urls, " and "),
-        members.empty() ? "" : fmt::format(". If it cannot return, {}", kForceStartRemedy));
+    LaunchPlan plan =
+        MakePlan(LaunchAction::kWait,
+                 "etcd has no quorum, and an absent member may have the latest log; start {}{}",
+                 fmt::join(absent_urls, " and "), DescribeAbsenceRemedy(members));
     plan.needs_proof = can_use_proof;
     return plan;
   }
