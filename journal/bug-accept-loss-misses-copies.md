@@ -12,6 +12,10 @@ quarantined, and restores every entry that may have rows of the losses. A node t
 is a failure. A repeated command salvages the losses in the manifest again, which completes an
 interrupted one. The refusal while a replica is down stays, because that replica may have a copy.
 
+A second model tester found that rows of an earlier loss then counted as salvaged, which gave "up to 0
+lost". The command now salvages the new parts first, without the ranges that overlap another loss, and
+reports what a second pass over all losses adds (`test_rows_of_an_earlier_loss_do_not_count_as_salvaged`).
+
 **Cost.** It exits with 1 while any node is down or runs an older release. An `unknown` insert that
 never committed counts as salvaged if its rows lie in the lost range.
 

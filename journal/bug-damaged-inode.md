@@ -9,6 +9,10 @@ each never started, which stopped the shard.
 peers answer its reads and `verify` names it. It is not replaced, because the file system refuses to
 rename or remove it.
 
+A second model tester found two faults in the first fix. Such a part still counted as held, so
+`safe-to-stop` approved an outage; it is now reported as missing. A skipped segment was never read again,
+and `accept-loss` wrote off its events; a segment without attributes fails the start, as before.
+
 **Cost.** None.
 
 **Test.** `test_file_without_attributes_does_not_prevent_a_start`,

@@ -118,7 +118,15 @@ Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto
   *request.mutable_hash_range() = shard.hash_range();
   for (const PartId id : lost_ids) ToProto(id, request.add_lost_parts());
   CO_ASSIGN_OR_RETURN(const auto losses, co_await FetchLosses(router, topology, shard, false));
-  for (const ManifestEntry& loss : losses) ToProto(loss, request.add_losses());
+  // The rows of another loss must not count as salvaged ones of lost_ids.
+  for (const ManifestEntry& loss : losses) {
+    const auto is_other_loss_in_range = [&](const ManifestEntry& other) {
+      return !lost_ids.contains(other.part.id) &&
+             other.visible_range.Overlaps(loss.visible_range) &&
+             other.part.time_range.Overlaps(loss.part.time_range);
+    };
+    if (std::ranges::none_of(losses, is_other_loss_in_range)) ToProto(loss, request.add_losses());
+  }
 
   std::vector<std::pair<const proto::Process*, Task<StatusOr<proto::SalvageResponse>>>> replies;
   for (const proto::Process& node : topology.GetMessage().processes()) {

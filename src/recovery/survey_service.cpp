@@ -17,8 +17,7 @@ constexpr uint64_t kMinAvailableBytes = 4 * kMiB;
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
                                                      const std::string& data_directory) {
   proto::SurveyReplicaResponse response;
-  const auto segments =
-      file_system.ListDirectoryWithErrors(JoinPath(data_directory, kSegmentsDirectoryName));
+  const auto segments = file_system.ListDirectory(JoinPath(data_directory, kSegmentsDirectoryName));
   response.set_has_lost_segments(!segments.ok() || segments->empty());
   const auto entries =
       file_system.ListDirectoryWithErrors(JoinPath(data_directory, kPartsDirectoryName));

@@ -53,19 +53,13 @@ Task<Status> WaitUntilQuarantined(NodeContext& context, const LostParts& lost_pa
   }
 }
 
-bool IsKnownCopy(const QuarantineEntry& entry, const LostParts& lost_parts) {
-  const QuarantineRecord& record = entry.record;
-  return lost_parts.ids.contains(record.part_id) || record.cause.detail == kLostRowsDetail ||
-         record.cause.detail == kMissingRowsDetail;
-}
-
 bool OverlapsLoss(const LostParts& lost_parts, HashRange hash_range, TimeRange time_range) {
   return std::ranges::any_of(lost_parts.losses, [&](const ManifestEntry& loss) {
     return loss.visible_range.Overlaps(hash_range) && loss.part.time_range.Overlaps(time_range);
   });
 }
 
-// A segment, a damaged merge input or a part that a crash left unexplained can have lost rows too.
+// A merge input, a segment or a part that a crash left unexplained can have lost rows too.
 Task<bool> MayHaveLostRows(NodeContext& context, QuarantineEntry entry,
                            const LostParts& lost_parts) {
   if (entry.record.cause.reason == QuarantineReason::kUncommitted) co_return false;
@@ -109,7 +103,7 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
   for (const QuarantineEntry& entry : entries) {
     report_totals();
     options.is_selected = nullptr;
-    if (!IsKnownCopy(entry, lost_parts)) {
+    if (!lost_parts.ids.contains(entry.record.part_id)) {
       if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;
       options.is_selected = is_lost_row;
     }

@@ -86,6 +86,10 @@ Task<> Scrubber::RunUnreadableChecks() {
     while (unreadable_parts_.empty()) co_await unreadable_parts_changed_.Wait();
     co_await SleepFor(context_.runtime.clock, kStorageRetryDelay);
     for (const auto& [id, part] : std::map(unreadable_parts_)) co_await RecheckUnreadablePart(id);
+    state_.SetUnreadablePartCount(
+        std::ranges::count_if(unreadable_parts_, [this](const auto& part) {
+          return part.second.is_irreplaceable && state_.GetIndex().FindPart(part.first) != nullptr;
+        }));
   }
 }
 

@@ -174,6 +174,8 @@ class ShardState {
   bool IsMergeBacklogFull() const;
   void ReportMergeStallUntil(TimePoint time) { merge_stall_end_time_ = time; }
   void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
+  // The stored parts that can be neither read nor replaced. The report counts them as missing.
+  void SetUnreadablePartCount(uint64_t count) { unreadable_part_count_ = count; }
   void FillReport(proto::ReplicaReport* report) const;
 
  private:
@@ -223,6 +225,7 @@ class ShardState {
   NodeId last_merger_ = 0;
   TimePoint last_merge_time_ = TimePoint::min();
   uint64_t unmergeable_part_count_ = 0;
+  uint64_t unreadable_part_count_ = 0;
   TimePoint merge_stall_end_time_ = TimePoint::min();
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;

@@ -86,10 +86,10 @@ class StoreScanner {
   Status ScanSegments() {
     ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectoryWithErrors(segments_directory_));
     for (const DirectoryEntry& entry : entries) {
+      // It may have acknowledged records, and cannot be moved to the quarantine either.
       if (!entry.status.ok()) {
-        if (!replaces_unreadable_files_) return absl::UnavailableError(entry.status.message());
-        LogWarning("ignoring a segment that cannot be accessed", {{"error", entry.status}});
-        continue;
+        return replaces_unreadable_files_ ? entry.status
+                                          : absl::UnavailableError(entry.status.message());
       }
       const auto generation = ParseSegmentFileName(entry.name);
       if (generation && !entry.is_directory) {

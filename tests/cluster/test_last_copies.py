@@ -125,6 +125,31 @@ def test_accept_loss_salvages_many_entries_and_a_partial_file(cluster):
     assert export_lines(cluster) == all_lines
 
 
+def test_rows_of_an_earlier_loss_do_not_count_as_salvaged(cluster):
+    earlier_events, [path, _, _] = save_merged_part(cluster)
+    contents = path.read_bytes()
+    lose_parts(cluster, NODE_NAMES)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    (path.parents[1] / "quarantine" / f"{path.stem}-{0:016x}.data").write_bytes(contents)
+    events, _ = save_merged_part(cluster)
+    lose_parts(cluster, NODE_NAMES)
+
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert (report["salvaged_events"], report["lost_events"]) == (0, len(events))
+    assert report["other_salvaged_events"] == len(earlier_events)
+    assert_stored_once(cluster.get_api().export_events(), earlier_events)
+
+
+def test_segment_without_attributes_fails_the_start(cluster):
+    """It may have the only copy of acknowledged events."""
+    cluster.run_command("local", "stop", "node-0")
+    path = cluster.get_data_directory("node-0") / "segments" / f"{1:016x}.segment"
+    os.symlink(path, path)
+    cluster.start_processes("node-0")
+    wait_until(lambda: "node-0" not in cluster.get_pids(), "the exit of node-0")
+    assert path.name in cluster.read_log("node-0").splitlines()[-1]
+
+
 def test_copies_that_are_damaged_in_different_blocks_complete_each_other(cluster):
     events, paths = save_merged_part(cluster, event_count=5000)
     cluster.run_command("local", "stop", *NODE_NAMES)

@@ -41,6 +41,21 @@ Task<StatusOr<Json>> RemoveAndSalvageParts(Runtime& runtime, const AcceptLossOpt
       });
 }
 
+StatusOr<Json> FetchPlan(const AcceptLossOptions& options, const Json& part_ids) {
+  const Json body = {{"shard", options.shard_id}, {"parts", part_ids}, {"dry_run", true}};
+  return FetchJsonObject(options.connection, MakeJsonRequest(kLossTarget, body));
+}
+
+// Nothing tells apart the rows of losses whose ranges overlap, so they are counted separately.
+Status SalvageAllLosses(const AcceptLossOptions& options, Json& report) {
+  ASSIGN_OR_RETURN(const Json plan, FetchPlan(options, Json::array()));
+  ASSIGN_OR_RETURN(const Json result,
+                   RunTask(RemoveAndSalvageParts, options, GetArray(plan, "removed_parts")));
+  report["other_salvaged_events"] = GetCount(result, "salvaged_events");
+  if (GetArray(report, "failures").empty()) report["failures"] = GetArray(result, "failures");
+  return OkStatus();
+}
+
 Status CheckSalvageFailures(const Json& report) {
   const Json& failures = GetArray(report, "failures");
   if (failures.empty()) return OkStatus();
@@ -65,9 +80,7 @@ Status SalvageRemovedParts(const AcceptLossOptions& options, const Json& plan,
 }  // namespace
 
 Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
-  const Json body = {{"shard", options.shard_id}, {"parts", options.part_ids}, {"dry_run", true}};
-  ASSIGN_OR_RETURN(const Json plan,
-                   FetchJsonObject(options.connection, MakeJsonRequest(kLossTarget, body)));
+  ASSIGN_OR_RETURN(const Json plan, FetchPlan(options, options.part_ids));
   const Json& parts = GetArray(plan, "parts");
   if (parts.empty()) {
     if (!options.is_dry_run && !GetArray(plan, "removed_parts").empty()) {
@@ -92,7 +105,11 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
   Json part_ids = Json::array();
   for (const Json& part : parts) part_ids.push_back(FormatCell(part, "id"));
   StatusOr<Json> report = RunTask(RemoveAndSalvageParts, options, part_ids);
-  RETURN_IF_ERROR(AddContext(report.status(), "repeat the command, without part ids"));
+  Status status = report.status();
+  if (status.ok() && !GetArray(plan, "removed_parts").empty()) {
+    status = SalvageAllLosses(options, *report);
+  }
+  RETURN_IF_ERROR(AddContext(status, "repeat the command, without part ids"));
   const uint64_t salvaged_count = GetCount(*report, "salvaged_events");
   const uint64_t lost_count = event_count - std::min(event_count, salvaged_count);
   report->update({{"parts", parts}, {"events", event_count}, {"lost_events", lost_count}});
@@ -101,6 +118,11 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
       : PrintText(fmt::format("Removed {}: {} salvaged, up to {} lost. Restore a backup, or send "
                               "the events of these times again.\n",
                               summary, salvaged_count, lost_count));
+  if (const uint64_t count = GetCount(*report, "other_salvaged_events");
+      count > 0 && format == OutputFormat::kText) {
+    PrintText(fmt::format("Also salvaged {} that may belong to parts removed earlier.\n",
+                          FormatCount(count, "event")));
+  }
   return CheckSalvageFailures(*report);
 }
 

@@ -85,6 +85,9 @@ TEST_P(OperationRepairTest, PurgeKeepsTheLastCopiesOfALivePart) {
   const std::string intact_bytes = node_.process.GetDisk().TakeSnapshot().files.at(path);
   DamageAndVerify(node_, id);
   ASSERT_EQ(world_.RunTask(ReplaceNode(node_)), OkStatus());
+  // Until then, the node would keep its intact copy as the last one.
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return node_.process.GetDisk().GetCachedContents(path).empty(); }));
   RefreshTopology();
   std::vector<Server*> nodes = ListReplicas(0);
   for (Server* node : nodes) node->process.GetDisk().CorruptByte(path, 21);

@@ -299,6 +299,9 @@ TEST_F(HealingTest, UnreadableOnlyHolderBlocksOnlyItsPart) {
     cluster_.StartServer(GetNode(index));
   }
   world_.RunFor(20s);
+  for (const auto status = GetStatus(); const proto::NodeStatus& node : status.nodes()) {
+    EXPECT_EQ(node.reports(0).missing_part_count(), 1) << "node " << node.node_id();
+  }
   EXPECT_EQ(WriteRow(2, 0), OkStatus());
 
   GetDisk(0).GetOptions().read_error = OkStatus();
