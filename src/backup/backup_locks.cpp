@@ -165,7 +165,7 @@ Status CheckBackupLock(const BackupDirectory& directory, std::string_view name) 
 }
 
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name) {
-  const Status status = CheckBackupLock(directory, name);
+  Status status = CheckBackupLock(directory, name);
   if (!status.ok() && !absl::IsNotFound(status)) return status;
   return status.ok();
 }

@@ -102,8 +102,8 @@ TEST_F(BackupDirectoryTest, VerificationFindsEachDamagedByteAndMissingFile) {
 }
 
 TEST_F(BackupDirectoryTest, VerificationNamesEveryMissingFile) {
-  std::vector<ManifestEntry> entries;
-  for (int count = 0; count < 501; ++count) entries.push_back(StorePart(MakeRows("a", 1)));
+  std::vector<ManifestEntry> entries(501);
+  for (ManifestEntry& entry : entries) entry = StorePart(MakeRows("a", 1));
   WriteBackup(kFirstName, entries);
   for (const ManifestEntry& entry : entries) disk_.EraseFile(directory_.GetPartPath(entry.part));
   EXPECT_EQ(ListErrors(kFirstName).size(), 2 * entries.size()) << "both manifests list each part";
