@@ -9,3 +9,5 @@
   it holds the outputs.
 - **Cost:** Four replicas acknowledge no faster than three.
 - **Tests:** `RackQuorumTest`.
+- **Regression:** The first version counted seeding replicas and failed disks, so a second tester saw
+  every commit wait 2 s during the replacement of a hung disk. Neither counts now.

@@ -89,7 +89,9 @@ bool PeerGroup::ShouldSendParts(const Peer& peer) const {
 }
 
 bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
-  if (peers_.size() < kReplicasPerShard) return false;
+  const auto peer_count = std::ranges::count_if(
+      peers_, [](const Peer* peer) { return peer->state != proto::REPLICA_STATE_SEEDING; });
+  if (size_t(peer_count) < kReplicasPerShard) return false;
   std::set<std::string_view> holder_racks;
   std::set<std::string_view> usable_racks;
   const auto add_replica = [&](NodeId node_id, ReplicaId replica_id, bool is_usable) {
@@ -98,8 +100,11 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
     if (is_holder) holder_racks.insert(rack);
     if (is_holder || is_usable) usable_racks.insert(rack);
   };
-  add_replica(context_.node_id, state_.GetReplicaId(), state_.IsActive());
-  for (const Peer* peer : peers_) add_replica(peer->node_id, peer->replica_id, IsUsable(*peer));
+  add_replica(context_.node_id, state_.GetReplicaId(),
+              state_.IsActive() && !context_.is_disk_failed);
+  for (const Peer* peer : peers_) {
+    add_replica(peer->node_id, peer->replica_id, IsUsable(*peer) && !peer->has_failed_disk);
+  }
   return holder_racks.size() == 1 && usable_racks.size() > 1;
 }
 

@@ -22,6 +22,15 @@ TEST_P(RackQuorumTest, ExtraReplicaDoesNotLetOneRackAcknowledge) {
   const TimePoint start_time = cluster_.GetClientClock().GetTime();
   ASSERT_TRUE(world_.RunTask(WriteEvents(gateway)));
   EXPECT_GE(cluster_.GetClientClock().GetTime() - start_time, kSyncDelay);
+
+  // Once the other racks' disks have failed their probes, no write waits for them.
+  for (Server* node : replicas) {
+    if (node != &gateway) node->process.GetWorkerOptions().sync_delay = {1h, 1h};
+  }
+  RunFor(15s);
+  const TimePoint failure_time = cluster_.GetClientClock().GetTime();
+  ASSERT_TRUE(world_.RunTask(WriteEvents(gateway)));
+  EXPECT_LT(cluster_.GetClientClock().GetTime() - failure_time, kSyncDelay);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
