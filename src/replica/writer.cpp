@@ -198,7 +198,8 @@ Task<StatusOr<uint64_t>> Writer::ConfirmDuplicates(const RowBatch& batch, LogInd
     poll.AddVote(
         peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout, record_count));
   }
-  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout)) {
+  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
+                                  std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     co_return std::max(*inserted_count, committer_.GetReceipts().FindInsertedCount(write_id));
   }
   co_return MakeError(StatusCode::kUnavailable,

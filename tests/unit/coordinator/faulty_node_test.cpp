@@ -29,7 +29,9 @@ class FaultyNodeTest : public testing::TestWithParam<Fault> {
       return;
     }
     AddLink(id, id, kError);
-    if (id <= 3) AddLink(3, id, kError);  // Only the other replicas call a node.
+    if (id > 3) return;  // Nobody else calls a spare.
+    for (NodeId callee_id = 1; callee_id <= 9; ++callee_id)
+      AddLink(3, callee_id, callee_id == id ? kError : "");
   }
 
   void AddLink(NodeId caller_id, NodeId callee_id, const std::string& error) {
