@@ -11,6 +11,10 @@ kept the path handle of the file that it had replaced.
 `restore`, `inspect`, `purge`, `accept-loss` and `recover` use it. Extracting the records as entries
 of their own would have brought purged ones back at each start. The handle is opened again.
 
+A second model tester found that one flipped bit in a record header hid the intact part behind it, which
+`purge` then deleted. The bytes between valid records are now salvaged too
+(`RestoresARecordWithADamagedHeader`).
+
 **Cost.** None.
 
 **Test.** `FindsAPartInAQuarantinedSegment`, `RestoresTheRecordsOfASegment`,

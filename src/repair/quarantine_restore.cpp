@@ -114,8 +114,10 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
                                              [payload = std::move(record.payload)] {
                                                return PartSalvager::OpenFromMemory(payload);
                                              }));
+    const RestoreCounts earlier_counts = counts;
     CO_RETURN_IF_ERROR(co_await RestorePart(runtime, entry, salvager, record.cluster_id, options,
                                             write_rows, counts));
+    if (record.part_id == PartId{} && salvager->GetReadRowCount() == 0) counts = earlier_counts;
   }
   if (segment.is_segment) co_return counts;
 

@@ -145,6 +145,17 @@ Task<StatusOr<proto::DescribeLossesResponse>> RepairService::HandleDescribeLosse
       // No operator can make a file with a damaged inode usable.
       if (!absl::IsInternal(error)) response.add_file_errors(std::string(GetMessage(error)));
     }
+    // A node that starts with such a file takes it for its part, and quarantines it as unreadable.
+    CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries, co_await ListEntries());
+    for (const QuarantineEntry& entry : entries) {
+      if (!replica->GetState().GetIncompleteParts().contains(entry.record.part_id)) continue;
+      const Status error =
+          co_await RunOnWorker(context_->runtime.workers, Lane::kRead,
+                               [&file_system = context_->runtime.file_system, path = entry.path] {
+                                 return file_system.OpenFile(path, OpenMode::kRead).status();
+                               });
+      if (absl::IsUnknown(error)) response.add_file_errors(std::string(GetMessage(error)));
+    }
   }
   for (const ManifestEntry& loss : replica->GetState().GetManifest().GetLosses()) {
     ToProto(loss, response.add_losses());

@@ -94,7 +94,7 @@ Task<> Reconciler::SyncRetirements(std::set<PartId> ids) {
   co_await SleepFor(context_.runtime.clock, 0s);  // The caller has yet to wait for the signal.
   const bool is_synced =
       co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
-  if (is_synced || context_.store.GetDiskSpace().IsFull()) {
+  if (is_synced || context_.store.GetDiskSpace().IsFull() || state_.GetJournal()->IsOutOfSpace()) {
     deletable_parts_ = std::move(ids);
   } else {
     co_await SleepFor(context_.runtime.clock, kLongRetryDelay);

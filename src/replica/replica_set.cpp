@@ -199,7 +199,12 @@ Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest
 Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(
     proto::ListPartsRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(request.shard_id()));
-  co_return replica->ListParts();
+  proto::ListPartsResponse response = replica->ListParts();
+  for (proto::ListedPart& part : *response.mutable_parts()) {
+    if (replica->GetScrubber().IsUnreadable(FromProto(part.entry().id())))
+      part.set_is_missing(true);
+  }
+  co_return response;
 }
 
 Task<StatusOr<proto::PauseCommitsResponse>> ReplicaSet::HandlePauseCommits(

@@ -195,6 +195,7 @@ Task<> ManifestJournal::RunWriteLoop() {
         co_await (pending_snapshot_ ? WriteSnapshot() : WriteEdits(IsSyncRequested()));
     finished_sync_count_ = status.ok() ? sync_count : requested_sync_count_;
     is_writing_ = false;
+    is_out_of_space_ = absl::IsResourceExhausted(status);
     write_finished_.NotifyAll();
     if (status.ok()) continue;
     failed_sync_count_ = finished_sync_count_;

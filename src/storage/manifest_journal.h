@@ -67,6 +67,8 @@ class ManifestJournal {
   void AppendEdit(const proto::ShardEdit& edit, const proto::LogPosition& position);
   // Whether a snapshot from this object is durable.
   bool HasSnapshot() const { return snapshot_bytes_ > 0; }
+  // Whether the last write failed for a lack of space, inodes or quota.
+  bool IsOutOfSpace() const { return is_out_of_space_; }
   bool IsWriting() const { return is_writing_; }
   // Returns when everything so far has been written, or at deadline.
   Task<> Flush(TimePoint deadline);
@@ -100,6 +102,7 @@ class ManifestJournal {
   uint64_t snapshot_bytes_ = 0;
   uint64_t edit_bytes_ = 0;  // Since the latest snapshot.
   bool is_writing_ = false;
+  bool is_out_of_space_ = false;
   bool is_flush_requested_ = false;
   uint64_t requested_sync_count_ = 0;
   uint64_t finished_sync_count_ = 0;

@@ -1,5 +1,6 @@
 #include "storage/quarantine_contents.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/file_operations.h"
@@ -32,7 +33,11 @@ StatusOr<QuarantinedSegment> ReadQuarantinedSegment(FileSystem& file_system,
   ASSIGN_OR_RETURN(const std::string bytes,
                    ReadReadableBlocks(file_system, entry.path, size, segment.read_error));
   ASSIGN_OR_RETURN(const auto records, ScanAllGenerations(bytes));
-  segment.is_segment = HasSegmentHeader(bytes) || !records.empty();
+  segment.is_segment =
+      HasSegmentHeader(bytes) || std::ranges::any_of(records, [](const SegmentRecord& record) {
+        return record.cluster_id != 0;
+      });
+  if (!segment.is_segment) return segment;
   for (const SegmentRecord& record : records) {
     segment.records.push_back({record.cluster_id, record.part_id, std::string(record.payload)});
   }
@@ -48,6 +53,7 @@ StatusOr<std::set<PartId>> ListContainedParts(FileSystem& file_system, const Qua
   read_error.Update(segment.read_error);
   std::set<PartId> ids;
   for (const QuarantinedRecord& record : segment.records) ids.insert(record.part_id);
+  ids.erase(PartId{});
   return ids;
 }
 

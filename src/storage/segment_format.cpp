@@ -114,16 +114,42 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
 }
 
 StatusOr<std::vector<SegmentRecord>> ScanAllGenerations(std::string_view bytes) {
+  const auto file_header = ReadHeader<FileHeader>(bytes, 0, kFileMagic);
+  ClusterId cluster_id = file_header ? file_header->cluster_id : 0;
+  const auto load_header = [&](uint64_t offset) {
+    return ByteReader(bytes.substr(offset)).ReadValue<RecordHeader>();
+  };
+  const auto resembles_header = [&](const RecordHeader& header) {
+    return header.magic == kRecordMagic || (cluster_id != 0 && header.cluster_id == cluster_id);
+  };
   std::vector<SegmentRecord> records;
-  for (uint64_t offset = kSegmentHeaderBytes; offset < bytes.size(); offset += kDiskBlockSize) {
-    const auto header = ReadHeader<RecordHeader>(bytes.substr(offset), offset, kRecordMagic);
-    if (!header) continue;
+  for (uint64_t offset = kSegmentHeaderBytes; offset + kSegmentRecordHeaderBytes <= bytes.size();) {
+    const RecordHeader header = load_header(offset);
     ASSIGN_OR_RETURN(const auto record,
-                     ParseSegmentRecord(bytes.substr(offset), offset, header->generation));
-    if (!record) continue;
-    records.push_back(*record);
+                     ParseSegmentRecord(bytes.substr(offset), offset, header.generation));
+    if (record) cluster_id = record->cluster_id;
+    if (record && record->is_intact) {
+      records.push_back(*record);
+      offset += GetSegmentRecordSize(record->payload.size());
+      continue;
+    }
     // A later generation may have written its records over a payload that is not intact.
-    if (record->is_intact) offset += GetSegmentRecordSize(record->payload.size()) - kDiskBlockSize;
+    uint64_t end_offset = offset + kDiskBlockSize;
+    while (end_offset < bytes.size() && !resembles_header(load_header(end_offset))) {
+      end_offset += kDiskBlockSize;
+    }
+    std::string_view payload =
+        bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes);
+    if (ComputeChecksum(payload.substr(0, header.payload_size)) == header.payload_checksum) {
+      payload = payload.substr(0, header.payload_size);
+    }
+    if (record) {
+      records.push_back(*record);
+    } else if (payload.find_first_not_of('\0') != std::string_view::npos) {
+      records.push_back({cluster_id, resembles_header(header) ? header.part_id : PartId{}, payload,
+                         false, offset});
+    }
+    offset = end_offset;
   }
   return records;
 }

@@ -59,6 +59,8 @@ StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes
 // bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
 // As ScanSegment, for a file that has lost its name: it returns the records of every generation.
+// The bytes between them become records that are not intact. Those have the part id zero unless
+// they begin with a damaged header, since they are normally the remainder of an overwritten record.
 StatusOr<std::vector<SegmentRecord>> ScanAllGenerations(std::string_view bytes);
 
 }  // namespace waybill

@@ -78,6 +78,14 @@ def test_failed_sync_of_a_journal_ends_the_process(cluster, failing_io):
     assert "cannot sync" in cluster.read_log("node-0").splitlines()[-1]
 
 
+def test_expired_part_is_deleted_without_a_free_inode(cluster, failing_io):
+    """Only the journal gets ENOSPC, as when its rewrite needs an inode."""
+    _, [path, _, _] = save_merged_part(cluster)
+    failing_io.start_failures("sync", "ENOSPC", f"{path.parents[1]}/manifests/*")
+    cluster.run_command("retention", "set", "1h", "--yes")
+    wait_until(lambda: not path.exists(), "the removal of the expired part")
+
+
 def test_transient_read_errors_at_start_up_cost_no_segment(cluster, failing_io):
     events = make_batch(100)
     cluster.get_api().save_events(events)

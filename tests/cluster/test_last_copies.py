@@ -203,3 +203,9 @@ def test_file_that_the_node_cannot_open_is_reported(cluster):
     refusal = cluster.run_command("accept-loss", "--shard=1", "--yes", expected_exit_code=1)
     assert f"cannot open {paths[0]}" in refusal.stderr
     assert f"cannot open {paths[0]}" in cluster.run_command("verify", expected_exit_code=1).stdout
+
+    paths[0].unlink()
+    entry_path = paths[0].parents[1] / "quarantine" / f"{paths[0].stem}-{0:016x}.data"
+    os.symlink(entry_path, entry_path)
+    refusal = cluster.run_command("accept-loss", "--shard=1", "--yes", expected_exit_code=1)
+    assert f"cannot use yet (cannot open {entry_path}" in refusal.stderr

@@ -302,6 +302,7 @@ TEST_F(HealingTest, UnreadableOnlyHolderBlocksOnlyItsPart) {
   for (const auto status = GetStatus(); const proto::NodeStatus& node : status.nodes()) {
     EXPECT_EQ(node.reports(0).missing_part_count(), 1) << "node " << node.node_id();
   }
+  EXPECT_TRUE(ListParts(0).parts(0).is_missing());
   EXPECT_EQ(WriteRow(2, 0), OkStatus());
 
   GetDisk(0).GetOptions().read_error = OkStatus();

@@ -113,6 +113,25 @@ TEST_F(QuarantineRestoreTest, RowsOfAnotherOrAnUnknownClusterNeedTheFlag) {
   EXPECT_EQ(RestoreBytes(bytes).value().duplicate_count, kRowCount);
 }
 
+TEST_F(QuarantineRestoreTest, RestoresARecordWithADamagedHeader) {
+  const SegmentIdentity identity{kClusterId, 1, 77};
+  std::string bytes = EncodeSegmentHeader(identity);
+  AppendSegmentRecord(identity, {1, 2}, EncodeTestPart(kClusterId), 0, bytes);
+  // The remainder of an overwritten record is no damage.
+  const std::string remainder = bytes.substr(bytes.size() - 2 * kDiskBlockSize);
+  const RestoreCounts counts = RestoreBytes(bytes + remainder, 0).value();
+  EXPECT_EQ(counts.unreadable_count, 0);
+  EXPECT_TRUE(counts.is_unreadable_count_exact);
+
+  for (size_t offset = 0; offset < kSegmentRecordHeaderBytes; offset += 8) {
+    std::string damaged_bytes = bytes;
+    damaged_bytes[kSegmentHeaderBytes + offset] ^= 1;
+    EXPECT_EQ(RestoreBytes(damaged_bytes, 0).value().duplicate_count, kRowCount) << offset;
+  }
+  bytes.replace(kSegmentHeaderBytes, kSegmentRecordHeaderBytes, kSegmentRecordHeaderBytes, '\0');
+  EXPECT_EQ(RestoreBytes(bytes, 0).value().duplicate_count, kRowCount);
+}
+
 TEST_F(QuarantineRestoreTest, RestoresTheRecordsOfASegment) {
   const auto encode_segment = [](ClusterId cluster_id) {
     const SegmentIdentity identity{cluster_id, 1, 77};
