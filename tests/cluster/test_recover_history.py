@@ -118,11 +118,11 @@ def test_late_holder_that_no_surveyed_node_knew_inserts_its_events(cluster):
     cluster.run_command("replica", "add", "--shard", 1, "--node", late_name, "--wait")
     cluster.run_command("local", "stop", "node-1")
     cluster.get_api().save_events(events[100:])
-    cluster.kill_processes("node-0", late_name)
+    cluster.kill_processes("node-0", late_name, *CONTROL_NAMES[3:])
     disk_faults.wipe_directory(cluster.get_data_directory("node-0"))
     disk_faults.copy_directory(old_directory, cluster.get_data_directory("node-1"))
     erase_etcd(cluster)
-    cluster.start_processes("node-1", "node-2")
+    cluster.start_processes("node-1", "node-2", *CONTROL_NAMES[3:])
     cluster.run_command("recover", "--grace=1", "--allow-data-loss")
     cluster.start_processes("node-0")
     # This one takes the id of the late node.
@@ -178,7 +178,7 @@ def test_merged_part_outlasts_a_journal_sync_that_hangs(cluster):
         for event_count in (1, 999):
             cluster.get_api().save_events(make_batch(event_count))
         wait_until(lambda: not paths[1].exists(), "the deletion of node-1's copy")
-        time.sleep(JOURNAL_SYNC_TIMEOUT_SECONDS + 2)
+        time.sleep(2 * JOURNAL_SYNC_TIMEOUT_SECONDS + 2)  # One sync for each of the two merges.
         assert paths[0].exists()
     wait_until(lambda: not paths[0].exists(), "the deletion of node-0's copy")
 
