@@ -7,9 +7,6 @@
 
 namespace waybill {
 
-// Release 2 ignores its fields in records and stored topologies. Cluster version 1 gets none.
-inline constexpr Feature kLogConfirmationFeature{"confirming the log", 2};
-
 // A log is not current just because etcd serves it: all members may have returned with an old copy,
 // which a coordinator that has just started cannot notice. Every acknowledged write has two
 // holders, so a shard's manifest is confirmed once all but one of its replicas have checked the log

@@ -9,8 +9,6 @@
 
 namespace waybill {
 
-inline constexpr Feature kRetentionChecksFeature{"checking a retention change", 3};
-
 // Empty if plan deletes no event at once.
 std::string MakeDeletionWarning(const proto::RetentionPlan& plan);
 

@@ -17,9 +17,6 @@ std::string FormatToken(ClusterId cluster_id, LogIndex index);
 // Fails if another cluster issued token.
 StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id);
 
-// Older releases refuse a cursor with a token.
-inline constexpr Feature kCursorTokenFeature{"a cursor with a token", 3};
-
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.
 std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);

@@ -14,10 +14,6 @@ namespace waybill {
 // alike, even if the upgrade is finalized between them.
 inline constexpr std::string_view kFlexibleCursorPrefix = "f";
 
-// An older replica ignores Condition::extra_condition.
-inline constexpr Feature kExtraTimeFieldFeature{
-    "a condition on an extra field that is named like event_time", 3};
-
 struct QueryBody {
   proto::ReadOptions options;
   proto::Filter filter;

@@ -18,8 +18,6 @@ void RequirePreviousVersion(LogIndex previous_version, proto::ReadOptions& optio
 // The same, and while a coordinator answers the read also sees every acknowledged write.
 void RequireNewestVersion(LogIndex previous_version, proto::ReadOptions& options);
 
-inline constexpr Feature kStrongFallbackFeature{"a strong read with a fallback", 3};
-
 // The form of STRONG_FALLBACK_AGREEMENT for releases 1 and 2: a token that only an agreement after
 // the read's arrival covers. If a coordinator answers first, the replica refuses the token.
 void RequireAgreement(proto::ReadOptions& options);

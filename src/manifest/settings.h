@@ -10,8 +10,6 @@
 namespace waybill {
 
 inline constexpr uint32_t kHighestSeedCount = 1000;
-// An older coordinator drops the revision when it changes a setting.
-inline constexpr Feature kSettingsRevisionFeature{"the revision of the settings", 3};
 
 // proto::Settings, with the defaults filled in.
 struct Settings {

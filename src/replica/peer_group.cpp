@@ -10,9 +10,6 @@ namespace waybill {
 namespace {
 
 // With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
-// A seed of an older release may be promoted without telling a peer.
-constexpr Feature kUnseededPeerFeature{"agreeing without a seeding replica", 3};
-
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kMinHeartbeatInterval = 2ms;
 // A replica that no coordinator has confirmed for this long starts to rely on agreements.
