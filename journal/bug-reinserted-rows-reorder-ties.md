@@ -16,3 +16,6 @@
   imported without its ties, and older releases keep their rules.
 - **Test:** `RecoveredTieOrderTest`, `TieOrderTest`, `test_order_survives_a_failback`,
   `test_order_survives_a_restore_into_a_snapshot`.
+- **Open:** a fourth tester saw restored rows pass a later event of the target, so they now stop before
+  the next stored tie. If too few versions are free there, they share one and sort by hash. A stride
+  between versions would help new data only, and would soon exceed the 40 bits of an import.

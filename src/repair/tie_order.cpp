@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "repair/reinserted_rows.h"
 
@@ -10,6 +11,12 @@ namespace {
 
 // ImportOrderVersion does not tell this epoch from later ones.
 constexpr uint64_t kLastImportedEpoch = 15;
+
+// The version before the first used one that exceeds version.
+uint64_t FindLastFreeVersion(const std::set<uint64_t>& used_versions, uint64_t version) {
+  const auto next = used_versions.upper_bound(version);
+  return next == used_versions.end() ? UINT64_MAX : *next - 1;
+}
 
 }  // namespace
 
@@ -52,9 +59,16 @@ std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap&
     if (stored != stored_versions.end()) max_version = result;
     if (max_version > 0) --max_version;
   }
+  std::set<uint64_t> used_versions;
+  for (const auto& [row, version] : stored_ties) used_versions.insert(version);
   uint64_t min_version = 0;
+  max_version = UINT64_MAX;
   for (auto& [version, result] : versions) {
-    if (!stored_versions.contains(version)) result = std::max(result, min_version);
+    if (stored_versions.contains(version)) {
+      max_version = FindLastFreeVersion(used_versions, result);
+    } else {
+      result = std::min(std::max(result, min_version), max_version);
+    }
     min_version = result + 1;
   }
   return versions;

@@ -21,7 +21,8 @@ bool LosesOrderInImport(uint64_t version);
 
 // Maps each order version of another cluster's source_ties to the one to insert its rows with. The
 // result keeps their order, also relative to those of them that are among this cluster's
-// stored_ties. As far as that allows, it is the result of ImportOrderVersion.
+// stored_ties. As far as that allows, it is the result of ImportOrderVersion. It never passes the
+// next stored tie, so rows share a version if too few are free before that one.
 std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap& stored_ties);
 
 }  // namespace waybill

@@ -1,12 +1,14 @@
-"""Known faults of backups while older releases run."""
+"""Known faults of backups and restores."""
 
 import datetime
 
 import pytest
 
 from harness.backups import list_stored_parts
+from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_waybill
 from harness.disk_faults import flip_bit
+from harness.events import make_event, make_shipment_id
 from harness.operations import (
     limit_transfers,
     run_operation,
@@ -51,3 +53,22 @@ def test_backup_under_a_release_2_coordinator_has_expiring_events(new_cluster, t
         cluster.kill_processes(*node_names)
         cluster.run_command("local", "start", *node_names, "--binary", BINARY_PATH)
     assert wait_for_operation(cluster, operation_id)["backup"]["events"] == 200
+
+
+@pytest.mark.xfail(
+    reason="no order version is free between the stored events", strict=False, raises=AssertionError
+)
+def test_restore_orders_an_event_between_two_of_one_batch(cluster, tmp_path):
+    shipment_ids = [make_shipment_id() for _ in range(20)]
+    statuses = ["picked_up", "out_for_delivery", "delivered"]
+    batches = [[make_event(name, status=status) for name in shipment_ids] for status in statuses]
+    for batch in batches:
+        cluster.get_api().save_events(batch)
+    run_operation(cluster, "backup", tmp_path / "backups")
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 1)
+        target.get_api().save_events(batches[0] + batches[2])
+        run_operation(target, "restore", tmp_path / "backups")
+        for shipment_id in shipment_ids:
+            events = target.get_api().get_timeline(shipment_id)["events"]
+            assert [event["status"] for event in events] == statuses

@@ -40,6 +40,15 @@ TEST(TieOrderTest, UnrelatedStoredRowsFollowTheRestoredOnes) {
               ElementsAre("b", "a"));
 }
 
+TEST(TieOrderTest, RestoredRowsDoNotPassALaterStoredRow) {
+  const uint64_t version = GetFirstIndex(1);
+  const TieMap source = {{"b", version}, {"c", version + 1}, {"d", version + 2}};
+  for (const uint64_t gap : {1, 2, 3}) {
+    EXPECT_THAT(ListInOrder(RestoreTies(source, {{"b", version}, {"a", version + gap}})),
+                ElementsAre("b", "c", "d", "a"));
+  }
+}
+
 TEST(TieOrderTest, MissingRowPrecedesItsStoredSuccessor) {
   const TieMap source = {{"b", GetFirstIndex(1)}, {"a", GetFirstIndex(1) + 1}};
   EXPECT_THAT(ListInOrder(RestoreTies(source, {{"a", 100}})), ElementsAre("b", "a"));
