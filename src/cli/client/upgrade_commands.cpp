@@ -86,15 +86,19 @@ Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
 }
 
 Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {
-  const StatusOr<Json> status = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
-  if (IsFromOlderBinary(status)) {
+  StatusOr<Json> result = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
+  bool is_endpoint_older = IsFromOlderBinary(result);
+  if (result.ok() && !is_endpoint_older) {
+    // This request may reach another endpoint.
+    result = FetchJsonObject(options.connection,
+                             MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
+    is_endpoint_older = absl::IsNotFound(result.status());
+  }
+  if (is_endpoint_older) {
     ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
     RETURN_IF_ERROR(CheckFinalize(topology, GetTargetVersion(topology)));
     return absl::FailedPreconditionError("cannot finalize: the endpoint runs an older binary");
   }
-  RETURN_IF_ERROR(status.status());
-  const StatusOr<Json> result =
-      FetchJsonObject(options.connection, MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
   RETURN_IF_ERROR(result.status());
   format == OutputFormat::kJson ? PrintJson(*result) : PrintText(FormatFinalizeResult(*result));
   return OkStatus();
