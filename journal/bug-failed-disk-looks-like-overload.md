@@ -5,6 +5,6 @@
   events.
 - **Cause:** The hung replica counted toward the quorum, so each write waited for seconds. Routers took
   that for overload, and refused whole batches.
-- **Fix:** A replica whose disk fails its probe does not count, so the shard refuses writes at once, 5 s
+- **Fix:** A replica whose disk probe times out does not count, so the shard refuses writes at once, 5 s
   after the hang.
 - **Tests:** `test_shard_without_two_working_disks_refuses_writes_as_without_a_quorum`.

@@ -292,6 +292,7 @@ class Node::Implementation {
       health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
     }
     context_->is_disk_failed = !health.disk_error().empty();
+    context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetLastResult());
     if (!replicas_.GetCoordinatorError().ok()) {
       heartbeat.set_rpc_address(options_.rpc_advertised_address);
     }

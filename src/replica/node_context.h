@@ -53,6 +53,7 @@ struct NodeContext {
   // Whether a part from an earlier run is neither known to a replica nor quarantined yet.
   bool has_unassigned_parts = false;
   bool is_disk_failed = false;  // According to the node's disk probe.
+  bool is_disk_hung = false;    // That probe has timed out.
   ReplicaCounters counters;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }

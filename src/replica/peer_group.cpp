@@ -108,9 +108,10 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
 Status PeerGroup::CheckCanCommit() const {
   const ShardId shard_id = state_.GetShardId();
   RETURN_IF_ERROR(state_.CheckServing());
-  const size_t replica_count = (state_.IsActive() && !context_.is_disk_failed ? 1 : 0) +
+  // A disk that only fails its probe may still take insert parts, or else refuses them at once.
+  const size_t replica_count = (state_.IsActive() && !context_.is_disk_hung ? 1 : 0) +
                                std::ranges::count_if(peers_, [this](const Peer* peer) {
-                                 return IsUsable(*peer) && !peer->has_failed_disk;
+                                 return IsUsable(*peer) && !peer->has_hung_disk;
                                });
   if (!HasWriteQuorum(replica_count)) {
     return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
@@ -188,6 +189,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->can_commit = state.can_commit();
     peer->health = state.health();
     peer->has_failed_disk = state.has_failed_disk();
+    peer->has_hung_disk = state.has_hung_disk();
     peer->is_taking_over = state.is_taking_over();
     peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
     peer->is_returning_writer_role = state.is_returning_writer_role();
@@ -218,6 +220,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);
   state->set_has_failed_disk(context_.is_disk_failed);
+  state->set_has_hung_disk(context_.is_disk_hung);
   state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
   state->set_entry_digest(state_.GetEntryDigest());

@@ -24,6 +24,7 @@ struct Peer {
   bool is_unseeded = false;
   bool can_commit = false;
   bool has_failed_disk = false;
+  bool has_hung_disk = false;
   bool is_taking_over = false;
   bool is_reclaiming_writer_role = false;
   bool is_returning_writer_role = false;

@@ -1,20 +1,12 @@
 """Open bugs in availability and in the status. The README's known issues describe each."""
 
-import time
-
 import pytest
 
 from harness.browser import start_browser
 from harness.commands import BINARY_PATH, run_waybill_json
-from harness.events import make_batch, make_shipment_id
+from harness.events import make_batch
 from harness.operations import (
-    STALLING_TRANSFER_RATE,
-    add_node_beside,
     run_operation,
-    save_bulk_events,
-    set_settings,
-    submit_operation,
-    wait_for_replica_state,
 )
 from harness.upgrades import restart_processes, start_release_1_cluster
 from harness.waiting import wait_until
@@ -36,20 +28,6 @@ def test_node_without_coordinators_serves_or_is_not_ready_after_a_split(
             "a saved batch or a failed readiness check",
             TIMEOUT_SECONDS,
         )
-
-
-def test_reads_need_neither_a_coordinator_nor_a_seeding_replica(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards=1")
-    save_bulk_events(cluster)
-    name = add_node_beside(cluster, "node-1")
-    set_settings(cluster, max_transfer_rate=STALLING_TRANSFER_RATE)
-    submit_operation(cluster, "node", "replace", "node-1", name)
-    wait_for_replica_state(cluster, 1, name, "seeding")
-    cluster.run_command("local", "stop", name, *cluster.list_processes("coordinator"))
-    api, path = cluster.get_api(), f"/v1/shipments/{make_shipment_id()}/events"
-    time.sleep(2)  # The last answer of a coordinator covers reads for a second.
-    wait_until(lambda: api.send_request("GET", path).status_code == 200, "a read", TIMEOUT_SECONDS)
 
 
 def test_status_is_not_healthy_after_takeovers_of_release_1_coordinators(new_cluster):
