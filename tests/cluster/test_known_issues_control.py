@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness import disk_faults
 from harness.commands import BINARY_PATH
 from harness.etcd import erase_etcd
 from harness.events import make_batch
@@ -68,3 +69,37 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
     erase_etcd(cluster)
     cluster.run_command("local", "start", *NODE_NAMES, "--binary", BINARY_PATH)
     cluster.run_command("recover")
+
+
+@mark_known_issue("no disk that answers has a trace of the lost events")
+def test_recover_notices_an_emptied_holder_beside_an_old_copy(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    cluster.run_command("local", "stop", "node-0", "node-2")
+    disk_faults.copy_directory(cluster.get_data_directory("node-0"), tmp_path / "old")
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    cluster.get_api().save_events(make_batch(100))
+    cluster.kill_processes("node-0", "node-1")
+    disk_faults.copy_directory(tmp_path / "old", cluster.get_data_directory("node-0"))
+    disk_faults.wipe_directory(cluster.get_data_directory("node-1"))
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.run_command("recover", expected_exit_code=1)
+
+
+@mark_known_issue("the two absent replicas may be the only witnesses of a rollback of etcd")
+def test_two_of_four_replicas_serve_after_a_restart_of_all_coordinators(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    name = cluster.run_json_command("local", "add-node", "--rack", "rack-1")["name"]
+    cluster.run_command("replica", "add", "--shard", 1, "--node", name, "--wait")
+    coordinator_names = list(cluster.list_processes("coordinator"))
+    cluster.kill_processes("node-1", name, *coordinator_names)
+    cluster.start_processes(*coordinator_names)
+    api = cluster.get_api()
+    wait_until(
+        lambda: api.send_request("GET", "/v1/export", consistency="strong").status_code == 200,
+        "a strong read",
+        timeout_seconds=10,
+    )

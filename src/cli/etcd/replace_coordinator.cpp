@@ -24,6 +24,8 @@ constexpr Duration kPollInterval = 25ms;
 // so must the silence of a member that is removed before its replacement votes.
 constexpr Duration kRefusalDelay = 5s;
 constexpr Duration kRemovalDelay = 1s;
+// For a refusal that rests on a timeout, because the members may only be slow.
+constexpr Duration kSlowRefusalDelay = 30s;
 // etcd applies a removal only once its streams to the member have ended, and commits nothing
 // meanwhile. Those to a host that drops packets fill up, and then have to time out.
 constexpr Duration kUnreachableRemovalDelay = 30s;
@@ -60,8 +62,12 @@ class Replacer {
       if (status.ok() && is_done_) co_return OkStatus();
       const bool is_refusal = status.code() == StatusCode::kFailedPrecondition;
       if (!is_refusal && !status.ok() && !IsRetryable(status)) co_return status;
-      if (!is_refusal) accepted_time = clock_.GetTime();
-      if (clock_.GetTime() >= accepted_time + kRefusalDelay) {
+      if (!is_refusal) {
+        accepted_time = clock_.GetTime();
+        has_timed_out_ = false;
+      }
+      if (clock_.GetTime() >=
+          accepted_time + (has_timed_out_ ? kSlowRefusalDelay : kRefusalDelay)) {
         co_return AddContext(status, fmt::format("refusing to replace {}", options_.old_name));
       }
       if (clock_.GetTime() >= deadline + deadline_extension_) {
@@ -132,6 +138,7 @@ class Replacer {
       const TimePoint start_time = clock_.GetTime();
       list = co_await admin_.ListMembersAfterCommit(endpoint);
       commit_time = clock_.GetTime() - start_time;
+      has_timed_out_ |= absl::IsDeadlineExceeded(list.status());
       if (list.ok()) break;
     }
     if (!list.ok()) {
@@ -145,11 +152,15 @@ class Replacer {
     for (const etcd::Member& member : view.members) {
       if (member.client_urls().empty()) continue;
       const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(GetClientUrl(member));
+      has_timed_out_ |= absl::IsDeadlineExceeded(status.status());
       if (!status.ok() || status->header().member_id() != member.id()) continue;
       // A member whose disk hangs still answers. A learner takes no writes.
       if (!member.is_learner()) {
         EtcdAdmin admin(client_, EtcdAdmin::kTimeout + kCommitTimeoutFactor * commit_time);
-        if (!(co_await admin.ListMembersAfterCommit(GetClientUrl(member))).ok()) continue;
+        const Status commit =
+            (co_await admin.ListMembersAfterCommit(GetClientUrl(member))).status();
+        has_timed_out_ |= absl::IsDeadlineExceeded(commit);
+        if (!commit.ok()) continue;
       }
       view.serving_ids.insert(member.id());
       endpoints.push_back(GetClientUrl(member));
@@ -241,6 +252,7 @@ class Replacer {
   std::set<std::string> reported_progress_;
   std::optional<TimePoint> silent_since_;  // Of an old member that does not serve.
   Duration deadline_extension_{};
+  bool has_timed_out_ = false;  // Since the last step that was not refused.
   bool has_checked_names_ = false;
   bool is_done_ = false;
 };
