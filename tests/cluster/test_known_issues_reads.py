@@ -1,9 +1,12 @@
 """Known bugs of reads."""
 
+import concurrent.futures
+
 import pytest
 
 from harness.cluster import reserve_cluster
 from harness.events import make_event
+from harness.memory import read_memory_mib
 from harness.releases import get_release_binary
 
 
@@ -25,3 +28,38 @@ def test_restored_cluster_refuses_or_continues_an_old_cursor(new_cluster, tmp_pa
         target.run_command("restore", tmp_path / "backups", "--wait")
         response = target.get_api().get_response("/v1/shipments/A/events", cursor=cursor)
         assert response.status_code == 400 or response.parse_json()["events"] == events[2:]
+
+
+@pytest.mark.xfail(
+    reason="over 1 MiB of equal times spans requests that commit in any order",
+    strict=False,
+    raises=AssertionError,
+)
+def test_large_ties_within_a_batch_keep_its_order(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    # The small last event has a request of its own, which can overtake the others.
+    sizes = [1_000_000] * 3 + [100_000]
+    for shipment_id in "ABCDEFGH":
+        api.save_events(
+            [
+                make_event(shipment_id, status=f"step-{index}", text="x" * size)
+                for index, size in enumerate(sizes)
+            ]
+        )
+        statuses = [event["status"] for event in api.get_timeline(shipment_id)["events"]]
+        assert statuses == [f"step-{index}" for index in range(len(sizes))]
+
+
+@pytest.mark.xfail(
+    reason="copies of large pages are outside the budgets", strict=False, raises=AssertionError
+)
+def test_large_pages_stay_within_the_stated_memory(new_cluster):
+    max_memory_mib = 130 + 40  # The process, and the budget for responses.
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    api.save_events([make_event("A", index, text="x" * 50_000) for index in range(100)])
+    with concurrent.futures.ThreadPoolExecutor(64) as executor:
+        path = "/v1/shipments/A/events"
+        list(executor.map(lambda _: api.send_request("GET", path).status_code, range(192)))
+    assert read_memory_mib(new_cluster.get_pids()["node-0"], "VmHWM") <= max_memory_mib
