@@ -342,18 +342,19 @@ TEST_F(QueryRouterTest, PageAfterACursorPinsOnlyNearbyParts) {
 
 TEST_F(QueryRouterTest, TimeoutAndCancellationStopTheReplica) {
   AddFilePart(200'000);
-  for (QueryNode& node : nodes_) node.slice_delay = 200ms;
+  for (QueryNode& node : nodes_) node.slice_delay = 1s;
   const auto request = MakeAggregateRequest({"status"}, {"count"});
-  const Status status = world_.RunTask(router_.ComputeAggregates(request, 250ms)).status();
+  const Status status = world_.RunTask(router_.ComputeAggregates(request, 1500ms)).status();
   EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
-  EXPECT_THAT(GetMessage(status), HasSubstr("250 ms"));
+  EXPECT_THAT(GetMessage(status), HasSubstr("1500 ms"));
   world_.RunFor(20s);
-  EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
+  // Each replica gives up its stalled slice, and one is then asked without a stall timeout.
+  EXPECT_THAT(TakeCounts(&QueryNode::slice_count), testing::UnorderedElementsAre(1, 1, 2));
 
   std::optional<StatusOr<std::string>> result;
   TaskScope client;
   client.Spawn(World::StoreResult(router_.ComputeAggregates(request, 60s), result));
-  world_.RunFor(300ms);
+  world_.RunFor(1500ms);
   gateway_.PostEvent([&] { client.CancelTasks(); }, 0s);
   world_.RunFor(20s);
   EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 2);
