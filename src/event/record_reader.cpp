@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/large_buffer.h"
 #include "event/csv_cells.h"
 #include "event/event_limits.h"
 #include "event/joined_events.h"
@@ -52,6 +53,9 @@ RecordReader::RecordReader(std::optional<BatchFormat> format,
       decoder_(encoding, max_window_size) {
   if (format_) splitter_.emplace(*format_);
 }
+
+// After an oversized record, the buffer has several MiB, which the allocator would retain.
+RecordReader::~RecordReader() { FreeBuffer(buffer_); }
 
 StatusOr<bool> RecordReader::ReadRecord(Record& record) {
   while (splitter_) {

@@ -23,6 +23,7 @@ class RecordReader {
                size_t max_window_size);
   RecordReader(const RecordReader&) = delete;
   RecordReader& operator=(const RecordReader&) = delete;
+  ~RecordReader();
 
   // Returns false if the decoded text has no further record. record is valid until the next
   // DecodeInput. An error names its line, and is final.
