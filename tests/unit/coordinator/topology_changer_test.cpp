@@ -108,7 +108,8 @@ class TopologyChangerTest : public testing::Test {
 TEST_F(TopologyChangerTest, CutoverFollowsThePausesAndPrecedesTheAnnouncements) {
   ASSERT_EQ(SubmitChange(proto::SHARD_CHANGE_KIND_MERGE, 1), OkStatus());
   for (const int index : {0, 1, 2}) {
-    EXPECT_THAT(nodes_[index].paused_shard_ids, testing::UnorderedElementsAre(1, 2));
+    // The second round renews the pause of the shard that answered first.
+    EXPECT_THAT(nodes_[index].paused_shard_ids, testing::UnorderedElementsAre(1, 2, 1, 2));
     EXPECT_THAT(nodes_[index].announced_versions, ElementsAre(GetTopology().GetVersion()));
   }
   EXPECT_THAT(nodes_[3].announced_versions, IsEmpty());
