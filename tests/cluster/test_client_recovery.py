@@ -114,7 +114,8 @@ def test_running_ingest_reads_a_replaced_ca_file(secured_cluster, tmp_path):
 
 
 def test_untrusted_endpoint_does_not_end_the_retries_of_another(secured_cluster):
-    responses = [format_response("", 503)] * 4
+    # Each delay exceeds the time for which a failed endpoint is skipped.
+    responses = [format_response('{"error": {"retry_after_ms": 1100}}', 503)] * 3
     responses.append(format_response('{"inserted": 1, "duplicates": 0, "token": "t"}'))
     with serve_responses(lambda _target, _body: responses.pop(0)) as mock_url:
         endpoints = f"{mock_url},{secured_cluster.get_api().url}"

@@ -1,13 +1,18 @@
 """Open bugs in the input formats and in access control. The README lists them."""
 
 import os
+import select
 import shutil
 import unittest.mock
 
 import pytest
 
 from harness.api import retry_request
+from harness.certificates import connect_to
+from harness.commands import run_waybill
+from harness.credentials import Credentials
 from harness.events import make_event, make_shipment_id
+from harness.upgrades import start_release_1_cluster
 from harness.waiting import wait_until
 
 
@@ -55,3 +60,31 @@ def test_isolated_node_stops_accepting_a_revoked_key(isolated_cluster):
     with cluster.network.partition_two_way(["node-2"], other_names):
         retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
         assert api.send_request("GET", "/metrics").status_code != 200
+
+
+@mark_known_issue("release 1 reads the marker as an ordinary column")
+def test_release_1_node_stores_no_altered_copy_from_marked_csv(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    api = new_cluster.get_api()
+    api.save_events([make_event("a", description="-20 C")])
+    text = run_waybill("get", "a", "--csv", "--consistency=strong", "--endpoint", api.url).stdout
+    api.post_body(text.encode(), headers={"Content-Type": "text/csv"})
+    assert api.count_events() == 1
+
+
+@mark_known_issue("a certificate is checked only in the handshake")
+def test_connection_ends_when_its_ca_is_removed(new_cluster):
+    new_cluster.bring_up("--shards", 1, "--secure")
+    directory = new_cluster.directory / "tls"
+    credentials = Credentials(directory / "ca.pem", directory / "hosts/node/identity.pem")
+
+    def count_reloads():
+        return new_cluster.read_log("node-0").count("loaded the certificate")
+
+    with connect_to(new_cluster.list_processes()["node-0"]["rpc_address"], credentials) as stream:
+        for step in "begin", "switch", "finish":
+            expected_count = count_reloads() + 2  # One for each port.
+            run_waybill("certs", "rotate-ca", step, "--ca-dir", directory)
+            wait_until(lambda count=expected_count: count_reloads() >= count, "a reload")
+        assert select.select([stream], [], [], 1)[0], "the connection is still open"
+        assert stream.recv(1) == b""
