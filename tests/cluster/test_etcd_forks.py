@@ -1,7 +1,9 @@
 """etcd members that may have forked, that cannot work, or that belong to another cluster."""
 
 import contextlib
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -19,6 +21,11 @@ HUNG_SYNC_US = 600_000_000
 
 def list_member_ids(members, name):
     return {member["ID"] for member in members.list_members(name).values()}
+
+
+def read_process_field(pid, name):
+    [text] = re.findall(rf"^{name}:\s(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)
+    return int(text)
 
 
 def wait_for_rejoin(members, name, old_id):
@@ -87,7 +94,11 @@ def test_member_restarts_while_the_others_cannot_reach_each_other(isolated_clust
 
 
 def test_host_with_a_hung_disk_is_replaced(cluster, members):
-    with delay_syncs([cluster.get_pids()["etcd-0"]], HUNG_SYNC_US):
+    wait_until(lambda: not members.is_launcher("etcd-0"), "the start of etcd")
+    pid = cluster.get_pids()["etcd-0"]
+    pids = [pid, read_process_field(pid, "PPid")]  # The launcher may start another etcd.
+    with delay_syncs(pids, HUNG_SYNC_US):
+        wait_until(lambda: read_process_field(pids[1], "TracerPid"), "the attachment of strace")
         cluster.get_api().save_events(make_batch(10))
         with start_waybill(
             cluster.directory.parent / "replace",

@@ -150,7 +150,10 @@ TEST_P(RecoverTest, AbsentReplicasReturnLater) {
   for (Server* node : absent_nodes) {
     is_partitioned ? world_.IsolateProcess(node->process) : StopServer(*node);
   }
-  ExpectRecovery();
+  RecoverOptions options = MakeRecoverOptions();
+  options.allows_absent_nodes = false;  // The other replicas have run since before the loss.
+  ASSERT_EQ(world_.RunTask(StartRecovery(options)).status(), OkStatus());
+  EXPECT_EQ(GetEpoch(log_store_.GetContents().head.index), 2);
   RunFor(2s);
   world_.HealAllLinks();
   for (Server* node : absent_nodes) StartServer(*node);

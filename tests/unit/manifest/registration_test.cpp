@@ -39,6 +39,15 @@ class RegistrationTest : public testing::Test, public TestCluster {
   }
 };
 
+TEST_F(RegistrationTest, StoredTopologyWithoutAPositionWitnessesALostShardChange) {
+  proto::RegisterRequest request = MakeRestartWithJournal();
+  request.clear_cursors();
+  request.set_last_shard_change(GetState().GetIndex() + 1);
+  const Status status = GetBuilder().AddRegistration(request).value().status();
+  EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(AppendRecord().freeze_reason(), HasSubstr("changed a shard"));
+}
+
 TEST_F(RegistrationTest, IsACompareAndSwapOnTheIncarnation) {
   proto::RegisterRequest request = MakeRegistration("node-2");
   EXPECT_TRUE(*SubmitRegistration(request));
