@@ -11,7 +11,7 @@ from harness.api import retry_request
 from harness.certificates import connect_to
 from harness.commands import run_waybill
 from harness.credentials import Credentials
-from harness.events import make_event, make_shipment_id
+from harness.events import encode_ndjson, make_event, make_shipment_id
 from harness.upgrades import start_release_1_cluster
 from harness.waiting import wait_until
 
@@ -88,3 +88,13 @@ def test_connection_ends_when_its_ca_is_removed(new_cluster):
             wait_until(lambda count=expected_count: count_reloads() >= count, "a reload")
         assert select.select([stream], [], [], 1)[0], "the connection is still open"
         assert stream.recv(1) == b""
+
+
+@mark_known_issue("concurrent batches commit in any order")
+def test_ingest_keeps_the_order_of_equal_times_across_batches(shared_cluster):
+    shipment_id = make_shipment_id()
+    event_ids = [str(index) for index in range(90)]
+    events = [make_event(shipment_id, event_id=event_id) for event_id in event_ids]
+    shared_cluster.run_command("ingest", "-", "--batch-size=1", input_text=encode_ndjson(events))
+    stored = shared_cluster.run_json_command("get", shipment_id, "--consistency=strong")["events"]
+    assert [event["event_id"] for event in stored] == event_ids
