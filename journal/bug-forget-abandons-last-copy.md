@@ -8,12 +8,13 @@ that had deleted its parts.
 
 **Fix.** The gateway first asks the node to finish its removals, unpaced, and to look up the rows of
 its quarantine as a purge does. For a node that cannot answer, the cluster must prove that it has
-every acknowledged event: each shard has a complete replica and no accepted loss, and the node has
-run since the last recovery and last reported no entry. Refusing every dead node would have made
-`--allow-data-loss` a habit.
+every acknowledged event: each shard has a complete replica and no accepted loss, and the log has
+never been recovered. The first fix relied on the node's incarnation and last report instead; a
+second model tester lost events through both, since `recover` clears the one and a down node has no
+report. Refusing every dead node would have made `--allow-data-loss` a habit.
 
 **Cost.** The command takes about a second longer, and needs the new flag in those cases. A gateway
 of an older release makes no check.
 
 **Test.** `test_forget_keeps_a_node_that_may_have_lost_events`,
-`test_forgotten_node_has_deleted_its_parts`.
+`test_forgotten_node_has_deleted_its_parts`, `test_forget_keeps_an_absent_node_after_a_recovery`.

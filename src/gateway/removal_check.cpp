@@ -17,6 +17,10 @@ const proto::NodeStatus& FindNodeStatus(const proto::ClusterStatusResponse& stat
   return node == status.nodes().end() ? proto::NodeStatus::default_instance() : *node;
 }
 
+bool HasBeenRecovered(const proto::ClusterStatusResponse& status) {
+  return GetEpoch(status.log_index()) > 1;
+}
+
 bool IsCompleteReplica(const proto::NodeStatus& node, ShardId shard_id) {
   return node.is_up() && std::ranges::any_of(node.reports(), [&](const auto& report) {
            return report.shard_id() == shard_id && report.is_caught_up() &&
@@ -52,19 +56,10 @@ Task<Status> CheckShardIsComplete(Router& router, const Topology& topology,
 
 // For a node that cannot look at its own disk.
 Task<Status> CheckClusterIsComplete(Router& router, const Topology& topology,
-                                    const proto::ClusterStatusResponse& status,
-                                    const proto::Process& node) {
-  const proto::NodeStatus& node_status = FindNodeStatus(status, node.id());
-  uint64_t entry_count = node_status.disk().unowned_entry_count();
-  for (const proto::ReplicaReport& report : node_status.reports()) {
-    entry_count += report.quarantined_part_count();
-  }
-  if (entry_count > 0) {
-    co_return MakeError(StatusCode::kInvalidArgument, "its last report had {} quarantine entries",
-                        entry_count);
-  }
-  if (GetEpoch(node.incarnation()) < GetEpoch(status.log_index())) {
-    co_return absl::InvalidArgumentError("it has not run since `waybill recover`");
+                                    const proto::ClusterStatusResponse& status) {
+  // Nothing records whether a node has finished inserting the events of earlier epochs.
+  if (HasBeenRecovered(status)) {
+    co_return absl::InvalidArgumentError("`waybill recover` may have left events on it");
   }
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
     CO_RETURN_IF_ERROR(co_await CheckShardIsComplete(router, topology, status, shard));
@@ -82,9 +77,9 @@ Task<Status> PrepareNodeRemoval(Router& router, std::string node_name, bool allo
   }
   const Topology topology(status.topology());
   const proto::Process* const node = topology.FindProcessByName(node_name);
-  if (node == nullptr || node->role() != proto::ROLE_NODE || node->incarnation() == 0) {
-    co_return OkStatus();
-  }
+  if (node == nullptr || node->role() != proto::ROLE_NODE) co_return OkStatus();
+  // It has never run, unless a recovery has cleared its incarnation.
+  if (node->incarnation() == 0 && !HasBeenRecovered(status)) co_return OkStatus();
   // The coordinator would accept the request if the replica were released in the meantime.
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
     if (FindAssignment(shard, node->id()) == nullptr) continue;
@@ -112,7 +107,7 @@ Task<Status> PrepareNodeRemoval(Router& router, std::string node_name, bool allo
     }
   }
   if (allows_data_loss) co_return OkStatus();
-  const Status error = co_await CheckClusterIsComplete(router, topology, status, *node);
+  const Status error = co_await CheckClusterIsComplete(router, topology, status);
   if (error.ok()) co_return OkStatus();
   co_return MakeError(error.code(),
                       "node {} cannot check its disk, and may hold the only copies of events: {}; "

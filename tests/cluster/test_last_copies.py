@@ -6,6 +6,8 @@ import pytest
 
 from harness.backups import export_lines
 from harness.disk_faults import compute_digest, flip_bit, list_part_files, list_segment_files
+from harness.etcd import erase_etcd
+from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.events import assert_stored_once
 from harness.operations import (
     add_node_beside,
@@ -90,6 +92,21 @@ def test_forget_keeps_a_node_that_may_have_lost_events(cluster):
     assert cluster.run_json_command("accept-loss", "--shard=1")["salvaged_events"] == len(events)
     forget_node(cluster, "node-0")
     assert_stored_once(cluster.get_api("node-1").export_events(), events)
+
+
+def test_forget_keeps_an_absent_node_after_a_recovery(cluster):
+    save_merged_part(cluster)
+    replace_stopped_node(cluster)
+    erase_etcd(cluster)
+    wait_until_etcd_is_healthy(cluster)
+    wait_until(
+        lambda: cluster.get_status()["freeze_reason"],
+        "a frozen log",
+    )
+    cluster.run_command("recover")
+
+    assert "`waybill recover` may have left" in get_refusal(cluster, "node", "forget", "node-0")
+    run_operation(cluster, "node", "forget", "node-0", "--allow-data-loss")
 
 
 def test_forgotten_node_has_deleted_its_parts(cluster):
