@@ -61,7 +61,7 @@ const ReplicaView* ShardView::FindReplica(NodeId node_id) const {
 }
 
 NodeSet ShardView::ListSourceNodes() const {
-  const NodeSet nodes = ListNodes(&ReplicaView::IsReady);
+  NodeSet nodes = ListNodes(&ReplicaView::IsReady);
   if (!nodes.empty()) return nodes;
   return ListNodes(
       [](const ReplicaView& replica) { return replica.IsActive() && replica.CanSupplyParts(); });
