@@ -43,7 +43,10 @@ def retry_request(send_request: Callable[[], Response]) -> Any:
     """Return the first response of send_request() that is not a retryable error."""
 
     def send_attempt():
-        response = send_request()
+        try:
+            response = send_request()
+        except ConnectionRefusedError:  # `local start` returns before the node listens.
+            return None
         return None if response.status_code in RETRYABLE_STATUS_CODES else response
 
     return wait_until(send_attempt, "a response that is not a retryable error")
