@@ -19,7 +19,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No coordinator can append to etcd, so no write succeeds.
-          runbook: "`waybill status` names the cause. Start one coordinator and two etcd members, or raise a full etcd quota."
+          runbook: "`waybill status` names the cause. Start a coordinator and all three etcd members, or raise a full etcd quota."
 
       - alert: WaybillLogFrozen
         expr: max without (instance, rack) (waybill_cluster_log_frozen) == 1
@@ -140,7 +140,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Only {{ $value }} of the 3 etcd members serve. Writes need two.
+          summary: Only {{ $value }} of the 3 etcd members serve. Writes need two, and a lost quorum may need all three to return.
           runbook: Start `waybill etcd` on the host. Its log says what it waits for.
 
       - alert: WaybillOperationFailed
