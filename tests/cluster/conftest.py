@@ -26,6 +26,17 @@ def pytest_addoption(parser):
     parser.addoption(
         "--fault-seeds", default="1,2", help="comma-separated seeds of both kinds of test"
     )
+    parser.addoption(
+        "--full-fault-matrix",
+        action="store_true",
+        help="run every case of test_fault_matrix.py instead of a sample",
+    )
+    parser.addoption(
+        "--lasting-fault-duration",
+        type=float,
+        default=120,
+        help="seconds for which each case of test_fault_matrix.py holds its fault",
+    )
 
 
 @pytest.hookimpl(hookwrapper=True)
