@@ -9,6 +9,5 @@
   such rows in one piece, because pieces commit in any order. No format changes: the restores already
   stored an order version for each row.
 - **Cost:** A shard's versions may run ahead of the log's index. A batch of over 1 MiB is sorted once on
-  the gateway. Over 1 MiB of events with one shipment and time still span pieces, and concurrent batches
-  have no order.
+  the gateway. [Larger ties and concurrent batches](bug-ties-across-requests.md) had a later fix.
 - **Test:** `test_ties_within_a_batch_keep_its_order`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/late_events.h"
 #include "event/expiry.h"
@@ -25,8 +26,8 @@ constexpr size_t kMaxLingeringRowCount = 100;
 constexpr size_t kMinLingeringBatchCount = 4;
 constexpr Duration kRecentWriteAge = 5s;
 
-bool IsLateBatch(std::span<const RowView> rows, const Clock& clock) {
-  const int64_t cutoff_us = clock.GetWallTimeUs() - kMinLateAge / 1us;
+bool IsLateBatch(std::span<const RowView> rows, int64_t now_us) {
+  const int64_t cutoff_us = now_us - kMinLateAge / 1us;
   return std::ranges::all_of(
       rows.first(std::min<size_t>(rows.size(), WriteRouter::kSampleRowCount)),
       [&](RowView row) { return row.GetTime() < cutoff_us; });
@@ -70,6 +71,13 @@ struct WriteRouter::ShardWrite {
     call_ended.NotifyAll();
   }
 
+  // Removes the first unsent piece, and those that must commit after it.
+  std::span<const PartitionedBatch::Piece> TakeOrderedPieces() {
+    size_t count = 1;
+    while (count < unsent_pieces.size() && unsent_pieces[count].continues_tie) ++count;
+    return std::exchange(unsent_pieces, unsent_pieces.subspan(count)).first(count);
+  }
+
   // Returns when a piece is saved, or no call is in flight.
   Task<> WaitForSavedPiece() {
     const uint64_t old_count = saved_piece_count;
@@ -107,8 +115,14 @@ struct WriteRouter::BatchWrite {
   TaskGroup senders;
 };
 
-WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology)
-    : runtime_(runtime), rpc_(rpc), topology_(topology) {}
+WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
+                         const ClusterClock* cluster_clock)
+    : runtime_(runtime), rpc_(rpc), topology_(topology), cluster_clock_(cluster_clock) {}
+
+int64_t WriteRouter::GetClusterTimeUs() const {
+  return cluster_clock_ != nullptr ? cluster_clock_->GetWallTimeUs()
+                                   : runtime_.clock.GetWallTimeUs();
+}
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
   if (rows.empty()) co_return WriteResult();
@@ -170,7 +184,7 @@ Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count)
   const std::vector<RowView> rows = SplitRows(sample_rows);
   for (const RowView row : rows) shard_indexes.Include(topology.GetShardIndex(row.GetHash()));
   if (shard_indexes.first != shard_indexes.last) byte_count /= topology.GetMessage().shards_size();
-  const bool is_late = IsLateBatch(rows, runtime_.clock);
+  const bool is_late = IsLateBatch(rows, GetClusterTimeUs());
   for (const RowView row : rows) {
     RETURN_IF_ERROR(
         CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count, is_late));
@@ -197,7 +211,7 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   batch.shards = std::vector<ShardWrite>(shards.size());
   const bool should_check_capacity = HasCongestedShard();
   const TimePoint now = runtime_.clock.GetTime();
-  const bool is_late = IsLateBatch(batch.rows->GetRows(), runtime_.clock);
+  const bool is_late = IsLateBatch(batch.rows->GetRows(), GetClusterTimeUs());
   for (int index = 0; index < shards.size(); ++index) {
     const size_t byte_count = batch.rows->GetByteCount(index);
     if (byte_count == 0) continue;
@@ -215,14 +229,14 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
 
 Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
   while (!shard.unsent_pieces.empty()) {
-    const PartitionedBatch::Piece& piece = shard.unsent_pieces.front();
-    shard.unsent_pieces = shard.unsent_pieces.subspan(1);
-    if (shard.has_failed) {
-      batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
-    } else {
-      co_await WritePiece(batch, shard, {piece, shard.hash_range});
+    for (const PartitionedBatch::Piece& piece : shard.TakeOrderedPieces()) {
+      if (shard.has_failed) {
+        batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
+      } else {
+        co_await WritePiece(batch, shard, {piece, shard.hash_range});
+      }
+      shard.lease->ReleaseBytes(piece.byte_count);
     }
-    shard.lease->ReleaseBytes(piece.byte_count);
   }
 }
 

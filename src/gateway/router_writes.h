@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/cluster_clock.h"
 #include "gateway/routing.h"
 #include "gateway/routing_batch.h"
 #include "gateway/write_window.h"
@@ -32,7 +33,9 @@ class WriteRouter {
   // A batch is classified, and may be refused, by this many first rows.
   static constexpr uint32_t kSampleRowCount = 8;
 
-  WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology);
+  // cluster_clock tells live batches from a backfill. If it is null, the node's own clock does.
+  WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
+              const ClusterClock* cluster_clock = nullptr);
 
   // order_versions is as in proto::WriteRequest.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {});
@@ -69,6 +72,7 @@ class WriteRouter {
     }
   };
 
+  int64_t GetClusterTimeUs() const;
   Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
                        bool is_late) const;
   Status AdmitBatch(const Topology& topology, BatchWrite& batch);
@@ -89,6 +93,7 @@ class WriteRouter {
   Runtime& runtime_;
   RpcClient& rpc_;
   TopologyWatcher& topology_;
+  const ClusterClock* cluster_clock_;
   absl::flat_hash_map<ShardId, ShardRoute> routes_;
   TimePoint congestion_end_time_ = TimePoint::min();  // The latest of any shard.
   TimePoint last_write_time_ = TimePoint::min();

@@ -51,8 +51,10 @@ PartitionedBatch::PartitionedBatch(std::string rows, const Topology& topology,
       tie_indexes.push_back(index);
     size_t byte_count = 0;
     for (const uint32_t index : tie_indexes) byte_count += rows_[index].GetBytes().size();
+    auto& pieces = pieces_[topology.GetShardIndex(rows_[first_index].GetHash())];
     for (const uint32_t index : tie_indexes) {
       AddRow(topology, index, index == first_index ? byte_count : rows_[index].GetBytes().size());
+      if (index != first_index && pieces.back().row_count == 1) pieces.back().continues_tie = true;
       is_added[index] = true;
     }
   }

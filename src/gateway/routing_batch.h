@@ -24,6 +24,8 @@ class PartitionedBatch {
     uint32_t last_row_index = 0;
     uint32_t row_count = 0;
     uint32_t byte_count = 0;
+    // Its first row has the shipment and time of the previous piece's last, so it commits later.
+    bool continues_tie = false;
   };
 
   // rows is a concatenation of well-formed rows. order_versions is as in proto::WriteRequest.

@@ -54,6 +54,7 @@ class CoordinatorSession {
     request.add_cursors()->set_shard_id(shard_id);
     return client_.Call(kSyncMethod, std::move(request));
   }
+  int64_t GetClusterTimeUs() const { return client_.GetClusterClock().GetWallTimeUs(); }
 
   // Why no coordinator could serve the last request, or OK. A refusal concerns only its request.
   const Status& GetLastError() const { return last_error_; }

@@ -26,23 +26,24 @@ constexpr Duration kProgressCheckInterval = 300ms;
 
 // Whether more rows have to be read than a live feed's late events and false positives explain.
 // Beside a backfill, recent rows also become candidates unprobed, so their age counts too.
-bool IsBackfill(const RowBatch& batch, const CandidateParts& candidates, const Clock& clock) {
+bool IsBackfill(const RowBatch& batch, const CandidateParts& candidates, int64_t now_us) {
   constexpr size_t kMinBackfillRows = 8;
   constexpr size_t kMaxLiveRows = 64;
   const size_t quarter_count = batch.GetInputRowCount() / 4;
   if (candidates.row_count <= std::clamp(quarter_count, kMinBackfillRows, kMaxLiveRows)) {
     return false;
   }
-  const int64_t cutoff_us = clock.GetWallTimeUs() - kMinLateAge / 1us;
+  const int64_t cutoff_us = now_us - kMinLateAge / 1us;
   const auto is_late = [cutoff_us](RowView row) { return row.GetTime() < cutoff_us; };
   return size_t(std::ranges::count_if(batch.GetRows(), is_late)) > batch.GetRows().size() / 4;
 }
 
 }  // namespace
 
-DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, PeerGroup& peers,
+DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state,
+                                   CoordinatorSession& session, PeerGroup& peers,
                                    Reconciler& reconciler)
-    : context_(context), state_(state), peers_(peers), reconciler_(reconciler) {}
+    : context_(context), state_(state), session_(session), peers_(peers), reconciler_(reconciler) {}
 
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version) {
@@ -52,7 +53,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
     CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                         co_await WaitForCandidates(*batch, checked_version));
     const LogIndex version = state_.GetVersion();
-    const bool is_backfill = IsBackfill(*batch, candidates, context_.runtime.clock);
+    const bool is_backfill = IsBackfill(*batch, candidates, session_.GetClusterTimeUs());
     JobQueue& queue = is_backfill ? backfill_jobs_ : live_jobs_;
     std::vector<VisiblePart>& parts = candidates.parts;
     if (!is_backfill) CheckCachedParts(*batch, parts);

@@ -39,7 +39,7 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
     : context_(context),
       state_(state),
       peers_(peers),
-      checker_(context, state, peers, reconciler),
+      checker_(context, state, session, peers, reconciler),
       committer_(context, state, session, peers, checker_) {}
 
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {

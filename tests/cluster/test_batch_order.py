@@ -1,6 +1,6 @@
-"""Events of one batch with equal times keep the order of the batch."""
+"""Events with equal times keep the order of their batch, or of the command's input."""
 
-from harness.events import make_event, make_shipment_id
+from harness.events import encode_ndjson, make_event, make_shipment_id
 
 
 def test_ties_within_a_batch_keep_its_order(api):
@@ -17,3 +17,27 @@ def test_ties_within_a_batch_keep_its_order(api):
     parameters = {"from": events[0]["event_time"]}
     assert api.get_timeline(shipment_id, **parameters)["events"] == events
     assert api.get_latest([shipment_id])[shipment_id] == events[-1]
+
+
+def test_large_ties_within_a_batch_keep_its_order(api):
+    # The small last event has a request of its own, which can overtake the others.
+    sizes = [1_000_000] * 3 + [100_000]
+    for _ in range(8):
+        shipment_id = make_shipment_id()
+        api.save_events(
+            [
+                make_event(shipment_id, status=f"step-{index}", text="x" * size)
+                for index, size in enumerate(sizes)
+            ]
+        )
+        statuses = [event["status"] for event in api.get_timeline(shipment_id)["events"]]
+        assert statuses == [f"step-{index}" for index in range(len(sizes))]
+
+
+def test_ingest_keeps_the_order_of_equal_times_across_batches(shared_cluster):
+    shipment_id = make_shipment_id()
+    event_ids = [str(index) for index in range(90)]
+    events = [make_event(shipment_id, event_id=event_id) for event_id in event_ids]
+    shared_cluster.run_command("ingest", "-", "--batch-size=1", input_text=encode_ndjson(events))
+    stored = shared_cluster.run_json_command("get", shipment_id, "--consistency=strong")["events"]
+    assert [event["event_id"] for event in stored] == event_ids

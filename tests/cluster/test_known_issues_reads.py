@@ -31,27 +31,6 @@ def test_restored_cluster_refuses_or_continues_an_old_cursor(new_cluster, tmp_pa
 
 
 @pytest.mark.xfail(
-    reason="over 1 MiB of equal times spans requests that commit in any order",
-    strict=False,
-    raises=AssertionError,
-)
-def test_large_ties_within_a_batch_keep_its_order(new_cluster):
-    new_cluster.bring_up("--shards", 1)
-    api = new_cluster.get_api()
-    # The small last event has a request of its own, which can overtake the others.
-    sizes = [1_000_000] * 3 + [100_000]
-    for shipment_id in "ABCDEFGH":
-        api.save_events(
-            [
-                make_event(shipment_id, status=f"step-{index}", text="x" * size)
-                for index, size in enumerate(sizes)
-            ]
-        )
-        statuses = [event["status"] for event in api.get_timeline(shipment_id)["events"]]
-        assert statuses == [f"step-{index}" for index in range(len(sizes))]
-
-
-@pytest.mark.xfail(
     reason="copies of large pages are outside the budgets", strict=False, raises=AssertionError
 )
 def test_large_pages_stay_within_the_stated_memory(new_cluster):

@@ -8,11 +8,13 @@
 #include <algorithm>
 #include <filesystem>
 #include <functional>
+#include <list>
 #include <utility>
 
 #include "cli/client/batch_reader.h"
 #include "cli/client/decimal_mark_scan.h"
 #include "cli/client/ingest_report.h"
+#include "cli/client/tie_keys.h"
 #include "cli/run_task.h"
 #include "gateway/http_message.h"
 
@@ -78,6 +80,13 @@ std::string FormatTarget(const IngestOptions& options, bool has_marked_csv) {
         options.accepts_any_id || has_marked_csv ? fmt::to_string(!options.accepts_any_id) : ""}});
 }
 
+// A zone that this host lacks makes local times invalid for TieKeys. The node reports a wrong name.
+BatchOptions MakeBatchOptions(const IngestOptions& options) {
+  BatchOptions batch_options{.decimal_mark = options.decimal_mark};
+  if (const auto zone = LoadTimeZone(options.timezone); zone.ok()) batch_options.time_zone = *zone;
+  return batch_options;
+}
+
 class Ingester {
  public:
   Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options, uint64_t total_size,
@@ -88,6 +97,7 @@ class Ingester {
         report_(report),
         stop_flag_(InstallStopFlag()),
         target_(FormatTarget(options, /*has_marked_csv=*/false)),
+        batch_options_(MakeBatchOptions(options)),
         total_size_(total_size) {}
 
   Task<> SendInputs() {
@@ -97,7 +107,7 @@ class Ingester {
       const Status status = co_await SendInput(position);
       if (!status.ok()) report_.AddFailure(position, status);
     }
-    while (in_flight_count_ > 0) co_await completion_.Wait();
+    while (!in_flight_keys_.empty()) co_await completion_.Wait();
     ClearProgressLine();
   }
 
@@ -123,29 +133,37 @@ class Ingester {
             co_await ScanDecimalMarks(runtime_, path == kStandardInputPath ? "/dev/stdin" : path,
                                       GetInputName(path), stop_flag_));
       }
-      while (in_flight_count_ >= in_flight_limit_) co_await completion_.Wait();
+      batch_options_.format = batch.format;
+      TieKeys keys(batch.body, batch_options_);
+      while (!CanSendBatch(keys)) co_await completion_.Wait();
       if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
       if (report_.HasFailed()) break;
       if (!batch.size_error.ok()) {
         report_.AddInvalidEvent({position.file_index, std::move(batch.positions)}, batch.size_error,
                                 options_.on_invalid == "report");
       } else if (!batch.body.empty()) {
-        scope_.Spawn(SendBatch(position.file_index, std::move(batch)));
+        scope_.Spawn(SendBatch(position.file_index, std::move(batch), std::move(keys)));
       }
     }
     co_return OkStatus();
   }
 
+  bool CanSendBatch(const TieKeys& keys) const {
+    return in_flight_keys_.size() < in_flight_limit_ &&
+           std::ranges::none_of(
+               in_flight_keys_, [&](const TieKeys& other) { return keys.MayOverlap(other); });
+  }
+
   // Concurrent requests only divide a slow link, until each waits in some buffer for longer than
   // its own or a proxy's timeout. So their number grows only while they finish quickly.
-  Task<> SendBatch(size_t file_index, InputBatch batch) {
-    ++in_flight_count_;
+  Task<> SendBatch(size_t file_index, InputBatch batch, TieKeys keys) {
+    const auto entry = in_flight_keys_.insert(in_flight_keys_.end(), std::move(keys));
     const TimePoint slow_time = runtime_.clock.GetTime() + options_.connection.attempt_timeout / 4;
     co_await SaveBatch(file_index, std::move(batch));
     in_flight_limit_ = std::clamp<size_t>(
         runtime_.clock.GetTime() < slow_time ? in_flight_limit_ + 1 : in_flight_limit_ / 2, 1,
         options_.concurrency);
-    --in_flight_count_;
+    in_flight_keys_.erase(entry);
     completion_.NotifyAll();
   }
 
@@ -193,9 +211,10 @@ class Ingester {
   IngestReport& report_;
   const std::atomic<bool>& stop_flag_;
   std::string target_;
+  BatchOptions batch_options_;
   uint64_t total_size_;  // 0 if it is unknown.
   uint64_t read_size_ = 0;
-  size_t in_flight_count_ = 0;
+  std::list<TieKeys> in_flight_keys_;  // Of each batch, until its last attempt has ended.
   size_t in_flight_limit_ = 1;
   Signal completion_;
   TaskScope scope_;

@@ -17,8 +17,9 @@ struct IngestOptions {
   size_t concurrency = 8;
 };
 
-// Sends the inputs in concurrent batches. After a failure or a SIGINT it sends no more, waits for
-// the requests in flight, and reports how much was saved.
+// Sends the inputs in concurrent batches, and keeps the order of the events of one shipment and
+// time. After a failure or a SIGINT it sends no more, waits for the requests in flight, and reports
+// how much was saved.
 Status RunIngest(const IngestOptions& options, OutputFormat format);
 
 }  // namespace waybill

@@ -272,6 +272,22 @@ TEST_F(RouterTest, LargeBatchIsSentInBoundedPieces) {
   EXPECT_LE(replicas_[0].max_write_size, PartitionedBatch::kMaxPieceBytes);
 }
 
+TEST_F(RouterTest, PiecesOfOneShipmentAndTimeAreSentInTurn) {
+  std::string rows;
+  for (size_t index = 0; index < 9; ++index) {
+    rows += MakeRows(
+        1, {.first_id = ListRowIndexes(batch_, 0).front(), .padding_size = 400'000 + index});
+  }
+  replicas_[0].delay = 10ms;
+  ExpectSaved(rows);
+  EXPECT_EQ(replicas_[0].request_count, 5);
+  EXPECT_EQ(replicas_[0].max_pending_count, 1);
+
+  replicas_[0].error = absl::ResourceExhaustedError("queue full");
+  EXPECT_EQ(WriteRows(rows).unsaved_indexes.size(), 9);
+  EXPECT_EQ(replicas_[0].request_count, 6);
+}
+
 TEST_F(RouterTest, FailedShardOfALargeBatchReportsItsUnsentPieces) {
   replicas_[0].error = absl::ResourceExhaustedError("queue full");
   const std::string rows = MakeRows(4000, {.padding_size = 10'000});
