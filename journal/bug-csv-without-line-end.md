@@ -5,7 +5,9 @@ Found by an independent model tester.
 - **Symptom.** A pipe whose producer died in the last cell stored an event under a truncated id. A file
   sent with `curl -d`, which removes line ends, got a 200 with no event.
 - **Cause.** RFC 4180 allows a last row without a line end.
-- **Fix.** The command refuses such a row from an uncompressed pipe, unless a quote closes it. An
+- **Fix.** The command refuses such a row from any pipe. A last quote may be half of an escaped one, and
+  a compressor ends its stream normally when its own producer dies, so neither is an exception. An
   unterminated header with four consecutive digits is refused everywhere.
 - **Cost.** `cat FILE | waybill ingest -` needs a final line end.
-- **Tests.** `LastCsvRowNeedsALineEndOnlyInAPipe`, `RowsWithoutLineEndsAreNotAHeader`.
+- **Tests.** `LastCsvRowNeedsALineEndOnlyInAPipe`, `QuoteOrCompressionDoesNotCompleteTheLastRowOfAPipe`,
+  `RowsWithoutLineEndsAreNotAHeader`.

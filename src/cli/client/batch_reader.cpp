@@ -129,12 +129,12 @@ Status BatchReader::ReadFile(Deadline deadline) {
 }
 
 // A pipe also ends when its producer dies, and a CSV row with a truncated last cell looks valid.
+// A last quote may be half of an escaped one, and a compressor ends its stream normally then.
 Status BatchReader::CheckRowEnd(const Record& record) const {
   const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
-  const bool is_compressed = reader_.GetDecompressedSize() != read_byte_count_;
   struct stat status{};
-  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end || is_compressed ||
-      record.text.ends_with('"') || (fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode))) {
+  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end ||
+      (fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode))) {
     return OkStatus();
   }
   return MakeError(StatusCode::kInvalidArgument,

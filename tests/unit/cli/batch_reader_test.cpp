@@ -148,6 +148,19 @@ TEST(BatchReaderTest, LastCsvRowNeedsALineEndOnlyInAPipe) {
   EXPECT_THAT(ListBatches(file_reader), ElementsAre(testing::_, testing::EndsWith("\n3,4\n")));
 }
 
+TEST(BatchReaderTest, QuoteOrCompressionDoesNotCompleteTheLastRowOfAPipe) {
+  const std::string header = "event_time,shipment_id\n";
+  for (const std::string& input :
+       {header + R"(1,"half of an escaped ")", CompressZstd(header + "1,2")}) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 1);
+    ASSERT_EQ(write(FileDescriptor(ends[1]).Get(), input.data(), input.size()),
+              ssize_t(input.size()));
+    EXPECT_THAT(ListBatches(reader), ElementsAre(StartsWith("pipe: line 2: the pipe has ended")));
+  }
+}
+
 TEST(BatchReaderTest, NextLineStaysAtTheStartOfJoinedRecords) {
   for (const char* const input :
        {"shipment_id,event_time\n1,2\n\"3,4\n5,6\n7,8\"\n",
