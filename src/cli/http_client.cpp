@@ -96,7 +96,7 @@ struct HttpClient::Endpoint {
   std::string address;
   Network* network = nullptr;
   TimePoint skip_until = TimePoint::min();
-  TimePoint avoid_until = TimePoint::min();  // Applies only to first attempts.
+  TimePoint avoid_until = TimePoint::min();  // For first attempts, and those after a timeout.
   std::list<std::unique_ptr<HttpConnection>> idle_connections;
 };
 
@@ -156,7 +156,8 @@ HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous,
   for (size_t count = 0; count < endpoints_.size(); ++count) {
     Endpoint& endpoint = endpoints_[next_endpoint_index_++ % endpoints_.size()];
     if (std::ranges::count(progress.untrusted_endpoints, &endpoint) > 0) continue;
-    const bool is_avoided = previous == nullptr && endpoint.avoid_until > now;
+    const bool is_avoided =
+        (previous == nullptr || progress.timeout_count > 0) && endpoint.avoid_until > now;
     if (endpoint.skip_until <= now && &endpoint != previous && !is_avoided) return endpoint;
     if (best == nullptr || endpoint.skip_until < best->skip_until) best = &endpoint;
   }
@@ -185,8 +186,12 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   if (absl::IsDeadlineExceeded(response.status())) {
     endpoint.avoid_until =
         runtime_.clock.GetTime() + kAvoidedTimeoutCount * options_.attempt_timeout;
-    // Its neighbours in the list may share its rack, and a call has time for only a few timeouts.
-    next_endpoint_index_ += endpoints_.size() * 3 / 8;
+    // A call has time for only a few timeouts, and the list may group the racks or interleave
+    // them. So a distant endpoint and an adjacent one follow in turn.
+    const size_t skipped_count = progress.timeout_count++ % 2 == 0 ? endpoints_.size() * 3 / 8 : 0;
+    next_endpoint_index_ = &endpoint - endpoints_.data() + 1 + skipped_count;
+  } else {
+    progress.timeout_count = 0;
   }
   // Otherwise an upload that takes longer than total_timeout could never be retried.
   if (!progress.deadline)

@@ -86,6 +86,7 @@ class HttpClient {
   struct Endpoint;
   struct CallProgress {
     bool has_streamed = false;
+    size_t timeout_count = 0;                          // Of the last attempts in a row.
     std::optional<TimePoint> deadline;                 // For retries. The first attempt sets it.
     std::vector<const Endpoint*> untrusted_endpoints;  // TLS has failed with each.
   };

@@ -165,6 +165,22 @@ TEST_F(HttpClientTest, FailsOverPastAdjacentHungEndpoints) {
   EXPECT_EQ(FetchBody().value(), "ok");
 }
 
+TEST_F(HttpClientTest, LeavesAHungRackWithinThreeAttempts) {
+  first_.process.Pause();
+  for (size_t count = 3; count <= 48; ++count) {
+    for (const bool is_interleaved : {false, true}) {
+      std::vector<std::string> endpoints(count, "second:80");
+      for (size_t index = 0; index < count; ++index) {
+        if ((is_interleaved ? index % 3 : index * 3 / count) == 0) endpoints[index] = "first:80";
+      }
+      CreateClient(endpoints, EndpointSelection::kUntilFailure);
+      retry_count_ = 0;
+      EXPECT_EQ(FetchBody().status(), OkStatus()) << count;
+      EXPECT_LE(retry_count_, 2) << count;
+    }
+  }
+}
+
 TEST_F(HttpClientTest, WaitsForTheDelayThatTheServerNames) {
   CreateClient({"first:80"});
   for (const int status_code : {429, 503}) {
