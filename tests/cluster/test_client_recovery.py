@@ -182,6 +182,18 @@ def test_first_key_is_shown_although_its_reply_is_lost(new_cluster):
     assert [listed["id"] for listed in listed_keys] == [key["id"]]
 
 
+def test_first_key_is_shown_although_the_command_has_another_clusters_key(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    path = tmp_path / "other.key"
+    path.write_text("wbk_" + "0" * 64)
+    with relay_connections(api.url, transform_reply=lambda _offset, _data: None) as relay_url:
+        flags = "--role=admin", "--endpoint", relay_url, "--api-key-file", path
+        key = run_waybill_json("keys", "create", *flags)
+    listed_keys = api.copy_with_key(key["key"]).get_response("/v1/keys").parse_json()["keys"]
+    assert [listed["id"] for listed in listed_keys] == [key["id"]]
+
+
 def test_first_key_is_shown_if_its_creation_is_unconfirmed(tmp_path):
     path = tmp_path / "admin.key"
     with serve_responses(lambda _target, _body: b"") as url:

@@ -32,14 +32,20 @@ HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
                                 change.should_force())};
 }
 
+struct AttemptResults {
+  bool has_unconfirmed_attempt = false;
+  bool is_unauthorized = false;  // The last attempt got a 401.
+};
+
 Task<StatusOr<Json>> SendOverHttp(Runtime& runtime, const ConnectionOptions& connection,
-                                  const proto::KeyChange& change, bool& has_unconfirmed_attempt) {
+                                  const proto::KeyChange& change, AttemptResults& results) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
   // The first key would end this client's access to such a cluster.
   CO_RETURN_IF_ERROR(client->CheckKeyTransport());
   HttpRequest request = MakeHttpRequest(change);
   request.on_attempt = [&](const StatusOr<HttpResponse>& response) {
-    has_unconfirmed_attempt |= MayHaveTakenEffect(response);
+    results.has_unconfirmed_attempt |= MayHaveTakenEffect(response);
+    results.is_unauthorized = response.ok() && response->status_code == 401;
   };
   co_return co_await FetchJson(*client, std::move(request));
 }
@@ -68,15 +74,16 @@ class KeyClient {
 
   // Without a change, it lists the keys.
   StatusOr<Json> SendRequest(const proto::UpdateKeysRequest& request) const {
-    bool has_unconfirmed_attempt = false;
+    AttemptResults results;
     if (coordinators_.addresses.empty())
-      return RunTask(SendOverHttp, connection_, request.change(), has_unconfirmed_attempt);
+      return RunTask(SendOverHttp, connection_, request.change(), results);
     ASSIGN_OR_RETURN(const auto response,
                      CallCoordinators(coordinators_, kUpdateKeysMethod, request));
     return RenderKeyResponse(request, response);
   }
 
-  // The first key of a cluster ends the access without a key, also for a retry of its own request.
+  // The first key of a cluster ends the access without a key, also for a retry of its own request,
+  // which a proxy may have made unnoticed.
   // is_unconfirmed says that such a key may be enforced although the result is an error.
   StatusOr<Json> SendCreation(const proto::UpdateKeysRequest& request, const std::string& key_text,
                               bool& is_unconfirmed) const {
@@ -84,17 +91,13 @@ class KeyClient {
         request.change().added().role() != proto::KEY_ROLE_ADMIN) {
       return SendRequest(request);
     }
-    ASSIGN_OR_RETURN(const std::string own_key_text, ResolveApiKey(connection_));
-    bool has_unconfirmed_attempt = false;
-    StatusOr<Json> reply =
-        RunTask(SendOverHttp, connection_, request.change(), has_unconfirmed_attempt);
-    if (reply.ok() || !has_unconfirmed_attempt || !own_key_text.empty()) return reply;
-    is_unconfirmed = IsRetryable(reply.status());
-    if (is_unconfirmed) return reply;
+    AttemptResults results;
+    StatusOr<Json> reply = RunTask(SendOverHttp, connection_, request.change(), results);
+    is_unconfirmed = results.has_unconfirmed_attempt && IsRetryable(reply.status());
+    if (!results.is_unauthorized) return reply;
     ConnectionOptions connection = connection_;
     connection.api_key = key_text;
-    StatusOr<Json> second_reply =
-        RunTask(SendOverHttp, connection, request.change(), has_unconfirmed_attempt);
+    StatusOr<Json> second_reply = RunTask(SendOverHttp, connection, request.change(), results);
     is_unconfirmed = IsRetryable(second_reply.status());
     return second_reply.ok() || is_unconfirmed ? second_reply : reply;
   }
@@ -135,12 +138,17 @@ Status RunKeysCreate(const KeysOptions& options, OutputFormat format) {
   const StatusOr<Json> result = client.SendCreation(request, key_text, is_unconfirmed);
   if (!is_unconfirmed) RETURN_IF_ERROR(result.status());
   Json reply = result.value_or(Json::object());
-  PrintDiagnostic(is_unconfirmed
-                      ? "The key may have been created, and every request then needs it."
-                      : EscapeText(fmt::format("Created {} key {}. It cannot be shown again.",
-                                               options.role_name, FormatCell(reply, "id"))));
+  PrintDiagnostic(
+      is_unconfirmed
+          ? "The key may have been created, and if it is the first, every request needs it."
+          : EscapeText(fmt::format("Created {} key {}. It cannot be shown again.",
+                                   options.role_name, FormatCell(reply, "id"))));
   for (const std::string& path : paths) {
-    RETURN_IF_ERROR(WriteKeyFile(path, key_text));
+    if (const Status status = WriteKeyFile(path, key_text); !status.ok()) {
+      // An admin key may be the only one.
+      if (role == proto::KEY_ROLE_ADMIN) PrintDiagnostic("The key is " + key_text);
+      return status;
+    }
     PrintDiagnostic(EscapeText(fmt::format("Saved it in {}.", path)));
   }
   if (options.output_path.empty()) reply["key"] = key_text;
