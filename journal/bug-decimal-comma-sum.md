@@ -6,6 +6,5 @@ Found by an independent model tester.
 - **Cause.** An extra field keeps its text, and a string that is no JSON number was skipped in silence.
 - **Fix.** An aggregate over such a string gets a 400 that names the field and the text, as does a condition
   whose result depends on it. Converting at ingest would change the identity of resent rows.
-- **Cost.** Such queries fail instead of answering. A column of only values like `1.250` still reads as
-  JSON numbers, since the row does not record its file's decimal mark. Older replicas do not refuse.
+- **Cost.** Such queries fail instead of answering. Older replicas do not refuse.
 - **Tests.** `test_an_aggregate_refuses_numbers_in_another_notation`, `test_a_condition_refuses_a_number_in_another_notation_that_may_match`.

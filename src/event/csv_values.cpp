@@ -100,6 +100,21 @@ Status ParseCsvNumber(std::string_view text, size_t field_index, DecimalMark mar
   return OkStatus();
 }
 
+Status CheckExtraCell(std::string_view cell, const CsvHeader& header, DecimalMark mark) {
+  const bool may_have_decimal_comma =
+      mark == DecimalMark::kComma || (mark == DecimalMark::kUnstated && header.delimiter == ';');
+  if (!may_have_decimal_comma ||
+      CountThousandsSeparators(cell.substr(cell.starts_with('-') ? 1 : 0), ".") != 1) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is ambiguous: an extra field keeps its text, and queries read the point as "
+                   "a decimal mark; remove it if it groups thousands, and otherwise {}",
+                   QuoteText(cell),
+                   mark == DecimalMark::kComma ? "send the event as JSON"
+                                               : "set decimal_comma=false (--decimal-point)");
+}
+
 bool AssumedPointCheck::IsNeeded(const CsvHeader& header, DecimalMark stated_mark) {
   return SelectDecimalMark(header, stated_mark) == DecimalMark::kAssumedPoint;
 }

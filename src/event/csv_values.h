@@ -25,6 +25,10 @@ DecimalMark SelectDecimalMark(const CsvHeader& header, DecimalMark stated_mark);
 // Accepts a sign, digits, one decimal mark and an exponent. field_index refers to kFieldNames.
 Status ParseCsvNumber(std::string_view text, size_t field_index, DecimalMark mark, double& number);
 
+// An extra field keeps its text, which queries read as JSON. Fails for a cell such as 1.250 if the
+// point may group thousands in this file. mark is the result of SelectDecimalMark.
+Status CheckExtraCell(std::string_view cell, const CsvHeader& header, DecimalMark mark);
+
 // Finds a file that contradicts DecimalMark::kAssumedPoint: it has both 1.250 and "12,5".
 class AssumedPointCheck {
  public:

@@ -117,8 +117,9 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
                        "column {} has the value {}, but no name in the CSV header",
                        column.cell_index + 1, QuoteText(cell));
     }
-    const Status status = header.marker_index ? ReadMarkedCell(column, cell, literal_mask, mark)
-                                              : ReadPlainCell(column, cell, mark);
+    Status status = header.marker_index ? ReadMarkedCell(column, cell, literal_mask, mark)
+                                        : ReadPlainCell(column, cell, mark);
+    if (column.field_index == kExtraFieldIndex) status.Update(CheckExtraCell(cell, header, mark));
     if (!status.ok()) return AttributeError(column.name, status);
   }
   return FinishRow(rows);

@@ -9,9 +9,11 @@
 #include <set>
 #include <string>
 
+#include "event/event_parser.h"
 #include "event/json_text.h"
 #include "gateway/read_continuation.h"
 #include "query/field_path.h"
+#include "query/query_limits.h"
 #include "query/time_bucket.h"
 
 namespace waybill {
@@ -60,6 +62,11 @@ std::map<std::string, DoubtfulName> ListDoubtfulNames(const QueryBody& body,
   for (const auto& aggregate : body.grouping->aggregates()) add_name(aggregate.field(), false);
   for (const std::string& key : body.grouping->keys()) add_name(key, true);
   return names;
+}
+
+bool IsSum(const proto::Aggregate& aggregate) {
+  return aggregate.function() == proto::AGGREGATE_FUNCTION_SUM ||
+         aggregate.function() == proto::AGGREGATE_FUNCTION_AVG;
 }
 
 using FieldNames = std::set<std::string>;
@@ -181,9 +188,7 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration tim
   FieldNames summed_fields;
   if (body.grouping) {
     for (const proto::Aggregate& aggregate : body.grouping->aggregates()) {
-      const bool is_sum = aggregate.function() == proto::AGGREGATE_FUNCTION_SUM ||
-                          aggregate.function() == proto::AGGREGATE_FUNCTION_AVG;
-      (is_sum ? summed_fields : fields).insert(aggregate.field());
+      (IsSum(aggregate) ? summed_fields : fields).insert(aggregate.field());
     }
     for (const std::string& key : body.grouping->keys()) {
       if (!TimeBuckets::IsUnitName(key, proto::FIELD_MATCHING_LITERAL)) fields.insert(key);
@@ -193,6 +198,40 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration tim
       queries, body, std::move(fields), proto::AGGREGATE_FUNCTION_COUNT, feature_status, timeout));
   co_return co_await CompareMatchings(queries, body, std::move(summed_fields),
                                       proto::AGGREGATE_FUNCTION_MIN, feature_status, timeout);
+}
+
+// It counts with a range of strings, which a replica of release 1 evaluates too.
+Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration timeout) {
+  if (body.filter.matching() != proto::FIELD_MATCHING_LITERAL) co_return OkStatus();
+  FieldNames fields;
+  for (const proto::Aggregate& aggregate : body.grouping->aggregates()) {
+    if (IsSum(aggregate) && FindEventField(aggregate.field()) == kExtraFieldIndex) {
+      fields.insert(aggregate.field());
+    }
+  }
+  const FieldNames any_event = {""};
+  for (const std::string& field : fields) {
+    proto::AggregateRequest request;
+    *request.mutable_options() = body.options;
+    *request.mutable_filter() = body.filter;
+    auto& conditions = *request.mutable_filter()->mutable_conditions();
+    if (size_t(conditions.size()) == kMaxConditionCount) conditions.RemoveLast();
+    proto::Condition& condition = *conditions.Add();
+    condition.set_field(field);
+    // Every string that starts with a digit, or with a minus and a digit, is in this range.
+    condition.mutable_lower()->set_cell(R"("-0")");
+    condition.mutable_lower()->set_is_inclusive(true);
+    condition.mutable_upper()->set_cell(R"(":")");
+    CO_ASSIGN_OR_RETURN(const FieldNames present_fields,
+                        co_await FindPresentFields(router.GetQueryRouter(), std::move(request),
+                                                   any_event, timeout));
+    if (present_fields.empty()) continue;
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "field {} has numbers in strings, which a sum or an average skips in "
+                        "cluster version 1; run `waybill upgrade finalize` first",
+                        QuoteText(field));
+  }
+  co_return OkStatus();
 }
 
 Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout) {

@@ -16,6 +16,10 @@ bool MayLackValues(std::string_view rows_json);
 // so call it only after a result without values.
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
 
+// In cluster version 1: fails if a sum or an average would skip a string that may be a number.
+// body has a grouping.
+Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration timeout);
+
 // Before kExtraTimeFieldFeature: fails if the result would depend on the release of a replica.
 Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout);
 

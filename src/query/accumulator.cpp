@@ -121,6 +121,8 @@ Status Accumulator::AddFlexibleValues(uint32_t group_id, const PathValues& value
       if (!allocated_bytes) return MakeOverflowError();
       allocated_bytes_ += *allocated_bytes;
       ++counts_[group_id];
+    } else if (IsTextWithDigit(cell)) {
+      return MakeNotationError(cell);
     }
   }
   return OkStatus();
@@ -206,8 +208,8 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
 Status Accumulator::MakeNotationError(std::string_view cell) const {
   return MakeError(
       StatusCode::kInvalidArgument,
-      "aggregate {}: field {} has the text {}, a number with a decimal comma or grouped "
-      "digits, so the result would not be exact; store such numbers as 1250.5, or exclude these "
+      "aggregate {}: field {} has the text {}, which may be a number in another "
+      "notation, so the result would not be exact; store such numbers as 1250.5, or exclude these "
       "events",
       QuoteText(FormatAggregateName(aggregate_)), QuoteText(aggregate_.field()),
       QuoteText(GetJsonContents(cell)));

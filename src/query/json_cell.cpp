@@ -67,19 +67,25 @@ std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char de
       std::to_array<std::string_view>({",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"});
   if (!cell.starts_with('"')) return std::nullopt;
   std::string_view text = GetJsonContents(cell);
-  const bool is_negative = text.starts_with('-');
-  if (is_negative || text.starts_with('+')) text.remove_prefix(1);
-  if (text.empty() || !absl::ascii_isdigit(text.back()) || ParseJsonNumber(text)) {
+  const bool has_trailing_minus = text.ends_with('-');
+  const bool is_negative = has_trailing_minus || text.starts_with('-');
+  if (has_trailing_minus) {
+    text.remove_suffix(1);
+  } else if (is_negative || text.starts_with('+')) {
+    text.remove_prefix(1);
+  }
+  if (text.empty() || !absl::ascii_isdigit(text.back()) ||
+      (!has_trailing_minus && ParseJsonNumber(text))) {
     return std::nullopt;
   }
   const std::string_view integer = text.substr(0, text.find(decimal_mark));
   const bool has_fraction = integer.size() < text.size();
-  const bool has_decimal_comma =
-      decimal_mark == ',' && has_fraction && std::ranges::all_of(integer, absl::ascii_isdigit);
+  const bool is_ungrouped = (has_trailing_minus || (decimal_mark == ',' && has_fraction)) &&
+                            std::ranges::all_of(integer, absl::ascii_isdigit);
   const auto is_grouped_by = [&](std::string_view separator) {
     return CountThousandsSeparators(integer, separator) > 0;
   };
-  if (!has_decimal_comma && std::ranges::none_of(kSeparators, is_grouped_by)) return std::nullopt;
+  if (!is_ungrouped && std::ranges::none_of(kSeparators, is_grouped_by)) return std::nullopt;
   const std::string fraction =
       has_fraction ? "0." + std::string(text.substr(integer.size() + 1)) : "0";
   std::optional<JsonNumber> number = ParseJsonNumber(fraction);
@@ -96,6 +102,12 @@ std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char de
 bool IsLocalizedNumber(std::string_view cell) {
   return std::ranges::any_of(
       kDecimalMarks, [&](char mark) { return ConvertLocalizedNumber(cell, mark).has_value(); });
+}
+
+bool IsTextWithDigit(std::string_view cell) {
+  std::string buffer;
+  return cell.starts_with('"') &&
+         std::ranges::any_of(UnquoteString(cell, buffer), absl::ascii_isdigit);
 }
 
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name) {

@@ -23,12 +23,15 @@ JsonType GetJsonType(std::string_view cell);
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
 // Returns the number's cell, in buffer, for a string that spells one, and otherwise cell.
 std::string_view ConvertNumericString(std::string_view cell, std::string& buffer);
-// Whether cell is a string that spells a number with a decimal comma or with grouped digits, such
-// as "12,5", "1,250.5" or "1 250". Its value may be ambiguous, so no result depends on it.
+// Whether cell is a string that spells a number with a decimal comma, grouped digits or a trailing
+// minus, such as "12,5", "1 250" or "3-". Its value may be ambiguous, so no result depends on it.
 bool IsLocalizedNumber(std::string_view cell);
 inline constexpr std::string_view kDecimalMarks = ",.";
 // Returns the cell of the number that such a string spells if its decimal mark is decimal_mark.
 std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char decimal_mark);
+
+// Such a string may state an amount, as "12 kg" and "(5)" do, so a sum must not skip it.
+bool IsTextWithDigit(std::string_view cell);
 
 // Returns the value of a top-level member, or an absent cell. members is RowFields::extra_fields.
 std::string_view FindJsonMember(std::string_view members, std::string_view quoted_name);

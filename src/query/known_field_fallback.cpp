@@ -58,7 +58,7 @@ std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
   for (const auto& [row_index, cell] : found_cells_) {
     const auto number = ParseJsonDouble(cell.starts_with('"') ? GetJsonContents(cell) : cell);
     if (number) numbers_[row_index] = *number;
-    if (!number && IsLocalizedNumber(cell)) skipped_numbers_.push_back({row_index, cell});
+    if (!number && IsTextWithDigit(cell)) skipped_numbers_.push_back({row_index, cell});
   }
   return numbers_;
 }

@@ -29,7 +29,7 @@ class KnownFieldFallback {
   // Takes a number, or a string that spells one.
   std::span<const double> FillNumbers(ColumnBatch& batch, const RowSelection& rows,
                                       std::span<const double> numbers);
-  // The cells that the last FillNumbers has skipped although IsLocalizedNumber accepts them.
+  // The cells that the last FillNumbers has skipped although IsTextWithDigit accepts them.
   std::span<const RowCell> GetSkippedNumbers() const { return skipped_numbers_; }
 
  private:

@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 
+from harness.api import retry_request
 from harness.commands import BINARY_PATH
 from harness.events import format_time, make_shipment_id
 from harness.upgrades import finalize_upgrade, replace_binary, start_release_1_cluster
@@ -58,8 +59,11 @@ def test_numeric_strings_count_as_numbers(events):
     aggregates = ["sum:pieces", "avg:pieces", "min:pieces", "max:pieces"]
     assert events.get_rows(aggregates=aggregates) == [[39, 13, 9, 20]]
 
+    events.save_fields({"pieces": "-"}, {"pieces": "\u0001"})
+    assert events.get_rows(aggregates=["sum:pieces", "count:pieces"]) == [[39, 5]]
+
     events.save_fields(*({"pieces": text} for text in ("007", " 8", "+8", "8.", "0x8")))
-    assert events.get_rows(aggregates=["sum:pieces", "count:pieces"]) == [[39, 8]]
+    assert events.get_rows(aggregates=["count:pieces"]) == [[10]]
     assert events.count_matches({"pieces": {"gte": 5}}) == 3
     assert events.count_matches({"pieces": [7, 8, 10, 20]}) == 2
     assert events.count_matches({"pieces": ["007", "20"]}) == 1
@@ -186,15 +190,17 @@ def test_version_1_answers_as_release_1_or_refuses(new_cluster):
         {"n": "9", "price": 19.99, "to": {"zip": 1}, "a.b": 1, "month": 3, "status": "lost"},
         {"n": 20, "price": 4.99, "level": 1},
     )
-    assert events.get_rows(aggregates=["sum:n", "max:n", "sum:price"]) == [
-        [20, "9", decimal.Decimal("24.979999999999997")]
+    assert events.get_rows(aggregates=["max:n", "sum:price"]) == [
+        ["9", decimal.Decimal("24.979999999999997")]
     ]
+    assert events.get_rows(where={"level": 1}, aggregates=["sum:n"]) == [[20]]
     assert events.get_rows(group_by=["month", "a.b"]) == [[None, None, 1], [3, 1, 1]]
     assert events.count_matches({"a.b": 2}) == events.count_matches({"Unknown": 1}) == 0
     for members in (
         {"where": {"to.zip": 1}},
         {"where": {"Status": "lost"}, "aggregates": ["count"]},
         {"aggregates": ["sum:Level"]},
+        {"aggregates": ["sum:n"]},
         {"group_by": ["week"]},
     ):
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
@@ -247,3 +253,33 @@ def test_a_condition_refuses_a_number_in_another_notation_that_may_match(events)
     assert events.count_matches({"volume": "12,5"}) == 1
     assert events.count_matches({"sizes": {"gt": 5}}) == 1
     assert events.count_matches({"weight_kg": 1250, "sizes": 7}) == 0
+
+
+@pytest.mark.parametrize("text", ["12,5-", "12.5-", "007", " 8", "+8", "8.", "0x8", "(8)", "8 kg"])
+def test_a_sum_refuses_text_that_may_be_a_number(events, text):
+    events.save_fields({"amount": 3}, {"amount": text, "Weight_KG": text})
+    for aggregate in "sum:amount", "avg:amount", "sum:weight_kg":
+        error = events.send_query(aggregates=[aggregate]).parse_error(400)
+        assert f'has the text "{text}"' in error["message"]
+
+
+def test_a_trailing_minus_may_make_a_number_negative(events):
+    events.save_fields({"amount": "12,5-"}, {"amount": 3})
+    for members in {"where": {"amount": {"lt": 0}}}, {"aggregates": ["min:amount"]}:
+        assert '"12,5-"' in events.send_query(**members).parse_error(400)["message"]
+    assert events.count_matches({"amount": {"gt": 0}}) == 1
+
+
+def test_extra_column_with_only_grouped_digits_is_not_summed_as_fractions(events):
+    def post_price(price, **parameters):
+        body = "shipment_id;event_time;customer_id;price\n"
+        body += f"{make_shipment_id()};{format_time(0)};{events.customer_id};{price}\n"
+        return retry_request(lambda: events.api.post_body(body.encode(), "text/csv", **parameters))
+
+    for parameters in {}, {"decimal_comma": "true"}:
+        message = post_price("1.250", **parameters).parse_error(400)["message"]
+        assert 'field "price": "1.250" is ambiguous' in message
+    post_price("1250", decimal_comma="true").parse_json()
+    post_price("1.250", decimal_comma="false").parse_json()
+    post_price("0.750").parse_json()
+    assert events.get_rows(aggregates=["sum:price"]) == [[1252]]

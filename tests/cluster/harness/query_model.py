@@ -28,7 +28,8 @@ NUMBER_VALUES = {
 EXTRA_VALUES = {
     "dock": list(range(12)),
     "mixed": [-2.5, 0, 7, 2**53 + 1, "7", "a", "a\tb", "a b", True, False, [1, "x"], {"k": None}],
-    "price": [19.99, "4.99", "4.990", -0.1, "1e2", 100, "007", str(2**53 + 1), 2**53, ["4.99", 3]],
+    "price": [19.99, "4.99", "4.990", -0.1, "1e2", 100, "n/a", str(2**53 + 1), 2**53, ["4.99", 3]],
+    "code": ["007", "7", 7, "A7"],
     "box": [{"size": 1}, {"Size": "2"}, {"size": None}, [{"size": 2}, {"size": 3.5}, {}], [], "x"],
 }
 FIELD_VALUES = STRING_VALUES | NUMBER_VALUES | EXTRA_VALUES
@@ -42,6 +43,8 @@ INDIRECT_VALUES = {
 }
 CONDITION_VALUES = FIELD_VALUES | INDIRECT_VALUES
 EXTRA_NAMES = [*EXTRA_VALUES, *INDIRECT_VALUES]
+# A sum refuses text with a digit, unless it is a JSON number.
+SUMMED_NAMES = [*NUMBER_VALUES, *(name for name in EXTRA_NAMES if name != "code")]
 SHIPMENT_IDS = [f"query-{number}" for number in range(3000)]
 COLUMNS = ["shipment_id", "event_time", "event_id", "batch", *CONDITION_VALUES]
 OPERATORS = {"gte": ">=", "gt": ">", "lt": "<", "lte": "<="}
@@ -108,7 +111,7 @@ def draw_filter(rng):
 
 def draw_aggregate_query(rng):
     aggregates = [
-        *(f"{name}:{field}" for name in ("sum", "avg") for field in [*NUMBER_VALUES, *EXTRA_NAMES]),
+        *(f"{name}:{field}" for name in ("sum", "avg") for field in SUMMED_NAMES),
         *(f"{name}:{field}" for name in ("min", "max", "count") for field in COLUMNS),
     ]
     query = draw_filter(rng) | {

@@ -1,0 +1,16 @@
+# Sums still skipped or misread text
+
+Found by an independent model tester.
+
+- **Symptom.** An extra column with only values like `1.250` was summed as 1.25, even with
+  `decimal_comma=true`. A sum skipped `12,5-`, and in cluster version 1 the numeric strings among numbers.
+- **Cause.** A row does not record its file's decimal mark. Only listed notations were refused. The check of
+  cluster version 1 ran only after a result without values.
+- **Fix.** Ingestion, which alone knows the mark, refuses such a cell. Converting it would store a resent row
+  twice. A sum refuses every string with a digit that is no JSON number. In cluster version 1 the gateway
+  first counts the strings that start like a number, with a range that release 1 evaluates too.
+- **Cost.** Such events and queries get a 400, also where the cell is no amount. In cluster version 1, each
+  summed extra field takes another query. Cells that earlier releases stored as `1.250` cannot be told from 1.25.
+- **Tests.** `test_extra_column_with_only_grouped_digits_is_not_summed_as_fractions`,
+  `test_a_sum_refuses_text_that_may_be_a_number`, `test_a_trailing_minus_may_make_a_number_negative`,
+  `test_version_1_answers_as_release_1_or_refuses`.
