@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <limits>
 
 namespace waybill {
 namespace {
@@ -103,6 +104,26 @@ Status CheckKeyMatches(const X509& certificate, const EVP_PKEY& key) {
 int64_t GetExpiryTime(const X509& certificate) {
   std::tm time{};
   return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
+}
+
+int64_t GetExpiryTime(const STACK_OF(X509) & chain) {
+  int64_t expiry_time = std::numeric_limits<int64_t>::max();
+  for (int index = 0; index < sk_X509_num(&chain); ++index) {
+    expiry_time = std::min(expiry_time, GetExpiryTime(*sk_X509_value(&chain, index)));
+  }
+  return expiry_time;
+}
+
+StatusOr<int64_t> VerifyChain(X509_STORE* authorities, X509* certificate,
+                              STACK_OF(X509) * intermediates) {
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  WAYBILL_CHECK(X509_STORE_CTX_init(verifier.get(), authorities, certificate, intermediates) == 1);
+  if (X509_verify_cert(verifier.get()) == 1) {
+    return GetExpiryTime(*X509_STORE_CTX_get0_chain(verifier.get()));
+  }
+  ERR_clear_error();
+  return absl::InvalidArgumentError(
+      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
 }
 
 std::string FormatExpiryTime(int64_t unix_seconds) {

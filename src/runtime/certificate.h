@@ -43,6 +43,12 @@ std::string EncodeServerTrustAnchor(const X509& certificate);
 
 // Seconds since the Unix epoch.
 int64_t GetExpiryTime(const X509& certificate);
+// The earliest of a chain.
+int64_t GetExpiryTime(const STACK_OF(X509) & chain);
+// Returns the expiry time of the chain from certificate to one of authorities. intermediates may be
+// null.
+StatusOr<int64_t> VerifyChain(X509_STORE* authorities, X509* certificate,
+                              STACK_OF(X509) * intermediates);
 // For example "2027-03-05T13:18:00Z".
 std::string FormatExpiryTime(int64_t unix_seconds);
 

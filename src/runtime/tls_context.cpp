@@ -1,6 +1,5 @@
 #include "runtime/tls_context.h"
 
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
@@ -95,21 +94,10 @@ Status CheckPolicy(X509& certificate, const TlsPolicy& policy) {
 StatusOr<int64_t> VerifyOwnChain(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
-  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-  WAYBILL_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
-                                    SSL_CTX_get0_certificate(context), intermediates) == 1);
-  if (X509_verify_cert(verifier.get()) != 1) {
-    ERR_clear_error();
-    return MakeInvalidError(
-        "the certificate does not verify against the CA file: {}",
-        X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
-  }
-  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(verifier.get());
-  int64_t expiry_time = std::numeric_limits<int64_t>::max();
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    expiry_time = std::min(expiry_time, GetExpiryTime(*sk_X509_value(chain, index)));
-  }
-  return expiry_time;
+  StatusOr<int64_t> expiry_time = VerifyChain(SSL_CTX_get_cert_store(context),
+                                              SSL_CTX_get0_certificate(context), intermediates);
+  if (expiry_time.ok()) return expiry_time;
+  return AddContext(expiry_time.status(), "the certificate does not verify against the CA file");
 }
 
 StatusOr<TlsSnapshot> BuildSnapshot(TlsCredentials source, const TlsPolicy& policy) {
@@ -142,6 +130,9 @@ StatusOr<std::shared_ptr<TlsContext>> TlsContext::Create(TlsCredentials credenti
 Status TlsContext::ReplaceCredentials(TlsCredentials credentials) {
   ASSIGN_OR_RETURN(TlsSnapshot snapshot, BuildSnapshot(std::move(credentials), policy_));
   const std::lock_guard lock(mutex_);
+  if (snapshot_ != nullptr && snapshot_->credentials.ca_pem != snapshot.credentials.ca_pem) {
+    ++ca_revision_;
+  }
   snapshot_ = std::make_shared<const TlsSnapshot>(std::move(snapshot));
   return OkStatus();
 }

@@ -56,10 +56,13 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   static StatusOr<std::shared_ptr<TlsContext>> Create(TlsCredentials credentials,
                                                       TlsPolicy policy = {});
 
-  // Later handshakes use credentials; established connections stay. A failure changes nothing.
+  // Later handshakes use credentials. An established connection stays if its peer is still trusted.
+  // A failure changes nothing.
   Status ReplaceCredentials(TlsCredentials credentials);
 
   std::shared_ptr<const TlsSnapshot> GetSnapshot() const;
+  // Rises with each change of ca_pem. A later GetSnapshot has that change.
+  uint64_t GetCaRevision() const { return ca_revision_; }
   const TlsPolicy& GetPolicy() const { return policy_; }
 
   void RecordHandshakeFailure(const Status& cause);
@@ -70,6 +73,7 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
 
   const TlsPolicy policy_;
   std::atomic<uint64_t> handshake_failure_count_ = 0;
+  std::atomic<uint64_t> ca_revision_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const TlsSnapshot> snapshot_;
   std::chrono::steady_clock::time_point next_report_time_;

@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <ctime>
+
 namespace waybill::internal {
 namespace {
 
@@ -25,7 +27,9 @@ bool IsDamagedRecordError(int reason_code, bool has_completed_handshake) {
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host)
-    : ssl_(SSL_new(context.GetSnapshot()->openssl_context.get())) {
+    : context_(context.shared_from_this()),
+      ca_revision_(context.GetCaRevision()),
+      ssl_(SSL_new(context.GetSnapshot()->openssl_context.get())) {
   SSL* const ssl = ssl_.get();
   BIO* const bio = BIO_new(GetBioMethod());
   WAYBILL_CHECK(ssl != nullptr && bio != nullptr);
@@ -74,6 +78,10 @@ StatusOr<bool> TlsSession::AdvanceHandshake(std::string_view& input, Sink sink) 
   const bool is_complete = SSL_do_handshake(ssl_.get()) == 1;
   input = input_;
   has_completed_handshake_ = is_complete;
+  if (const auto* const chain = SSL_get0_verified_chain(ssl_.get());
+      is_complete && chain != nullptr) {
+    peer_expiry_time_ = GetExpiryTime(*chain);
+  }
   if (is_complete || SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return is_complete;
   return TakeError();
 }
@@ -83,9 +91,30 @@ bool TlsSession::HasPeerRole(std::string_view role_name) const {
   return certificate != nullptr && HasDnsName(*certificate, role_name);
 }
 
+// The error is retryable, because the peer may present a newer certificate in its next handshake.
+Status TlsSession::CheckPeerIsTrusted() {
+  const uint64_t revision = context_->GetCaRevision();
+  if (revision == ca_revision_ && std::time(nullptr) < peer_expiry_time_) return OkStatus();
+  if (X509* const certificate = SSL_get0_peer_certificate(ssl_.get())) {
+    const std::shared_ptr<const TlsSnapshot> snapshot = context_->GetSnapshot();
+    const StatusOr<int64_t> expiry_time =
+        VerifyChain(SSL_CTX_get_cert_store(snapshot->openssl_context.get()), certificate,
+                    SSL_get_peer_cert_chain(ssl_.get()));
+    if (!expiry_time.ok()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "TLS: the certificate of the peer's handshake is no longer valid: {}",
+                       expiry_time.status());
+    }
+    peer_expiry_time_ = *expiry_time;
+  }
+  ca_revision_ = revision;
+  return OkStatus();
+}
+
 TlsSession::DecryptResult TlsSession::Decrypt(std::string_view input, std::span<char> output,
                                               Sink sink) {
   WAYBILL_CHECK(output.size() > input.size() + 2 * kMaxRecordSize);
+  if (Status status = CheckPeerIsTrusted(); !status.ok()) return {.status = std::move(status)};
   input_ = input;
   sink_ = &sink;
   SSL* const ssl = ssl_.get();
@@ -107,6 +136,7 @@ TlsSession::DecryptResult TlsSession::Decrypt(std::string_view input, std::span<
 }
 
 Status TlsSession::Encrypt(std::string_view plaintext, Sink sink) {
+  RETURN_IF_ERROR(CheckPeerIsTrusted());
   input_ = {};
   sink_ = &sink;
   SSL* const ssl = ssl_.get();

@@ -4,6 +4,8 @@
 #include <absl/functional/function_ref.h>
 #include <openssl/ssl.h>
 
+#include <limits>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,6 +43,10 @@ class TlsSession {
   StatusOr<bool> AdvanceHandshake(std::string_view& input, Sink sink);
   bool HasPeerRole(std::string_view role_name) const;
 
+  // Fails with kUnavailable once the peer's certificate has expired or has lost its CA. So do
+  // Decrypt and Encrypt.
+  Status CheckPeerIsTrusted();
+
   // Consumes all of input. output needs room for it, and for two records of earlier input.
   DecryptResult Decrypt(std::string_view input, std::span<char> output, Sink sink);
   Status Encrypt(std::string_view plaintext, Sink sink);
@@ -50,6 +56,10 @@ class TlsSession {
   static const BIO_METHOD* GetBioMethod();
   Status TakeError() const;
 
+  std::shared_ptr<const TlsContext> context_;
+  // The peer's chain is valid for this revision, until that time in seconds since the Unix epoch.
+  uint64_t ca_revision_;
+  int64_t peer_expiry_time_ = std::numeric_limits<int64_t>::max();
   OpenSslPointer<SSL, SSL_free> ssl_;
   // What the BIO reads and writes during a call.
   std::string_view input_;

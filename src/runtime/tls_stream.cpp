@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kRefusalTimeout = 2s;
+constexpr Duration kTrustCheckInterval = 2s;
 // Of one event loop. A peer that has not authenticated holds no more memory than these.
 constexpr size_t kMaxHandshakeCount = 4096;
 constexpr size_t kMinQueueCapacity = 2 * kKiB;
@@ -83,6 +84,7 @@ TlsStream::TlsStream(TcpContext& context, TlsContext& tls, const std::string& ad
 }
 
 TlsStream::~TlsStream() {
+  context_.clock.CancelTimer(trust_timer_);
   EndHandshake();
   EncryptQueue();
   if (should_reset_on_close_) return;
@@ -202,6 +204,7 @@ void TlsStream::FinishHandshakeStep() {
     has_early_input_ = true;
     state_ = State::kOpen;
     EndHandshake();
+    ScheduleTrustCheck();
     DeferWork();
   }
   UpdateSocketReading();
@@ -225,6 +228,17 @@ void TlsStream::EndHandshake() {
   --context_.tls_handshake_count;
   context_.clock.CancelTimer(handshake_->failure_timer);
   std::exchange(handshake_, nullptr)->is_ended = true;
+}
+
+// Otherwise an idle connection would fail its next call. All streams share one wake-up.
+void TlsStream::ScheduleTrustCheck() {
+  const TimePoint now = context_.clock.GetTime();
+  const TimePoint time = now + kTrustCheckInterval - now.time_since_epoch() % kTrustCheckInterval;
+  trust_timer_ = context_.clock.StartTimer(time, [this] {
+    if (state_ != State::kOpen) return;
+    const Status status = session_->CheckPeerIsTrusted();
+    status.ok() ? ScheduleTrustCheck() : Fail(status);
+  });
 }
 
 void TlsStream::EncryptBytes(std::string_view plaintext) {

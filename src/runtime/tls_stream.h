@@ -63,6 +63,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   void FinishHandshakeStep();
   void FailHandshake(const Status& cause);
   void EndHandshake();
+  void ScheduleTrustCheck();
 
   void EncryptBytes(std::string_view plaintext);
   void EncryptQueue();
@@ -85,7 +86,8 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   TcpStream socket_;
 
   std::shared_ptr<Handshake> handshake_;  // Set while handshaking or refusing.
-  std::string early_input_;               // What arrived with the end of the handshake.
+  TimerId trust_timer_;
+  std::string early_input_;  // What arrived with the end of the handshake.
 };
 
 }  // namespace waybill::internal

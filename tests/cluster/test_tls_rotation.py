@@ -1,11 +1,12 @@
 """Certificates and the CA are replaced under load, as the manual describes."""
 
+import select
 import shutil
 import ssl
 
 import pytest
 
-from harness.certificates import fetch_certificate, read_certificate, send_get_request
+from harness.certificates import connect_to, fetch_certificate, read_certificate, send_get_request
 from harness.commands import run_waybill
 from harness.credentials import Credentials
 from harness.etcd_health import wait_until_etcd_is_healthy
@@ -100,3 +101,21 @@ def test_rotation_under_load_loses_no_request(new_cluster, tmp_path):
         with pytest.raises((ssl.SSLError, ConnectionError)):
             send_get_request(process["rpc_address"], old_credentials, f"/{name}")
     assert cluster.get_pids()["node-0"] == pids["node-0"]
+
+
+def test_connection_ends_when_its_ca_is_removed(new_cluster):
+    new_cluster.bring_up("--shards", 1, "--secure")
+    directory = new_cluster.directory / "tls"
+    credentials = Credentials(directory / "ca.pem", directory / "hosts/node/identity.pem")
+
+    def count_reloads():
+        return new_cluster.read_log("node-0").count("loaded the certificate")
+
+    with connect_to(new_cluster.list_processes()["node-0"]["rpc_address"], credentials) as stream:
+        for step in "begin", "switch", "finish":
+            assert not select.select([stream], [], [], 0)[0], "the connection has ended too early"
+            expected_count = count_reloads() + 2  # One for each port.
+            run_waybill("certs", "rotate-ca", step, "--ca-dir", directory)
+            wait_until(lambda count=expected_count: count_reloads() >= count, "a reload")
+        assert select.select([stream], [], [], 30)[0], "the connection is still open"
+        assert stream.recv(1) == b""

@@ -179,18 +179,23 @@ TEST_P(TlsNetworkTest, EachSideVerifiesTheOther) {
   EXPECT_THAT(GetRefusal(other_host), HasSubstr("IP address mismatch"));
 }
 
-TEST_P(TlsNetworkTest, NewCredentialsApplyOnlyToNewConnections) {
+TEST_P(TlsNetworkTest, NewCredentialsEndOnlyTheConnectionsOfARemovedCa) {
   auto [client, server] = ConnectPair();
   const TlsCredentials previous = tls_->GetSnapshot()->credentials;
   TlsCredentials next = IssueCredentials(CreateAuthority());
   EXPECT_FALSE(
       tls_->ReplaceCredentials({previous.ca_pem, next.certificate_pem, next.key_pem}).ok());
   EXPECT_TRUE(tls_->GetSnapshot()->credentials == previous);
+  ASSERT_TRUE(
+      tls_->ReplaceCredentials({next.ca_pem + previous.ca_pem, next.certificate_pem, next.key_pem})
+          .ok());
+  client.connection->SendBytes("y");
+  EXPECT_TRUE(RunUntil([&] { return server.received == "y"; }));
+  server.received.clear();
   ASSERT_TRUE(tls_->ReplaceCredentials(next).ok());
   ConnectPair();
   EXPECT_THAT(GetRefusal(previous), HasSubstr("not trusted"));
-  client.connection->SendBytes("y");
-  EXPECT_TRUE(RunUntil([&] { return server.received == "y"; }));
+  EXPECT_TRUE(RunUntil([&] { return client.close_cause && server.close_cause; }));
 }
 
 TEST_P(TlsNetworkTest, ClosesASilentOrStalledClient) {

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <chrono>
+#include <ctime>
 #include <random>
+#include <thread>
 
 #include "tls_test_data.h"
 
@@ -22,9 +25,11 @@ StatusOr<std::string> Decrypt(TlsSession& receiver, std::string_view ciphertext)
 
 class TlsSessionTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { RunHandshake(client_, server_); }
+
+  static void RunHandshake(TlsSession& client, TlsSession& server) {
     std::string bytes;
-    for (TlsSession* session : {&client_, &server_, &client_, &server_}) {
+    for (TlsSession* session : {&client, &server, &client, &server}) {
       const std::string received = std::exchange(bytes, {});
       std::string_view input = received;
       ASSERT_TRUE(session->AdvanceHandshake(input, [&](auto output) { bytes += output; }).ok());
@@ -83,6 +88,39 @@ TEST_F(TlsSessionTest, ReportsAnOrderlyClose) {
   client_.SendClose([&](auto bytes) { ciphertext += bytes; });
   EXPECT_EQ(Decrypt(server_, ciphertext).status().code(), StatusCode::kUnavailable);
   EXPECT_EQ(Decrypt(client_, Encrypt(server_, "reply")).value(), "reply");
+}
+
+TEST_F(TlsSessionTest, EndsOnlyWhenThePeersAuthorityIsRemoved) {
+  const TlsCredentials next_credentials = IssueCredentials(CreateAuthority());
+  TlsCredentials credentials = next_credentials;
+  credentials.ca_pem += tls_->GetSnapshot()->credentials.ca_pem;
+  ASSERT_EQ(tls_->ReplaceCredentials(credentials), OkStatus());
+  EXPECT_EQ(Decrypt(server_, Encrypt(client_, "request")).value(), "request");
+
+  const std::string ciphertext = Encrypt(client_, "request");
+  ASSERT_EQ(tls_->ReplaceCredentials(next_credentials), OkStatus());
+  EXPECT_EQ(Decrypt(server_, ciphertext).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(client_.Encrypt("request", [](auto) { ADD_FAILURE(); }).code(),
+            StatusCode::kUnavailable);
+}
+
+TEST_F(TlsSessionTest, EndsWhenThePeersCertificateExpires) {
+  const Identity authority = CreateAuthority();
+  const auto server_tls = TlsContext::Create(IssueCredentials(authority)).value();
+  const Identity identity = IssueCertificate(authority, {"test", CertificateRole::kAdmin, {}}, 1);
+  const std::time_t expiry_time = std::time(nullptr) + 5;
+  ASN1_TIME_set(X509_getm_notAfter(identity.certificate.get()), expiry_time);
+  ASSERT_GT(X509_sign(identity.certificate.get(), authority.key.get(), EVP_sha256()), 0);
+  const std::string pem = identity.EncodeWithKey();
+  const auto client_tls = TlsContext::Create({authority.EncodeCertificate(), pem, pem}).value();
+  TlsSession client(*client_tls, "127.0.0.1");
+  TlsSession server(*server_tls, "");
+  RunHandshake(client, server);
+  EXPECT_EQ(Decrypt(server, Encrypt(client, "request")).value(), "request");
+
+  while (std::time(nullptr) <= expiry_time)
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(Decrypt(server, Encrypt(client, "request")).status().code(), StatusCode::kUnavailable);
 }
 
 TEST_F(TlsSessionTest, UpdatesItsKey) {
