@@ -7,5 +7,4 @@ Found by an independent model tester.
 - **Cause.** The relay did not poll before the first key, and kept its answer only in memory.
 - **Fix.** It always polls, a node that hears of keys that it lacks answers 503, and the answer is stored with the topology.
 - **Cost.** Clusters without keys also poll while no coordinator answers. Older releases ignore the stored field.
-- **Not fixed.** A node that reaches nobody keeps its keys; see "The revocation bound" in `api-keys.md`.
 - **Tests.** `test_node_that_misses_the_first_key_refuses_requests`, `test_relayed_revocation_survives_a_restart`.

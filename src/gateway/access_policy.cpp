@@ -112,7 +112,14 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
   if (key == nullptr || is_revoked_(GetKeyId(key->digest()))) {
     return RefuseUnknownKey(GetBearerToken(request.authorization), keys);
   }
-  if (IncludesRole(key->role(), required_role)) return std::nullopt;
+  if (IncludesRole(key->role(), required_role)) {
+    // The status and the metrics have no event, and must explain every outage.
+    if (required_role == proto::KEY_ROLE_METRICS) return std::nullopt;
+    const Status status = check_revocations_();
+    if (status.ok()) return std::nullopt;
+    return MakeErrorResponse(503, fmt::format("API key {} may have been revoked; {}",
+                                              FormatKeyId(GetKeyId(key->digest())), status));
+  }
   return MakeErrorResponse(
       403, fmt::format("this request needs the role {}, but API key {} has the role {}",
                        GetKeyRoleName(required_role), FormatKeyId(GetKeyId(key->digest())),

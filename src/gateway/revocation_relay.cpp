@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "manifest/api_keys.h"
+
 namespace waybill {
 namespace {
 
@@ -10,8 +12,17 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kCallTimeout = 1s;
 // Bounds the load while the coordinators are down, when every node polls.
 constexpr int kMaxProcessesPerPoll = 16;
+// An isolated node accepts keys for this long after its last answer from a coordinator.
+constexpr Duration kIsolatedKeyTimeout = 10s;
 
 }  // namespace
+
+bool MayOmitRevocations(const proto::RevokedKeysResponse& relayed, const proto::KeySet& keys) {
+  const auto& ids = relayed.revoked_ids();
+  if (relayed.version() <= keys.version() || ids.size() < kMaxRevokedIdCount) return false;
+  return keys.revoked_ids().empty() ||
+         !std::binary_search(ids.begin(), ids.end(), *keys.revoked_ids().rbegin());
+}
 
 RevocationRelay::RevocationRelay(
     Runtime& runtime, Router& router, std::function<Status()> check_keys_are_current,
@@ -33,6 +44,17 @@ void RevocationRelay::Start(RpcServer& server) {
 
 bool RevocationRelay::IsRevoked(uint64_t key_id) const {
   return std::binary_search(relayed_.revoked_ids().begin(), relayed_.revoked_ids().end(), key_id);
+}
+
+Status RevocationRelay::CheckRevocations(TimePoint current_time) const {
+  if (current_time < runtime_.clock.GetTime() - kIsolatedKeyTimeout) {
+    RETURN_IF_ERROR(router_.GetIsolationError());
+  }
+  const Topology* const topology = router_.GetLastKnownTopology();
+  if (topology == nullptr || !MayOmitRevocations(relayed_, topology->GetMessage().api_keys())) {
+    return OkStatus();
+  }
+  return check_keys_are_current_();
 }
 
 Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(

@@ -8,6 +8,9 @@
 
 namespace waybill {
 
+// Whether more keys may have been revoked since keys than relayed can list. Its ids are sorted.
+bool MayOmitRevocations(const proto::RevokedKeysResponse& relayed, const proto::KeySet& keys);
+
 // Carries the revocations of API keys from node to node, so that they reach a node that is cut off
 // from the coordinators. A revocation is permanent, so adopting one is safe whatever its source.
 class RevocationRelay {
@@ -26,6 +29,9 @@ class RevocationRelay {
   bool IsRevoked(uint64_t key_id) const;
   // Whether another node has reported that the cluster has had a key.
   bool HasSeenKeys() const { return relayed_.version() > 0; }
+  // Fails if the other nodes cannot replace the coordinators as a source of revocations.
+  // current_time is when the last request that a current coordinator answered was sent.
+  Status CheckRevocations(TimePoint current_time) const;
 
  private:
   Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;

@@ -3,6 +3,7 @@
 #include "backup/backup_service.h"
 #include "common/log.h"
 #include "coordinator/process_probe.h"
+#include "coordinator/zone_handler.h"
 #include "gateway/gateway.h"
 #include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
@@ -125,6 +126,7 @@ class Node::Implementation {
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
     revocations_.Start(server_);
+    server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
     witness_.AddMethods(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
@@ -134,7 +136,8 @@ class Node::Implementation {
           AccessPolicy(
               options_.access, [this] { return CheckKeysAreCurrent(); },
               std::bind_front(&RevocationRelay::IsRevoked, &revocations_),
-              std::bind_front(&RevocationRelay::HasSeenKeys, &revocations_)),
+              std::bind_front(&RevocationRelay::HasSeenKeys, &revocations_),
+              [this] { return revocations_.CheckRevocations(replicas_.GetCurrentTime()); }),
           HttpServerOptions{.max_connection_count = options_.max_http_connection_count,
                             .has_tls = options_.access.has_tls,
                             .network = options_.http_network});

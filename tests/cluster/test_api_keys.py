@@ -380,3 +380,23 @@ def test_init_prints_the_first_key_of_a_cluster_with_tls(new_cluster):
     wait_until(api.is_ready, "node-0")
     assert get_status_code(api, key_text) == 200
     wait_until(lambda: get_status_code(api, api.api_key) == 401, "the refusal of the earlier key")
+
+
+def test_isolated_node_stops_accepting_a_revoked_key(isolated_cluster):
+    cluster = isolated_cluster
+    admin_api = cluster.get_api().copy_with_key(cluster.create_key("admin")["key"])
+    key = cluster.create_key("read")
+    api = cluster.get_api("node-2").copy_with_key(key["key"])
+    paths = [build_timeline_path(f"S{index}") for index in range(40)]
+
+    def send_read(path):
+        return api.send_request("GET", path, consistency="stale")
+
+    wait_until(lambda: all(send_read(path).status_code == 200 for path in paths), "the new key")
+    other_names = [name for name in cluster.list_processes() if name != "node-2"]
+    with cluster.network.partition_two_way(["node-2"], other_names):
+        retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
+        wait_until(lambda: b"may have been revoked" in send_read(paths[0]).body, "a refusal")
+        assert {send_read(path).status_code for path in paths} == {503}
+        assert api.send_request("GET", "/metrics").status_code == 200
+    wait_until(lambda: send_read(paths[0]).status_code == 401, "the revocation")
