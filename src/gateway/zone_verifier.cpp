@@ -10,6 +10,20 @@ namespace {
 
 constexpr Duration kVoteTimeout = 2s;
 constexpr Duration kVoteRetryDelay = 250ms;
+constexpr ClusterVersion kFirstVotingRelease = 2;
+
+// A coordinator of release 1 cannot vote, so a replica of the first shard does. Those are on
+// different racks, as the coordinators are. index is the coordinator's rank among them. Returns
+// null if the coordinator is asked itself.
+const proto::Process* FindSubstituteVoter(const Topology& topology,
+                                          const proto::Process& coordinator, size_t index) {
+  const auto& shards = topology.GetMessage().shards();
+  if (coordinator.max_cluster_version() >= kFirstVotingRelease || shards.empty() ||
+      index >= size_t(shards[0].replicas_size())) {
+    return nullptr;
+  }
+  return topology.FindProcess(shards[0].replicas(int(index)).node_id());
+}
 
 }  // namespace
 
@@ -48,8 +62,10 @@ const ZoneVerifier::Zone& ZoneVerifier::RefreshZone(absl::TimeZone time_zone) {
 void ZoneVerifier::RequestMissingVotes(Zone& zone) {
   std::map<Incarnation, const proto::Process*> coordinators;
   for (const proto::Process& process : topology_->GetMessage().processes()) {
-    if (process.role() == proto::ROLE_COORDINATOR)
-      coordinators[{process.id(), process.incarnation()}] = &process;
+    if (process.role() != proto::ROLE_COORDINATOR) continue;
+    const proto::Process* voter = FindSubstituteVoter(*topology_, process, coordinators.size());
+    if (voter == nullptr) voter = &process;
+    coordinators[{voter->id(), voter->incarnation()}] = voter;
   }
   if (!std::ranges::equal(coordinators | std::views::keys, zone.votes | std::views::keys)) {
     std::erase_if(zone.votes, [&](const auto& vote) { return !coordinators.contains(vote.first); });
@@ -70,7 +86,7 @@ Task<> ZoneVerifier::FetchVote(Zone& zone, proto::Process coordinator) {
   request.set_time_zone(zone.name);
   StatusOr<proto::ZoneOffsets> offsets =
       co_await rpc_.Call(kZoneOffsetsMethod, {coordinator.rpc_address()}, request, kVoteTimeout);
-  // A coordinator of release 1 cannot compare, which must not stop writes during an upgrade.
+  // A process of an older release cannot compare, which must not stop writes during an upgrade.
   if (absl::IsUnimplemented(offsets.status())) offsets = zone.local_offsets;
   vote_finished_.NotifyAll();
   const auto vote = zone.votes.find(incarnation);

@@ -7,6 +7,8 @@ import unittest.mock
 
 import pytest
 
+from harness import upgrades
+from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.waiting import wait_until
 
@@ -116,3 +118,18 @@ def test_new_rules_apply_with_a_majority_of_the_coordinators(cluster, update_tzd
         lambda: b"tzdata" in post_local_time(api, SUMMER_TIME).body, "the old rules' refusal"
     )
     api.save_events([make_event("a") | {"event_time": WINTER_TIME}], timezone=ZONE)
+
+
+def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
+    cluster = new_cluster
+    zone_path = tmp_path / "zoneinfo" / ZONE
+    zone_path.parent.mkdir(parents=True)
+    shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
+    upgrades.start_release_1_cluster(cluster, "--shards", 1)
+    upgrades.restart_processes(cluster, BINARY_PATH, "node-0", "node-2")
+    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
+        upgrades.restart_processes(cluster, BINARY_PATH, "node-1")
+    api, updated_api = cluster.get_api("node-0"), cluster.get_api("node-1")
+    post_local_time(api, SUMMER_TIME).parse_json()
+    post_local_time(updated_api, WINTER_TIME).parse_json()
+    assert_refused(post_local_time(updated_api, SUMMER_TIME))
