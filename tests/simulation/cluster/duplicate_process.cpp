@@ -87,7 +87,7 @@ void DuplicateProcess::StopDuplicate() {
   process_.Crash();
   node->process.Crash();
   node->has_duplicate = false;
-  manifest_checker_.RecordDiskWipe(*node);
+  manifest_checker_.RecordDiskWipe(*node, process_.GetDisk());
 }
 
 void DuplicateProcess::StartProcess(const Server& original) {

@@ -196,7 +196,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd([&delay] { delay = {}; });
     }
     case FaultKind::kDiskErrors:
-      if (random_.DrawBool(0.3) && !node.may_run_release_1) {
+      if (random_.DrawBool(0.3) && !node.runs_release_1) {
         world_.IncrementCounter("disk.read_outage");
         options.read_error =
             MakeError(random_.DrawChoice({StatusCode::kInternal, StatusCode::kUnknown,
@@ -265,8 +265,8 @@ bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
   } else {
     world_.IncrementCounter("disk.mounted_over");
   }
+  manifest_checker_.RecordDiskWipe(node, node.process.GetDisk());
   node.process.GetDisk().RestoreSnapshot(contents);
-  manifest_checker_.RecordDiskWipe(node);
   return true;
 }
 

@@ -1,3 +1,6 @@
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
 #include "recovery/recover.h"
 #include "simulation/cluster/phases.h"
 
@@ -8,11 +11,23 @@ namespace {
 constexpr DurationRange kLostDuration = {500ms, 1500ms};
 constexpr DurationRange kAttemptDuration = {1ms, 1500ms};
 constexpr DurationRange kDowntime = {1ms, 400ms};
+constexpr Duration kRecoverTimeout = 15s;
+// A refusal comes at the timeout, which would leave no time to interrupt the run after it.
+constexpr Duration kShortRecoverTimeout = 300ms;
 constexpr int kMaxInterruptionCount = 3;
 
 // What happens to the replicas besides. Early damage precedes the recovery; late damage interrupts
 // it.
 enum class ReplicaFault : uint8_t { kNone, kLostNode, kEarlyDamage, kLateDamage, kLostHolders };
+
+// What the operator knows, and has been told by the earlier runs of `recover`.
+struct RecoveryState {
+  Duration phase_start_time{};
+  const Server* faulty_node = nullptr;  // It is absent, emptied or damaged.
+  bool has_lost_holders = false;
+  // A run has refused, and named faulty_node. No disk is rolled back in this phase.
+  bool allows_absent_nodes = false;
+};
 
 // absent_node may be null.
 void StartServers(SimulationRun& run, const Server* absent_node) {
@@ -94,29 +109,63 @@ void LoseLog(SimulationRun& run, Server* lagging_node) {
   run.RequireSuccess("log loss", [&] { return WaitForFreeze(run); });
 }
 
-// Returns the node if it stays down or cut off until the recovery has finished.
-const Server* LoseNode(SimulationRun& run) {
-  Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+// Returns node if it stays down or cut off until the recovery has finished.
+const Server* LoseNode(SimulationRun& run, Server& node) {
   if (run.random.DrawBool(0.3) && run.fault_injector.ReplaceDisk(node, {})) return nullptr;
   run.random.DrawBool(0.5) ? run.world.IsolateProcess(node.process) : node.process.LosePower();
   return &node;
 }
 
-Task<Status> RunRecovery(SimulationRun& run) {
+bool NamesAbsentNode(const Status& status, const Server& node) {
+  return absl::IsFailedPrecondition(status) &&
+         absl::StrContains(status.message(), "--allow-absent") &&
+         (absl::StrContains(status.message(), node.GetName() + " did not answer") ||
+          absl::StrContains(status.message(), node.GetName() + " was emptied"));
+}
+
+// Release 1 deletes a merge's inputs before it syncs its journal, so a power loss makes them look
+// lost. Returns whether status names such an input, of a shard with a replica that ran release 1.
+bool NamesInputOfRelease1(SimulationRun& run, const Status& status, Duration start_time) {
+  const std::string message(GetMessage(status));
+  if (!absl::StrContains(message, "have no intact copy")) return false;
+  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" ,"));
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    const PartId id = ParsePartId(word).value_or(PartId{});
+    const CommittedPart* const part = run.manifest_checker.FindCommittedPart(id);
+    return part != nullptr && std::ranges::any_of(part->events, [&](const ModelEvent* event) {
+             const ShardModel& shard =
+                 run.manifest_checker.GetShardForHash(event->GetRow().GetHash());
+             return event->part_ids.back() != id &&
+                    std::ranges::any_of(shard.ListNodes(), [&](const Server* node) {
+                      return node->HasRunRelease1Since(start_time);
+                    });
+           });
+  });
+}
+
+Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
   std::vector<std::string> node_addresses;
   for (const Server* node : run.cluster.GetNodes()) node_addresses.push_back(node->GetAddress());
   RecoverOptions options{
       .coordinator_addresses = run.cluster.GetCoordinatorAddresses(),
       .seed_addresses = node_addresses,
-      .allows_absent_nodes = true,  // No disk is rolled back in this phase.
+      .allows_absent_nodes = state.allows_absent_nodes,
       .grace_period = run.random.DrawChoice<Duration>({10ms, 1s}),
-      .timeout = 15s,
+      .timeout = kRecoverTimeout,
       .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};
+  const bool may_be_refused = state.faulty_node != nullptr && !state.allows_absent_nodes;
+  if (may_be_refused && run.random.DrawBool(0.7)) options.timeout = kShortRecoverTimeout;
   Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
-  // Release 1 deletes a merge's inputs before it syncs its journal, so a power loss makes them look
-  // lost. The checker still requires every acknowledged event.
-  if (run.cluster.GetNodes().front()->may_run_release_1 &&
-      GetMessage(status).find("have no intact copy") != std::string_view::npos) {
+  options.timeout = kRecoverTimeout;
+  if (may_be_refused && NamesAbsentNode(status, *state.faulty_node)) {
+    spdlog::info("recover: {}", status.ToString());
+    run.world.IncrementCounter("recovery.absent_node_named");
+    options.allows_absent_nodes = state.allows_absent_nodes = true;
+    status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
+  }
+  // The checker still requires every acknowledged event.
+  if (!state.has_lost_holders && NamesInputOfRelease1(run, status, state.phase_start_time)) {
+    spdlog::info("recover: {}", status.ToString());
     run.world.IncrementCounter("recovery.outdated_release_1_journal");
     options.allows_data_loss = true;
     options.grace_period = 5s;
@@ -145,9 +194,10 @@ void RecoverWithoutHolders(SimulationRun& run, Server& damaged_node, Server& abs
   absent_node.process.LosePower();
   run.damage_injector.DamageUnderreplicatedParts(damaged_node);
   StartServers(run, &absent_node);
+  RecoveryState state{.faulty_node = &absent_node, .has_lost_holders = true};
   std::optional<Status> status;
   TaskScope command;
-  command.Spawn(World::StoreResult(RunRecovery(run), status));
+  command.Spawn(World::StoreResult(RunRecovery(run, state), status));
   run.RunFor(run.random.DrawChoice<Duration>({4s, 20s}));
   if (status && absl::IsFailedPrecondition(*status)) {
     run.world.IncrementCounter("recovery.log_rebuild_refused");
@@ -168,10 +218,10 @@ void CrashServers(SimulationRun& run) {
 }
 
 // Crashes strike after a random time or number of records, and the command itself ends soon after.
-void InterruptRecovery(SimulationRun& run) {
+void InterruptRecovery(SimulationRun& run, RecoveryState& state) {
   std::optional<Status> status;
   TaskScope command;
-  command.Spawn(World::StoreResult(RunRecovery(run), status));
+  command.Spawn(World::StoreResult(RunRecovery(run, state), status));
   LogIndex index = run.manifest_checker.GetLogIndex();
   int64_t record_count = run.random.DrawInteger(1, run.random.DrawChoice<int64_t>({8, 60}));
   std::ignore = run.world.RunUntil(
@@ -192,6 +242,7 @@ void InterruptRecovery(SimulationRun& run) {
 }  // namespace
 
 void CheckLogLoss(SimulationRun& run) {
+  RecoveryState state{.phase_start_time = run.world.GetElapsedTime()};
   run.workload.StartClients();
   std::vector<Action> actions = run.scenario.operations.actions;
   std::erase_if(actions, [](Action action) { return action > Action::kRebalance; });
@@ -204,35 +255,45 @@ void CheckLogLoss(SimulationRun& run) {
       run.random.DrawElement(run.manifest_checker.GetShards()).second.ListNodes();
   std::ranges::rotate(replicas, replicas.begin() + int64_t(run.random.DrawIndex(replicas.size())));
   using enum ReplicaFault;
-  const ReplicaFault fault = replicas[0]->may_run_release_1
-                                 ? run.random.DrawChoice({kNone, kLostNode})
-                                 : run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage,
-                                                          kLateDamage, kLostHolders});
+  const ReplicaFault fault =
+      run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage, kLateDamage, kLostHolders});
   const bool has_lag = fault == kLostHolders || run.random.DrawBool(0.5);
+  Server& damaged_node = fault == kEarlyDamage ? *run.random.DrawElement(replicas) : *replicas[1];
+  // Release 1 cannot verify its copies for `recover`. The other processes run either release.
+  const bool may_run_release_1 = damaged_node.may_run_release_1;
+  if (fault > kLostNode) run.cluster.PinCurrentRelease(damaged_node);
   LoseLog(run, has_lag ? replicas[0] : nullptr);
-  if (fault == kEarlyDamage) DamageNode(run, *run.random.DrawElement(replicas));
-  if (fault == kLostHolders) RecoverWithoutHolders(run, *replicas[1], *replicas[2]);
+  if (fault == kEarlyDamage) DamageNode(run, damaged_node);
+  if (fault == kLostHolders) RecoverWithoutHolders(run, damaged_node, *replicas[2]);
   const bool loses_node = fault == kLostNode;
-  const Server* const absent_node = loses_node ? LoseNode(run) : nullptr;
+  const Server* absent_node = nullptr;
+  if (loses_node) {
+    Server& node = *run.random.DrawElement(run.cluster.GetNodes());
+    state.faulty_node = &node;
+    absent_node = LoseNode(run, node);
+  } else if (fault == kEarlyDamage) {
+    state.faulty_node = &damaged_node;
+  }
   StartServers(run, absent_node);
   run.world.GetNetworkOptions() = run.scenario.faults.network;
   run.cluster.GetLogStore().GetOptions() = run.scenario.faults.log;
   run.RunFor(run.random.DrawDuration(kDowntime));
   for (int64_t count = run.random.DrawInteger(0, kMaxInterruptionCount); count > 0; --count) {
-    InterruptRecovery(run);
-    if (fault == kLateDamage) run.damage_injector.DamageOnePart(*replicas[1]);
+    InterruptRecovery(run, state);
+    if (fault == kLateDamage) run.damage_injector.DamageOnePart(damaged_node);
     StartServers(run, absent_node);
   }
   run.world.GetNetworkOptions() = run.scenario.network;
   run.cluster.GetLogStore().GetOptions() = run.scenario.log;
   for (Server* node : run.cluster.GetNodes()) node->process.DisarmCrash();
-  run.RequireSuccess("log loss", [&] { return RunRecovery(run); });
+  run.RequireSuccess("log loss", [&] { return RunRecovery(run, state); });
   run.world.IncrementCounter("recovery.log_rebuild");
   if (loses_node) run.world.IncrementCounter("recovery.log_rebuild_with_two_replicas");
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.fault_injector.StopFaults();
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.StopClients();
+  damaged_node.may_run_release_1 = may_run_release_1;
   FinishOperations(run);
 }
 

@@ -68,8 +68,9 @@ class ManifestChecker {
 
   // Whether each shard on node would still be complete, and have at most one emptied replica.
   bool CanWipeDisk(const Server& node);
-  // A rollback to older contents counts as a wipe.
-  void RecordDiskWipe(const Server& node);
+  // The contents of lost_disk, on which a process of node has run, are about to be lost. A rollback
+  // to older contents counts as a wipe.
+  void RecordDiskWipe(const Server& node, const SimulatedDisk& lost_disk);
   // A fault is about to damage node's copies of ids. Until it has a healthy copy of such a part
   // again, node counts as its holder.
   void RecordDamage(const Server& node, const std::vector<PartId>& ids);
@@ -104,6 +105,7 @@ class ManifestChecker {
     // The disk was replaced under a running process, and the node has not registered since.
     bool is_unnoticed = false;
     bool has_recovered = false;
+    LogIndex log_index = 0;  // At the wipe.
   };
   struct DamagedCopy {
     // The segments that held the part before the damage. Their records may be released ones, which
@@ -153,6 +155,11 @@ class ManifestChecker {
   bool HasUnhealedDamage(const Server& node, const ModelEvent& event) const;
   // Whether the log of version could not know that the replica had lost its disk.
   bool IsLossUnregistered(const ReplicaModel& replica, LogIndex version) const;
+  // Whether the replica counts as a holder of part because of a disk that it has lost.
+  bool IsExcusedByWipe(const ReplicaModel& replica, const CommittedPart& part) const;
+  // Whether node had event on a disk that it lost after start_time, or has yet to notice the loss
+  // of.
+  bool IsExcusedByWipe(const Server& node, const ModelEvent& event, Duration start_time) const;
 
   World& world_;
   const Scenario& scenario_;
@@ -165,6 +172,8 @@ class ManifestChecker {
   std::set<ReplicaId> used_replica_ids_;        // In this epoch.
   std::map<PartId, CommittedPart> parts_;       // Live or not.
   std::map<std::string, DiskWipe> last_wipes_;  // By node name.
+  // The node name and the id of each part that was durable on a lost disk.
+  std::set<std::pair<std::string, PartId>> wiped_copies_;
   std::map<std::pair<std::string, PartId>, DamagedCopy> damaged_copies_;
   PartId withheld_part_;
   bool is_log_lost_ = false;

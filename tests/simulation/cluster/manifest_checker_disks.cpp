@@ -33,10 +33,7 @@ void ManifestChecker::CheckLivePartsAreDurable() {
 }
 
 void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration start_time) {
-  const bool overlaps_wipe = std::ranges::any_of(last_wipes_, [&](const auto& wipe) {
-    return wipe.second.is_unnoticed || wipe.second.time >= start_time;
-  });
-  if ((last_wipes_.empty() && damaged_copies_.empty()) || overlaps_wipe) return;
+  if (last_wipes_.empty() && damaged_copies_.empty()) return;
   std::map<ShardId, ReplicaDisks> disks_by_shard;
   for (const ModelEvent* event : events) {
     if (model_.HasExpired(*event)) continue;
@@ -45,7 +42,8 @@ void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration st
     if (disks.empty()) disks = ReadDisks(shard);
     const size_t copy_count = std::ranges::count_if(disks, [&](const ReplicaDisk& disk) {
       const Server& node = *disk.replica.node;
-      return HasEvent(disk.parts, *event) || node.has_duplicate || HasUnhealedDamage(node, *event);
+      return HasEvent(disk.parts, *event) || node.has_duplicate ||
+             HasUnhealedDamage(node, *event) || IsExcusedByWipe(node, *event, start_time);
     });
     if (copy_count < kRequiredCopyCount) {
       verdict_.ReportSafetyViolation("durability", "{} was acknowledged with {} durable copies",
@@ -86,8 +84,13 @@ bool ManifestChecker::CanWipeDisk(const Server& node) {
   return true;
 }
 
-void ManifestChecker::RecordDiskWipe(const Server& node) {
-  last_wipes_[node.GetName()] = {world_.GetElapsedTime(), kUnregistered, node.IsRunning()};
+void ManifestChecker::RecordDiskWipe(const Server& node, const SimulatedDisk& lost_disk) {
+  last_wipes_[node.GetName()] = {.time = world_.GetElapsedTime(),
+                                 .last_excused_version = kUnregistered,
+                                 .is_unnoticed = node.IsRunning(),
+                                 .log_index = log_index_};
+  for (const auto& [id, bytes] : FindDurableParts(lost_disk))
+    wiped_copies_.emplace(node.GetName(), id);
 }
 
 void ManifestChecker::RecordDamage(const Server& node, const std::vector<PartId>& ids) {
@@ -223,7 +226,7 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part, const Replic
   for (const auto& [replica, durable_parts] : disks) {
     if (HasCopy(durable_parts, part)) {
       holders.push_back(replica.node->GetName());
-    } else if (IsLossUnregistered(replica, part.version) ||
+    } else if (IsExcusedByWipe(replica, part) ||
                HasUnhealedDamage(*replica.node, part.entry.part.id)) {
       ++excused_count;
     }
@@ -284,6 +287,26 @@ bool ManifestChecker::IsLossUnregistered(const ReplicaModel& replica, LogIndex v
   const auto wipe = last_wipes_.find(replica.node->GetName());
   return wipe != last_wipes_.end() &&
          std::max(version, replica.promotion_version) <= wipe->second.last_excused_version;
+}
+
+bool ManifestChecker::IsExcusedByWipe(const ReplicaModel& replica,
+                                      const CommittedPart& part) const {
+  if (replica.node->has_duplicate) return true;
+  if (!IsLossUnregistered(replica, part.version)) return false;
+  // A later commit may count an earlier vote, but none for a write into replaced files.
+  const std::string& name = replica.node->GetName();
+  return part.version <= last_wipes_.at(name).log_index ||
+         wiped_copies_.contains({name, part.entry.part.id});
+}
+
+bool ManifestChecker::IsExcusedByWipe(const Server& node, const ModelEvent& event,
+                                      Duration start_time) const {
+  const auto wipe = last_wipes_.find(node.GetName());
+  return wipe != last_wipes_.end() &&
+         (wipe->second.is_unnoticed || wipe->second.time >= start_time) &&
+         std::ranges::any_of(event.part_ids, [&](PartId id) {
+           return wiped_copies_.contains({node.GetName(), id});
+         });
 }
 
 }  // namespace waybill

@@ -76,10 +76,12 @@ Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
   entry_id.empty() ? request.set_is_all(true) : request.set_entry_id(entry_id);
   request.set_allows_data_loss(allows_data_loss);
   const uint64_t restore_count = node.process.GetDisk().GetRestoreCount();
+  const Duration start_time = world_.GetElapsedTime();
   CO_RETURN_IF_ERROR(
       (co_await rpc_.Call(kPurgeQuarantineMethod, {node.GetAddress()}, request, kRequestTimeout))
           .status());
-  if (node.process.GetDisk().GetRestoreCount() != restore_count || node.may_run_release_1)
+  if (node.process.GetDisk().GetRestoreCount() != restore_count ||
+      node.HasRunRelease1Since(start_time))
     co_return OkStatus();
   for (const RowView row : SplitRows(purged_rows)) {
     const ModelEvent* const event = model_.FindEvent(row);

@@ -126,6 +126,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "quarantine.unknown",
                                     "quorum_loss.other_shard_saved",
                                     "quorum_loss.refused",
+                                    "recovery.absent_node_named",
                                     "recovery.agreement_read",
                                     "recovery.awaited_scrub",
                                     "recovery.checkpoint_restore",

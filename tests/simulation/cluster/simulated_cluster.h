@@ -20,6 +20,7 @@ struct Server {
   std::string GetAddress() const { return GetName() + ":7000"; }
   bool IsNode() const { return log == nullptr; }
   bool IsRunning() const { return node != nullptr || coordinator != nullptr; }
+  bool HasRunRelease1Since(Duration time) const { return runs_release_1 || upgrade_time >= time; }
 
   SimulatedProcess& process;
   std::string rack;
@@ -33,8 +34,8 @@ struct Server {
   bool is_out_of_service = false;  // The operator is about to stop or forget it.
   // Release 1 is exempt from some faults and checks; docs/simulator.md lists them.
   bool runs_release_1 = false;
-  bool may_run_release_1 = false;
-  bool has_run_release_1 = false;  // Its quarantine entries outlast the upgrade.
+  bool may_run_release_1 = false;           // Otherwise each start is of the current release.
+  Duration upgrade_time = Duration::min();  // Of the last start that replaced release 1.
 };
 
 class SimulatedCluster {
@@ -59,6 +60,8 @@ class SimulatedCluster {
   void SetProgramFactory(ProgramFactory& factory) { program_factory_ = &factory; }
   // Has no effect on a running server.
   void StartServer(Server& server);
+  // Restarts server if it runs release 1. It does not roll back until may_run_release_1 is set.
+  void PinCurrentRelease(Server& server);
   // Called during each crash, after the server's objects are destroyed.
   void SetCrashObserver(std::function<void(Server&)> observer) {
     crash_observer_ = std::move(observer);

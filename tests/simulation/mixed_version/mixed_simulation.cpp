@@ -12,6 +12,8 @@ constexpr int kMinMixedWorkloadCount = 3;
 constexpr double kReleaseChangeProbability = 0.3;
 // Only upgraded coordinators protect a backup from faults of release 1 nodes.
 constexpr double kUpgradedBackupProbability = 0.7;
+// Only upgraded nodes do not reuse the damaged files of an earlier backup.
+constexpr double kUpgradedNodesProbability = 0.3;
 constexpr double kLateRollbackProbability = 0.05;
 
 // Each check of the disks visits every event, so a run of hours needs few of both.
@@ -36,8 +38,6 @@ Scenario DrawMixedScenario(bool is_long_run, Random& random) {
   }
   // The faults start again after the forgotten nodes are removed, which leaves at least three.
   if (scenario.faults.damaged_node_index) *scenario.faults.damaged_node_index %= 3;
-  // The checkers' cost is quadratic in the event count, and a run has five workloads.
-  scenario.workload.max_batch_size = std::min<size_t>(scenario.workload.max_batch_size, 10);
   if (is_long_run) ReduceRates(scenario);
   return scenario;
 }
@@ -78,32 +78,30 @@ class MixedRun {
   void RunMixedPhases() {
     if (checker_.IsFinalized()) return;
     FaultOptions faults = run_.scenario.faults;
-    // Release 1 gives a node's name to whichever process registers last.
-    std::erase(faults.phases, Phase::kDuplicateProcess);
+    const bool has_duplicate_phase = std::erase(faults.phases, Phase::kDuplicateProcess) != 0;
     selector_.SetProbabilities(kReleaseChangeProbability, kReleaseChangeProbability);
     RunSteps(run_, ListPhaseSteps(faults));
-    if (run_.random.DrawBool(kUpgradedBackupProbability)) UpgradeCoordinators();
+    // A coordinator of release 1 gives a node's name to whichever process registers last.
+    if (has_duplicate_phase || run_.random.DrawBool(kUpgradedBackupProbability)) {
+      UpgradeServers(run_.cluster.GetCoordinators());
+      if (has_duplicate_phase) RunSteps(run_, {CheckDuplicateProcess, ConvergeReplicas});
+      if (run_.random.DrawBool(kUpgradedNodesProbability)) UpgradeServers(run_.cluster.GetNodes());
+    }
     client_.StartRandomActions(/*may_finalize=*/false);
     RunFaultsAndConverge(CheckBackups);
     for (Server& server : run_.cluster.GetServers()) server.may_run_release_1 = true;
     RunSteps(run_, {CheckFinalContents});
     for (const auto& [name, count] : CounterMap(run_.world.GetCounters())) {
       if (name.starts_with("fault.") || name.starts_with("recovery.") ||
-          name.starts_with("commit.") || name.starts_with("backup.") || name.ends_with(".done")) {
+          name.starts_with("commit.") || name.starts_with("backup.") || name.starts_with("disk.") ||
+          name.ends_with(".done")) {
         run_.world.IncrementCounter("before_finalize." + name, count);
       }
     }
   }
 
-  // They do not roll back until may_run_release_1 is set again.
-  void UpgradeCoordinators() {
-    for (Server& server : run_.cluster.GetServers()) {
-      if (server.IsNode()) continue;
-      server.may_run_release_1 = false;
-      if (!server.runs_release_1) continue;
-      server.process.Crash();
-      run_.cluster.StartServer(server);
-    }
+  void UpgradeServers(const std::vector<Server*>& servers) {
+    for (Server* server : servers) run_.cluster.PinCurrentRelease(*server);
     run_.WaitUntilReady();
   }
 
@@ -179,12 +177,14 @@ std::vector<std::string> ListUnreachedMixedCounters(const CounterMap& counters,
                                                     uint64_t /*seed_count*/) {
   std::vector<std::string> names = {"before_finalize.backup.restored",
                                     "before_finalize.commit.merge",
+                                    "before_finalize.disk.read_outage",
                                     "before_finalize.operation.merge_shards.done",
                                     "before_finalize.operation.replace_node.done",
                                     "before_finalize.operation.split_shard.done",
                                     "before_finalize.recovery.checkpoint_restore",
                                     "before_finalize.recovery.coordinator_takeover",
                                     "before_finalize.recovery.log_rebuild",
+                                    "before_finalize.recovery.log_rebuild_with_damage",
                                     "before_finalize.recovery.reseeding",
                                     "before_finalize.recovery.snapshot_catch_up",
                                     "before_finalize.recovery.writer_takeover",

@@ -22,7 +22,7 @@ ReleaseSelector::ReleaseSelector(SimulationRun& run, VersionChecker& checker)
   RedirectRelease1Logging();
   run.cluster.SetProgramFactory(*this);
   for (Server& server : run.cluster.GetServers()) {
-    server.runs_release_1 = server.may_run_release_1 = server.has_run_release_1 = true;
+    server.runs_release_1 = server.may_run_release_1 = true;
   }
 }
 
@@ -37,6 +37,8 @@ std::unique_ptr<NodeProgram> ReleaseSelector::CreateNode(Server& server, NodeOpt
   if (SelectRelease(server) == Release::kCurrent) {
     return ProgramFactory::CreateNode(server, std::move(options), std::move(on_fatal_error));
   }
+  // Release 1 would move its intact segments to the quarantine, so a rollback ends a read outage.
+  server.process.GetDisk().GetOptions().read_error = OkStatus();
   return CreateRelease1Node(GetRuntime(server), options,
                             AddRefusalHandler(server, std::move(on_fatal_error)));
 }
@@ -61,6 +63,7 @@ Release ReleaseSelector::SelectRelease(Server& server) {
   if (!server.may_run_release_1) should_change = server.runs_release_1;
   if (should_change) {
     server.runs_release_1 = !server.runs_release_1;
+    if (!server.runs_release_1) server.upgrade_time = run_.world.GetElapsedTime();
     const std::string_view change = server.runs_release_1 ? "rollback" : "upgrade";
     spdlog::info("{} of {}", change, server.GetName());
     run_.world.IncrementCounter(MakeCounterName(server, change));

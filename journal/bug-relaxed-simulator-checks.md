@@ -1,0 +1,16 @@
+# Checks were relaxed beyond release 1
+
+- **Found by:** an independent model reviewer of the tests.
+- **Symptom:** None in the product. The simulators could not have noticed some faults of the current code.
+- **Cause:** The exemptions for release 1 asked whether a process *may* run it, which holds for all until the
+  finalize. The durability of acknowledgements went unchecked on every shard while any disk was mounted over.
+  The mixed simulator's batches were cut from 30 events to 10 to save CPU time, and `recover` always got
+  `--allow-absent`.
+- **Fix:** Each exemption names the process, the request or the quarantine record of release 1;
+  `docs/simulator.md` lists them. A node with a replaced disk counts as a holder only of what was durable on
+  the lost one. The batches have 30 events again, and the model keeps each timeline sorted instead.
+  `--allow-absent` follows only a refusal that names the faulty node.
+- **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
+- **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
+  `before_finalize.disk.read_outage`, `before_finalize.recovery.log_rebuild_with_damage` and
+  `recovery.absent_node_named`.
