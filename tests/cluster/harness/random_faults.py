@@ -9,6 +9,7 @@ all etcd members lose data at once, and `waybill recover` follows.
 import collections
 import contextlib
 import random
+import re
 import signal
 import threading
 import time
@@ -341,10 +342,23 @@ class FaultInjector:
                 )
                 timer.start()
                 stack.callback(timer.join)
-            flags = ["--allow-absent"] if node_fault == "late_return" else []
-            self.cluster.run_command("recover", *flags, *[] if should_erase else ["--force"])
+            faulty_name = node_name if node_fault in ("late_return", "corruption") else None
+            self.run_recover([] if should_erase else ["--force"], faulty_name)
         self.recover_completely()
         self.save_paused_snapshots(member_names)  # Earlier ones are of another etcd cluster.
+
+    def run_recover(self, flags, faulty_name):
+        """Pass --allow-absent only after a refusal that names faulty_name, which may be None."""
+        if faulty_name is not None:
+            result = self.cluster.run_command("recover", *flags, expected_exit_code=None)
+            self.load.add_note(f"  recover exited with {result.returncode}: {result.stderr}")
+            if result.returncode == 0:
+                return
+            assert "pass --allow-absent" in result.stderr, result.stderr
+            pattern = f"{faulty_name} (did not answer|was emptied)"
+            assert re.search(pattern, result.stderr), result.stderr
+            flags = [*flags, "--allow-absent"]
+        self.cluster.run_command("recover", *flags)
 
     def restore_quarantine(self):
         """Insert the rows of every entry, which must add no duplicate or altered event."""
