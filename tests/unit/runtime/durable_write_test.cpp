@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <liburing.h>
 
+#include <cstdlib>
+
 #include "runtime/event_loop.h"
 #include "support/temporary_directory.h"
 
@@ -11,7 +13,10 @@ class DurableWriteTest : public testing::Test {
  protected:
   void SetUp() override {
     io_uring ring;
-    if (io_uring_queue_init(1, &ring, 0) != 0) GTEST_SKIP() << "this system forbids io_uring";
+    if (io_uring_queue_init(1, &ring, 0) != 0) {
+      ASSERT_EQ(secure_getenv("CI"), nullptr) << "CI is set, but this system forbids io_uring";
+      GTEST_SKIP() << "this system forbids io_uring";
+    }
     io_uring_queue_exit(&ring);
     ASSERT_TRUE(OpenFile(OpenMode::kWriteDirect)->WriteAt(0, zeros_ + zeros_).ok());
   }
