@@ -48,6 +48,12 @@ waybill_add_mutation(early_release replica shard_state.cpp
   "report->set_complete_version(UINT64_MAX);")
 waybill_add_mutation(no_read_cutoff replica replica.cpp
   "time_range.first = std::max(time_range.first, state_.GetCutoff());" "")
+waybill_add_mutation(no_drift_margin replica replica.cpp
+  "kMaxStaleness = 990ms" "kMaxStaleness = 1s")
+waybill_add_mutation(long_staleness replica replica.cpp
+  "kMaxStaleness = 990ms" "kMaxStaleness = 60s")
+waybill_add_mutation(no_segment_path_check storage segment_file.cpp
+  "return CheckPath();" "return OkStatus();")
 waybill_add_mutation(no_write_cutoff replica writer.cpp
   "CheckNotExpired(batch.GetMinTime(), cutoff_us)" "OkStatus()")
 # With both, a paused node renames a file of zeros over a part of a backup that has finished.

@@ -1,6 +1,23 @@
 #include "simulation/cluster/event_model.h"
 
+#include <algorithm>
+#include <tuple>
+
 namespace waybill {
+namespace {
+
+bool IsEarlier(const ModelEvent* first, const ModelEvent* second) {
+  const auto get_key = [](const ModelEvent* event) {
+    return std::tuple(event->GetRow().GetTime(), event->stamp.order_version, event->GetRow());
+  };
+  return get_key(first) < get_key(second);
+}
+
+void InsertIntoTimeline(const ModelEvent& event, std::vector<const ModelEvent*>& timeline) {
+  timeline.insert(std::ranges::lower_bound(timeline, &event, IsEarlier), &event);
+}
+
+}  // namespace
 
 std::string DescribeRow(RowView row) {
   const RowFields fields = row.DecodeFields();
@@ -19,7 +36,7 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   const bool is_new = events_by_bytes_.emplace(event.bytes, &event).second;
   WAYBILL_CHECK(is_new);
   ordered_events_.emplace(event.GetRow(), &event);
-  shipment_events_[std::string(fields.shipment_id)].emplace(event.GetRow(), &event);
+  InsertIntoTimeline(event, timelines_[std::string(fields.shipment_id)]);
   return event;
 }
 
@@ -30,12 +47,15 @@ std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events) {
   return list;
 }
 
-std::vector<const ModelEvent*> EventModel::ListTimeline(std::string_view shipment_id) {
-  std::vector<const ModelEvent*> events = ListEvents(GetShipmentEvents(shipment_id));
-  std::ranges::stable_sort(events, {}, [](const ModelEvent* event) {
-    return std::pair(event->GetRow().GetTime(), event->stamp.order_version);
-  });
-  return events;
+const std::vector<const ModelEvent*>& EventModel::ListTimeline(std::string_view shipment_id) {
+  return timelines_[std::string(shipment_id)];
+}
+
+void EventModel::SetStamp(ModelEvent& event, RowStamp stamp) {
+  auto& timeline = timelines_.at(std::string(event.GetRow().GetShipmentId()));
+  timeline.erase(std::ranges::lower_bound(timeline, &event, IsEarlier));
+  event.stamp = stamp;
+  InsertIntoTimeline(event, timeline);
 }
 
 ModelEvent* EventModel::FindEvent(RowView row) const {

@@ -28,7 +28,7 @@ struct ModelEvent {
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
-  RowStamp stamp;                // In its last insert part.
+  RowStamp stamp;                // In its last insert part. See SetStamp.
   int visible_entry_count = 0;   // Meaningless once the event has expired.
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };
@@ -55,10 +55,9 @@ class EventModel {
   // In the order of their creation.
   std::deque<ModelEvent>& GetEvents() { return events_; }
   const OrderedEvents& GetOrderedEvents() const { return ordered_events_; }
-  const OrderedEvents& GetShipmentEvents(std::string_view shipment_id) {
-    return shipment_events_[std::string(shipment_id)];
-  }
-  std::vector<const ModelEvent*> ListTimeline(std::string_view shipment_id);
+  // By time, and then in commit order.
+  const std::vector<const ModelEvent*>& ListTimeline(std::string_view shipment_id);
+  void SetStamp(ModelEvent& event, RowStamp stamp);
 
   // The highest cutoff that any topology has had. A write of an earlier event may be refused.
   int64_t GetIngestCutoff() const { return ingest_cutoff_us_; }
@@ -74,7 +73,7 @@ class EventModel {
   std::deque<ModelEvent> events_;
   absl::flat_hash_map<std::string_view, ModelEvent*> events_by_bytes_;
   OrderedEvents ordered_events_;
-  std::map<std::string, OrderedEvents> shipment_events_;
+  std::map<std::string, std::vector<const ModelEvent*>> timelines_;  // By shipment id.
   int64_t ingest_cutoff_us_ = kNoCutoff;
   std::vector<Expiry> expiries_;
 };

@@ -166,6 +166,7 @@ void ManifestChecker::ApplyProcess(const proto::Process& process) {
 
 void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit) {
   shard.version = edit.version();
+  if (!edit.losses().empty()) return ApplyAcceptedLoss(shard, edit);
   if (edit.has_head()) {
     const Server* const previous_writer =
         std::exchange(shard.writer, FindNode(FromProto(edit.head()).GetCreator()));
@@ -230,18 +231,33 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   if (edit.added_size() > 1) world_.IncrementCounter("merge.several_outputs");
 }
 
+void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit) {
+  const auto removed = shard.live_parts.extract(withheld_part_);
+  if (removed.empty() || !edit.added().empty() || edit.removed_size() != 1 ||
+      FromProto(edit.removed(0)) != withheld_part_) {
+    return verdict_.ReportSafetyViolation("accepted loss",
+                                          "version {:#x} is not the removal of the lost part {}",
+                                          log_index_, withheld_part_);
+  }
+  // From now on they are like events that were sent and never saved.
+  for (ModelEvent* event : removed.mapped()->events) {
+    if (!shard.IsEventVisible(*event)) continue;
+    event->acknowledgements.clear();
+    event->commit_version = 0;
+    event->visible_entry_count = 0;
+  }
+}
+
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
   bool is_valid = stamp == event.stamp;
   if (entry.level == 0 && entry.part.format_version > 1) {
-    const auto is_earlier = [&](const auto& element) {
-      const ModelEvent& other = *element.second;
-      return other.stamp.commit_version < stamp.commit_version ||
-             (!other.part_ids.empty() && other.part_ids.back() == entry.part.id);
+    const auto is_earlier = [&](const ModelEvent* other) {
+      return other->stamp.commit_version < stamp.commit_version ||
+             (!other->part_ids.empty() && other->part_ids.back() == entry.part.id);
     };
-    is_valid =
-        stamp.order_version <= stamp.commit_version &&
-        std::ranges::all_of(model_.GetShipmentEvents(event.GetRow().GetShipmentId()), is_earlier);
-    event.stamp = stamp;
+    is_valid = stamp.order_version <= stamp.commit_version &&
+               std::ranges::all_of(model_.ListTimeline(event.GetRow().GetShipmentId()), is_earlier);
+    model_.SetStamp(event, stamp);
   }
   if (is_valid) return;
   verdict_.ReportSafetyViolation("commit order", "part {} has versions {:#x} and {:#x} for {}",

@@ -181,6 +181,11 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.world.IncrementCounter("recovery.part_unavailable");
   run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
   run.RunFor(run.random.DrawDuration(kLoadDuration));
+  // Cluster version 1 lacks the command.
+  if (!shard.replicas.front().node->may_run_release_1 && run.random.DrawBool(0.5)) {
+    CheckAcceptedLoss(run, shard, *part);
+    return run.StopClients();
+  }
 
   Server& node = *run.random.DrawElement(shard.replicas).node;
   node.process.Crash();
@@ -222,6 +227,22 @@ void CheckDuplicateProcess(SimulationRun& run) {
         kRecoveryTimeout, "the duplicate has displaced the running node");
   }
   run.StopClients();
+}
+
+void CheckStalenessBound(SimulationRun& run) {
+  if (!run.scenario.HasFaults()) return;
+  const ShardModel& shard = run.random.DrawElement(run.manifest_checker.GetShards()).second;
+  const std::vector<Server*> nodes = shard.ListNodes();
+  const auto node = std::ranges::find_if(nodes, [&](const Server* candidate) {
+    return candidate->has_slow_clock && candidate != shard.writer;
+  });
+  if (node == nodes.end() || shard.writer == nullptr) return;
+  TaskScope requests;
+  requests.Spawn(run.workload.ReadAtStalenessBound(**node, shard));
+  run.Require(
+      "request duration", [&] { return requests.IsEmpty(); }, kRecoveryTimeout,
+      "a read through a node that is cut off has not finished");
+  run.world.HealAllLinks();
 }
 
 void CheckQuarantineCommands(SimulationRun& run) {

@@ -21,8 +21,10 @@ void CheckFullDisks(SimulationRun& run);
 // One whose parts are all damaged heals under load.
 void CheckReplicaLoss(SimulationRun& run);
 // A part that no replica has is named in the status and fails only some requests, until one copy
-// returns.
+// returns or its loss is accepted.
 void CheckUnavailablePart(SimulationRun& run);
+// Only part, which no replica of shard has, loses its events. A copy that returns is salvaged.
+void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part);
 // Of two processes with one name, the one that registered earlier exits.
 void CheckDuplicateProcess(SimulationRun& run);
 // The log is erased, rolled back or forked. Nothing is deleted, and a recovery, which crashes
@@ -33,6 +35,8 @@ void CheckNodeLoss(SimulationRun& run);
 // With every disk full, expired parts are deleted, also by nodes that were down or restart. With
 // space again, no file outside the quarantine keeps an expired event.
 void CheckExpiryOnFullDisks(SimulationRun& run);
+// A replica with a slow clock that is cut off just before a write does not omit it a second later.
+void CheckStalenessBound(SimulationRun& run);
 // Each sampled entry can be restored, twice, and a purge removes every entry of its node.
 void CheckQuarantineCommands(SimulationRun& run);
 

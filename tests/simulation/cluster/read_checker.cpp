@@ -70,7 +70,7 @@ void ReadChecker::CheckLatestRows(const std::vector<std::string>& shipment_ids,
                                   std::string_view rows) {
   std::vector<const ModelEvent*> events = ResolveRows(rows);
   for (const std::string& shipment_id : shipment_ids) {
-    const std::vector<const ModelEvent*> timeline = model_.ListTimeline(shipment_id);
+    const std::vector<const ModelEvent*>& timeline = model_.ListTimeline(shipment_id);
     for (const ModelEvent* event : std::views::reverse(timeline)) {
       if (const auto match = std::ranges::find(events, event); match != events.end()) {
         events.erase(match);

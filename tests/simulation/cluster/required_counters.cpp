@@ -146,6 +146,8 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "recovery.log_rebuild_with_damage",
                                     "recovery.log_rebuild_with_two_replicas",
                                     "recovery.log_rebuild_interrupted",
+                                    "recovery.loss_accepted",
+                                    "recovery.loss_salvaged",
                                     "recovery.lost_node_replaced",
                                     "recovery.merge_conflict",
                                     "recovery.part_found_again",
@@ -178,7 +180,8 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "run.with_clock_steps",
                                     "run.with_operations_and_faults",
                                     "run.with_operations_without_faults",
-                                    "run.without_faults"};
+                                    "run.without_faults",
+                                    "timeline.at_staleness_bound"};
   for (size_t index = 0; index < kFaultKindCount; ++index) {
     names.push_back(fmt::format("fault.{}", GetFaultName(FaultKind(index))));
   }

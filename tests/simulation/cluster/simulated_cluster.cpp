@@ -64,7 +64,9 @@ void SimulatedCluster::StartServer(Server& server) {
   };
   Status status;
   if (server.IsNode()) {
-    server.node = program_factory_->CreateNode(server, MakeNodeOptions(server), on_fatal_error);
+    NodeOptions options = MakeNodeOptions(server);
+    if (server.has_http_server) options.http_listen_address = server.GetHttpAddress();
+    server.node = program_factory_->CreateNode(server, std::move(options), on_fatal_error);
     status = server.node->Start();
   } else {
     CoordinatorOptions options = scenario_.coordinator;
@@ -143,9 +145,10 @@ Server& SimulatedCluster::AddServer(std::string_view role, size_t index) {
   Server& server = servers_.back();
   server.process.GetDisk().GetOptions() = scenario_.disk;
   const int64_t max_drift_ppm = scenario_.max_clock_drift_ppm;
+  const auto drift_ppm = world_.GetRandom().DrawChoice<int64_t>({-max_drift_ppm, 0, max_drift_ppm});
+  server.has_slow_clock = drift_ppm < 0;
   server.process.SetClockOptions(
-      {.drift_ppm = world_.GetRandom().DrawChoice<int64_t>({-max_drift_ppm, 0, max_drift_ppm}),
-       .min_reading_step = scenario_.min_clock_step});
+      {.drift_ppm = drift_ppm, .min_reading_step = scenario_.min_clock_step});
   server.process.SetWallClockError(
       world_.GetRandom().DrawDuration({-kMaxWallClockError, kMaxWallClockError}));
   server.process.SetCrashHandler([this, &server] {

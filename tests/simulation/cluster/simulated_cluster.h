@@ -18,6 +18,7 @@ bool IsSupersededError(const Status& error);
 struct Server {
   const std::string& GetName() const { return process.GetName(); }
   std::string GetAddress() const { return GetName() + ":7000"; }
+  std::string GetHttpAddress() const { return GetName() + ":8080"; }
   bool IsNode() const { return log == nullptr; }
   bool IsRunning() const { return node != nullptr || coordinator != nullptr; }
   bool HasRunRelease1Since(Duration time) const { return runs_release_1 || upgrade_time >= time; }
@@ -28,6 +29,8 @@ struct Server {
   std::unique_ptr<ServerProgram> coordinator;
   std::unique_ptr<NodeProgram> node;
   std::unique_ptr<TaskScope> client_requests = std::make_unique<TaskScope>();
+  bool has_slow_clock = false;
+  bool has_http_server = false;    // From its next start on.
   bool has_duplicate = false;      // Another process may register with its name.
   bool is_held_down = false;       // StartServer has no effect.
   bool is_forgotten = false;       // The log has its tombstone.

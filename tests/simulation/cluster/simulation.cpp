@@ -78,6 +78,7 @@ std::vector<SimulationStep> ListSteps(const FaultOptions& faults) {
   if (faults.has_operator) steps.push_back(CheckQuarantineCommands);
   steps.push_back(CheckBackups);
   steps.push_back(CheckFinalContents);
+  steps.push_back(CheckStalenessBound);
   return steps;
 }
 

@@ -82,6 +82,24 @@ Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
   co_return false;
 }
 
+Task<> Workload::ReadAtStalenessBound(Server& node, const ShardModel& shard) {
+  const EventList batch{&generator_.CreateEventInRange(shard.hash_range)};
+  const ModelEvent& event = *batch.front();
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  co_await ReadTimeline(&node, std::string(event.GetRow().GetShipmentId()), options);
+  // A node that is cut off from all others refuses reads before they reach its replica.
+  std::vector<Server*> peers = shard.ListNodes();
+  std::erase(peers, &node);
+  for (const auto& servers : {peers, cluster_.GetCoordinators()}) {
+    for (Server* server : servers) World::CutLink(node.process, server->process);
+  }
+  co_await WriteBatch(*shard.writer, batch);
+  if (event.acknowledgements.empty()) co_return;
+  world_.IncrementCounter("timeline.at_staleness_bound");
+  co_await ReadBack(&node, event, ReadBackKind::kBounded);
+}
+
 Task<> Workload::RunClient(Duration mean_interval, Task<> (Workload::*make_request)()) {
   while (true) {
     co_await SleepFor(cluster_.GetClientClock(), random_.DrawDuration({1us, 2 * mean_interval}));
@@ -154,13 +172,13 @@ Task<> Workload::ReadBack(Server* node, const ModelEvent& event, ReadBackKind ki
 }
 
 Task<> Workload::ReadTimeline(Server* node, std::string shipment_id, proto::ReadOptions options) {
-  const OrderedEvents& scope = model_.GetShipmentEvents(shipment_id);
+  const size_t event_count = model_.ListTimeline(shipment_id).size();
   ReadChecker checker = MakeReadChecker(options, "timeline of " + shipment_id);
   proto::TimelineRequest request;
   *request.mutable_options() = options;
   request.set_shipment_id(shipment_id);
   request.set_is_descending(random_.DrawBool(0.5));
-  request.set_limit(random_.DrawBool(0.7) ? 1000 : 1 + scope.size() / random_.DrawInteger(1, 4));
+  request.set_limit(random_.DrawBool(0.7) ? 1000 : 1 + event_count / random_.DrawInteger(1, 4));
   while (true) {
     const auto page = co_await SendRead<proto::TimelineResponse>(
         "timeline", node,

@@ -30,6 +30,9 @@ class Workload {
   Task<EventList> WriteWithRetries(Server* node, EventList batch, Duration retry_window);
   // Returns whether it reached the last page. node is as above.
   Task<bool> ExportEvents(Server* node, proto::ReadOptions options);
+  // Cuts off node's replica of shard right after it has synchronized, writes an event,
+  // and reads it through node at the earliest instant at which a bounded read must see it.
+  Task<> ReadAtStalenessBound(Server& node, const ShardModel& shard);
 
  private:
   enum class ReadBackKind : uint8_t { kToken, kStrong, kBounded };

@@ -1,0 +1,112 @@
+// `accept-loss` of a part without a copy, through the HTTP endpoint that the command uses.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "simulation/cluster/phases.h"
+#include "unit/gateway/raw_http_client.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+class LossClient {
+ public:
+  LossClient(SimulationRun& run, Server& gateway, ShardId shard_id)
+      : run_(run), gateway_(gateway), shard_id_(shard_id) {}
+
+  // Returns the body of a 200 response, or null.
+  nlohmann::json SendRequest(PartId id, uint64_t job_id) {
+    const nlohmann::json body = {{"shard", shard_id_},
+                                 {"parts", {FormatPartId(id)}},
+                                 {"confirm", true},
+                                 {"job", fmt::format("{:016x}", job_id)}};
+    // The observer of a connection decodes RPC frames.
+    run_.world.SetStreamObserverFactory(nullptr);
+    RawHttpClient client(run_.world, process_, gateway_.GetHttpAddress());
+    ObserveRpcs(run_.world, run_.manifest_checker, run_.verdict, run_.on_frame);
+    client.SendBytes(FormatPostRequest("/v1/parts/accept-loss", body.dump(),
+                                       "Content-Type: application/json\r\n"));
+    const auto response = client.ReadResponse();
+    last_body_ = response ? response->body() : "no response";
+    spdlog::info("accept-loss: {}", last_body_);
+    if (!response || response->result_int() != 200) return nullptr;
+    return nlohmann::json::parse(last_body_);
+  }
+
+  // Polls a job until it has finished, and starts another if a node has failed.
+  void AcceptLoss(PartId id) {
+    const Duration deadline = run_.world.GetElapsedTime() + kRecoveryTimeout;
+    for (uint64_t job_id = DrawJobId(); !run_.HasFailed(); run_.RunFor(kPollInterval)) {
+      const nlohmann::json report = SendRequest(id, job_id);
+      if (!report.is_null() && report.at("finished") == true) {
+        if (report.at("failures").empty()) return;
+        job_id = DrawJobId();
+      }
+      if (run_.world.GetElapsedTime() >= deadline) {
+        run_.verdict.ReportLivenessViolation("accepted loss", "after {} s: {}",
+                                             kRecoveryTimeout / 1s, last_body_);
+      }
+    }
+  }
+
+  uint64_t DrawJobId() { return run_.random.DrawBits() | 1; }
+
+ private:
+  SimulationRun& run_;
+  Server& gateway_;
+  const ShardId shard_id_;
+  SimulatedProcess& process_ = run_.world.AddProcess("accept-loss");
+  std::string last_body_;
+};
+
+void RestartServer(SimulationRun& run, Server& server) {
+  run.random.DrawBool(0.5) ? server.process.Crash() : server.process.LosePower();
+  run.cluster.StartServer(server);
+}
+
+}  // namespace
+
+void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+  const PartId id = part.entry.part.id;
+  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
+  gateway.has_http_server = true;
+  RestartServer(run, gateway);
+  run.WaitUntilReady();
+  LossClient client(run, gateway, shard.id);
+  // The manifest checker reports the removal of any part but the withheld one.
+  client.SendRequest(run.random.DrawElement(shard.live_parts).first, client.DrawJobId());
+  if (run.random.DrawBool(0.5)) {
+    client.SendRequest(id, client.DrawJobId());
+    run.RunFor(run.random.DrawDuration({0ms, 20ms}));
+    for (Server& server : run.cluster.GetServers()) {
+      if (run.random.DrawBool(0.4)) RestartServer(run, server);
+    }
+  }
+  client.AcceptLoss(id);
+  if (run.HasFailed()) return;
+  if (shard.live_parts.contains(id)) {
+    return run.verdict.ReportSafetyViolation("accepted loss", "part {} is still live", id);
+  }
+  run.manifest_checker.SetWithheldPart({});
+  run.world.IncrementCounter("recovery.loss_accepted");
+  run.RequireExport("accepted loss", nullptr, proto::CONSISTENCY_STRONG);
+  if (run.random.DrawBool(0.5)) return;
+
+  // A repetition of the command inserts the rows of a copy that has returned since.
+  Server& node = *run.random.DrawElement(shard.replicas).node;
+  node.process.Crash();
+  node.process.GetDisk().OverwriteFile(GetPartFilePath(id), part.bytes);
+  run.cluster.StartServer(node);
+  run.WaitUntilReady();
+  client.AcceptLoss(id);
+  for (const ModelEvent* event : part.events) {
+    if (event->visible_entry_count == 1 || !shard.IsEventVisible(*event)) continue;
+    return run.verdict.ReportSafetyViolation("accepted loss", "{} is not salvaged from {}",
+                                             event->Describe(), node.GetName());
+  }
+  run.world.IncrementCounter("recovery.loss_salvaged");
+}
+
+}  // namespace waybill
