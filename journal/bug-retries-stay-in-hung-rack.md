@@ -3,7 +3,9 @@
 Found by an independent model tester.
 
 - **Symptom.** With six endpoints and one paused rack, a third of all commands failed.
-- **Cause.** The fixed stride after a timeout shared a factor with the number of endpoints.
+- **Cause.** The fixed stride after a timeout shared a factor with the number of endpoints. The timeouts
+  of a connect and of a TLS handshake did not count as timeouts.
 - **Fix.** A distant and an adjacent endpoint follow in turn, and one that has just timed out comes last.
+  Any failure after 4 s without a response counts as a timeout.
 - **Cost.** None.
-- **Test.** `LeavesAHungRackWithinThreeAttempts`.
+- **Tests.** `LeavesAHungRackWithinThreeAttempts`, `NewRequestsAvoidAnEndpointWhoseConnectionFailedSlowly`.

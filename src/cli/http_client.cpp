@@ -24,6 +24,8 @@ constexpr Duration kSkipDuration = 1s;
 // After a timeout, new requests avoid an endpoint for this many timeouts, since each could wait
 // one.
 constexpr int kAvoidedTimeoutCount = 6;
+// A failure after this long counts as a timeout, as those of a connect and a handshake must.
+constexpr Duration kMinHangDuration = 4s;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
 constexpr std::chrono::milliseconds kMaxRetryDelay = 5s;
 
@@ -183,7 +185,9 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   auto response = co_await connection->RunExchange(request, options_, progress.has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
   if (response.ok()) endpoint.avoid_until = TimePoint::min();
-  if (absl::IsDeadlineExceeded(response.status())) {
+  const bool has_hung = !response.ok() && !progress.has_streamed &&
+                        runtime_.clock.GetTime() - start_time >= kMinHangDuration;
+  if (has_hung || absl::IsDeadlineExceeded(response.status())) {
     endpoint.avoid_until =
         runtime_.clock.GetTime() + kAvoidedTimeoutCount * options_.attempt_timeout;
     // A call has time for only a few timeouts, and the list may group the racks or interleave

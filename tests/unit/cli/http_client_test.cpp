@@ -155,6 +155,25 @@ TEST_F(HttpClientTest, NewRequestsAvoidAHungEndpointForSeveralTimeouts) {
   EXPECT_EQ(retry_count_, 1);
 }
 
+TEST_F(HttpClientTest, NewRequestsAvoidAnEndpointWhoseConnectionFailedSlowly) {
+  client_ = HttpClient::Create(runtime_, {.endpoints = {"first:80", "second:80"},
+                                          .on_retry = [this](const Status&) { ++retry_count_; }})
+                .value();
+  // As a handshake that times out, each connection ends before the attempt's own timeout.
+  first_.listener.reset();
+  Runtime& server_runtime = first_.process.GetRuntime();
+  const auto close_later = [&](std::unique_ptr<Connection> connection) {
+    server_runtime.clock.StartTimer(server_runtime.clock.GetTime() + 5s,
+                                    [connection = std::move(connection)] {});
+  };
+  first_.listener = server_runtime.network.Listen("first:80", close_later).value();
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_EQ(FetchBody().value(), "ok");
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(retry_count_, 1);
+}
+
 TEST_F(HttpClientTest, FailsOverPastAdjacentHungEndpoints) {
   std::vector<std::string> endpoints(9, "second:80");
   std::fill_n(endpoints.begin(), 3, "first:80");
