@@ -1,6 +1,7 @@
 // Timelines and latest events.
 #include <map>
 
+#include "common/large_buffer.h"
 #include "event/event_parser.h"
 #include "event/event_renderer.h"
 #include "gateway/cursor.h"
@@ -126,9 +127,10 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);
-  CO_ASSIGN_OR_RETURN(const std::string rows,
-                      co_await call.router.ReadLatestRows(std::move(request)));
-  co_return RenderLatest(std::move(shipments), rows);
+  CO_ASSIGN_OR_RETURN(std::string rows, co_await call.router.ReadLatestRows(std::move(request)));
+  StatusOr<ServerResponse> response = RenderLatest(std::move(shipments), rows);
+  FreeBuffer(rows);
+  co_return response;
 }
 
 }  // namespace waybill

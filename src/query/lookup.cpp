@@ -25,11 +25,16 @@ class TimelineCollector {
   TimeRange GetTimeRange() const { return time_range_; }
   // Whether the size limit excluded a row.
   bool IsTruncated() const { return is_truncated_; }
+  // Whether the row of ShipmentLookup::after was offered with another order version.
+  bool HasForeignCursor() const { return has_foreign_cursor_; }
 
   // Returns false if no row that follows this one in its part can be kept. A part does not sort
   // equal times by their order version.
   bool OfferRow(const StampedRow& row) {
     const TimelinePosition key = TimelinePosition::FromRow(row, row.stamp.order_version);
+    has_foreign_cursor_ |= after_ && key.time_us == after_->time_us &&
+                           key.tie_breaker == after_->tie_breaker &&
+                           key.order_version != after_->order_version;
     if (after_ && !order_(*after_, key)) return true;
     if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
 
@@ -117,7 +122,13 @@ class TimelineCollector {
   size_t byte_count_ = 0;                  // Of the kept rows.
   std::optional<TimelinePosition> bound_;  // Rows from this key onward cannot be added.
   bool is_truncated_ = false;
+  bool has_foreign_cursor_ = false;
 };
+
+Status CheckResultSize(size_t byte_count, ReadContext& context) {
+  if (byte_count <= context.max_result_bytes) return OkStatus();
+  return context.refusal = absl::OutOfRangeError("the rows exceed max_result_bytes");
+}
 
 Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
   // In this order the collector fills early, and its time range then excludes the other parts.
@@ -135,13 +146,15 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
     if (!context.ChargePart()) return MakeWouldBlockError();
 
     Status status = part->ScanShipment(scan, context.GetMode(), [&](const StampedRow& row) {
-      return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row);
+      return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row) &&
+             collector.GetByteCount() <= context.max_result_bytes;
     });
     if (!status.ok()) {
       context.failed_part = part->GetInfo().id;
       return status;
     }
     if (context.IsExhausted()) return MakeWouldBlockError();
+    RETURN_IF_ERROR(CheckResultSize(collector.GetByteCount(), context));
   }
   return OkStatus();
 }
@@ -153,6 +166,7 @@ StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t 
   // The extra row shows whether more remain.
   TimelineCollector collector(lookup, size_t{limit} + 1);
   RETURN_IF_ERROR(CollectRows(lookup, context, collector));
+  if (collector.HasForeignCursor()) return context.refusal = MakeForeignCursorError();
   const bool has_extra_row = collector.GetRowCount() > limit;
   if (has_extra_row) collector.RemoveLastRow();
 
@@ -171,6 +185,7 @@ StatusOr<proto::LatestResponse> ReadFirstRows(std::span<ShipmentLookup> lookups,
     TimelineCollector collector(lookup, 1);
     RETURN_IF_ERROR(CollectRows(lookup, context, collector));
     if (!rows.empty() && rows.size() + collector.GetByteCount() > kMaxLookupResponseBytes) break;
+    RETURN_IF_ERROR(CheckResultSize(rows.size() + collector.GetByteCount(), context));
     collector.AppendRows(rows);
     response.set_answered_count(response.answered_count() + 1);
   }

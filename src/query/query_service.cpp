@@ -18,6 +18,10 @@ constexpr int kMaxLatestShipmentCount = 1000;
 constexpr size_t kMaxLatestPartCount = 4096;
 // A selection probes many parts even if it pins none, so it counts as at least this many.
 constexpr size_t kMinSelectionCost = 16;
+// A large response is not built, or for a scan not sent, while its connection has this backlog.
+constexpr size_t kMaxSendQueueBytes = 4 * kMiB;
+constexpr Duration kSendQueueTimeout = kLookupTimeout / 2;
+constexpr Duration kSendQueuePollInterval = 2ms;
 
 StatusOr<TimeRange> ParseReadOptions(const proto::ReadOptions& options) {
   if (!proto::Consistency_IsValid(options.consistency())) {
@@ -92,33 +96,57 @@ void QueryService::AddMethods(RpcServer& server) {
 }
 
 template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool has_part_files) {
+QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool has_part_files,
+                                                       RpcServer::Caller caller) {
   // Even a read that may not block makes the kernel load the page.
   if (has_part_files) CO_RETURN_IF_ERROR(lookup_jobs_.CheckCapacity());
   ReadContext context = ReadContext::ForEventLoop();
   auto result = CatchExceptions([&] { return query(context); });
-  if (result.ok()) co_return result;
+  if (result.ok() || !context.refusal.ok()) co_return result;
   if (!IsWouldBlock(result.status()))
     co_return HandleReadError(context.failed_part, result.status());
-  co_return co_await RunJob(lookup_jobs_, Lane::kRead, kLookupTimeout, std::move(query));
+  result =
+      co_await RunJob(lookup_jobs_, Lane::kRead, kLookupTimeout, query, kMaxSmallResponseBytes);
+  if (!absl::IsOutOfRange(result.status())) co_return result;
+
+  // A slow caller waits without a slot, so that it delays no other.
+  for (const TimePoint deadline = runtime_.clock.GetTime() + kSendQueueTimeout;
+       co_await WaitForSendQueue(caller, deadline);) {
+    CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await large_lookups_.AcquireSlot());
+    if (caller.GetQueuedByteCount() >= kMaxSendQueueBytes) continue;
+    co_return co_await RunJob(lookup_jobs_, Lane::kRead, kLookupTimeout, std::move(query));
+  }
+  co_return MakeError(StatusCode::kResourceExhausted, "{} bytes of responses wait to be sent",
+                      caller.GetQueuedByteCount());
+}
+
+Task<bool> QueryService::WaitForSendQueue(const RpcServer::Caller& caller, TimePoint deadline) {
+  while (caller.GetQueuedByteCount() >= kMaxSendQueueBytes) {
+    if (runtime_.clock.GetTime() >= deadline) co_return false;
+    co_await SleepFor(runtime_.clock, kSendQueuePollInterval);
+  }
+  co_return true;
 }
 
 template <typename Query>
 QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Lane lane, Duration timeout,
-                                                    Query query) {
+                                                    Query query, size_t max_result_bytes) {
   ReadContext context = ReadContext::ForWorker();
+  context.max_result_bytes = max_result_bytes;
   context.SetDeadline(runtime_.clock, runtime_.clock.GetTime() + timeout);
   CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await queue.AcquireSlot());
-  auto [result, failed_part] =
+  auto [result, final_context] =
       co_await RunOnWorker(runtime_.workers, lane, [context, query = std::move(query)]() mutable {
         auto query_result = CatchExceptions([&] { return query(context); });
-        return std::pair(std::move(query_result), context.failed_part);
+        return std::pair(std::move(query_result), context);
       });
   if (IsWouldBlock(result.status())) {
     co_return MakeError(StatusCode::kResourceExhausted, "the disk needs over {} ms for the read",
                         timeout / 1ms);
   }
-  if (!result.ok()) co_return HandleReadError(failed_part, result.status());
+  if (!result.ok() && final_context.refusal.ok()) {
+    co_return HandleReadError(final_context.failed_part, result.status());
+  }
   co_return std::move(result);
 }
 
@@ -127,8 +155,8 @@ Status QueryService::HandleReadError(PartId part_id, const Status& error) {
   return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", part_id, error);
 }
 
-Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
-    proto::TimelineRequest request) {
+Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::TimelineRequest request,
+                                                                     RpcServer::Caller caller) {
   if (request.limit() == 0) {
     co_return MakeError(StatusCode::kInvalidArgument, "limit is 0, expected at least 1");
   }
@@ -147,13 +175,14 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
         return ReadTimeline(lookup, limit, context);
       },
-      has_part_files);
+      has_part_files, std::move(caller));
   if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
   if (response.ok()) response->set_manifest_version(version);
   co_return response;
 }
 
-Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRequest request) {
+Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRequest request,
+                                                                 RpcServer::Caller caller) {
   CO_ASSIGN_OR_RETURN(std::vector<ShipmentLookup> lookups, MakeLatestLookups(request));
   if (lookups.empty()) co_return proto::LatestResponse();
   HashRange hash_range = HashRange::MakeEmpty();
@@ -174,7 +203,7 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
       [lookups = std::move(lookups)](ReadContext& context) mutable {
         return ReadFirstRows(lookups, context);
       },
-      has_part_files);
+      has_part_files, std::move(caller));
 }
 
 Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& input) {
@@ -193,6 +222,7 @@ Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& i
 
 template <typename Execution, typename Request, typename... Arguments>
 Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request& request,
+                                                                  RpcServer::Caller caller,
                                                                   Arguments&&... arguments) {
   QueryInput input;
   CO_ASSIGN_OR_RETURN(input.time_range, ParseReadOptions(request.options()));
@@ -206,6 +236,10 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   auto execution =
       std::make_shared<Execution>(std::move(input), std::forward<Arguments>(arguments)...);
   const Status status = co_await slot->RunQuery(execution);
+  // The slot keeps counting a result that waits.
+  if (status.ok() && execution->GetMemoryBytes() > kMaxSmallResponseBytes) {
+    co_await WaitForSendQueue(caller, runtime_.clock.GetTime() + kSendQueueTimeout);
+  }
   if (status.ok()) co_return execution;
   const std::optional<PartId>& failed_part = execution->GetFailedPart();
   co_return failed_part ? HandleReadError(*failed_part, status) : status;
@@ -215,11 +249,12 @@ Task<StatusOr<proto::AggregateResponse>> QueryService::HandleAggregate(
     proto::AggregateRequest request) {
   CO_ASSIGN_OR_RETURN(GroupTable table, GroupTable::Create(request.grouping()));
   CO_ASSIGN_OR_RETURN(const auto execution,
-                      co_await RunQuery<AggregateExecution>(request, std::move(table)));
+                      co_await RunQuery<AggregateExecution>(request, {}, std::move(table)));
   co_return execution->TakeResponse();
 }
 
-Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest request) {
+Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest request,
+                                                             RpcServer::Caller caller) {
   if (request.max_row_count() == 0 || request.max_row_count() > kMaxPageRowCount + 1 ||
       request.max_byte_count() > kMaxPageBytes) {
     co_return MakeError(StatusCode::kInvalidArgument, "a page cannot have {} rows and {} bytes",
@@ -230,7 +265,7 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
   for (const TimeRange window : ListScanWindows(request, time_range)) {
     ToProto(window, request.mutable_options()->mutable_time_range());
     CO_ASSIGN_OR_RETURN(const auto execution,
-                        co_await RunQuery<ScanExecution>(request, request, match_indexes_));
+                        co_await RunQuery<ScanExecution>(request, caller, request, match_indexes_));
     response = execution->TakeResponse();
     if (response.has_more()) break;
   }

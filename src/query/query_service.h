@@ -20,6 +20,9 @@ class QueryService {
   static constexpr size_t kMaxScanJobCount = 16;
   // Below the read lane's thread count, so that a live transfer always finds a thread.
   static constexpr size_t kLookupSlotCount = 8;
+  // A lookup with more bytes of rows starts again, in one of kLargeLookupSlotCount slots.
+  static constexpr size_t kMaxSmallResponseBytes = 512 * kKiB;
+  static constexpr size_t kLargeLookupSlotCount = 2;
 
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
 
@@ -31,11 +34,14 @@ class QueryService {
   }
 
   // The procedures. The service must outlive their tasks.
-  Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request);
-  Task<StatusOr<proto::LatestResponse>> HandleLatest(proto::LatestRequest request);
+  Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request,
+                                                         RpcServer::Caller caller = {});
+  Task<StatusOr<proto::LatestResponse>> HandleLatest(proto::LatestRequest request,
+                                                     RpcServer::Caller caller = {});
   Task<StatusOr<proto::ExportResponse>> HandleExport(proto::ExportRequest request);
   Task<StatusOr<proto::AggregateResponse>> HandleAggregate(proto::AggregateRequest request);
-  Task<StatusOr<proto::ScanResponse>> HandleScan(proto::ScanRequest request);
+  Task<StatusOr<proto::ScanResponse>> HandleScan(proto::ScanRequest request,
+                                                 RpcServer::Caller caller = {});
   Task<StatusOr<proto::CancelQueryResponse>> HandleCancelQuery(proto::CancelQueryRequest request);
 
  private:
@@ -45,13 +51,17 @@ class QueryService {
 
   // Runs query on the event loop, and again on a worker if it would block.
   template <typename Query>
-  QueryTask<Query> RunLookup(Query query, bool has_part_files);
+  QueryTask<Query> RunLookup(Query query, bool has_part_files, RpcServer::Caller caller);
   template <typename Query>
-  QueryTask<Query> RunJob(JobQueue& queue, Lane lane, Duration timeout, Query query);
+  QueryTask<Query> RunJob(JobQueue& queue, Lane lane, Duration timeout, Query query,
+                          size_t max_result_bytes = SIZE_MAX);
+  // Returns false if the caller's connection still has a backlog of responses at deadline.
+  Task<bool> WaitForSendQueue(const RpcServer::Caller& caller, TimePoint deadline);
 
   // Runs an Execution that is constructed from the request's QueryInput and arguments.
   template <typename Execution, typename Request, typename... Arguments>
   Task<StatusOr<std::shared_ptr<Execution>>> RunQuery(const Request& request,
+                                                      RpcServer::Caller caller,
                                                       Arguments&&... arguments);
   // Sets the parts and the shipment hashes of input.
   Status SelectQueryParts(const proto::Filter& filter, QueryInput& input);
@@ -64,6 +74,8 @@ class QueryService {
   Runtime& runtime_;
   SnapshotProvider& snapshots_;
   JobQueue lookup_jobs_{runtime_.clock, kLookupSlotCount, kMaxLookupJobCount, kLookupTimeout / 10};
+  JobQueue large_lookups_{runtime_.clock, kLargeLookupSlotCount, kMaxLookupJobCount,
+                          kLookupTimeout / 5};
   JobQueue scan_jobs_{runtime_.clock, 4, kMaxScanJobCount, kExportPageTimeout / 10};
   QueryScheduler scheduler_{runtime_};
   std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();

@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/ids.h"
+#include "common/status.h"
 #include "runtime/clock.h"
 #include "runtime/file_system.h"
 
@@ -14,6 +15,14 @@ namespace waybill {
 // How long a gateway waits for a replica's answer, and so how long the replica works on it.
 inline constexpr Duration kLookupTimeout = 2s;
 inline constexpr Duration kExportPageTimeout = 30s;
+
+// For a cursor whose own event is stored with another order version. A cursor from before cluster
+// version 3 names no cluster, so only this shows that a restore has changed the order versions.
+inline Status MakeForeignCursorError() {
+  return absl::InvalidArgumentError(
+      "the cursor's event has another position here, because it was restored or sent again after "
+      "a loss; start again without a cursor");
+}
 
 // The state of one execution of a query: whether it may block, and which part failed.
 class ReadContext {
@@ -42,6 +51,10 @@ class ReadContext {
   bool IsExhausted() const { return budget_bytes_ == 0; }
 
   PartId failed_part;
+  // The error of a query that has failed although its parts are intact.
+  Status refusal;
+  // A lookup that keeps more bytes of rows is refused with kOutOfRange.
+  size_t max_result_bytes = std::numeric_limits<size_t>::max();
 
  private:
   static constexpr size_t kEventLoopBudgetBytes = 256 * kKiB;

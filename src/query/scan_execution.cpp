@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/read_context.h"
+
 namespace waybill {
 namespace {
 
@@ -62,6 +64,7 @@ StatusOr<bool> ScanExecution::Advance() {
   if (phase_ == Phase::kFindingPositions && FindNextPositions()) return true;
   phase_ = Phase::kReadingRows;
   if (ReadNextRows()) return true;
+  if (page_.HasForeignCursor()) return MakeForeignCursorError();
   FillResponse();
   return false;
 }
@@ -194,11 +197,7 @@ void ScanExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
 }
 
 void ScanExecution::FillResponse() {
-  response_.mutable_rows()->reserve(page_.GetByteCount());
-  for (const auto& [key, row] : page_.GetRows()) {
-    response_.mutable_rows()->append(row);
-    response_.add_order_versions(std::abs(key.order_version));
-  }
+  page_.MoveRows(response_);
   response_.set_manifest_version(GetInput().manifest_version);
   response_.set_has_more(page_.IsTruncated() ||
                          page_positions_.GetLast() < requested_last_position_);

@@ -1,5 +1,8 @@
 #include "query/scan_order.h"
 
+#include <cstdlib>
+#include <utility>
+
 namespace waybill {
 
 ScanKey FromProto(const proto::ScanKey& key) {
@@ -33,6 +36,9 @@ RowPage::RowPage(const proto::ScanRequest& request)
 
 void RowPage::OfferRow(RowView row, uint64_t order_version) {
   const ScanKey key = order_.ComputeKey(row, order_version);
+  has_foreign_cursor_ |= after_key_ && key.position == after_key_->position &&
+                         key.tie_breaker == after_key_->tie_breaker &&
+                         key.order_version != after_key_->order_version;
   if ((after_key_ && key <= *after_key_) || (end_key_ && key >= *end_key_)) return;
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();
@@ -44,6 +50,14 @@ void RowPage::OfferRow(RowView row, uint64_t order_version) {
 void RowPage::TruncateAfter(const ScanKey& key) {
   while (!rows_.empty() && rows_.rbegin()->first > key) RemoveLastRow();
   is_truncated_ = true;
+}
+
+void RowPage::MoveRows(proto::ScanResponse& response) {
+  response.mutable_rows()->reserve(std::exchange(byte_count_, 0));
+  for (const auto& [key, row] : std::exchange(rows_, {})) {
+    response.mutable_rows()->append(row);
+    response.add_order_versions(std::abs(key.order_version));
+  }
 }
 
 void RowPage::RemoveLastRow() {

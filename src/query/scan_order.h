@@ -57,6 +57,8 @@ class RowPage {
   void OfferRow(RowView row, uint64_t order_version);
   // Excludes every row after key, because one of them is known to exceed a limit.
   void TruncateAfter(const ScanKey& key);
+  // Appends the rows and their order versions to response, and frees them.
+  void MoveRows(proto::ScanResponse& response);
   // Records that rows were offered from this version of a shard.
   void AddManifestVersion(LogIndex version) {
     manifest_version_ = std::max(manifest_version_, version);
@@ -71,6 +73,8 @@ class RowPage {
   const std::optional<ScanKey>& GetEndKey() const { return end_key_; }
   // Whether a limit has excluded a row.
   bool IsTruncated() const { return is_truncated_; }
+  // Whether the row of ScanRequest::after was offered with another order version.
+  bool HasForeignCursor() const { return has_foreign_cursor_; }
 
  private:
   void RemoveLastRow();
@@ -83,6 +87,7 @@ class RowPage {
   std::map<ScanKey, std::string> rows_;
   size_t byte_count_ = 0;
   bool is_truncated_ = false;
+  bool has_foreign_cursor_ = false;
   LogIndex manifest_version_ = 0;
 };
 

@@ -58,7 +58,8 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
   }
 
   bool HasAdminRights() const { return connection_->HasAdminRights(); }
-  bool HasUnsentBytes() const { return connection_->GetQueuedByteCount() > 0; }
+  size_t GetQueuedByteCount() const { return connection_->GetQueuedByteCount(); }
+  bool HasUnsentBytes() const { return GetQueuedByteCount() > 0; }
 
  private:
   void HandleData(std::string_view bytes) override {
@@ -112,6 +113,11 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
   LossSampler loss_sampler_;
   std::optional<TimePoint> progress_report_time_;
 };
+
+size_t RpcServer::Caller::GetQueuedByteCount() const {
+  const std::shared_ptr<Session> session = session_.lock();
+  return session == nullptr ? 0 : session->GetQueuedByteCount();
+}
 
 RpcServer::RpcServer(Runtime& runtime) : runtime_(runtime) {}
 

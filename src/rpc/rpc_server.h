@@ -5,6 +5,8 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <type_traits>
+#include <utility>
 
 #include "common/ids.h"
 #include "rpc/frame.h"
@@ -18,7 +20,22 @@ namespace waybill {
 // caller disconnects. Destroying the server cancels the handlers, so destroy it before their state.
 // A request beyond the bounds on running handlers fails with kResourceExhausted.
 class RpcServer {
+  class Session;
+
  public:
+  // The connection on which a request has arrived.
+  class Caller {
+   public:
+    Caller() = default;
+    explicit Caller(std::weak_ptr<Session> session) : session_(std::move(session)) {}
+
+    // Of the responses that wait to be sent. 0 once the connection has closed.
+    size_t GetQueuedByteCount() const;
+
+   private:
+    std::weak_ptr<Session> session_;
+  };
+
   explicit RpcServer(Runtime& runtime);
   ~RpcServer();
 
@@ -34,7 +51,7 @@ class RpcServer {
 
   const LossCounts& GetLossCounts() const { return losses_; }
 
-  // handler is callable as Task<StatusOr<Response>>(Request).
+  // handler is callable as Task<StatusOr<Response>>(Request), or with a Caller after the Request.
   template <typename Request, typename Response, typename Handler>
   void AddMethod(Method<Request, Response> method, Handler handler) {
     // The handler has its own allocation, because running tasks refer to it across a rehash.
@@ -47,8 +64,6 @@ class RpcServer {
   }
 
  private:
-  class Session;
-
   struct IncomingCall {
     std::weak_ptr<Session> session;
     FrameHeader header;
@@ -61,8 +76,17 @@ class RpcServer {
     if (const Status status = ParseMessage(payload, request); !status.ok()) {
       co_return FinishCall(call, status);
     }
-    const StatusOr<Response> response = co_await handler(std::move(request));
+    const StatusOr<Response> response = co_await StartHandler(handler, std::move(request), call);
     response.ok() ? FinishCall(call, &*response) : FinishCall(call, response.status());
+  }
+
+  template <typename Handler, typename Request>
+  static auto StartHandler(Handler& handler, Request&& request, const IncomingCall& call) {
+    if constexpr (std::is_invocable_v<Handler&, Request, Caller>) {
+      return handler(std::forward<Request>(request), Caller(call.session));
+    } else {
+      return handler(std::forward<Request>(request));
+    }
   }
 
   static bool HasAdminRights(const IncomingCall& call);
