@@ -205,8 +205,8 @@ ServerResponse Gateway::AnswerProbe(std::string_view path) const {
   if (path == "/readyz" && !(topology_ && is_ready_())) {
     return MakeErrorResponse(503, "this node has not registered, or its replicas are catching up");
   }
-  if (path == "/readyz" && !router_.GetIsolationError().ok()) {
-    return MakeErrorResponse(router_.GetIsolationError());
+  if (const Status status = router_.CheckRouting(); path == "/readyz" && !status.ok()) {
+    return MakeErrorResponse(status);
   }
   return {.body = "{\"status\":\"ok\"}\n"};
 }

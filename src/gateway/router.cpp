@@ -1,10 +1,13 @@
 #include "gateway/router.h"
 
+#include <algorithm>
 #include <map>
 
+#include "common/large_buffer.h"
 #include "coordinator/stop_survey.h"
 #include "gateway/direct_status.h"
 #include "gateway/read_continuation.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -13,6 +16,7 @@ constexpr size_t kMaxLatestResponseBytes = 64 * kMiB;
 // Latest requests with up to this many bytes of rows have an allowance of their own.
 constexpr size_t kSmallLatestResponseBytes = kMiB;
 constexpr size_t kSmallLatestAllowanceBytes = 16 * kMiB;
+constexpr Duration kCoordinatorProbeTimeout = 1s;
 
 // Runs one task for each shard concurrently. Destroying it cancels the unfinished ones.
 class FanOut {
@@ -83,7 +87,13 @@ Task<StatusOr<std::string>> Router::ReadLatestRows(proto::LatestRequest request)
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   CollectedRows rows;
   CO_RETURN_IF_ERROR(co_await AppendLatestRows(std::move(request), rows));
-  co_return std::move(rows.bytes);
+  std::string bytes;
+  bytes.reserve(rows.byte_count);
+  for (std::string& chunk : rows.chunks) {
+    bytes += chunk;
+    FreeBuffer(chunk);
+  }
+  co_return bytes;
 }
 
 Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRows& rows) {
@@ -105,13 +115,13 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, Colle
     auto result = co_await reader_.ReadShard(kLatestMethod, ComputeHashRange(request), request,
                                              kPointReadPolicy);
     if (IsMisrouted(result.status())) co_return co_await AppendLatestRows(std::move(request), rows);
-    CO_ASSIGN_OR_RETURN(const proto::LatestResponse response, std::move(result));
+    CO_ASSIGN_OR_RETURN(proto::LatestResponse response, std::move(result));
     const uint32_t answered_count = response.answered_count();
     if (answered_count == 0 || answered_count > uint32_t(request.shipment_ids_size())) {
       co_return MakeError(StatusCode::kUnavailable, "a replica answered {} of {} shipment_ids",
                           answered_count, request.shipment_ids_size());
     }
-    const size_t byte_count = rows.bytes.size() + response.rows().size();
+    const size_t byte_count = rows.byte_count + response.rows().size();
     if (byte_count > kMaxLatestResponseBytes) {
       co_return MakeError(StatusCode::kOutOfRange,
                           "the latest events exceed {} bytes; request fewer shipment_ids",
@@ -122,7 +132,8 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, Colle
                           "the node's running latest requests would exceed their limit of {} MiB",
                           kMaxLatestResponseBytes / kMiB);
     }
-    rows.bytes += response.rows();
+    rows.chunks.push_back(std::move(*response.mutable_rows()));
+    rows.byte_count = byte_count;
     request.mutable_shipment_ids()->DeleteSubrange(0, int(answered_count));
   }
   co_return OkStatus();
@@ -164,9 +175,37 @@ Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t h
   proto::ClusterStatusRequest request;
   request.set_history_seconds(history_seconds);
   auto response = co_await coordinators_.Call(kClusterStatusMethod, request);
+  if (response.ok() && response->coordinators().empty()) co_await ProbeCoordinators(*response);
   const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
   if (response.ok() || !CheckTopology(topology).ok()) co_return response;
   co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());
+}
+
+// Such an appender calls every coordinator up for 2 s after its takeover.
+Task<> Router::ProbeCoordinators(proto::ClusterStatusResponse& status) {
+  const auto probe = [&](const proto::Process& process) -> Task<> {
+    const auto identity = co_await CallNode(
+        kIdentifyProcessMethod, process, proto::IdentifyProcessRequest(), kCoordinatorProbeTimeout);
+    if (identity.ok() || absl::IsUnimplemented(identity.status())) co_return;
+    proto::CoordinatorStatus& coordinator = *status.add_coordinators();
+    coordinator.set_coordinator_id(process.id());
+    coordinator.set_is_unknown(true);
+  };
+  TaskGroup calls;
+  for (const proto::Process& process : status.topology().processes()) {
+    if (process.role() == proto::ROLE_COORDINATOR &&
+        std::ranges::count(status.down_coordinator_ids(), process.id()) == 0) {
+      calls.Spawn(probe(process));
+    }
+  }
+  co_await calls.WaitForAll();
+}
+
+Status Router::CheckRouting() const {
+  RETURN_IF_ERROR(watcher_.GetIsolationError());
+  if (!watcher_.IsOutdated()) return OkStatus();
+  return absl::UnavailableError(
+      "the shards have changed, and no coordinator answers this node; use another node");
 }
 
 Task<StatusOr<std::vector<std::string>>> Router::ListStopObstacles(StopRequest request) {

@@ -52,7 +52,8 @@ class Router {
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
-  const Status& GetIsolationError() const { return watcher_.GetIsolationError(); }
+  // Why load balancers should avoid this node although it has caught up, or OK.
+  Status CheckRouting() const;
   const SharedTopology& GetTopology() const { return topology_; }
   // Before the node has registered it is the stored topology, or null if there is none.
   const Topology* GetLastKnownTopology() const {
@@ -85,7 +86,9 @@ class Router {
   }
 
   struct CollectedRows {
-    std::string bytes;
+    std::vector<std::string>
+        chunks;  // One growing buffer for each request would fragment the heap.
+    size_t byte_count = 0;
     Reservation memory;
   };
 
@@ -93,6 +96,9 @@ class Router {
   // that shard is split meanwhile.
   Task<Status> AppendLatestRows(proto::LatestRequest request, CollectedRows& rows);
   Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, CollectedRows& rows);
+
+  // Marks the coordinators that do not answer as unknown, for an appender of release 1.
+  Task<> ProbeCoordinators(proto::ClusterStatusResponse& status);
 
   Clock& clock_;
   RpcClient& rpc_;

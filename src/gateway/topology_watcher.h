@@ -35,6 +35,9 @@ class TopologyWatcher {
   // waiting.
   const Status& GetIsolationError() const { return isolation_error_; }
   void SetIsolationError(Status error) { isolation_error_ = std::move(error); }
+  // Whether the topology is known to misroute a shard's requests, and no newer one is available.
+  bool IsOutdated() const { return is_outdated_; }
+  void SetOutdated(bool is_outdated) { is_outdated_ = is_outdated; }
 
  private:
   Clock& clock_;
@@ -42,6 +45,7 @@ class TopologyWatcher {
   Signal& changed_;
   std::function<void()> request_topology_;
   Status isolation_error_;
+  bool is_outdated_ = false;
   LogIndex reported_version_ = 0;
   Backoff request_backoff_{2ms, 100ms};
   TimePoint next_request_time_ = TimePoint::min();

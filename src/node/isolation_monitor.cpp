@@ -14,6 +14,7 @@ namespace {
 // Two sync intervals. With two rounds of probes, a partition is detected within a second.
 constexpr Duration kMaxAnswerAge = 400ms;
 constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kStatusTimeout = 1s;
 // The sample keeps a failover of the coordinator from making every node call every other.
 constexpr size_t kSampleShardCount = 3;
 
@@ -45,6 +46,57 @@ Task<bool> ReachesShards(RpcClient& rpc, SharedTopology topology, size_t first_i
                           [&](const auto& ids) { return std::ranges::includes(reached_ids, ids); });
 }
 
+// Whether the nodes of a shard show that it is gone from them: one has a shard that topology lacks,
+// or some answer and none has this shard.
+Task<bool> HasShardMoved(RpcClient& rpc, SharedTopology topology, size_t shard_index) {
+  const proto::Topology& message = topology->GetMessage();
+  if (message.shards().empty()) co_return false;
+  const proto::Shard& shard = message.shards(int(shard_index % message.shards_size()));
+  std::vector<Task<StatusOr<proto::NodeStatusResponse>>> calls;
+  for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+    const proto::Process& node = *topology->FindProcess(replica.node_id());
+    if (replica.state() == proto::REPLICA_STATE_SEEDING || node.rpc_address().empty()) continue;
+    calls.push_back(
+        rpc.Call(kNodeStatusMethod, {node.rpc_address(), node.id()}, {}, kStatusTimeout));
+  }
+  bool has_answer = false;
+  bool is_served = false;
+  for (auto& call : calls) {
+    const StatusOr<proto::NodeStatusResponse> response = co_await call;
+    // A node that has not registered reports no disk, and none of its replicas.
+    if (!response.ok() || !response->has_disk()) continue;
+    has_answer = true;
+    for (const proto::ReplicaReport& report : response->reports()) {
+      if (report.shard_id() > message.last_shard_id()) co_return true;
+      // A node whose topology is older may still have the shard's predecessor.
+      is_served |=
+          report.shard_id() == shard.id() || topology->FindShard(report.shard_id()) == nullptr;
+    }
+  }
+  co_return has_answer && !is_served;
+}
+
+// Only a coordinator supplies a topology, so without one the node checks a shard at a time.
+Task<> MonitorTopology(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, size_t shard_index,
+                       std::function<TimePoint()> get_deadline) {
+  while (true) {
+    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetTime() + kCheckInterval));
+    const SharedTopology topology = watcher.GetTopology();
+    const auto is_unconfirmed = [&] {
+      return clock.GetTime() >= get_deadline() && watcher.GetTopology() == topology;
+    };
+    if (!is_unconfirmed() || !co_await HasShardMoved(rpc, topology, shard_index++) ||
+        !is_unconfirmed()) {
+      continue;
+    }
+    LogWarning("the shards have changed, but no coordinator answers");
+    watcher.SetOutdated(true);
+    while (is_unconfirmed())
+      co_await watcher.WaitForChange(*topology, clock.GetTime() + kCheckInterval);
+    watcher.SetOutdated(false);
+  }
+}
+
 }  // namespace
 
 Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, NodeId node_id,
@@ -53,6 +105,8 @@ Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, 
   const auto get_deadline = [&] {
     return std::max(get_current_time(), registration_time) + kMaxAnswerAge;
   };
+  TaskScope topology_monitor;
+  topology_monitor.Spawn(MonitorTopology(clock, rpc, watcher, node_id, get_deadline));
   const Status error = absl::UnavailableError(
       "this node reaches neither a coordinator nor most other nodes; use another node");
   while (true) {
