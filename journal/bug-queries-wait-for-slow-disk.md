@@ -11,8 +11,9 @@
 - **What failed:** The first fix asked a second replica after a quarter of the timeout. A second tester
   showed that queueing alone then doubled the load: 75 of 84 concurrent queries timed out, against none
   before. Elapsed time does not tell a fault from load; progress does.
-- **Cost:** A query that leaves a replica starts again on the next. A disk that is slow, but whose slices
-  stay below the limit, is not avoided.
+- **Cost:** A query that leaves a replica starts again on the next. A disk whose slices stay
+  below the limit is avoided only after a query has timed out on it: the gateway then asks the shard's
+  other follower first for five minutes. Before that, such a disk cannot be told from a costly query.
 - **Test:** `LeavesTheReplicasWhoseDisksHang`, `WaitsForOneReplicaIfAllDisksAreSlow`,
   `LongQueryThatProgressesRunsOnOneReplica`, `ExportPageOvertakesAStalledReplica`,
-  `TimeoutCoversTheCheckOfFieldNames`.
+  `TimeoutCoversTheCheckOfFieldNames`, `AvoidsAReplicaOnWhichAQueryHasTimedOut`.

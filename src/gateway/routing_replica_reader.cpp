@@ -15,6 +15,11 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
     if (const size_t count = preferred_end - replicas.begin(); count > 0) {
       std::rotate(replicas.begin(), replicas.begin() + policy.affinity % count, preferred_end);
     }
+    const TimePoint now = runtime_.clock.GetTime();
+    std::erase_if(timeout_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+    std::stable_partition(replicas.begin(), preferred_end, [this](const Recipient& replica) {
+      return !timeout_expiry_times_.contains(replica.node_id);
+    });
   } else if (!replicas.empty()) {
     // Rotating after the unreachable replicas are removed spreads their load evenly.
     std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());

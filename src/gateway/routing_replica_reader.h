@@ -39,6 +39,8 @@ class ReplicaReader {
   static constexpr Duration kProbeInterval = 1s;
   // A replica that another has overtaken after ReadPolicy::stall_delay is asked last for this long.
   static constexpr Duration kStallPenalty = 30s;
+  // A replica on which a query has timed out follows its peers, but not the avoided one, this long.
+  static constexpr Duration kTimeoutPenalty = 5min;
   // No new round of attempts starts this long after the read began.
   static constexpr Duration kRetryWindow = 1s;
 
@@ -83,6 +85,11 @@ class ReplicaReader {
   template <typename Response>
   Task<StatusOr<Response>> MeasureCall(Task<StatusOr<Response>> call, LatencyEstimate& latency);
 
+  // Applies kTimeoutPenalty if call fails or is abandoned near the end of timeout.
+  template <typename Response>
+  Task<StatusOr<Response>> RecordTimeout(Task<StatusOr<Response>> call, NodeId node_id,
+                                         Duration timeout);
+
   // Keeps the estimate of the last replica current, so that no client waits for a trial of it.
   template <typename Request, typename Response>
   void ProbeSlowReplica(Method<Request, Response> method, const RecipientList& replicas,
@@ -109,6 +116,7 @@ class ReplicaReader {
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
   std::map<NodeId, TimePoint> next_probe_times_;
   std::map<NodeId, TimePoint> stall_expiry_times_;
+  std::map<NodeId, TimePoint> timeout_expiry_times_;
   TaskScope probes_;
 };
 
@@ -180,6 +188,22 @@ Task<StatusOr<Response>> ReplicaReader::MeasureCall(Task<StatusOr<Response>> cal
 }
 
 template <typename Response>
+Task<StatusOr<Response>> ReplicaReader::RecordTimeout(Task<StatusOr<Response>> call, NodeId node_id,
+                                                      Duration timeout) {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  bool is_answered = false;
+  const absl::Cleanup apply_penalty = [&] {
+    const TimePoint now = runtime_.clock.GetTime();
+    if (!is_answered && now - start_time > timeout * 3 / 4) {
+      timeout_expiry_times_[node_id] = now + kTimeoutPenalty;
+    }
+  };
+  StatusOr<Response> response = co_await call;
+  is_answered = response.ok();
+  co_return response;
+}
+
+template <typename Response>
 Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id,
                                     const Topology& topology, Round<Response>& round) {
   ++round.pending_count;
@@ -229,6 +253,9 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
         const Recipient& replica = replicas[called_count++];
         auto call = CallReplica(method, *topology, replica, request, policy.call_timeout);
         if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
+        if (policy.avoided_node_id != 0) {
+          call = RecordTimeout(std::move(call), replica.node_id, policy.call_timeout);
+        }
         round.calls.Spawn(RecordOutcome(std::move(call), replica.node_id, *topology, round));
       } else if (has_next_replica && can_hedge) {
         co_await round.call_finished.WaitUntil(

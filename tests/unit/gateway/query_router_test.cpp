@@ -369,6 +369,16 @@ TEST_F(QueryRouterTest, LeavesTheReplicasWhoseDisksHang) {
   EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(20, 1, 1));
 }
 
+TEST_F(QueryRouterTest, AvoidsAReplicaOnWhichAQueryHasTimedOut) {
+  AddFilePart(400'000);
+  nodes_[1].slice_delay = 1200ms;  // Below the stall timeout.
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  int timeout_count = 0;
+  for (int round = 0; round < 12; ++round) timeout_count += int{!ComputeAggregates(request).ok()};
+  EXPECT_EQ(timeout_count, 1);
+  EXPECT_EQ(nodes_[0].request_count, 0) << "the writer";
+}
+
 TEST_F(QueryRouterTest, WaitsForOneReplicaIfAllDisksAreSlow) {
   AddFilePart(1000);
   for (QueryNode& node : nodes_) node.slice_delay = 3s;
