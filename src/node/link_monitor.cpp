@@ -24,8 +24,8 @@ Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process) {
 }
 
 LinkMonitor::LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& topology,
-                         Signal& topology_changed, NodeId node_id)
-    : clock_(clock), rpc_(rpc), topology_(topology), node_id_(node_id) {
+                         Signal& topology_changed, NodeId node_id, SlownessMonitor& slowness)
+    : clock_(clock), rpc_(rpc), topology_(topology), node_id_(node_id), slowness_(slowness) {
   tasks_.Spawn(FollowTopology(topology_changed));
 }
 
@@ -70,7 +70,11 @@ void LinkMonitor::UpdateLinks() {
 
 Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
   for (int failure_count = 0;;) {
+    const TimePoint start_time = clock_.GetTime();
     const Status status = co_await CheckLink(rpc_, process);
+    if (status.ok() && process.role() == proto::ROLE_COORDINATOR) {
+      slowness_.RecordCoordinatorRoundTrip(process.id(), clock_.GetTime() - start_time);
+    }
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kMinDownFailureCount);
     if (status.ok() || failure_count == kMinDownFailureCount) link.result = status;
     co_await SleepFor(clock_, status.ok() ? kCheckInterval : kRetryDelay);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "manifest/topology.h"
+#include "replica/slowness_monitor.h"
 #include "rpc/rpc_client.h"
 
 namespace waybill {
@@ -17,7 +18,7 @@ class LinkMonitor {
  public:
   // topology is the node's current pointer, and topology_changed is notified when it is replaced.
   LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& topology,
-              Signal& topology_changed, NodeId node_id);
+              Signal& topology_changed, NodeId node_id, SlownessMonitor& slowness);
 
   void FillReport(proto::HealthReport& report) const;
 
@@ -36,6 +37,7 @@ class LinkMonitor {
   RpcClient& rpc_;
   const SharedTopology& topology_;
   const NodeId node_id_;
+  SlownessMonitor& slowness_;
   std::map<NodeId, Link> links_;
   TaskScope tasks_;
 };

@@ -254,7 +254,8 @@ class Node::Implementation {
                                  options_.data_directory, node_id_, incarnation_, guard});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
-    link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_);
+    link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_,
+                          *context_->slowness);
     disk_probe_.emplace(runtime_, options_.data_directory);
     context_->slowness->Start(store_->GetSyncLatencies(), [this] {
       const LossCounts& requests = rpc_.GetLossCounts();

@@ -57,7 +57,7 @@ void SlownessMonitor::AcceptLatencies(NodeId sender, const proto::PeerLatencies&
     link.round_trip = 1us * std::clamp<int64_t>(round_trip_us, 0, LatencyWindow::kLifetime / 1us);
     link.round_trips.AddSample(link.round_trip);
     // The writer must learn of a shared slowdown before its own intervals show it.
-    Duration shortest = link.round_trip;
+    Duration shortest = GetReferenceRoundTrip(&CoordinatorRoundTrips::latest);
     for (const auto& [node_id, other] : links_) shortest = std::min(shortest, other.round_trip);
     uint64_t& reported_us = recent_latencies_us_[proto::SLOW_STAGE_NETWORK];
     reported_us = std::max<uint64_t>(reported_us, shortest / 1us);
@@ -66,6 +66,20 @@ void SlownessMonitor::AcceptLatencies(NodeId sender, const proto::PeerLatencies&
     link.latencies[stage] = {1us * message.recent_latencies_us(stage),
                              1us * message.loaded_latencies_us(stage)};
   }
+}
+
+void SlownessMonitor::RecordCoordinatorRoundTrip(NodeId coordinator_id, Duration round_trip) {
+  CoordinatorRoundTrips& entry = coordinator_round_trips_[coordinator_id];
+  entry = {round_trip, std::min(round_trip, entry.latest), runtime_.clock.GetTime()};
+}
+
+Duration SlownessMonitor::GetReferenceRoundTrip(Duration CoordinatorRoundTrips::* field) const {
+  if (links_.size() != 1 || coordinator_round_trips_.empty()) return Duration::max();
+  std::vector<Duration> round_trips;
+  round_trips.reserve(coordinator_round_trips_.size());
+  for (const auto& [id, entry] : coordinator_round_trips_) round_trips.push_back(entry.*field);
+  std::ranges::sort(round_trips);
+  return round_trips[round_trips.size() / 2];
 }
 
 bool SlownessMonitor::IsSlow() const {
@@ -135,7 +149,11 @@ void SlownessMonitor::UpdateNetworkStage(TimePoint now) {
   std::erase_if(links_, [&](const auto& link) {
     return link.second.arrival_time + LatencyWindow::kLifetime <= now;
   });
-  Duration sustained_latency = LatencyWindow::kLifetime;
+  std::erase_if(coordinator_round_trips_, [&](const auto& entry) {
+    return entry.second.time + LatencyWindow::kLifetime <= now;
+  });
+  Duration sustained_latency =
+      std::min(LatencyWindow::kLifetime, GetReferenceRoundTrip(&CoordinatorRoundTrips::shorter));
   std::optional<Duration> recent_latency;
   for (auto& [node_id, link] : links_) {
     link.round_trips.FinishInterval(now);
@@ -145,7 +163,11 @@ void SlownessMonitor::UpdateNetworkStage(TimePoint now) {
       recent_latency = std::min(*latency, recent_latency.value_or(*latency));
     }
   }
-  if (recent_latency) *recent_latency += loss_penalties_.GetRecentLatency().value_or(Duration());
+  if (recent_latency) {
+    recent_latency =
+        std::min(*recent_latency, GetReferenceRoundTrip(&CoordinatorRoundTrips::latest)) +
+        loss_penalties_.GetRecentLatency().value_or(Duration());
+  }
   // The windows of quiet nodes are longer, so they outlast a loss that has ended everywhere.
   if (lossless_message_count_ < kMinLossMessageCount) {
     sustained_latency += loss_penalties_.GetSustainedLatency();
@@ -171,7 +193,8 @@ void SlownessMonitor::UpdateStage(proto::SlowStage stage, Duration sustained_lat
   const Duration loop_delay = loop_delays_.GetRankedMean(LatencyWindow::kIntervalCount / 4 - 1);
   const proto::SlowStage cause = 4 * loop_delay > sustained_latency ? proto::SLOW_STAGE_CPU : stage;
   const Duration margin = std::max(kStageMargins[stage], kStageMargins[cause]);
-  slowness = UpdateSlowness(slowness, sustained_latency, alternatives, margin, now);
+  slowness = UpdateSlowness(slowness, sustained_latency, alternatives, margin, now,
+                            /*min_faster_count=*/links_.size() == 1 ? 1 : 2);
   if (slowness.end_time == earlier_end_time) return;
   report_.set_stage(cause);
   report_.set_latency_us(slowness.latency / 1us);

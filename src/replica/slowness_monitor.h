@@ -29,6 +29,7 @@ class SlownessMonitor {
   void AcceptLatencies(NodeId sender, const proto::PeerLatencies& message);
   // For a sync that has not ended after wait.
   void RecordPendingSync(Duration wait) { syncs_.AddSample(wait); }
+  void RecordCoordinatorRoundTrip(NodeId coordinator_id, Duration round_trip);
 
   bool IsSlow() const;
   bool IsOnProbation() const;
@@ -49,6 +50,16 @@ class SlownessMonitor {
     StageArray<AlternativeLatency> latencies{};
   };
 
+  // The two latest, about a second apart.
+  struct CoordinatorRoundTrips {
+    Duration latest{};
+    Duration shorter{};
+    TimePoint time = TimePoint::min();
+  };
+
+  // With one peer, the median over the coordinators, which tells which end of a link is slow.
+  // Duration::max() with more peers, or if no coordinator answers.
+  Duration GetReferenceRoundTrip(Duration CoordinatorRoundTrips::* field) const;
   Task<> RunIntervals(const LatencyHistogram& sync_latencies,
                       std::function<LossCounts()> count_losses);
   void UpdateNetworkStage(TimePoint now);
@@ -57,6 +68,7 @@ class SlownessMonitor {
 
   Runtime& runtime_;
   std::map<NodeId, Link> links_;
+  std::map<NodeId, CoordinatorRoundTrips> coordinator_round_trips_;
   LatencyWindow loss_penalties_;
   uint64_t lossless_message_count_ = 0;  // Since the last loss.
   LatencyWindow syncs_;

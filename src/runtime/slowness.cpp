@@ -56,7 +56,7 @@ Duration LatencyWindow::GetRankedMean(size_t rank) const {
 
 Slowness UpdateSlowness(Slowness slowness, Duration latency,
                         std::span<const AlternativeLatency> alternatives, Duration margin,
-                        TimePoint now) {
+                        TimePoint now, size_t min_faster_count) {
   const auto is_faster = [&](Duration alternative) { return latency > 2 * alternative + margin; };
   std::vector<Duration> faster_latencies;
   bool has_successor = false;
@@ -65,7 +65,7 @@ Slowness UpdateSlowness(Slowness slowness, Duration latency,
     faster_latencies.push_back(alternative.recent_latency);
     has_successor |= is_faster(alternative.loaded_latency);
   }
-  if (faster_latencies.size() < 2 || !has_successor) return slowness;
+  if (faster_latencies.size() < min_faster_count || !has_successor) return slowness;
 
   if (!slowness.IsSlow(now)) {
     const bool is_repeated = now - slowness.probation_duration < slowness.probation_end_time;

@@ -75,10 +75,11 @@ struct Slowness {
 inline constexpr Duration kSlownessHoldDuration = 5s;
 inline constexpr Duration kMinProbationDuration = 5min;
 
-// A machine is slow if its latency exceeds twice that of two alternatives by more than margin, and
-// one alternative is not known to be as slow under load. It stays so for kSlownessHoldDuration.
+// A machine is slow if its latency exceeds twice that of min_faster_count alternatives by more than
+// margin, and one alternative is not known to be as slow under load. It stays so for
+// kSlownessHoldDuration.
 Slowness UpdateSlowness(Slowness slowness, Duration latency,
                         std::span<const AlternativeLatency> alternatives, Duration margin,
-                        TimePoint now);
+                        TimePoint now, size_t min_faster_count = 2);
 
 }  // namespace waybill

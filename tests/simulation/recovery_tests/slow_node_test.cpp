@@ -109,6 +109,31 @@ TEST_F(WriterRoleTest, ASharedSlowdownMovesNoRole) {
   }
 }
 
+using SlowNodeBesideDownPeerTest = testing::TestWithParam<SlownessKind>;
+
+TEST_P(SlowNodeBesideDownPeerTest, GivesUpTheWriterRole) {
+  LatencyFixture cluster(GetSeed(), /*gateway_count=*/1);
+  cluster.GetReplica(2).process.Crash();
+  cluster.StartLoad(10ms, 2);
+  cluster.MeasureLatencies(kMeasuredDuration);
+  ASSERT_EQ(cluster.GetWriterName(), cluster.GetReplica(0).GetName());
+  Server& node = cluster.GetReplica(0);
+  node.process.SetSlowness(GetParam().slowness);
+  cluster.MeasureLatencies(kMeasuredDuration);
+  EXPECT_EQ(cluster.GetWriterName(), cluster.GetReplica(1).GetName());
+  EXPECT_THAT(cluster.ListSlowNodes(), ElementsAre(Pair(node.GetName(), GetParam().stage)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SlowNodeBesideDownPeerTest,
+                         testing::Values(kKinds[0], kKinds[1], kKinds[4], kKinds[5]),
+                         [](const auto& info) { return std::string(info.param.name); });
+
+TEST_F(WriterRoleTest, TwoReplicasWithoutFaultsMoveNoRole) {
+  GetReplica(2).process.Crash();
+  StartLoad(100ms, 2);
+  ExpectStableRoles(9min);
+}
+
 TEST_F(WriterRoleTest, ASlowNodeGetsItsRoleBackOnlyAfterItsProbation) {
   StartLoad(50ms, 2);
   Server& node = GetReplica(0);
