@@ -201,7 +201,8 @@ Task<bool> OperationDriver::ReplanOperation(uint64_t operation_id) {
   const proto::Operation operation = found->second;
   const SharedTopology topology = state_.GetTopology();
   const StatusOr<StepList> plan = co_await RunPlanner(MakeView(), operation.spec(), operation_id);
-  std::optional<proto::TopologyCommand> command = MakeReplanCommand(*topology, operation, plan);
+  std::optional<proto::TopologyCommand> command =
+      MakeReplanCommand(*topology, operation, plan, runtime_.clock.GetWallTimeUs());
   if (!command) co_return false;
   co_return co_await SubmitCommand(*std::move(command));
 }

@@ -8,7 +8,8 @@ namespace waybill {
 
 // A cluster is even if each node's load is within this fraction of its target.
 inline constexpr double kEvenLoadTolerance = 0.10;
-// Keeps the operation within OperationTable::kMaxOperationSize. Another rebalance does the rest.
+// Keeps the operation within OperationTable::kMaxOperationSize. The operation plans the rest
+// afterwards.
 inline constexpr size_t kMaxRebalanceStepCount = 3500;
 
 // The load of each node, by id, in the most even layout that the racks allow. It is the mean unless

@@ -2,9 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/move_step.h"
 #include "coordinator/operations/operation_queries.h"
+#include "coordinator/operations/rebalance_planner.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -13,6 +17,14 @@ namespace {
 constexpr size_t kMaxCommandCount = 4;
 // An operation fails after this many new plans and rolled back moves.
 constexpr uint32_t kMaxRetryCount = 32;
+
+// Whether a rebalance has done all steps of a plan that kMaxRebalanceStepCount may have truncated.
+// Such a plan can be shorter, because it omits the intermediate nodes of a replica.
+bool NeedsAnotherPlan(const proto::Operation& operation) {
+  return operation.spec().kind() == proto::OPERATION_KIND_REBALANCE &&
+         size_t(operation.steps_size()) >= kMaxRebalanceStepCount / 4 &&
+         std::ranges::all_of(operation.steps(), &proto::OperationStep::is_done);
+}
 
 void RecordSuccession(const Topology& topology, const proto::ShardChange& change,
                       proto::Operation& operation) {
@@ -142,8 +154,11 @@ class Scheduler {
       return true;
     }
     const bool has_pending_steps = std::ranges::any_of(operation.steps(), IsPending);
-    if (!has_started_steps && !has_pending_steps &&
-        !HasReplicasToEvacuate(view_, operation.spec())) {
+    if (NeedsAnotherPlan(operation) && operation.retry_count() <= kMaxRetryCount) {
+      SetActivity(operation, "planning further steps");
+      schedule_.outdated_operation_ids.push_back(operation.id());
+    } else if (!has_started_steps && !has_pending_steps &&
+               !HasReplicasToEvacuate(view_, operation.spec())) {
       FinishOperation(operation, proto::OPERATION_STATE_DONE);
     } else if (operation.retry_count() > kMaxRetryCount) {
       if (proto::TopologyCommand* command = AddCommand(operation)) {
@@ -350,7 +365,8 @@ void FailOperation(proto::Operation& operation, std::string_view error) {
 
 std::optional<proto::TopologyCommand> MakeReplanCommand(const Topology& topology,
                                                         const proto::Operation& operation,
-                                                        const StatusOr<StepList>& plan) {
+                                                        const StatusOr<StepList>& plan,
+                                                        int64_t wall_time_us) {
   proto::TopologyCommand command = MakeCommand(topology, operation);
   proto::Operation& updated = *command.mutable_operation();
   if (!plan.ok()) {
@@ -359,12 +375,21 @@ std::optional<proto::TopologyCommand> MakeReplanCommand(const Topology& topology
     FailOperation(updated, GetMessage(plan.status()));
     return command;
   }
+  if (NeedsAnotherPlan(operation) && plan->empty()) {
+    updated.set_state(proto::OPERATION_STATE_DONE);
+    updated.set_finish_time_us(wall_time_us);
+    return command;
+  }
   StepList pending_steps;
   updated.clear_steps();
   for (const proto::OperationStep& step : operation.steps()) {
     (IsPending(step) ? pending_steps.emplace_back() : *updated.add_steps()) = step;
   }
   if (std::ranges::equal(pending_steps, *plan, {}, GetStepKey, GetStepKey)) return std::nullopt;
+  if (auto& steps = *updated.mutable_steps();
+      steps.size() + plan->size() > kMaxRebalanceStepCount) {
+    steps.erase(std::remove_if(steps.begin(), steps.end(), std::not_fn(IsInProgress)), steps.end());
+  }
   updated.mutable_steps()->Add(plan->begin(), plan->end());
   updated.set_retry_count(updated.retry_count() + 1);
   return command;

@@ -26,9 +26,11 @@ OperationSchedule ScheduleOperations(const ClusterView& view, int64_t wall_time_
 void FailOperation(proto::Operation& operation, std::string_view error);
 
 // The command that gives an outdated operation the pending steps in plan, or makes it fail if plan
-// is a refusal. nullopt if the operation should wait instead.
+// is a refusal. A rebalance that needs no further step is done. nullopt if the operation should
+// wait instead.
 std::optional<proto::TopologyCommand> MakeReplanCommand(const Topology& topology,
                                                         const proto::Operation& operation,
-                                                        const StatusOr<StepList>& plan);
+                                                        const StatusOr<StepList>& plan,
+                                                        int64_t wall_time_us);
 
 }  // namespace waybill

@@ -130,7 +130,7 @@ bool OperationModel::AppendNextCommand() {
   for (const uint64_t id : schedule.outdated_operation_ids) {
     const proto::OperationSpec& spec = GetOperation(id).spec();
     const StatusOr<StepList> plan = PlanSteps(spec, ProjectLayout(view, spec, id));
-    if (auto command = MakeReplanCommand(GetTopology(), GetOperation(id), plan)) {
+    if (auto command = MakeReplanCommand(GetTopology(), GetOperation(id), plan, 2)) {
       schedule.commands.push_back(*std::move(command));
     }
   }

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "coordinator/operations/operation_queries.h"
+#include "coordinator/operations/rebalance_planner.h"
 #include "unit/coordinator/operation_model.h"
 
 namespace waybill {
@@ -31,6 +32,30 @@ void ExpectEvenLoad(OperationModel& model) {
     const double expected_load = layout.GetNodes()[id].is_drained ? 0 : 1;
     EXPECT_NEAR(layout.GetLoad(id) / layout.ComputeMeanLoad(), expected_load, 0.1) << id;
   }
+}
+
+TEST(SchedulerTest, RebalanceContinuesAfterAPlanOfTheGreatestSize) {
+  OperationModel model(4, 6, 6);
+  const uint64_t id = model.SubmitOperation(MakeSpec(OPERATION_KIND_REBALANCE)).value();
+  proto::TopologyCommand command = MakeCommand(model.GetTopology(), model.GetOperation(id));
+  proto::OperationStep step = command.operation().steps(0);
+  step.set_is_done(true);
+  command.mutable_operation()->clear_steps();
+  for (size_t count = 0; count < kMaxRebalanceStepCount; ++count) {
+    *command.mutable_operation()->add_steps() = step;
+  }
+  model.AppendCommand(command);
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(id).state(), OPERATION_STATE_DONE);
+  ExpectEvenLoad(model);
+
+  // An even cluster needs no further plan.
+  command.mutable_operation()->clear_id();
+  command.set_expected_topology_version(model.GetTopology().GetVersion());
+  const uint64_t second_id = model.AppendCommand(command);
+  model.RunUntilIdle();
+  EXPECT_EQ(model.GetOperation(second_id).state(), OPERATION_STATE_DONE);
+  EXPECT_NE(model.GetOperation(second_id).finish_time_us(), 0);
 }
 
 TEST(SchedulerTest, MergeFailsIfOneOfItsShardsIsSplitMeanwhile) {
