@@ -11,7 +11,7 @@
 - **Cost:** Further scans after an empty result in version 1. A condition on another spelling of
   `event_time` no longer narrows the parts that are read. A replica of an older release still gives its
   old answer.
-- **Test:** `test_query_names.py`.
+- **Test:** `test_query_names.py`, `LaggingReplicaCausesNoRefusalOfAFieldName`.
 - **Follow-up:** A second tester found that a sum over numeric strings was still null in version 1, and
   that before version 3 a condition on `Event_Time` depended on the replica's release. Both now get a 400;
   the latter costs a count before the query.

@@ -9,4 +9,7 @@
   last heard that it lacks parts, it cannot have been promoted, and the agreement omits it.
 - **Cost:** One heartbeat before a promotion, and cluster version 3. A seed that was already complete, or
   that some replica has not heard from since its own start, is still needed.
+- **Why those remain:** Such a seed may have been promoted unknown to the three others, if they are cut off
+  from it and from the coordinators. It can then seed and witness a fifth replica, and acknowledge writes
+  with it. The three see the same as if it were down, so an answer without it could be stale.
 - **Test:** `test_reads_continue_while_a_seed_is_down`.

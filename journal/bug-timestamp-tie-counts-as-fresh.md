@@ -6,4 +6,4 @@
 - **Cause:** A sync that was sent at the timestamp of a read's arrival counted as sent after it.
 - **Fix:** The sync must be strictly later.
 - **Cost:** With such a clock, a strong read waits for the next tick.
-- **Test:** None of its own; the simulator's reads take the changed path.
+- **Test:** `SyncAtTheTimestampOfAStrongReadDoesNotConfirmIt`.

@@ -35,6 +35,7 @@ class MemoryStore {
   std::optional<HashRange> unavailable_range;
   Duration delay{};
   LogIndex manifest_version = 0;  // 0 as from an older release.
+  bool is_lagging = false;        // Only a strong read then sees any row.
   size_t max_latest_count = SIZE_MAX;
   proto::ReadOptions last_options;
 
@@ -62,6 +63,7 @@ class MemoryStore {
 
   std::vector<RowView> SelectRows(const proto::ReadOptions& options, HashRange hashes) {
     last_options = options;
+    if (is_lagging && options.consistency() != proto::CONSISTENCY_STRONG) return {};
     const TimeRange times =
         options.has_time_range() ? FromProto(options.time_range()) : TimeRange{};
     std::vector<RowView> selected;

@@ -78,6 +78,15 @@ TEST_F(ReadContinuationTest, ExportPagesOfAShardNeverGoBack) {
   ExpectNewestVersionRequired();
 }
 
+TEST_F(ReadContinuationTest, LaggingReplicaCausesNoRefusalOfAFieldName) {
+  SetClusterVersion(kMaxClusterVersion);
+  const std::string query = R"({"where":{"second":1},"aggregates":["count"]})";
+  EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", query), 400), HasSubstr("time buckets"));
+  ParseBody(IngestLines(MakeLines(6, 1)));  // store_ counts every row as having every field.
+  store_.is_lagging = true;
+  EXPECT_EQ(SendPost("/v1/query", query).result_int(), 200);
+}
+
 TEST_F(ReadContinuationTest, TimeoutCoversTheCheckOfFieldNames) {
   store_.delay = 400ms;
   const std::string query = R"({"where":{"a":1},"aggregates":["count"],"timeout_ms":700})";

@@ -492,5 +492,23 @@ TEST_F(SeedingTest, InsertPartOnAHungDiskDoesNotHoldItsRequest) {
   EXPECT_LT(nodes_[0]->GetTime() - start_time, 1min);
 }
 
+TEST_F(SeedingTest, SyncAtTheTimestampOfAStrongReadDoesNotConfirmIt) {
+  StartDonors(1, kMiB);
+  Replica& replica = nodes_[0]->GetReplicas().front();
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  const TimePoint sync_time = nodes_[0]->GetTime();
+  replica.GetState().MarkCurrent(sync_time);
+  std::optional<Status> status;
+  TaskScope read;
+  read.Spawn(World::StoreResult(replica.WaitUntilFresh(options), status));
+  ASSERT_EQ(nodes_[0]->GetTime(), sync_time);
+  world_.RunFor(1ms);
+  EXPECT_EQ(status, std::nullopt);
+  replica.GetState().MarkCurrent(nodes_[0]->GetTime());
+  world_.RunFor(1ms);
+  EXPECT_EQ(status, OkStatus());
+}
+
 }  // namespace
 }  // namespace waybill
