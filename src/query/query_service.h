@@ -21,7 +21,7 @@ class QueryService {
   // Below the read lane's thread count, so that a live transfer always finds a thread.
   static constexpr size_t kLookupSlotCount = 8;
   // A lookup with more bytes of rows starts again, in one of kLargeLookupSlotCount slots.
-  static constexpr size_t kMaxSmallResponseBytes = 512 * kKiB;
+  static constexpr size_t kMaxSmallResponseBytes = kMiB;
   static constexpr size_t kLargeLookupSlotCount = 2;
 
   QueryService(Runtime& runtime, SnapshotProvider& snapshots);
