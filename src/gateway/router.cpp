@@ -183,22 +183,24 @@ Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t h
 
 // Such an appender calls every coordinator up for 2 s after its takeover.
 Task<> Router::ProbeCoordinators(proto::ClusterStatusResponse& status) {
-  const auto probe = [&](const proto::Process& process) -> Task<> {
-    const auto identity = co_await CallNode(
-        kIdentifyProcessMethod, process, proto::IdentifyProcessRequest(), kCoordinatorProbeTimeout);
-    if (identity.ok() || absl::IsUnimplemented(identity.status())) co_return;
-    proto::CoordinatorStatus& coordinator = *status.add_coordinators();
-    coordinator.set_coordinator_id(process.id());
-    coordinator.set_is_unknown(true);
-  };
   TaskGroup calls;
   for (const proto::Process& process : status.topology().processes()) {
     if (process.role() == proto::ROLE_COORDINATOR &&
         std::ranges::count(status.down_coordinator_ids(), process.id()) == 0) {
-      calls.Spawn(probe(process));
+      calls.Spawn(ProbeCoordinator(process, status));
     }
   }
   co_await calls.WaitForAll();
+}
+
+Task<> Router::ProbeCoordinator(const proto::Process& process,
+                                proto::ClusterStatusResponse& status) {
+  const auto identity = co_await CallNode(
+      kIdentifyProcessMethod, process, proto::IdentifyProcessRequest(), kCoordinatorProbeTimeout);
+  if (identity.ok() || absl::IsUnimplemented(identity.status())) co_return;
+  proto::CoordinatorStatus& coordinator = *status.add_coordinators();
+  coordinator.set_coordinator_id(process.id());
+  coordinator.set_is_unknown(true);
 }
 
 Status Router::CheckRouting() const {

@@ -52,6 +52,7 @@ class Router {
   // Asks the node named node_name, or any replica if it is empty.
   Task<StatusOr<proto::ListPartsResponse>> ListParts(ShardId shard_id, std::string node_name);
 
+  const Status& GetIsolationError() const { return watcher_.GetIsolationError(); }
   // Why load balancers should avoid this node although it has caught up, or OK.
   Status CheckRouting() const;
   const SharedTopology& GetTopology() const { return topology_; }
@@ -99,6 +100,7 @@ class Router {
 
   // Marks the coordinators that do not answer as unknown, for an appender of release 1.
   Task<> ProbeCoordinators(proto::ClusterStatusResponse& status);
+  Task<> ProbeCoordinator(const proto::Process& process, proto::ClusterStatusResponse& status);
 
   Clock& clock_;
   RpcClient& rpc_;
