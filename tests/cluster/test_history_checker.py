@@ -11,6 +11,7 @@ from harness.history import (
     QuorumOutage,
     Read,
     ReplicaSnapshot,
+    ServiceInterval,
     Write,
 )
 from harness.mock_server import format_response, serve_responses
@@ -222,6 +223,31 @@ def test_error_response(exchange, expected_rule):
 )
 def test_response_to_a_resent_event(exchange, expected_rule):
     assert find_rules(Write([FIRST], exchange)) == {expected_rule} - {None}
+
+
+@pytest.mark.parametrize(
+    ("other_start_time", "expected_rules"),
+    [(19, set()), (20.05, set()), (21, {"new_event_counted_as_duplicate"})],
+)
+def test_duplicate_needs_another_request(other_start_time, expected_rules):
+    other_write = Write([SECOND_TIE], make_exchange(other_start_time, None))
+    writes = make_write(20, [SECOND_TIE], "v3", inserted=0), other_write
+    final_events = [FIRST, SECOND, SECOND_TIE, OTHER]
+    assert find_rules(*writes, final_events=final_events, has_exact_counts=True) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("interval", "expected_rule"),
+    [
+        (ServiceInterval("node-0", [SECOND], 9, 21), None),
+        (ServiceInterval("node-0", [SECOND], 11, 21), "refused_with_quorum"),
+        (ServiceInterval("node-0", [SECOND, OTHER], 0, 21), "refused_with_quorum"),
+        (ServiceInterval("node-1", [SECOND], 9, 21), "refused_with_quorum"),
+    ],
+)
+def test_service_interval(interval, expected_rule):
+    refused_write = Write([SECOND], make_exchange(20, 503, error=RETRYABLE_ERROR))
+    assert find_rules(refused_write, service_intervals=[interval]) == {expected_rule} - {None}
 
 
 def test_invalid_batch_saves_nothing():

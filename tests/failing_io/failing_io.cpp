@@ -61,9 +61,13 @@ extern "C" int open(const char* path, int flags, ...) {
 extern "C" ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset,
                            int flags) {
   static const auto kNext = reinterpret_cast<decltype(&preadv2)>(dlsym(RTLD_NEXT, "preadv2"));
-  return ShouldFail("read", GetPath(descriptor).c_str())
-             ? -1
-             : kNext(descriptor, buffers, count, offset, flags);
+  const std::filesystem::path path = GetPath(descriptor);
+  // An event loop reads with this flag, and the kernel then never waits for the disk.
+  if ((flags & RWF_NOWAIT) != 0 && FindError("read", path.c_str()) == 0) {
+    errno = EAGAIN;
+    return -1;
+  }
+  return ShouldFail("read", path.c_str()) ? -1 : kNext(descriptor, buffers, count, offset, flags);
 }
 
 extern "C" int fdatasync(int descriptor) {

@@ -15,3 +15,5 @@ waybill_add_variant(no_segment_sync no_uring_sync no_segment_sync)
 waybill_add_variant(no_part_sync no_merge_output_sync no_fetched_part_sync)
 # For tests/cluster/test_backup_faults.py.
 waybill_add_variant(recreated_download recreated_download no_publish_lock)
+# For tests/cluster/test_random_lasting_faults.py.
+waybill_add_variant(long_staleness long_staleness)

@@ -94,11 +94,14 @@ class HistoryChecker:
         self.violations.append(Violation(rule, message))
 
     def check_all(self):
-        for write in self.history.writes:
+        for write_index, write in enumerate(self.history.writes):
             self.check_write(write)
+            if self.history.has_exact_counts and write.is_valid:
+                self.check_inserted_count(write_index, write)
         for read in self.reads:
             self.check_read(read)
         self.check_quorum_outages()
+        self.check_service_intervals()
         self.check_quarantine()
         self.check_final_state()
         return self.violations
@@ -141,6 +144,20 @@ class HistoryChecker:
                 f"{len(acknowledged_events)} events were acknowledged, at most {new_event_count} "
                 f"of them new: {describe_exchange(exchange)}",
             )
+
+    def check_inserted_count(self, write_index, write):
+        """An event that no other request can have saved is not a duplicate."""
+        exchange = write.exchange
+        new_event_count = sum(
+            all(
+                self.history.writes[index].exchange.start_time > exchange.end_time
+                for index in self.facts[event].write_indexes - {write_index}
+            )
+            for event in set(write.list_acknowledged_events())
+        )
+        if exchange.body.get("inserted", 0) < new_event_count:
+            message = f"at least {new_event_count} events were new: {describe_exchange(exchange)}"
+            self.report_violation("new_event_counted_as_duplicate", message)
 
     def find_requirement(self, read, event):
         """Return the rule that requires read to see event, or None."""
@@ -356,6 +373,19 @@ class HistoryChecker:
                         message = f"{event.text} in {describe_exchange(exchange)}"
                         self.report_violation("acknowledged_without_quorum", message)
                         break
+
+    def check_service_intervals(self):
+        for interval in self.history.service_intervals:
+            exchanges = [
+                write.exchange
+                for write in self.history.writes
+                if (write.exchange.node_name, write.events) == (interval.node_name, interval.events)
+                and interval.start_time <= write.exchange.start_time <= interval.end_time
+            ]
+            if all(exchange.status_code != 200 for exchange in exchanges):
+                responses = list(map(describe_exchange, exchanges[-1:]))
+                message = f"{interval.node_name} saved none of {len(exchanges)} writes: {responses}"
+                self.report_violation("refused_with_quorum", message)
 
     def check_quarantine(self):
         previous_digests = {}

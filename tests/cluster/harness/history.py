@@ -92,6 +92,16 @@ class QuorumOutage:
 
 
 @dataclasses.dataclass
+class ServiceInterval:
+    """An interval in which node_name was healthy, and reached a quorum of every shard."""
+
+    node_name: str
+    events: list[Event]  # A batch with an event of each shard, which was sent to it repeatedly.
+    start_time: float
+    end_time: float
+
+
+@dataclasses.dataclass
 class QuarantineSnapshot:
     """The content digest of each quarantine entry of a node, by file name."""
 
@@ -115,9 +125,12 @@ class History:
     writes: list[Write] = dataclasses.field(default_factory=list)
     reads: list[Read] = dataclasses.field(default_factory=list)
     quorum_outages: list[QuorumOutage] = dataclasses.field(default_factory=list)
+    service_intervals: list[ServiceInterval] = dataclasses.field(default_factory=list)
     quarantine_snapshots: list[QuarantineSnapshot] = dataclasses.field(default_factory=list)
     notes: list[tuple[float, str]] = dataclasses.field(default_factory=list)
     has_older_release: bool = False  # Releases 1 and 2 may answer a page from an older version.
+    # No replica restarts, splits or merges, which would lose its record of who inserted an event.
+    has_exact_counts: bool = False
     # The state at the end.
     replica_snapshots: list[ReplicaSnapshot] = dataclasses.field(default_factory=list)
     manifest_row_count: int | None = None  # None if the cluster also holds unrecorded events.

@@ -11,7 +11,14 @@ from pathlib import Path
 
 from harness.checker import find_violations, summarize_violations
 from harness.disk_faults import compute_digest, read_quarantine_digests
-from harness.history import History, QuarantineSnapshot, QuorumOutage, Read, ReplicaSnapshot
+from harness.history import (
+    History,
+    QuarantineSnapshot,
+    QuorumOutage,
+    Read,
+    ReplicaSnapshot,
+    ServiceInterval,
+)
 from harness.recording_client import RecordingClient
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from harness.workload import END_TIME, FIRST_TIME, Workload, hash_shipment_id
@@ -135,6 +142,9 @@ class RecordedLoad:
                 )
         return events
 
+    def make_events_of_every_shard(self):
+        return [self.make_events(1, index)[0] for index in range(len(self.shards))]
+
     def save_events(self, events, node_name=None):
         """Send events until a 200, and return that Write."""
 
@@ -188,6 +198,17 @@ class RecordedLoad:
 
         wait_until(has_served, f"writes and reads on shards {expected_shards}", timeout_seconds)
         self.record_quarantine()
+
+    def expect_writes_through(self, node_names):
+        """Write to every shard through each node, until a 200 or the timeout."""
+        for name in node_names:
+            events, start_time = self.make_events_of_every_shard(), time.monotonic()
+            while time.monotonic() < start_time + TIMEOUT_SECONDS:
+                if self.post_events(name, events).exchange.status_code == 200:
+                    break
+                time.sleep(WRITE_INTERVAL_SECONDS)
+            interval = ServiceInterval(name, events, start_time, time.monotonic())
+            self.history.service_intervals.append(interval)
 
     @contextlib.contextmanager
     def expect_quorum_outage(self, shard_indexes):
