@@ -8,6 +8,11 @@ Found by an independent model tester.
   holders keep those receipts for 15 s. A request that finds only duplicates asks for its receipt in the
   confirmation that it needs anyway, whose quorum includes a holder. Counting every duplicate that is newer than
   the request was rejected: two clients with the same events would both count them.
-- **Cost.** About 14 bytes per request in each replicated part, and no further message. Receipts are in memory, so a
-  split, a restart or an older release between two attempts still gives the old count.
-- **Test.** `WriteCountTest`.
+- **Cost.** About 14 bytes per request in each replicated part, and no further message. Receipts are in memory, so an
+  older release, or a restart of both holders between two attempts, still gives the old count.
+- **Splits and shard merges.** A new shard inherits the receipts of its predecessors. A receipt cannot be divided
+  between two halves, so if they report duplicates, the gateway repeats one shipment's rows with the original id and
+  moves the receipt's count from `duplicates` to `inserted`. That costs one small request.
+- **One commit group.** A later tester found that a repetition could join its first attempt's group, and so find no
+  stored row. Every request that inserts nothing now looks for its receipt.
+- **Test.** `WriteCountTest`, `RepeatedWriteCountTest`.

@@ -233,28 +233,43 @@ Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
       if (shard.has_failed) {
         batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
       } else {
-        co_await WritePiece(batch, shard, {piece, shard.hash_range});
+        uint64_t duplicate_count = 0;
+        co_await WritePiece(batch, shard, {piece, shard.hash_range}, duplicate_count);
       }
       shard.lease->ReleaseBytes(piece.byte_count);
     }
   }
 }
 
-Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows) {
+Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows,
+                               uint64_t& duplicate_count) {
   WriteResult& result = batch.result;
-  const auto response = co_await SendRows(*batch.rows, rows, shard);
+  const uint64_t write_id = runtime_.random() | 1;
+  const auto response = co_await SendRows(*batch.rows, rows, shard, write_id);
   if (response.ok()) {
     result.inserted_count += response->inserted_count();
     result.duplicate_count += response->duplicate_count();
+    duplicate_count += response->duplicate_count();
     result.has_client_writes |= response->has_client_writes();
     result.token_index = std::max(result.token_index, response->version());
   } else if (IsMisrouted(response.status())) {
+    uint64_t split_duplicate_count = 0;
     TaskGroup writes;
     for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
       if (!batch.rows->HasRows(rows.piece, range)) continue;
-      writes.Spawn(WritePiece(batch, shard, {rows.piece, range}));
+      writes.Spawn(WritePiece(batch, shard, {rows.piece, range}, split_duplicate_count));
     }
     co_await writes.WaitForAll();
+    // An attempt may have committed in the shard that was split.
+    if (split_duplicate_count > 0 && !shard.has_failed) {
+      const uint64_t inserted_count = std::min(
+          split_duplicate_count, co_await FetchInsertedCount(*batch.rows, rows, shard, write_id));
+      result.inserted_count += inserted_count;
+      result.duplicate_count -= inserted_count;
+      duplicate_count += split_duplicate_count - inserted_count;
+    } else {
+      duplicate_count += split_duplicate_count;
+    }
   } else {
     shard.has_failed = true;
     // An error that a retry cannot fix must reach the client.
@@ -263,11 +278,21 @@ Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows r
   }
 }
 
+// Repeats the rows of one hash, which no further split can divide.
+Task<uint64_t> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
+                                               ShardWrite& shard, uint64_t write_id) {
+  std::vector<uint32_t> indexes;
+  batch.AppendRowIndexes(rows.piece, rows.hash_range, indexes);
+  const uint64_t hash = batch.GetRows()[indexes.front()].GetHash();
+  const auto response = co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, write_id);
+  co_return response.ok() ? response->earlier_inserted_count() : 0;
+}
+
 Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
-                                                           PieceRows rows, ShardWrite& shard) {
+                                                           PieceRows rows, ShardWrite& shard,
+                                                           uint64_t write_id) {
   Clock& clock = runtime_.clock;
   Status last_error;
-  const uint64_t write_id = runtime_.random() | 1;
   for (Backoff backoff = kRoundBackoff;;) {
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const assignment,

@@ -79,11 +79,16 @@ class WriteRouter {
   Task<> LingerIfBusy();
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
-  // Adds the outcome of each of the rows to the batch's result.
-  Task<> WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows);
+  // Adds the outcome of each of the rows to the batch's result, and those of them that it counts as
+  // duplicates to duplicate_count too.
+  Task<> WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows,
+                    uint64_t& duplicate_count);
+  // How many of the rows, which are all stored, the attempts with write_id have inserted.
+  Task<uint64_t> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
+                                    ShardWrite& shard, uint64_t write_id);
   // Fails with a misrouted error only if the rows' range spans shards of the current topology.
   Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
-                                                ShardWrite& shard);
+                                                ShardWrite& shard, uint64_t write_id);
 
   // The last known writer and the other active replicas, then the leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;

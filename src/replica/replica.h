@@ -26,6 +26,7 @@ class Replica {
 
   ShardState& GetState() { return state_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
+  WriteReceipts& GetReceipts() { return writer_.GetCommitter().GetReceipts(); }
   size_t GetWriteQueueBytes() const { return writer_.GetAdmittedBytes(); }
   uint64_t ComputeMergeBacklogBytes() { return merger_.ComputeBacklogBytes(); }
 

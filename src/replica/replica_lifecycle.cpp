@@ -129,6 +129,11 @@ void ReplicaLifecycle::AddReplica(const proto::Shard& shard, ReplicaId replica_i
   if (!is_serving_) return;
   LogInfo("creating a replica", {{"shard", shard.id()}, {"replica", replica_id}});
   session_.RequestCurrentTime(context_.GetTime());
+  for (const std::shared_ptr<Replica>& other : unassigned_) {
+    if (std::ranges::count(shard.predecessor_ids(), other->GetState().GetShardId()) > 0) {
+      replica->GetReceipts().InheritParts(other->GetReceipts());
+    }
+  }
   const std::vector<Replica*> predecessors = FindPredecessors(shard);
   if (predecessors.empty()) {
     tasks_.Spawn(StartWhenCurrent(replica));

@@ -1,6 +1,7 @@
 #include "replica/write_receipts.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace waybill {
@@ -15,6 +16,13 @@ void WriteReceipts::AddPart(PartId id, std::vector<Receipt> receipts) {
   if (receipts.empty() || std::ranges::count(pending_parts_, id, &PartReceipts::id) > 0) return;
   pending_parts_.push_back({id, clock_.GetTime() + kReceiptLifetime, std::move(receipts)});
   UpdateParts();
+  if (!std::exchange(is_watching_, true)) tasks_.Spawn(WatchManifest());
+}
+
+void WriteReceipts::InheritParts(WriteReceipts& predecessor) {
+  predecessor.UpdateParts();
+  std::ranges::copy(predecessor.pending_parts_, std::back_inserter(pending_parts_));
+  std::ranges::copy(predecessor.committed_parts_, std::back_inserter(committed_parts_));
   if (!std::exchange(is_watching_, true)) tasks_.Spawn(WatchManifest());
 }
 

@@ -21,6 +21,8 @@ class WriteReceipts {
 
   // receipts count once the manifest has listed the part. Repeating a call has no further effect.
   void AddPart(PartId id, std::vector<Receipt> receipts);
+  // Copies the receipts of a replica whose shard a split or a merge has replaced with this one's.
+  void InheritParts(WriteReceipts& predecessor);
   // Returns 0 unless a part with rows of that request is known to have committed.
   uint64_t FindInsertedCount(uint64_t write_id);
 

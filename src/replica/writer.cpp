@@ -147,6 +147,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
     const uint64_t write_id = *inserted_count == 0 ? request.write_id() : 0;
     CO_ASSIGN_OR_RETURN(earlier_count,
                         co_await ConfirmDuplicates(*batch, checked_version, write_id));
+  } else if (*inserted_count == 0) {
+    // An earlier attempt of this request may have been in the same commit group.
+    earlier_count = committer_.GetReceipts().FindInsertedCount(request.write_id());
   }
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
   if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
@@ -160,6 +163,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   response.set_inserted_count(
       std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
   response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
+  response.set_earlier_inserted_count(earlier_count);
   response.set_version(state_.GetVersion());
   response.set_writer_node_id(context_.node_id);
   co_return response;
