@@ -11,9 +11,13 @@
 - **What failed:** The first fix asked a second replica after a quarter of the timeout. A second tester
   showed that queueing alone then doubled the load: 75 of 84 concurrent queries timed out, against none
   before. Elapsed time does not tell a fault from load; progress does.
-- **Cost:** A query that leaves a replica starts again on the next. A disk whose slices stay
+- **Later finds:** A replica whose syncs have marked its disk as slow now refuses a query that has that
+  limit. And a stall looked like a lack of memory, so with all disks slow the shards stalled one after
+  another; it now lifts the limit for the whole query, and leaves its concurrency alone.
+- **Cost:** A query that leaves a replica starts again on the next. A disk with no such mark whose slices stay
   below the limit is avoided only after a query has timed out on it: the gateway then asks the shard's
   other follower first for five minutes. Before that, such a disk cannot be told from a costly query.
 - **Test:** `LeavesTheReplicasWhoseDisksHang`, `WaitsForOneReplicaIfAllDisksAreSlow`,
   `LongQueryThatProgressesRunsOnOneReplica`, `ExportPageOvertakesAStalledReplica`,
-  `TimeoutCoversTheCheckOfFieldNames`, `AvoidsAReplicaOnWhichAQueryHasTimedOut`.
+  `TimeoutCoversTheCheckOfFieldNames`, `AvoidsAReplicaOnWhichAQueryHasTimedOut`,
+  `ReplicaWithASlowDiskAnswersOnlyIfNoOtherDoes`, `StallsOfAllDisksDoNotSerializeTheShards`.

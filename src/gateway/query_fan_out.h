@@ -108,7 +108,7 @@ class QueryRouter::FanOut {
     request.mutable_control()->set_query_id(call_id);
     request.mutable_control()->set_client_query_id(query_id_);
     request.mutable_control()->set_timeout_ms(uint32_t(timeout / 1ms));
-    if (call.has_stall_timeout) {
+    if (call.has_stall_timeout && has_stall_timeouts_) {
       const Duration stall_timeout = std::clamp(timeout_ / 8, kMinStallTimeout, kMaxStallTimeout);
       request.mutable_control()->set_stall_timeout_ms(uint32_t(stall_timeout / 1ms));
     }
@@ -135,6 +135,11 @@ class QueryRouter::FanOut {
     pending_calls_.erase(pending_call);
     call_finished_.NotifyAll();
     if (IsMisrouted(response.status())) co_return AddCalls(call);
+    if (IsStallError(response.status()) && std::exchange(call.has_stall_timeout, false)) {
+      // All disks may be slow, and each later call would then stall on every replica first.
+      has_stall_timeouts_ = false;
+      co_return AddCalls(call);
+    }
     if (absl::IsResourceExhausted(response.status()) && has_overlapped) {
       // The query's own calls may have taken the memory of a node with several shards.
       max_call_count_ = std::clamp<size_t>(pending_calls_.size(), 1, max_call_count_);
@@ -179,6 +184,7 @@ class QueryRouter::FanOut {
   std::deque<Reply> replies_;
   size_t reply_byte_count_ = 0;
   size_t result_byte_count_ = 0;
+  bool has_stall_timeouts_ = true;
   Status error_;
   Signal call_finished_;
   TaskScope calls_;

@@ -7,6 +7,7 @@
 
 #include "gateway/read_continuation.h"
 #include "gateway/routing.h"
+#include "query/query_scheduler.h"
 #include "query/read_context.h"
 #include "runtime/latency_estimate.h"
 
@@ -215,7 +216,8 @@ Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_i
       round.result = std::move(response);
       round.answering_node_id = node_id;
     }
-  } else if (!round.is_overloaded) {
+  } else if (!round.is_overloaded ||
+             (IsStallError(round.last_error) && absl::IsResourceExhausted(response.status()))) {
     round.last_error = response.status();
     round.is_overloaded = round.last_error.code() == StatusCode::kResourceExhausted;
   }

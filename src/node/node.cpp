@@ -254,6 +254,7 @@ class Node::Implementation {
                                  options_.data_directory, node_id_, incarnation_, guard});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
+    queries_.SetSlowDiskCheck([this] { return context_->slowness->HasSlowDisk(); });
     link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_,
                           *context_->slowness);
     disk_probe_.emplace(runtime_, options_.data_directory);

@@ -3,21 +3,27 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
+#include <string>
+#include <string_view>
 
 #include "query/query_job.h"
 
 namespace waybill {
 namespace {
 
+constexpr std::string_view kStallMessage = "the node's queries are waiting for its disk";
+
 uint64_t GetClientQueryId(const proto::QueryControl& control) {
   return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
 }
 
-Status MakeStallError() {
-  return absl::ResourceExhaustedError("the node's queries are waiting for its disk");
-}
-
 }  // namespace
+
+Status MakeStallError() { return absl::ResourceExhaustedError(std::string(kStallMessage)); }
+
+bool IsStallError(const Status& status) {
+  return absl::IsResourceExhausted(status) && GetMessage(status).ends_with(kStallMessage);
+}
 
 struct QueryScheduler::Slice {
   static constexpr TimePoint kNotStarted = TimePoint::min();

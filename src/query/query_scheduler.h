@@ -13,6 +13,9 @@ namespace waybill {
 // The retryable errors of a node that is at kMaxRunningQueryCount or at kQueryMemoryBytes.
 Status MakeQueryCountError();
 Status MakeQueryMemoryError();
+// The kResourceExhausted of a replica that leaves a query with a stall timeout to another one.
+Status MakeStallError();
+bool IsStallError(const Status& status);
 // For a client whose query has exceeded its timeout.
 Status MakeQueryTimeoutError(Duration timeout);
 

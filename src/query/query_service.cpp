@@ -227,6 +227,7 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   QueryInput input;
   CO_ASSIGN_OR_RETURN(input.time_range, ParseReadOptions(request.options()));
   CO_ASSIGN_OR_RETURN(input.hash_range, ParseHashRange(request));
+  if (request.control().stall_timeout_ms() > 0 && has_slow_disk_()) co_return MakeStallError();
   CO_ASSIGN_OR_RETURN(const auto slot, scheduler_.AdmitQuery(request.control()));
   CO_ASSIGN_OR_RETURN(input.filter, RowFilter::Create(request.filter()));
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(input.hash_range, request.options()));

@@ -33,6 +33,11 @@ class QueryService {
     lookup_observer_ = std::move(observer);
   }
 
+  // While has_slow_disk returns true, a query with a stall timeout is left to the other replicas.
+  void SetSlowDiskCheck(std::function<bool()> has_slow_disk) {
+    has_slow_disk_ = std::move(has_slow_disk);
+  }
+
   // The procedures. The service must outlive their tasks.
   Task<StatusOr<proto::TimelineResponse>> HandleTimeline(proto::TimelineRequest request,
                                                          RpcServer::Caller caller = {});
@@ -80,6 +85,7 @@ class QueryService {
   QueryScheduler scheduler_{runtime_};
   std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();
   std::function<void(Duration)> lookup_observer_;
+  std::function<bool()> has_slow_disk_ = [] { return false; };
 };
 
 }  // namespace waybill

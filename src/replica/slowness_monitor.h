@@ -32,6 +32,9 @@ class SlownessMonitor {
   void RecordCoordinatorRoundTrip(NodeId coordinator_id, Duration round_trip);
 
   bool IsSlow() const;
+  bool HasSlowDisk() const {
+    return stages_[proto::SLOW_STAGE_DISK].IsSlow(runtime_.clock.GetTime());
+  }
   bool IsOnProbation() const;
   // Zero if it is unknown.
   Duration GetRoundTrip(NodeId node_id) const;

@@ -27,12 +27,14 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   QueryNode(SimulatedProcess& process, FakeSnapshots& snapshots, const SharedTopology& topology)
       : base_(process.GetRuntime()), snapshots_(snapshots), topology_(topology) {
     service_.AddMethods(server_);
+    service_.SetSlowDiskCheck([this] { return has_slow_disk; });
     WAYBILL_CHECK(server_.Listen(process.GetName() + ":1").ok());
   }
 
   size_t request_count = 0;
   size_t slice_count = 0;
   Duration slice_delay{};
+  bool has_slow_disk = false;
   Status freshness_status;
 
  private:
@@ -377,6 +379,24 @@ TEST_F(QueryRouterTest, AvoidsAReplicaOnWhichAQueryHasTimedOut) {
   for (int round = 0; round < 12; ++round) timeout_count += int{!ComputeAggregates(request).ok()};
   EXPECT_EQ(timeout_count, 1);
   EXPECT_EQ(nodes_[0].request_count, 0) << "the writer";
+}
+
+TEST_F(QueryRouterTest, ReplicaWithASlowDiskAnswersOnlyIfNoOtherDoes) {
+  AddFilePart(1000);
+  nodes_[1].has_slow_disk = true;
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  for (int round = 0; round < 20; ++round) EXPECT_TRUE(ComputeAggregates(request).ok());
+  EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(0, 0, 20));
+  nodes_[0].freshness_status = nodes_[2].freshness_status = absl::UnavailableError("catching up");
+  EXPECT_EQ(ComputeAggregates(request).status(), OkStatus());
+}
+
+TEST_F(QueryRouterTest, StallsOfAllDisksDoNotSerializeTheShards) {
+  AddFilePart(1000);
+  SetShardCount(6);
+  UpdateGateway();
+  for (QueryNode& node : nodes_) node.slice_delay = 2s;
+  EXPECT_EQ(ComputeAggregates(MakeAggregateRequest({"status"}, {"count"})).status(), OkStatus());
 }
 
 TEST_F(QueryRouterTest, WaitsForOneReplicaIfAllDisksAreSlow) {
