@@ -48,10 +48,12 @@ Task<> DiskProbe::RunProbes(std::string path) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
     TaskScope timeout;
     timeout.Spawn(ReportTimeout(path));
-    SetResult(co_await RunOnWorker(runtime_.workers, Lane::kSync,
-                                   [&file_system = runtime_.file_system, path, file] {
-                                     return ProbeDisk(file_system, path, *file);
-                                   }));
+    Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync,
+                                         [&file_system = runtime_.file_system, path, file] {
+                                           return ProbeDisk(file_system, path, *file);
+                                         });
+    // A probe that has timed out is no evidence of a working disk.
+    if (!timeout.IsEmpty() || !result.ok()) SetResult(std::move(result));
   }
 }
 

@@ -72,6 +72,27 @@ TEST_P(SlowDiskTest, EquallySlowDisksKeepTheWriter) {
   ExpectAllEvents();
 }
 
+TEST_P(SlowDiskTest, DiskWhoseProbesEndLateStaysFailed) {
+  Server& node = *ListReplicas(0).back();
+  const NodeId node_id = Topology(topology_).FindProcessByName(node.GetName())->id();
+  const auto has_disk_error = [&] {
+    const proto::ClusterStatusResponse status = GetStatus(gateway_);
+    return !std::ranges::find(status.nodes(), node_id, &proto::NodeStatus::node_id)
+                ->health()
+                .disk_error()
+                .empty();
+  };
+  SetSyncDelay(node, 12s);
+  RunFor(8s);
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(has_disk_error()) << second;
+    RunFor(1s);
+  }
+  SetSyncDelay(node, 1ms);
+  RunFor(60s);
+  EXPECT_FALSE(has_disk_error());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowDiskTest, testing::Range<uint64_t>(1, 6));
 
 }  // namespace
