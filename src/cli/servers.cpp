@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
+#include <stop_token>
 #include <thread>
 
 #include "cli/addresses.h"
@@ -82,6 +83,22 @@ bool WaitForIdleWorkers(const EventLoop& loop) {
   return false;
 }
 
+// Ends the process unless the result is destroyed soon. The destructor of an event loop or an etcd
+// client waits for its name lookups, which cannot be cancelled.
+std::jthread StartExitTimer() {
+  return std::jthread([](const std::stop_token& stop_token) {
+    constexpr Duration kTimeout = 1s;
+    constexpr Duration kPollInterval = 5ms;
+    for (Duration elapsed{}; !stop_token.stop_requested(); elapsed += kPollInterval) {
+      if (elapsed >= kTimeout) {
+        FlushLog();
+        std::_Exit(EXIT_SUCCESS);
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  });
+}
+
 Status CheckNodeSecurity(const NodeConfig& config) {
   if (!config.http_certificate_path.empty() && !config.security.UsesTls()) {
     return absl::InvalidArgumentError("--http-cert needs --tls-dir");
@@ -139,6 +156,7 @@ Status RunNode(NodeConfig config) {
                                 {"data_dir", options.data_directory}});
   FitToDescriptorLimit(sysconf(_SC_OPEN_MAX), options);
 
+  std::jthread exit_timer;
   EventLoop loop;
   TlsReloader reloader(loop.GetRuntime());
   ASSIGN_OR_RETURN(
@@ -164,6 +182,7 @@ Status RunNode(NodeConfig config) {
     FlushLog();
     std::_Exit(EXIT_SUCCESS);
   }
+  exit_timer = StartExitTimer();
   return OkStatus();
 }
 
@@ -181,6 +200,7 @@ Status RunCoordinator(CoordinatorConfig config) {
            {"rpc_address", options.advertised_address},
            {"etcd", fmt::to_string(fmt::join(config.etcd_endpoints, ","))}});
 
+  std::jthread exit_timer;
   EventLoop loop(config.network_thread_count);
   TlsReloader reloader(loop.GetRuntime());
   ASSIGN_OR_RETURN(const auto tls,
@@ -206,6 +226,7 @@ Status RunCoordinator(CoordinatorConfig config) {
   StopOnSignal(loop, coordinator, stop_task, is_stopping);
   if (const Status status = coordinator.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
+  exit_timer = StartExitTimer();
   return OkStatus();
 }
 
