@@ -166,7 +166,7 @@ void ManifestChecker::ApplyProcess(const proto::Process& process) {
 
 void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit) {
   shard.version = edit.version();
-  if (!edit.losses().empty()) return ApplyAcceptedLoss(shard, edit);
+  if (!edit.losses().empty()) ApplyAcceptedLoss(shard, edit);
   if (edit.has_head()) {
     const Server* const previous_writer =
         std::exchange(shard.writer, FindNode(FromProto(edit.head()).GetCreator()));
@@ -183,6 +183,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
     }
   };
   for (const proto::PartId& id : edit.removed()) {
+    if (!edit.losses().empty() && FromProto(id) == withheld_part_) continue;
     const auto removed = shard.live_parts.extract(FromProto(id));
     if (removed.empty()) {
       return verdict_.ReportSafetyViolation("manifest",
@@ -233,8 +234,10 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
 
 void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit) {
   const auto removed = shard.live_parts.extract(withheld_part_);
-  if (removed.empty() || !edit.added().empty() || edit.removed_size() != 1 ||
-      FromProto(edit.removed(0)) != withheld_part_) {
+  const auto is_withheld = [this](const proto::PartId& id) {
+    return FromProto(id) == withheld_part_;
+  };
+  if (removed.empty() || std::ranges::none_of(edit.removed(), is_withheld)) {
     return verdict_.ReportSafetyViolation("accepted loss",
                                           "version {:#x} is not the removal of the lost part {}",
                                           log_index_, withheld_part_);

@@ -126,6 +126,7 @@ class ManifestChecker {
   // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
+  // Removes the withheld part. The edit may also have commits.
   void ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit);
   const CommittedPart* LoadPart(const ShardModel& shard, const ManifestEntry& entry,
                                 const ReplicaDisks& disks);
