@@ -11,5 +11,6 @@
   still takes the highest cutoff of any branch: nodes have deleted what is below it, so a lower one
   would show a part of those events again.
 - **Cost:** `set` takes about two heartbeats longer, and gives a 503 without such a majority. A node
-  with a full disk or an older release counts once it has received the change.
+  of an older release counts once it has received the change. At first a full one did too, although it
+  can overwrite a spare slot; now it counts only once it has (`FullDiskConfirmsOnlyWhatItHasStored`).
 - **Test:** `RetentionDriverTest.ChangeIsAcknowledgedOnlyAfterAMajorityHasStoredIt`.

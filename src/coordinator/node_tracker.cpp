@@ -130,9 +130,8 @@ Status NodeTracker::CheckRetentionIsStored(const Topology& topology) const {
     const Heartbeat* const heartbeat = FindRecentHeartbeat(process);
     if (process.role() != proto::ROLE_NODE || heartbeat == nullptr) return false;
     if (heartbeat->stored_retention_revision >= message.retention().revision()) return true;
-    // An older release reports only what it has received. A full disk can store nothing, and a
-    // shorter duration is the way to free it.
-    return (!heartbeat->stored_retention_revision || heartbeat->disk.is_full()) &&
+    // An older release reports only what it has received.
+    return !heartbeat->stored_retention_revision &&
            heartbeat->topology_version >= topology.GetVersion();
   };
   const auto has_quorum = [&](const proto::Shard& shard) {
@@ -148,7 +147,7 @@ Status NodeTracker::CheckRetentionIsStored(const Topology& topology) const {
   return MakeError(StatusCode::kResourceExhausted,
                    "the change is in effect, but a loss of etcd's data could undo it: it needs {} "
                    "nodes, among them two replicas of one shard, and {} have stored it; start the "
-                   "nodes that are down, and repeat the request",
+                   "nodes that are down, free the full disks, and repeat the request",
                    majority_size, node_count);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/log.h"
 #include "coordinator/retention_checks.h"
@@ -77,6 +78,7 @@ void RetentionDriver::ObserveCutoff() {
 Task<> RetentionDriver::RunLoop() {
   while (cutoff_us_ == kNoCutoff) co_await cutoff_changed_.Wait();
   while (true) {
+    ObserveBackups();
     Status status;
     if (appender_.CanChangeCluster()) status = co_await AdvanceCutoff();
     if (appender_.CanChangeCluster()) status.Update(co_await ExpireShards());
@@ -85,13 +87,23 @@ Task<> RetentionDriver::RunLoop() {
   }
 }
 
+void RetentionDriver::ObserveBackups() {
+  const bool was_held = std::exchange(is_held_, HasCopyingBackup(state_));
+  if (is_held_ && !was_held) hold_start_time_ = clock_.GetTime();
+  if (is_held_) hold_end_time_ = clock_.GetTime();
+}
+
 Task<Status> RetentionDriver::AdvanceCutoff() {
   const Duration elapsed_time = clock_.GetTime() - cutoff_time_;
   if (elapsed_time < ComputeAdvanceInterval(GetRetention())) co_return OkStatus();
-  if (HasCopyingBackup(state_) && !AreShardCutoffsHeld(state_)) co_return OkStatus();
+  // Otherwise the events that the shards keep for the backup would be lost despite a later `off`.
+  if (is_held_) co_return OkStatus();
+  const Duration held_time =
+      std::max(hold_end_time_, cutoff_time_) - std::max(hold_start_time_, cutoff_time_);
   CO_ASSIGN_OR_RETURN(const int64_t wall_time_us,
                       node_tracker_.EstimateWallTimeUs(*state_.GetTopology()));
-  const int64_t cutoff_us = ComputeNextCutoff(GetRetention(), wall_time_us, elapsed_time);
+  const int64_t cutoff_us =
+      ComputeNextCutoff(GetRetention(), wall_time_us, elapsed_time, held_time);
   if (cutoff_us == state_.GetTopology()->GetCutoff()) co_return OkStatus();
   proto::Retention retention = GetRetention();
   retention.set_cutoff_us(cutoff_us);
@@ -186,7 +198,9 @@ Task<StatusOr<proto::RetentionPlan>> RetentionDriver::PlanChange(int64_t duratio
     const bool is_regular_step =
         !IsShortened(current, planned) &&
         cutoff_us <= ComputeNextCutoff(current, TimeRange().last, Duration::max());
-    if (is_confirmed || !is_regular_step) RaiseCutoff(cutoff_us, planned);
+    // So is the time for which a backup has stopped the cutoff.
+    const bool is_deferred = !IsShortened(current, planned) && HasCopyingBackup(state_);
+    if (!is_deferred && (is_confirmed || !is_regular_step)) RaiseCutoff(cutoff_us, planned);
   }
   CO_RETURN_IF_ERROR(CheckCountsAreComplete(*state_.GetTopology(), plan));
   CO_RETURN_IF_ERROR(co_await CountExpiredRows(plan));

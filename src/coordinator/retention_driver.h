@@ -24,6 +24,7 @@ class RetentionDriver {
  private:
   const proto::Retention& GetRetention() const;
   Task<> RunLoop();
+  void ObserveBackups();
   Task<Status> AdvanceCutoff();
   Task<Status> ExpireShards();
   Task<Status> ChangeDuration(const proto::UpdateRetentionRequest& request,
@@ -44,6 +45,10 @@ class RetentionDriver {
   uint64_t epoch_ = 0;
   TimePoint cutoff_time_;
   Signal cutoff_changed_;
+  // When this process saw the current or the last backup copy. The cutoff then makes up that time.
+  bool is_held_ = false;
+  TimePoint hold_start_time_;
+  TimePoint hold_end_time_;
   TaskScope tasks_;
 };
 

@@ -31,12 +31,13 @@ Duration ComputeAdvanceInterval(const proto::Retention& retention) {
 }
 
 int64_t ComputeNextCutoff(const proto::Retention& retention, int64_t wall_time_us,
-                          Duration elapsed_time) {
+                          Duration elapsed_time, Duration held_time) {
   const int64_t cutoff_us = ReadCutoff(retention);
   if (retention.duration_us() == 0) return cutoff_us;
   // After a change to a longer duration the cutoff waits for months, which must not add up to one
   // large step.
-  const Duration counted_time = std::min(elapsed_time, 2 * ComputeAdvanceInterval(retention));
+  const Duration counted_time =
+      std::min(elapsed_time, 2 * ComputeAdvanceInterval(retention) + held_time);
   const int64_t max_step_us = counted_time / 1us * kMaxAdvancePercent / 100;
   return std::clamp(wall_time_us - retention.duration_us(), cutoff_us, cutoff_us + max_step_us);
 }

@@ -28,9 +28,10 @@ void RaiseCutoff(int64_t cutoff_us, proto::Retention& retention);
 Duration ComputeAdvanceInterval(const proto::Retention& retention);
 
 // The cutoff after an automatic advance, when retention has had its cutoff for elapsed_time on a
-// monotonic clock. Whatever wall_time_us is, it gains at most 10% on that clock.
+// monotonic clock. Whatever wall_time_us is, it gains at most 10% on that clock. held_time
+// is the share of elapsed_time for which a backup has stopped it.
 int64_t ComputeNextCutoff(const proto::Retention& retention, int64_t wall_time_us,
-                          Duration elapsed_time);
+                          Duration elapsed_time, Duration held_time = {});
 
 // How long a node lets expired rows stay in a part or a segment before it rewrites or removes the
 // file. With a day, a part of one UTC day expires as a whole, and is never rewritten.

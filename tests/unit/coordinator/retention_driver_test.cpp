@@ -32,6 +32,8 @@ class RetentionDriverTest : public CoordinatorFixture {
       request.set_wall_time_us(clock.GetWallTimeUs() + node_clock_errors_[node_id] / 1us);
       request.set_stored_retention_revision(unwritable_node_ids_.contains(node_id) ? 0
                                                                                    : GetRevision());
+      request.set_topology_version(log_state_.GetTopology()->GetVersion());
+      request.mutable_disk()->set_is_full(are_disks_full_);
       (co_await client_.Call(kSyncMethod, request)).IgnoreError();
     }
   }
@@ -73,6 +75,7 @@ class RetentionDriverTest : public CoordinatorFixture {
 
   std::set<NodeId> silent_node_ids_;
   std::set<NodeId> unwritable_node_ids_;
+  bool are_disks_full_ = false;
 };
 
 TEST_F(RetentionDriverTest, ShardsFollowTheTopologyAfterTheDelayAlsoAcrossATakeover) {
@@ -216,11 +219,32 @@ TEST_F(RetentionDriverTest, NoEventExpiresWhileABackupCopies) {
   cancellation.set_operation_id(StartBackup().id());
   EXPECT_THAT(TrySetDuration(1s).status().ToString(), HasSubstr("is a backup"));
   world_.RunFor(30s);
-  EXPECT_THAT(GetCutoffAge(), Le(113s));
   EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 10);
   ASSERT_EQ(CallAny(kCancelOperationMethod, cancellation).status(), OkStatus());
   world_.RunFor(5s);
+  EXPECT_THAT(GetCutoffAge(), Le(113s));
   EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 0);
+}
+
+TEST_F(RetentionDriverTest, LongerDurationDuringABackupSavesTheEventsThatHaveAgedMeanwhile) {
+  InsertPart(100s, 99s);
+  SetDuration(110s);
+  world_.RunFor(2s);
+  proto::CancelOperationRequest cancellation;
+  cancellation.set_operation_id(StartBackup().id());
+  world_.RunFor(30s);
+  for (const Duration duration : {110s, 111s, 0s}) EXPECT_TRUE(SetDuration(duration).is_applied());
+  ASSERT_EQ(CallAny(kCancelOperationMethod, cancellation).status(), OkStatus());
+  world_.RunFor(10s);
+  EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 10);
+}
+
+TEST_F(RetentionDriverTest, FullDiskConfirmsOnlyWhatItHasStored) {
+  SetDuration(1h);
+  are_disks_full_ = true;
+  EXPECT_TRUE(SetDuration(2h).is_applied());
+  unwritable_node_ids_ = {2, 3};
+  EXPECT_THAT(TrySetDuration(0s).status().ToString(), HasSubstr("1 have stored it"));
 }
 
 TEST_F(RetentionDriverTest, BackupIsNotDatedByAFastCoordinator) {
