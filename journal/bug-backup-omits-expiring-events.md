@@ -5,9 +5,8 @@
   events.
 - **Cause:** A copy follows the live manifest, from which expired parts disappear.
 - **Fix:** The shards' cutoffs stay while a backup copies, and a `set` that would delete events is
-  refused. The topology's cutoff goes on: it catches up at only 10%, so holding it would leave it behind
-  for good. The hold covers all shards, because a shard merge would pass one shard's cutoff to another.
+  refused. The topology's cutoff [stops too](bug-retention-off-during-backup.md). The hold covers all shards, because a shard merge would pass one shard's cutoff to another.
 - **Cost:** Expired events stay readable and on disk until the copy ends. With an older appender the gateway
-  refuses such a `set`, but nothing holds a standing retention; failing those backups on the nodes would leave a cluster with a retention without any backup
-  until its coordinators are upgraded.
+  refuses such a `set`, and the nodes [fail a backup](bug-backup-beside-older-releases.md) that a
+  standing retention has overtaken.
 - **Test:** `RetentionDriverTest.NoEventExpiresWhileABackupCopies`.

@@ -1,13 +1,18 @@
 #include "backup/backup_tasks.h"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
+#include "backup/part_upload.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
+#include "event/timestamp.h"
 #include "manifest/upgrade_rules.h"
 
 namespace waybill {
@@ -15,6 +20,8 @@ namespace {
 
 // Keeps a job far below its timeout on a slow file system, whatever the size of the backup.
 constexpr size_t kCheckedPartsPerJob = 256;
+// Between this node's wall clock and the time from which the coordinator derives the cutoff.
+constexpr int64_t kMaxClockSkewUs = 1min / 1us;
 
 // For a file that another node has written or read.
 Status AddMountHint(const Status& status) {
@@ -42,20 +49,82 @@ StagedParts GetStagedPartPolicy(const BackupTaskContext& context) {
   return HasRelease1Process(context, proto::ROLE_NODE) ? StagedParts::kKeep : StagedParts::kRemove;
 }
 
+// A backup is named after its start time.
+StatusOr<int64_t> ParseBackupTimeUs(const std::string& name) {
+  absl::Time time;
+  if (absl::ParseTime("%E4Y%m%dT%H%M%E*SZ", name, &time, nullptr)) return absl::ToUnixMicros(time);
+  return MakeError(StatusCode::kInvalidArgument, "the backup name {:?} is not a time", name);
+}
+
 Task<Status> CheckLock(const BackupTaskContext& context) {
   co_return AddMountHint(co_await RunOnDirectory(context, &CheckBackupLock));
 }
 
-// Checks that this node sees every manifest and part of descriptor.
+Task<StatusOr<proto::BackupManifest>> ReadManifest(const BackupTaskContext& context,
+                                                   proto::BackupManifestReference reference) {
+  co_return co_await RunOnDirectory(context, [reference](const auto& directory, const auto& name) {
+    return directory.ReadManifest(name, reference);
+  });
+}
+
+// Of a finished range.
+Task<StatusOr<proto::BackupManifest>> ReadRangeManifest(const BackupTaskContext& context) {
+  proto::BackupManifestReference reference;
+  *reference.mutable_hash_range() = context.response.range().hash_range();
+  reference.set_checksum(context.response.range().manifest_checksum());
+  return ReadManifest(context, std::move(reference));
+}
+
+// An older coordinator moves the cutoff during a backup, and nothing records where it was at the
+// start. So the backup must have the events that were within the retention duration then. A cutoff
+// that is ahead of its schedule is one of an earlier, shorter duration, and does not move.
+Status CheckNoEventExpired(const BackupTaskContext& context,
+                           const proto::BackupManifest& manifest) {
+  const int64_t duration_us = context.node.topology->GetMessage().retention().duration_us();
+  if (duration_us == 0 || manifest.cutoff_us() == kNoCutoff) return OkStatus();
+  ASSIGN_OR_RETURN(const int64_t start_time_us, ParseBackupTimeUs(context.name));
+  const int64_t expiry_time_us = manifest.cutoff_us() + duration_us;
+  // The name has whole milliseconds.
+  if (expiry_time_us < start_time_us + 1ms / 1us ||
+      expiry_time_us > context.node.runtime.clock.GetWallTimeUs() + kMaxClockSkewUs) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "a coordinator of an older release has let the events before {} expire while "
+                   "the backup ran; upgrade the coordinators, and repeat the backup",
+                   FormatTimestamp(manifest.cutoff_us()));
+}
+
+Task<Status> VerifyParts(const BackupTaskContext& context, const proto::BackupManifest& manifest) {
+  for (const proto::ManifestEntry& entry : manifest.entries()) {
+    const PartInfo part = FromProto(entry).part;
+    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context, part));
+    if (is_intact) continue;
+    co_return MakeError(StatusCode::kDataLoss,
+                        "{} is damaged or unreadable, and release 1 reuses such a file; upgrade "
+                        "the nodes or move the file away, and repeat the backup",
+                        context.directory.GetPartPath(part));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> VerifyRange(const BackupTaskContext& context) {
+  CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadRangeManifest(context));
+  co_return co_await VerifyParts(context, manifest);
+}
+
+// Checks that this node sees every manifest and part of request, and makes the checks that an older
+// coordinator omits.
 Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
-                                               const proto::BackupDescriptor& descriptor) {
+                                               const proto::BackupTaskRequest& request) {
+  const bool may_have_unverified_parts =
+      !request.are_reused_parts_verified() &&
+      context.node.topology->GetMessage().cluster_version() == kMinClusterVersion;
   proto::BackupTotals totals;
-  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
-    const auto read_manifest = [reference](const BackupDirectory& directory,
-                                           const std::string& name) {
-      return directory.ReadManifest(name, reference);
-    };
-    CO_ASSIGN_OR_RETURN(const auto manifest, co_await RunOnDirectory(context, read_manifest));
+  for (const proto::BackupManifestReference& reference : request.manifests()) {
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadManifest(context, reference));
+    if (!request.is_expiry_held()) CO_RETURN_IF_ERROR(CheckNoEventExpired(context, manifest));
+    if (may_have_unverified_parts) CO_RETURN_IF_ERROR(co_await VerifyParts(context, manifest));
     AddToTotals(manifest, totals);
     for (int index = 0; index < manifest.entries_size();) {
       std::vector<PartInfo> parts;
@@ -72,9 +141,14 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
   co_return totals;
 }
 
-Task<Status> CopyRange(const BackupTaskContext& context) {
+Task<Status> CopyRange(const BackupTaskContext& context, const proto::BackupTaskRequest& request) {
   CO_RETURN_IF_ERROR(co_await CheckLock(context));
   CO_RETURN_IF_ERROR(co_await BackUpRange(context));
+  // The commit may run on an older node.
+  if (!request.is_expiry_held()) {
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadRangeManifest(context));
+    CO_RETURN_IF_ERROR(CheckNoEventExpired(context, manifest));
+  }
   co_return co_await CheckLock(context);
 }
 
@@ -85,7 +159,7 @@ Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& 
   descriptor.set_start_time_us(request.start_time_us());
   *descriptor.mutable_manifests() = request.manifests();
   CO_RETURN_IF_ERROR(CheckCoverage(descriptor));
-  CO_ASSIGN_OR_RETURN(*descriptor.mutable_totals(), co_await CheckFiles(context, descriptor));
+  CO_ASSIGN_OR_RETURN(*descriptor.mutable_totals(), co_await CheckFiles(context, request));
   descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
   co_return descriptor;
 }
@@ -102,6 +176,23 @@ Task<Status> CommitBackup(const BackupTaskContext& context,
         return EndBackup(directory, name, staged_parts);
       };
   co_return AddMountHint(co_await RunOnDirectory(context, commit));
+}
+
+// No commit can publish the descriptor once the lock and the staged records are gone.
+Task<Status> AbortBackup(const BackupTaskContext& context) {
+  const auto abort = [staged_parts = GetStagedPartPolicy(context)](
+                         const BackupDirectory& directory,
+                         const std::string& name) -> StatusOr<std::optional<proto::BackupTotals>> {
+    RETURN_IF_ERROR(EndBackup(directory, name, staged_parts));
+    const auto descriptor = directory.ReadDescriptor(name);
+    if (!descriptor.ok()) return std::nullopt;
+    RETURN_IF_ERROR(directory.GetFileSystem().SyncDirectory(
+        directory.GetPath(BackupDirectory::kDescriptorsName)));
+    return descriptor->totals();
+  };
+  CO_ASSIGN_OR_RETURN(const auto totals, co_await RunOnDirectory(context, abort));
+  if (totals) *context.response.mutable_totals() = *totals;
+  co_return OkStatus();
 }
 
 Task<Status> BeginRestore(BackupTaskContext& context) {
@@ -176,14 +267,13 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
-      co_return co_await CopyRange(context);
+      co_return co_await CopyRange(context, request);
+    case proto::BACKUP_TASK_KIND_VERIFY_RANGE:
+      co_return co_await VerifyRange(context);
     case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
       co_return co_await CommitBackup(context, request);
     case proto::BACKUP_TASK_KIND_ABORT_BACKUP:
-      co_return co_await RunOnDirectory(context,
-                                        [staged_parts](const auto& directory, const auto& name) {
-                                          return EndBackup(directory, name, staged_parts);
-                                        });
+      co_return co_await AbortBackup(context);
     case proto::BACKUP_TASK_KIND_BEGIN_RESTORE:
       co_return co_await BeginRestore(context);
     case proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR:

@@ -51,7 +51,8 @@ Json RenderBackup(const proto::BackupProgress& progress) {
 }
 
 // Adds the members that only a backup or a restore has.
-void AddBackupMembers(const proto::Operation& operation, Json& result) {
+void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
+  const proto::Operation& operation = status.operation();
   const proto::BackupCounts& counts = operation.backup().counts();
   result["directory"] = operation.spec().directory();
   Json& details = result[std::string(GetKindName(operation.spec().kind()))] =
@@ -60,6 +61,7 @@ void AddBackupMembers(const proto::Operation& operation, Json& result) {
     details["copied_parts"] = counts.copied_part_count();
     details["reused_parts"] = counts.reused_part_count();
     details["reused_bytes"] = counts.reused_byte_count();
+    details["lookup_error"] = MakeOptionalText(status.backup_lookup_error());
   } else {
     details["inserted"] = counts.inserted_count();
     details["duplicates"] = counts.duplicate_count();
@@ -106,7 +108,7 @@ Json RenderOperation(const proto::OperationStatus& status) {
                  {"remaining_seconds", RenderRemainingSeconds(status)},
                  {"start_time", RenderOptionalTime(is_plan ? 0 : operation.start_time_us())},
                  {"finish_time", RenderOptionalTime(is_plan ? 0 : operation.finish_time_us())}};
-  if (operation.has_backup()) AddBackupMembers(operation, result);
+  if (operation.has_backup()) AddBackupMembers(status, result);
   return result;
 }
 

@@ -1,6 +1,9 @@
 #include "coordinator/operations/backup_ranges.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/operations/backup_status.h"
 #include "manifest/quorum.h"
@@ -83,6 +86,10 @@ BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
 
 Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& last_error) {
   const bool is_backup = request.kind() == proto::BACKUP_TASK_KIND_COPY_RANGE;
+  // The log does not say which node has finished a range.
+  if (client_.MakeView().GetTopology().GetMessage().cluster_version() == kMinClusterVersion) {
+    for (auto& [first_hash, range] : ranges_) range.may_be_from_release_1 = true;
+  }
   // Their staged files are gone already, so they must end before this backup verifies any part.
   if (is_backup) co_await DrainRelease1Nodes(ListAbortedBackups(client_.MakeView()));
   TaskScope tasks;
@@ -99,7 +106,52 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
         co_await client_.RunOnNode(id, MakeStopRequest(request.request_id()), last_error);
     CO_RETURN_IF_ERROR(AddContext(status, "a node with release 1 may still be copying a part"));
   }
-  co_return OkStatus();
+  co_return co_await VerifyReusedParts(std::move(request), last_error);
+}
+
+Task<Status> BackupRanges::VerifyReusedParts(proto::BackupTaskRequest request, Status& last_error) {
+  std::vector<proto::RangeProgress> ranges;
+  for (const auto& [first_hash, range] : ranges_) {
+    if (range.may_be_from_release_1 && range.report.counts().reused_part_count() > 0) {
+      ranges.push_back(range.report.range());
+    }
+  }
+  if (ranges.empty()) co_return OkStatus();
+  const size_t node_count = client_.ListUpgradedNodes().size();
+  if (node_count == 0) co_return co_await CheckIsFirstBackup(std::move(request), last_error);
+  request.set_kind(proto::BACKUP_TASK_KIND_VERIFY_RANGE);
+  TaskGroup tasks;
+  for (size_t index = 0; index < node_count; ++index) {
+    tasks.Spawn(VerifyRanges(request, index, ranges, last_error));
+  }
+  co_await tasks.WaitForAll();
+  co_return error_;
+}
+
+Task<> BackupRanges::VerifyRanges(proto::BackupTaskRequest request, size_t node_index,
+                                  std::vector<proto::RangeProgress>& ranges, Status& last_error) {
+  while (error_.ok() && !ranges.empty()) {
+    *request.mutable_range() = std::move(ranges.back());
+    ranges.pop_back();
+    error_.Update((co_await client_.RunOnUpgradedNode(request, node_index, last_error)).status());
+  }
+}
+
+// Then the reused parts are those of earlier attempts, which verified them as they wrote them.
+Task<Status> BackupRanges::CheckIsFirstBackup(proto::BackupTaskRequest request,
+                                              Status& last_error) {
+  const std::string name = std::exchange(*request.mutable_name(), "");
+  request.set_kind(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
+  const auto latest = co_await client_.RunOnAnyNode(request, last_error);
+  if (latest.ok() ? latest->name() == name
+                  : absl::StrContains(latest.status().message(), "has no complete backup")) {
+    last_error = OkStatus();
+    co_return OkStatus();
+  }
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "a node with release 1 may have reused files of an earlier backup without "
+                      "reading them, and no upgraded node is running that could verify them; "
+                      "upgrade a node and repeat the backup, or use an empty directory");
 }
 
 // Any of the nodes may have a task, but one that stays silent is more likely down. If it is paused,
@@ -174,6 +226,7 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
                              proto::BackupTaskRequest request, Status& last_error) {
   *request.mutable_range() = range.report.range();
   const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
+  range.may_be_from_release_1 = RunsRelease1(node);
   ++task_counts_[node.id()];
   const Status status = co_await client_.RunTask(node, std::move(request), range.report);
   --task_counts_[node.id()];

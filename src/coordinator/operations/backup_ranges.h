@@ -38,6 +38,7 @@ class BackupRanges {
     uint64_t min_remaining_byte_count = UINT64_MAX;
     Backoff backoff = BackupTaskClient::kRetryBackoff;
     TimePoint retry_time = TimePoint::min();
+    bool may_be_from_release_1 = false;  // Whether such a node may have finished the range.
   };
 
   void StartTasks(const proto::BackupTaskRequest& request, Status& last_error, TaskScope& tasks);
@@ -47,6 +48,12 @@ class BackupRanges {
   Task<> DrainRelease1Nodes(std::vector<uint64_t> request_ids);
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
                  Status& last_error);
+  // Release 1 reuses a file of the right size without reading it, so upgraded nodes read them.
+  Task<Status> VerifyReusedParts(proto::BackupTaskRequest request, Status& last_error);
+  // Takes ranges until none is left or one has failed.
+  Task<> VerifyRanges(proto::BackupTaskRequest request, size_t node_index,
+                      std::vector<proto::RangeProgress>& ranges, Status& last_error);
+  Task<Status> CheckIsFirstBackup(proto::BackupTaskRequest request, Status& last_error);
   size_t CountDoneRanges() const;
 
   Clock& clock_;

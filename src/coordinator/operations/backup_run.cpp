@@ -1,8 +1,5 @@
 #include "coordinator/operations/backup_run.h"
 
-#include <absl/strings/escaping.h>
-#include <simdjson.h>
-
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/scheduler.h"
 
@@ -14,13 +11,6 @@ constexpr Duration kCheckTimeout = 10s;
 // A task that is not reached ends with its lease, and the next backup removes the lock.
 constexpr Duration kAbortTimeout = 3s;
 constexpr Duration kCheckpointInterval = 2s;
-constexpr size_t kMaxErrorSize = 4 * kKiB;
-
-// A path in an error may hold any bytes, but a Protobuf string must be UTF-8.
-std::string FormatError(const Status& error) {
-  std::string text(GetMessage(error).substr(0, kMaxErrorSize));
-  return simdjson::validate_utf8(text) ? text : absl::CHexEscape(text);
-}
 
 }  // namespace
 
@@ -56,6 +46,10 @@ std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& opera
   }
   if (is_cancelling) {
     if (!result_) return std::nullopt;
+    // The cancellation came after the descriptor, so the directory lists the backup.
+    if (IsBackup() && progress_.has_totals() && operation.error().empty()) {
+      return MakeFinishedOperation(operation, proto::OPERATION_STATE_DONE);
+    }
     return MakeFinishedOperation(operation, operation.error().empty()
                                                 ? proto::OPERATION_STATE_CANCELLED
                                                 : proto::OPERATION_STATE_FAILED);
@@ -114,12 +108,15 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_directory(spec_.directory());
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
+  request.set_is_expiry_held(is_expiry_held_);
   return request;
 }
 
 Task<> BackupRun::StoreResult(Task<Status> task) { result_ = co_await task; }
 
 Task<Status> BackupRun::RunBackup() {
+  is_expiry_held_ = progress_.phase() == proto::BACKUP_PHASE_CHECKING ||
+                    client_.MakeView().GetTopology().HasFeature(kRetentionChecksFeature);
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
     const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
     CO_RETURN_IF_ERROR((co_await client_.RunOnAnyNode(begin_request, last_error_)).status());
@@ -141,6 +138,7 @@ Task<Status> BackupRun::CommitBackup() {
   while (logged_phase_ != proto::BACKUP_PHASE_COMMITTING) co_await phase_logged_.Wait();
   proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_COMMIT_BACKUP);
   request.set_start_time_us(start_time_us_);
+  request.set_are_reused_parts_verified(true);
   for (const auto checkpoint = MakeCheckpoint(); const auto& range : checkpoint.ranges()) {
     proto::BackupManifestReference& reference = *request.add_manifests();
     *reference.mutable_hash_range() = range.hash_range();
@@ -195,9 +193,12 @@ Status BackupRun::CheckRestoreIsComplete() const {
 }
 
 Task<Status> BackupRun::AbortTasks() {
+  const auto keep_totals = [this](const proto::BackupTaskResponse& response) {
+    if (response.has_totals()) *progress_.mutable_totals() = response.totals();
+  };
   return client_.RunOnAllNodes(MakeRequest(IsBackup() ? proto::BACKUP_TASK_KIND_ABORT_BACKUP
                                                       : proto::BACKUP_TASK_KIND_ABORT_RESTORE),
-                               kAbortTimeout);
+                               kAbortTimeout, keep_totals);
 }
 
 }  // namespace waybill

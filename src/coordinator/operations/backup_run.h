@@ -40,6 +40,8 @@ class BackupRun {
   proto::BackupProgress progress_;
   BackupTaskClient client_;
   BackupRanges ranges_;
+  // False if an appender of an older release may have run a part of the backup.
+  bool is_expiry_held_ = false;
   Status last_error_;  // Of an attempt that is repeated.
 
   // The state of the operation for which task_ was started.

@@ -1,6 +1,8 @@
 #include "coordinator/operations/backup_status.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/time/time.h>
+#include <simdjson.h>
 
 #include <algorithm>
 
@@ -9,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxDirectorySize = 1024;
 constexpr size_t kMaxNameSize = 64;
+constexpr size_t kMaxErrorSize = 4 * kKiB;
 
 // In the order of proto::BackupPhase.
 constexpr const char* kBackupPhases[] = {"check the directory on every node", "copy the shards",
@@ -16,6 +19,11 @@ constexpr const char* kBackupPhases[] = {"check the directory on every node", "c
 constexpr const char* kRestorePhases[] = {"check the backup on every node", "insert the events"};
 
 }  // namespace
+
+std::string FormatError(const Status& error) {
+  std::string text(GetMessage(error).substr(0, kMaxErrorSize));
+  return simdjson::validate_utf8(text) ? text : absl::CHexEscape(text);
+}
 
 Status CheckBackupFields(const proto::OperationSpec& spec) {
   const std::string& directory = spec.directory();

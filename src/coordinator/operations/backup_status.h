@@ -33,4 +33,7 @@ ByteCounts CountBackupBytes(const ClusterView& view, const proto::Operation& ope
 // Gives the operation in status its current progress, and a step for each phase.
 void DescribeBackupPhases(const ClusterView& view, proto::OperationStatus& status);
 
+// A path in an error may hold any bytes, but a Protobuf string must be UTF-8.
+std::string FormatError(const Status& error);
+
 }  // namespace waybill

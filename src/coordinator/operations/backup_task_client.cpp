@@ -1,7 +1,9 @@
 #include "coordinator/operations/backup_task_client.h"
 
+#include <algorithm>
 #include <set>
 
+#include "manifest/upgrade_rules.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -11,6 +13,10 @@ constexpr Duration kCallTimeout = 3s;
 // A node that is slow for a moment keeps its task.
 constexpr Duration kUnreachableTimeout = 2s;
 constexpr Duration kCallRetryDelay = 100ms;
+
+// An older node removes the staged part of a paused release 1 copier when it begins, commits or
+// aborts a backup, and it cannot verify a range.
+bool IsUpgraded(const proto::Process& node) { return !IsOutdated(node, 3); }
 
 }  // namespace
 
@@ -38,13 +44,26 @@ Task<Status> BackupTaskClient::RunTask(proto::Process node, proto::BackupTaskReq
 
 Task<StatusOr<proto::BackupTaskResponse>> BackupTaskClient::RunOnAnyNode(
     proto::BackupTaskRequest request, Status& last_error) {
+  return RunOnListedNodes(&BackupTaskClient::ListNodes, std::move(request), 0, last_error);
+}
+
+Task<StatusOr<proto::BackupTaskResponse>> BackupTaskClient::RunOnUpgradedNode(
+    proto::BackupTaskRequest request, size_t first_index, Status& last_error) {
+  return RunOnListedNodes(&BackupTaskClient::ListUpgradedNodes, std::move(request), first_index,
+                          last_error);
+}
+
+Task<StatusOr<proto::BackupTaskResponse>> BackupTaskClient::RunOnListedNodes(
+    NodeLister list_nodes, proto::BackupTaskRequest request, size_t first_index,
+    Status& last_error) {
   Backoff backoff = kRetryBackoff;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt > 0) co_await SleepFor(clock_, backoff.GetNextDelay());
-    const std::vector<proto::Process> nodes = ListNodes();
+    const std::vector<proto::Process> nodes = (this->*list_nodes)();
     proto::BackupTaskResponse response;
     last_error = nodes.empty() ? absl::UnavailableError("no node is up")
-                               : co_await RunTask(nodes[attempt % nodes.size()], request, response);
+                               : co_await RunTask(nodes[(first_index + attempt) % nodes.size()],
+                                                  request, response);
     if (last_error.ok()) co_return response;
     if (!IsRetryable(last_error)) co_return last_error;
   }
@@ -55,8 +74,14 @@ Task<Status> BackupTaskClient::RunOnAllNodes(proto::BackupTaskRequest request, D
                                              ResponseHandler on_success) {
   Status error;
   TaskGroup tasks;
-  for (proto::Process& node : ListNodes()) {
-    tasks.Spawn(RunAndRecordError(std::move(node), request, on_success, error));
+  const std::vector<proto::Process> nodes = ListNodes();
+  for (const proto::Process& node : nodes) {
+    // Such a node only stops its tasks, and leaves the directory to the upgraded ones.
+    if (request.kind() == proto::BACKUP_TASK_KIND_ABORT_BACKUP && !IsUpgraded(node) &&
+        IsUpgraded(nodes.front())) {
+      request.set_kind(proto::BACKUP_TASK_KIND_ABORT_RESTORE);
+    }
+    tasks.Spawn(RunAndRecordError(node, request, on_success, error));
   }
   co_await tasks.WaitForAll(clock_, clock_.GetTime() + timeout);
   co_return error;
@@ -101,6 +126,13 @@ std::vector<proto::Process> BackupTaskClient::ListNodes() const {
   std::vector<proto::Process> nodes;
   nodes.reserve(ids.size());
   for (const NodeId id : ids) nodes.push_back(*view.nodes[id].process);
+  std::ranges::stable_partition(nodes, IsUpgraded);
+  return nodes;
+}
+
+std::vector<proto::Process> BackupTaskClient::ListUpgradedNodes() const {
+  std::vector<proto::Process> nodes = ListNodes();
+  std::erase_if(nodes, [](const proto::Process& node) { return !IsUpgraded(node); });
   return nodes;
 }
 

@@ -93,7 +93,11 @@ Task<> OperationDriver::RunLoop() {
       co_await wake_up_.WaitUntil(clock, clock.GetTime() + kObservationInterval);
       continue;
     }
-    if (run_.history_id != state_.GetHistoryId()) run_ = {.history_id = state_.GetHistoryId()};
+    if (run_.history_id != state_.GetHistoryId()) {
+      run_ = {.history_id = state_.GetHistoryId(),
+              .backup_monitor =
+                  std::make_unique<BackupMonitor>(clock, rpc_, [this] { return MakeView(); })};
+    }
     if (clock.GetTime() >= run_.next_observation_time) {
       run_.next_observation_time = clock.GetTime() + kObservationInterval;
       const NodeTable nodes = MakeView().nodes;
@@ -256,9 +260,18 @@ Task<StatusOr<proto::TopologyCommand>> OperationDriver::PlanOperation(proto::Ope
   co_return command;
 }
 
+proto::OperationStatus OperationDriver::MakeProgress(const ClusterView& view,
+                                                     const proto::Operation& operation) const {
+  proto::OperationStatus status = run_.progress_tracker.MakeStatus(view, operation);
+  if (run_.backup_monitor) {
+    status.set_backup_lookup_error(run_.backup_monitor->GetLookupError(operation.id()));
+  }
+  return status;
+}
+
 proto::OperationStatus OperationDriver::MakeStatus(const proto::Operation& operation) const {
   const ClusterView view = MakeView();
-  proto::OperationStatus status = run_.progress_tracker.MakeStatus(view, operation);
+  proto::OperationStatus status = MakeProgress(view, operation);
   status.set_activity(ScheduleOperations(view, 0).activities[operation.id()]);
   return status;
 }
@@ -273,7 +286,7 @@ void OperationDriver::FillClusterStatus(proto::ClusterStatusResponse& response) 
   OperationSchedule schedule = ScheduleOperations(view, 0);
   for (const auto& [id, operation] : view.operations) {
     proto::OperationStatus& status = *response.add_operations();
-    status = run_.progress_tracker.MakeStatus(view, operation);
+    status = MakeProgress(view, operation);
     status.set_activity(std::move(schedule.activities[id]));
   }
   response.set_rebuild_suspension_reason(view.rebuild_suspension_reason.empty()

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/node_tracker.h"
+#include "coordinator/operations/backup_monitor.h"
 #include "coordinator/operations/backup_run.h"
 #include "coordinator/operations/layout.h"
 #include "coordinator/operations/outage_monitor.h"
@@ -48,9 +49,12 @@ class OperationDriver {
     // Why a lost node's replicas cannot be rebuilt.
     std::string rebuild_refusal;
     std::map<uint64_t, std::unique_ptr<BackupRun>> backup_runs;  // By operation id.
+    std::unique_ptr<BackupMonitor> backup_monitor;
   };
 
   bool IsAppender() const;
+  proto::OperationStatus MakeProgress(const ClusterView& view,
+                                      const proto::Operation& operation) const;
   bool HasUnfinishedOperations() const;
   Task<> RunLoop();
   Task<> StartRebuilds();

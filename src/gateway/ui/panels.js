@@ -170,10 +170,14 @@ function renderVersions(cluster) {
 // A backup has the events that were acknowledged before its start.
 function renderLastBackup(cluster) {
   if (cluster.time === null) return renderRow("Last backup", "unknown");
-  const last = cluster.finished_operations.find(
+  const backups = cluster.finished_operations.filter(
     ({ kind, state }) => kind === "backup" && state === "done",
   );
-  if (last === undefined) return renderRow("Last backup", "none on record");
+  if (backups.length === 0) return renderRow("Last backup", "none on record");
+  const last = backups.find(({ backup }) => !backup.lookup_error);
+  if (last === undefined) {
+    return [renderRow("Last backup", "not found"), renderNote(backups[0].backup.lookup_error)];
+  }
   const { events, bytes } = last.backup;
   return [
     renderRow("Last backup", `${formatAge(cluster, last.start_time)} old`),

@@ -1,4 +1,6 @@
 // Backups and restores under load, while processes crash and shards are split, merged and moved.
+#include <optional>
+
 #include "backup/backup_locks.h"
 #include "backup/backup_reader.h"
 #include "coordinator/operations/backup_task_client.h"
@@ -178,6 +180,27 @@ TEST_P(BackupTest, DamagedReplicaDoesNotReachTheBackup) {
   }
   ASSERT_EQ(RunBackup(), OkStatus());
   EXPECT_TRUE(std::ranges::includes(ReadBackupRows(), acknowledged_rows_));
+}
+
+TEST_P(BackupTest, CancellationIsReportedOnlyIfTheDirectoryLacksTheBackup) {
+  std::optional<Status> result;
+  TaskScope backup;
+  backup.Spawn(World::StoreResult(StartOperation(proto::OPERATION_KIND_BACKUP), result));
+  // The node that has published the descriptor cannot report that before the cancellation.
+  ASSERT_TRUE(world_.RunUntil([&] {
+    const auto files = shared_disk_.ListDirectory(std::string(kPath) + "/backups");
+    return files.ok() && !files->empty();
+  }));
+  for (Server* node : cluster_.GetNodes()) node->process.Pause();
+  proto::CancelOperationRequest request;
+  request.set_operation_id(FindLastOperation(proto::OPERATION_KIND_BACKUP).id());
+  const auto response = world_.RunTask(coordinators_.Call(kCancelOperationMethod, request));
+  for (Server* node : cluster_.GetNodes()) node->process.Resume();
+  ASSERT_EQ(response.value().status().operation().state(), proto::OPERATION_STATE_CANCELLING);
+  ASSERT_TRUE(world_.RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(*result, OkStatus());
+  EXPECT_EQ(FindLastOperation(proto::OPERATION_KIND_BACKUP).backup().totals().row_count(),
+            ReadBackupRows().size());
 }
 
 using ProgressingBackupTest = BackupTest;

@@ -1,0 +1,18 @@
+"""The operator page's "Last backup" follows the backup directory."""
+
+from harness.browser import start_browser
+from harness.commands import run_waybill_json
+from harness.operations import run_operation
+
+
+def test_page_does_not_show_a_deleted_backup(cluster, tmp_path):
+    directories = [tmp_path / "first", tmp_path / "second"]
+    names = [run_operation(cluster, "backup", path)["backup"]["name"] for path in directories]
+    with start_browser() as browser:
+        browser.open_page(cluster.get_api().url)
+        browser.wait_for_text("#panels", f"in {directories[1]}")
+        run_waybill_json("backup", "delete", directories[1], names[1])
+        browser.wait_for_text("#panels", f"in {directories[0]}")
+        run_waybill_json("backup", "delete", directories[0], names[0])
+        browser.wait_for_text("#panels", "not found")
+        assert f"in {directories[0]}" not in browser.get_text("#panels")
