@@ -6,14 +6,18 @@ each never started, which stopped the shard.
 **Cause.** One entry failed the whole listing of a directory.
 
 **Fix.** The store uses `ListDirectoryWithErrors`. Such a part counts as stored and unreadable, so
-peers answer its reads and `verify` names it. It is not replaced, because the file system refuses to
-rename or remove it.
+peers answer its reads and `verify` names it. The file system refuses to rename or remove it, so
+after 5 s, if the rest of the disk works, its new copy gets the suffix `.relocated`.
 
 A second model tester found two faults in the first fix. Such a part still counted as held, so
 `safe-to-stop` approved an outage; it is now reported as missing. A skipped segment was never read again,
 and `accept-loss` wrote off its events; a segment without attributes fails the start, as before.
 
-**Cost.** None.
+That stays open. Starting without the segment would make every reader of the node's evidence (`recover`,
+`accept-loss`, `node forget`) take its records for absent, and a node that stays down loses nothing.
 
-**Test.** `test_file_without_attributes_does_not_prevent_a_start`,
+**Cost.** An older release quarantines a relocated file, and fetches the part again.
+
+**Test.** `test_part_with_a_damaged_inode_gets_another_file`,
+`test_file_without_attributes_does_not_prevent_a_start`,
 `ListsAnEntryWithoutAttributesOnlyOnRequest`.

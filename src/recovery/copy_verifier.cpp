@@ -24,7 +24,8 @@ class CopyVerifier {
     const std::string directory = JoinPath(data_directory_, kPartsDirectoryName);
     for (const proto::ManifestEntry& entry : request.parts()) {
       const PartInfo part = FromProto(entry).part;
-      if (IsIntactFile(JoinPath(directory, FormatPartFileName(part.id)), part)) {
+      if (IsIntactFile(JoinPath(directory, FormatPartFileName(part.id)), part) ||
+          IsIntactFile(JoinPath(directory, FormatRelocatedPartFileName(part.id)), part)) {
         ToProto(part.id, response_.add_file_ids());
       } else {
         remaining_parts_.emplace(part.id, part);

@@ -24,7 +24,7 @@ StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
   if (absl::IsNotFound(entries.status())) return response;
   RETURN_IF_ERROR(entries.status());
   for (const DirectoryEntry& entry : *entries) {
-    const std::optional<PartId> id = ParsePartFileName(entry.name);
+    const std::optional<PartId> id = ParseAnyPartFileName(entry.name);
     if (!id || entry.is_directory || !entry.status.ok()) continue;
     proto::PartFile& file = *response.add_files();
     ToProto(*id, file.mutable_id());

@@ -45,7 +45,9 @@ Task<StatusOr<std::string>> PartDonor::ReadChunk(proto::FetchPartRequest request
   if (const auto stored = state_.FindStoredPart(id)) {
     part = stored->part;
   } else if (const LivePart* missing_part = state_.GetIndex().FindPart(id)) {
-    part = co_await context_.store.FindQuarantinedCopy(missing_part->entry.part);
+    const PartInfo info = missing_part->entry.part;
+    part = co_await context_.store.FindQuarantinedCopy(info);
+    if (!part && request.allows_damaged_copy()) part = context_.store.FindDamagedCopy(info);
   }
   if (!part) co_return std::string();
   if (!part->GetMemoryBytes().empty()) co_return ReadRequestedBytes(*part, request);

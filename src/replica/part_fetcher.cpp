@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <vector>
 
+#include "common/log.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -17,6 +19,9 @@ constexpr Duration kSlowChunkDelay = 250ms;
 // A node with a failed disk drops what it fetches, so it must not ask its peers at full speed.
 constexpr Duration kFailedDiskDelay = 5s;
 constexpr Duration kFailedDiskPollInterval = 100ms;
+// After a failed combination of damaged copies, which may have read all of them.
+constexpr Duration kCombinationDelay = 3s;
+constexpr Duration kCombinationDelayPerMib = 1s;
 
 struct PendingChunk {
   TimePoint request_time;
@@ -25,6 +30,20 @@ struct PendingChunk {
 
 Task<> StoreChunk(Task<StatusOr<std::string>> request, PendingChunk chunk) {
   chunk.bytes.SetValue(co_await request);
+}
+
+// Each byte of the result has the value that most copies have there. They have one size.
+std::string SelectMajorityBytes(const std::vector<std::string>& copies) {
+  std::string result = copies.front();
+  if (std::ranges::count(copies, result) == std::ssize(copies)) return result;
+  for (size_t offset = 0; offset < result.size(); ++offset) {
+    size_t lead = 0;  // Boyer and Moore's vote.
+    for (const std::string& copy : copies) {
+      if (lead == 0) result[offset] = copy[offset];
+      lead = copy[offset] == result[offset] ? lead + 1 : lead - 1;
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -90,6 +109,7 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
                       (co_await DownloadPart(nullptr, transfer)).ok())) {
     co_return OkStatus();
   }
+  if (absl::IsNotFound(status) && co_await CombineDamagedCopies(transfer)) co_return OkStatus();
   if (transfer.download && transfer.download->IsOpen() && !transfer.is_resumable) {
     CO_RETURN_IF_ERROR(co_await RunDownloadJob(transfer, [](StagedDownload& download) {
       download.DiscardFile();
@@ -97,6 +117,26 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
     }));
   }
   co_return status;
+}
+
+// The result is verified against the manifest's checksum, like any other download.
+Task<bool> PartFetcher::CombineDamagedCopies(Transfer& transfer) {
+  const PartInfo& info = transfer.entry.part;
+  std::erase_if(next_combination_times_,
+                [now = context_.GetTime()](const auto& element) { return element.second <= now; });
+  if (next_combination_times_.contains(info.id) || !context_.store.FindDamagedCopy(info)) {
+    co_return false;
+  }
+  transfer.is_combining = true;
+  const Status status = co_await DownloadPart(nullptr, transfer);
+  if (status.ok()) {
+    LogInfo("combined the damaged copies of a part",
+            {{"shard", state_.GetShardId()}, {"part", info.id}});
+  } else {
+    next_combination_times_[info.id] = context_.GetTime() + kCombinationDelay +
+                                       kCombinationDelayPerMib * int64_t(info.byte_count / kMiB);
+  }
+  co_return status.ok();
 }
 
 // Each part has one donor at a time. Choosing the least busy one gives a faster donor more parts.
@@ -249,6 +289,32 @@ Task<StatusOr<std::string>> PartFetcher::RequestChunk(Peer* donor, const Transfe
 
 Task<StatusOr<std::string>> PartFetcher::RequestBytes(Peer* donor, const Transfer& transfer,
                                                       proto::FetchPartRequest request) {
+  return transfer.is_combining ? RequestFromAllCopies(transfer, std::move(request))
+                               : RequestFromDonor(donor, transfer, std::move(request));
+}
+
+Task<StatusOr<std::string>> PartFetcher::RequestFromAllCopies(const Transfer& transfer,
+                                                              proto::FetchPartRequest request) {
+  request.set_allows_damaged_copy(true);
+  std::vector<Peer*> donors = {nullptr};
+  for (Peer* peer : peers_.GetPeers()) {
+    if (peers_.IsReachable(*peer)) donors.push_back(peer);
+  }
+  std::vector<std::string> copies;
+  for (Peer* donor : donors) {
+    StatusOr<std::string> bytes = co_await RequestFromDonor(donor, transfer, request);
+    // A donor verifies the index as it reads it.
+    if (bytes.ok() && request.is_index()) co_return bytes;
+    if (bytes.ok() && bytes->size() == request.size()) copies.push_back(*std::move(bytes));
+  }
+  if (copies.size() < 2) co_return absl::NotFoundError("too few copies are readable");
+  co_return co_await RunOnWorker(
+      context_.runtime.workers, Lane::kBackground,
+      [copies = std::move(copies)] { return SelectMajorityBytes(copies); });
+}
+
+Task<StatusOr<std::string>> PartFetcher::RequestFromDonor(Peer* donor, const Transfer& transfer,
+                                                          proto::FetchPartRequest request) {
   const PartId id = transfer.entry.part.id;
   ToProto(id, request.mutable_id());
   request.set_is_bulk(transfer.is_bulk);

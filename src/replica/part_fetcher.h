@@ -22,7 +22,8 @@ class PartFetcher {
   ~PartFetcher();
 
   // Verifies the part, which is live or a pending merge output, and makes it durable. Tries the
-  // part's creator first if it is not committed, then the other peers, then the local quarantine.
+  // part's creator first if it is not committed, then the other peers, then the local quarantine,
+  // then a combination of the damaged copies.
   // Concurrent calls for one part share a transfer, which ends early if the part is retired. Fails
   // with kNotFound if a peer answered, and none that answered has an intact copy, and with
   // kResourceExhausted if the part does not fit on the disk.
@@ -38,12 +39,15 @@ class PartFetcher {
     // Null for an insert part, which is small and belongs in a segment.
     std::shared_ptr<StagedDownload> download;
     bool is_resumable = false;
+    bool is_combining = false;  // Each request goes to every replica, whatever the donor.
     std::optional<Status> result;
     Signal finished;
   };
 
   Task<> RunTransfer(std::shared_ptr<Transfer> transfer);
   Task<Status> DownloadFromAnyDonor(Transfer& transfer);
+  // Returns whether the bytes that most of the damaged copies agree on were the intact part.
+  Task<bool> CombineDamagedCopies(Transfer& transfer);
   PeerList OrderDonors(PartId id);
   Task<Status> DownloadFromPeers(Transfer& transfer);
   Task<> ReportCorruptCopy(Peer& peer, PartId id);
@@ -58,9 +62,13 @@ class PartFetcher {
 
   uint64_t GetChunkSize(const Transfer& transfer, uint64_t offset) const;
   Task<StatusOr<std::string>> RequestChunk(Peer* donor, const Transfer& transfer, uint64_t offset);
-  // Repeats the request while the donor throttles it. The result is not empty.
+  // Each repeats the request while a donor throttles it. The result is not empty.
   Task<StatusOr<std::string>> RequestBytes(Peer* donor, const Transfer& transfer,
                                            proto::FetchPartRequest request);
+  Task<StatusOr<std::string>> RequestFromDonor(Peer* donor, const Transfer& transfer,
+                                               proto::FetchPartRequest request);
+  Task<StatusOr<std::string>> RequestFromAllCopies(const Transfer& transfer,
+                                                   proto::FetchPartRequest request);
   // Returns false if this node's own pacing does not admit the chunk yet.
   Task<bool> PaceReception(const proto::FetchPartRequest& request);
   Status CheckStillNeeded(PartId id) const;
@@ -70,6 +78,7 @@ class PartFetcher {
   PeerGroup& peers_;
   PartDonor donor_;
   std::map<PartId, std::shared_ptr<Transfer>> transfers_;
+  std::map<PartId, TimePoint> next_combination_times_;  // Of the parts for which one has failed.
   size_t next_peer_index_ = 0;
   TaskScope tasks_;
 };

@@ -97,6 +97,7 @@ Task<> Scrubber::RecheckUnreadablePart(PartId id) {
   UnreadablePart& part = unreadable_parts_.at(id);  // Only this function erases it.
   const auto stored = part.stored.lock();
   const auto is_current = [&] { return stored != nullptr && state_.FindStoredPart(id) == stored; };
+  bool has_damaged_inode = false;
   if (is_current()) part.error = co_await ReadPart(stored, part.path);
   if (is_current() && !part.error.ok() && !absl::IsDataLoss(part.error)) {
     peers_.MarkDegraded(GetMessage(part.error));
@@ -109,7 +110,8 @@ Task<> Scrubber::RecheckUnreadablePart(PartId id) {
                              [&file_system = context_.runtime.file_system, path = stored->path] {
                                return path.empty() ? OkStatus() : CheckInode(file_system, path);
                              });
-    if (!inode_status.ok()) {
+    has_damaged_inode = !inode_status.ok();
+    if (has_damaged_inode && context_.store.IsRelocated(id)) {
       part.is_irreplaceable = true;
       co_return;
     }
@@ -128,7 +130,11 @@ Task<> Scrubber::RecheckUnreadablePart(PartId id) {
       co_return;
     }
   }
-  if (is_current() && !part.error.ok()) RecordDamage(id, part.error);
+  if (is_current() && !part.error.ok()) {
+    RecordDamage(id, part.error);
+    // Such a file stays. If it becomes readable again, it is quarantined as a stray one.
+    if (has_damaged_inode) context_.store.RelocatePart(id);
+  }
   unreadable_parts_.erase(id);
   unreadable_parts_changed_.NotifyAll();
 }

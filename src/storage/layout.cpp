@@ -6,6 +6,8 @@ namespace {
 constexpr std::string_view kPartSuffix = ".part";
 constexpr std::string_view kSegmentSuffix = ".segment";
 
+constexpr std::string_view kRelocatedSuffix = ".relocated";
+
 }  // namespace
 
 std::string JoinPath(std::string_view directory, std::string_view name) {
@@ -18,6 +20,14 @@ std::optional<std::string_view> RemoveSuffix(std::string_view name, std::string_
 }
 
 std::string FormatPartFileName(PartId id) { return fmt::format("{}{}", id, kPartSuffix); }
+
+std::string FormatRelocatedPartFileName(PartId id) {
+  return FormatPartFileName(id).append(kRelocatedSuffix);
+}
+
+std::optional<PartId> ParseAnyPartFileName(std::string_view name) {
+  return ParsePartFileName(RemoveSuffix(name, kRelocatedSuffix).value_or(name));
+}
 
 std::optional<PartId> ParsePartFileName(std::string_view name) {
   const auto id = ParsePartId(RemoveSuffix(name, kPartSuffix).value_or(""));

@@ -26,6 +26,10 @@ std::optional<std::string_view> RemoveSuffix(std::string_view name, std::string_
 // Each parser accepts only the exact output of its formatter.
 std::string FormatPartFileName(PartId id);
 std::optional<PartId> ParsePartFileName(std::string_view name);
+// For a part whose regular name has a damaged inode, which can be neither removed nor replaced.
+std::string FormatRelocatedPartFileName(PartId id);
+// Accepts both names.
+std::optional<PartId> ParseAnyPartFileName(std::string_view name);
 std::string FormatSegmentFileName(uint64_t generation);
 std::optional<uint64_t> ParseSegmentFileName(std::string_view name);
 

@@ -52,11 +52,11 @@ bool HaveExpired(const PartFiles::Readers& readers) {
 }
 
 Status MoveStagedFiles(FileSystem& file_system, const StagingArea& staging,
-                       const std::string& directory, const std::vector<PartId>& ids) {
+                       const std::string& directory, const std::vector<PartId>& ids,
+                       const std::vector<std::string>& paths) {
   if (ids.empty()) return OkStatus();
-  for (const PartId id : ids) {
-    RETURN_IF_ERROR(
-        file_system.RenameFile(staging.GetPath(id), JoinPath(directory, FormatPartFileName(id))));
+  for (size_t index = 0; index < ids.size(); ++index) {
+    RETURN_IF_ERROR(file_system.RenameFile(staging.GetPath(ids[index]), paths[index]));
   }
   return MarkSyncResult(file_system.SyncDirectory(directory));
 }
@@ -77,8 +77,17 @@ PartFiles::PartFiles(Runtime& runtime, JobRunner jobs, const std::string& data_d
   for (const QuarantineEntry& entry : quarantine_entries) RememberEntry(entry);
 }
 
-std::string PartFiles::GetPath(PartId id) const {
-  return JoinPath(directory_, FormatPartFileName(id));
+std::string PartFiles::GetFileName(PartId id) const {
+  return relocated_ids_.contains(id) ? FormatRelocatedPartFileName(id) : FormatPartFileName(id);
+}
+
+std::string PartFiles::GetPath(PartId id) const { return JoinPath(directory_, GetFileName(id)); }
+
+std::vector<std::string> PartFiles::ListPaths(const std::vector<PartId>& ids) const {
+  std::vector<std::string> paths;
+  paths.reserve(ids.size());
+  for (const PartId id : ids) paths.push_back(GetPath(id));
+  return paths;
 }
 
 std::shared_ptr<const Part> PartFiles::OpenPart(const PartInfo& info) const {
@@ -95,11 +104,11 @@ Task<Status> PartFiles::WriteFiles(Lane lane, std::vector<std::shared_ptr<const 
   std::vector<PartId> ids;
   ids.reserve(parts.size());
   for (const auto& part : parts) ids.push_back(part->GetInfo().id);
-  const OperationSequencer::Ticket ticket(sequencer_, std::move(ids));
+  const OperationSequencer::Ticket ticket(sequencer_, ids);
   co_await ticket.WaitForPredecessors();
 
   auto write_files = [&file_system = runtime_.file_system, staging = staging_,
-                      directory = directory_, parts = std::move(parts)] {
+                      directory = directory_, paths = ListPaths(ids), parts = std::move(parts)] {
     // The suffix avoids the staged file of a concurrent fetch of the same part.
     const auto get_temporary_path = [&](const Part& part) {
       return staging.GetPath(part.GetInfo().id).append(kTemporarySuffix);
@@ -110,12 +119,9 @@ Task<Status> PartFiles::WriteFiles(Lane lane, std::vector<std::shared_ptr<const 
       if (!status.ok()) break;
       status = WriteAndSyncFile(file_system, get_temporary_path(*part), part->GetMemoryBytes());
     }
-    for (const auto& part : parts) {
-      const std::string path = get_temporary_path(*part);
-      if (status.ok()) {
-        status = file_system.RenameFile(
-            path, JoinPath(directory, FormatPartFileName(part->GetInfo().id)));
-      }
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const std::string path = get_temporary_path(*parts[index]);
+      if (status.ok()) status = file_system.RenameFile(path, paths[index]);
       if (!status.ok()) RemoveFileIfPresent(file_system, path).IgnoreError();
     }
     RETURN_IF_ERROR(status);
@@ -132,8 +138,9 @@ Task<Status> PartFiles::PublishFiles(std::vector<PartId> moved_ids,
   co_await ticket.WaitForPredecessors();
 
   auto publish_files = [&file_system = runtime_.file_system, staging = staging_,
-                        directory = directory_, moved_ids, discarded_ids, all_ids] {
-    Status status = MoveStagedFiles(file_system, staging, directory, moved_ids);
+                        directory = directory_, paths = ListPaths(moved_ids), moved_ids,
+                        discarded_ids, all_ids] {
+    Status status = MoveStagedFiles(file_system, staging, directory, moved_ids, paths);
     for (const PartId id : status.ok() ? discarded_ids : all_ids) staging.DiscardFile(id);
     return status;
   };
@@ -185,13 +192,10 @@ std::vector<PartId> PartFiles::SelectRemovalBatch() {
 Task<Status> PartFiles::RemoveFiles(std::vector<PartId> ids) {
   std::optional<OperationSequencer::Ticket> ticket(std::in_place, sequencer_, ids);
   auto remove_files = [&file_system = runtime_.file_system, directory = directory_,
-                       ids]() -> StatusOr<std::vector<RemovalResult>> {
+                       paths = ListPaths(ids)]() -> StatusOr<std::vector<RemovalResult>> {
     std::vector<RemovalResult> results;
-    results.reserve(ids.size());
-    for (const PartId id : ids) {
-      results.push_back(
-          UnlinkFileIfPresent(file_system, JoinPath(directory, FormatPartFileName(id))));
-    }
+    results.reserve(paths.size());
+    for (const std::string& path : paths) results.push_back(UnlinkFileIfPresent(file_system, path));
     RETURN_IF_ERROR(MarkSyncResult(file_system.SyncDirectory(directory)));
     return results;
   };
@@ -236,9 +240,12 @@ void PartFiles::ForgetEntry(const std::string& entry_id) {
   if (!node.empty()) --entry_counts_[node.mapped().entry.record.cause.shard_id];
 }
 
-Task<StatusOr<std::vector<QuarantineEntry>>> PartFiles::ListQuarantineEntries() {
+Task<StatusOr<std::vector<QuarantineEntry>>> PartFiles::ListQuarantineEntries(std::string after_id,
+                                                                              size_t max_count) {
   return RunOnWorker(runtime_.workers, Lane::kRead,
-                     [quarantine = quarantine_] { return quarantine.ListEntries(); });
+                     [quarantine = quarantine_, after_id = std::move(after_id), max_count] {
+                       return quarantine.ListEntries(after_id, max_count);
+                     });
 }
 
 Task<StatusOr<QuarantineEntry>> PartFiles::FindQuarantineEntry(std::string entry_id) {
@@ -330,6 +337,15 @@ Task<std::shared_ptr<const Part>> PartFiles::FindQuarantinedCopy(PartInfo expect
     if (copy.ok()) co_return *copy;
   }
   co_return nullptr;
+}
+
+std::shared_ptr<const Part> PartFiles::FindDamagedCopy(const PartInfo& expected) const {
+  for (const std::string& entry_id : ListEntryIds(expected.id)) {
+    const QuarantineEntry& entry = known_entries_.at(entry_id).entry;
+    if (entry.byte_count != expected.byte_count) continue;
+    return Part::OpenFromFile(runtime_.file_system, cache_, entry.path, cluster_id_, expected);
+  }
+  return nullptr;
 }
 
 Task<bool> PartFiles::WaitForQuarantineMoves(TimePoint deadline) {

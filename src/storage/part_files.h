@@ -43,7 +43,11 @@ class PartFiles {
   const std::string& GetDirectory() const { return directory_; }
   const StagingArea& GetStagingArea() const { return staging_; }
   const std::string& GetStagingDirectory() const { return staging_directory_; }
+  std::string GetFileName(PartId id) const;
   std::string GetPath(PartId id) const;
+  // From now on the part's file has the name of FormatRelocatedPartFileName.
+  void RelocatePart(PartId id) { relocated_ids_.insert(id); }
+  const std::set<PartId>& GetRelocatedIds() const { return relocated_ids_; }
   // Performs no I/O.
   std::shared_ptr<const Part> OpenPart(const PartInfo& info) const;
   bool HasOperation(PartId id) const { return sequencer_.HasOperation(id); }
@@ -66,11 +70,13 @@ class PartFiles {
   void ScheduleQuarantine(QuarantineRequest request);
   uint64_t CountQuarantineEntries(ShardId shard_id) const;
   uint64_t CountAllQuarantineEntries() const { return known_entries_.size(); }
-  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
+  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries(std::string after_id,
+                                                                     size_t max_count);
   Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
   Task<Status> RemoveQuarantineEntries(std::vector<QuarantineEntry> entries);
   // Returns a reader for an entry that is an intact copy of expected, or null.
   Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
+  std::shared_ptr<const Part> FindDamagedCopy(const PartInfo& expected) const;
   // Returns whether the requests that were scheduled before the call are complete by deadline.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
   size_t GetPendingQuarantineMoveCount() const { return pending_request_numbers_.size(); }
@@ -96,6 +102,7 @@ class PartFiles {
     TimePoint next_index_time = TimePoint::min();
   };
 
+  std::vector<std::string> ListPaths(const std::vector<PartId>& ids) const;
   void RememberEntry(const QuarantineEntry& entry);
   void ForgetEntry(const std::string& entry_id);
   std::vector<std::string> ListEntryIds(PartId part_id) const;
@@ -118,6 +125,7 @@ class PartFiles {
   const StagingArea staging_;
   Quarantine quarantine_;
 
+  std::set<PartId> relocated_ids_;
   bool is_maintenance_started_ = false;
   Signal maintenance_started_;
   OperationSequencer sequencer_;

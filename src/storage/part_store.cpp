@@ -66,6 +66,7 @@ PartStore::PartStore(Runtime& runtime, const std::string& data_directory, Cluste
   files_ = std::make_unique<PartFiles>(runtime, jobs_, data_directory, cluster_id, formats,
                                        options.cache, recovered.quarantine_entries);
 
+  for (const PartId id : recovered.relocated_ids) files_->RelocatePart(id);
   for (const auto& [id, size] : recovered.file_sizes) {
     Entry& entry = CreateEntry(id);
     entry.may_have_file = true;
@@ -220,7 +221,7 @@ void PartStore::QuarantinePart(PartId id, QuarantineCause cause) {
     request.retained_source = entry.memory_copy;
   } else {
     request.directory = files_->GetDirectory();
-    request.file_name = FormatPartFileName(id);
+    request.file_name = files_->GetFileName(id);
     entry.may_have_file = false;
   }
   files_->ScheduleQuarantine(std::move(request));
@@ -241,8 +242,9 @@ uint64_t PartStore::CountQuarantinedParts(ShardId shard_id) const {
 
 uint64_t PartStore::CountAllQuarantinedParts() const { return files_->CountAllQuarantineEntries(); }
 
-Task<StatusOr<std::vector<QuarantineEntry>>> PartStore::ListQuarantineEntries() {
-  return files_->ListQuarantineEntries();
+Task<StatusOr<std::vector<QuarantineEntry>>> PartStore::ListQuarantineEntries(std::string after_id,
+                                                                              size_t max_count) {
+  return files_->ListQuarantineEntries(std::move(after_id), max_count);
 }
 
 Task<StatusOr<QuarantineEntry>> PartStore::FindQuarantineEntry(std::string entry_id) {

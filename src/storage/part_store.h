@@ -126,6 +126,9 @@ class PartStore {
   // Forgets the part at once, and durably moves its exact bytes to the quarantine, retrying until
   // that succeeds. Repeating it for the same bytes, as after a crash, adds no second entry.
   void QuarantinePart(PartId id, QuarantineCause cause);
+  // Gives the next file of the part, which must not be stored, its other name.
+  void RelocatePart(PartId id);
+  bool IsRelocated(PartId id) const;
   // Deleted parts that a restart could find again, such as those in a segment that is still in use.
   std::vector<PartId> ListResidualParts() const;
   // Frees the segments that have a record of one of ids, and returns when none has, or after a few
@@ -137,7 +140,9 @@ class PartStore {
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
   uint64_t CountAllQuarantinedParts() const;
   // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.
-  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries();
+  // The parameters are those of Quarantine::ListEntries.
+  Task<StatusOr<std::vector<QuarantineEntry>>> ListQuarantineEntries(std::string after_id = {},
+                                                                     size_t max_count = SIZE_MAX);
   // Returns whether every move that was scheduled before the call, including those of the damage
   // that Open found, is durable by deadline. No move runs before StartMaintenance.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
@@ -146,6 +151,8 @@ class PartStore {
   Task<StatusOr<QuarantineEntry>> FindQuarantineEntry(std::string entry_id);
   // Returns a reader for a quarantine entry that is an intact copy of expected, or null.
   Task<std::shared_ptr<const Part>> FindQuarantinedCopy(PartInfo expected);
+  // The same for an entry that has the id and the size of expected, whatever its bytes. No I/O.
+  std::shared_ptr<const Part> FindDamagedCopy(const PartInfo& expected) const;
   // Durably deletes listed entries. It first reclaims or erases the segment records of their parts,
   // from which a restart would create them again.
   Task<Status> PurgeQuarantineEntries(std::vector<QuarantineEntry> entries);

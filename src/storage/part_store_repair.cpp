@@ -1,5 +1,6 @@
 // The methods of PartStore that compare the store with the disk, and purge the quarantine.
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "storage/layout.h"
@@ -22,13 +23,15 @@ struct FileListing {
   std::vector<std::string> other_names;
 };
 
-StatusOr<FileListing> ListFiles(FileSystem& file_system, const std::string& directory) {
+StatusOr<FileListing> ListFiles(FileSystem& file_system, const std::string& directory,
+                                const std::set<PartId>& relocated_ids) {
   ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> files,
                    file_system.ListDirectoryWithErrors(directory));
   FileListing listing;
   for (const DirectoryEntry& file : files) {
     if (file.is_directory) continue;
-    if (const std::optional<PartId> id = ParsePartFileName(file.name)) {
+    const std::optional<PartId> id = ParseAnyPartFileName(file.name);
+    if (id && relocated_ids.contains(*id) != ParsePartFileName(file.name).has_value()) {
       listing.part_sizes.emplace(*id, file.status.ok() ? file.size : kUnknownFileSize);
     } else {
       listing.other_names.push_back(file.name);
@@ -45,7 +48,7 @@ std::vector<StrayFile> DescribeStrayFiles(FileSystem& file_system, const std::st
     const std::string path = JoinPath(directory, name);
     const auto file = file_system.OpenFile(path, OpenMode::kRead);
     const bool has_writer = file.ok() && (*file)->HasWriter();
-    StrayFile stray{name, ParsePartFileName(name).value_or(PartId{}),
+    StrayFile stray{name, ParseAnyPartFileName(name).value_or(PartId{}),
                     Part::DescribeFile(file_system, path)};
     stray.access_error = file_system.OpenFile(path, OpenMode::kRead).status();
     if (absl::IsNotFound(stray.access_error)) continue;
@@ -83,16 +86,17 @@ Task<> PartStore::RunPathChecks() {
 
 Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
   const uint64_t listed_file_number = last_file_number_;
-  CO_ASSIGN_OR_RETURN(FileListing listing,
-                      co_await RunOnWorker(runtime_.workers, Lane::kBackground,
-                                           [&file_system = runtime_.file_system,
-                                            directory = files_->GetDirectory()] {
-                                             return ListFiles(file_system, directory);
-                                           }));
+  CO_ASSIGN_OR_RETURN(
+      FileListing listing,
+      co_await RunOnWorker(runtime_.workers, Lane::kBackground,
+                           [&file_system = runtime_.file_system, directory = files_->GetDirectory(),
+                            relocated_ids = files_->GetRelocatedIds()] {
+                             return ListFiles(file_system, directory, relocated_ids);
+                           }));
   size_t comparison_count = 0;
   std::vector<std::string> stray_names = std::move(listing.other_names);
   for (const auto& [id, size] : listing.part_sizes) {
-    if (!IsExpectedFile(id)) stray_names.push_back(FormatPartFileName(id));
+    if (!IsExpectedFile(id)) stray_names.push_back(files_->GetFileName(id));
     if (++comparison_count % kComparisonsPerStep == 0)
       co_await SleepFor(runtime_.clock, kStepPause);
   }
@@ -127,6 +131,13 @@ Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
   co_return differences;
 }
 
+void PartStore::RelocatePart(PartId id) {
+  WAYBILL_CHECK(!entries_.contains(id));
+  files_->RelocatePart(id);
+}
+
+bool PartStore::IsRelocated(PartId id) const { return files_->GetRelocatedIds().contains(id); }
+
 bool PartStore::IsExpectedFile(PartId id) const {
   return id != PartId{} &&
          (entries_.contains(id) || files_->HasOperation(id) || files_->HasScheduledRemoval(id));
@@ -152,6 +163,10 @@ void PartStore::SuspendRemovalPacing(TimePoint end_time) { files_->SuspendRemova
 
 Task<std::shared_ptr<const Part>> PartStore::FindQuarantinedCopy(PartInfo expected) {
   return files_->FindQuarantinedCopy(expected);
+}
+
+std::shared_ptr<const Part> PartStore::FindDamagedCopy(const PartInfo& expected) const {
+  return files_->FindDamagedCopy(expected);
 }
 
 Task<> PartStore::ReclaimRecords(std::vector<PartId> ids) {

@@ -134,12 +134,16 @@ StatusOr<QuarantineEntry> Quarantine::AddFile(const std::string& directory, cons
   return entry;
 }
 
-StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
+StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries(std::string_view after_id,
+                                                               size_t max_count) const {
   ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectoryWithErrors(directory_));
+  // The listing is in the order of the file names.
+  const std::string after_name = after_id.empty() ? "" : std::string(after_id).append(kDataSuffix);
   std::vector<QuarantineEntry> entries;
   for (const DirectoryEntry& file : files) {
     const auto id = RemoveSuffix(file.name, kDataSuffix);
-    if (!id) continue;
+    if (!id || file.name <= after_name) continue;
+    if (entries.size() == max_count) break;
     ASSIGN_OR_RETURN(entries.emplace_back(), ReadEntry(*id, file.size));
   }
   return entries;

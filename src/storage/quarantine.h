@@ -55,8 +55,10 @@ class Quarantine {
   StatusOr<QuarantineEntry> AddFile(const std::string& directory, const std::string& name,
                                     const QuarantineRecord& record) const;
 
-  // In id order. An entry whose record is missing or damaged has the reason kUnknown.
-  StatusOr<std::vector<QuarantineEntry>> ListEntries() const;
+  // In id order. An entry whose record is missing or damaged has the reason kUnknown. It
+  // returns the first max_count entries whose ids follow after_id.
+  StatusOr<std::vector<QuarantineEntry>> ListEntries(std::string_view after_id = {},
+                                                     size_t max_count = SIZE_MAX) const;
   // entry_id may be any text: it is only compared with the listed names. Fails with kNotFound.
   StatusOr<QuarantineEntry> FindEntry(std::string_view entry_id) const;
   // Durable. The entries must come from this quarantine, and may have been removed already.

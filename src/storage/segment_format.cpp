@@ -1,5 +1,7 @@
 #include "storage/segment_format.h"
 
+#include <utility>
+
 #include "common/bytes.h"
 #include "common/hash.h"
 #include "common/version.h"
@@ -110,6 +112,41 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
     if (record) records.push_back(*record);
     offset += record ? GetSegmentRecordSize(record->payload.size()) : kDiskBlockSize;
   }
+  return records;
+}
+
+std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
+                                              std::span<const SegmentRecord> scanned_records) {
+  std::vector<SegmentRecord> records;
+  const auto search_gap = [&](uint64_t offset, uint64_t end_offset) {
+    const size_t first_index = records.size();
+    for (; offset + kSegmentRecordHeaderBytes <= end_offset; offset += kDiskBlockSize) {
+      ByteReader reader(bytes.substr(offset));
+      auto header = reader.ReadValue<RecordHeader>();
+      // A generation is random, so only a header has it. If it is the damaged field, the checksum
+      // matches once it is corrected.
+      if (std::exchange(header.generation, generation) != generation &&
+          reader.ReadValue<uint64_t>() != ComputeChecksum(GetValueBytes(header), offset)) {
+        continue;
+      }
+      if (records.size() > first_index) {
+        SegmentRecord& last = records.back();
+        last.payload = last.payload.substr(0, offset - last.offset - kSegmentRecordHeaderBytes);
+      }
+      std::string_view payload =
+          bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes);
+      if (ComputeChecksum(payload.substr(0, header.payload_size)) == header.payload_checksum) {
+        payload = payload.substr(0, header.payload_size);
+      }
+      records.push_back({header.cluster_id, header.part_id, payload, false, offset});
+    }
+  };
+  uint64_t gap_offset = kSegmentHeaderBytes;
+  for (const SegmentRecord& record : scanned_records) {
+    search_gap(gap_offset, record.offset);
+    gap_offset = record.offset + GetSegmentRecordSize(record.payload.size());
+  }
+  search_gap(gap_offset, bytes.size());
   return records;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -58,6 +59,10 @@ StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes
 // Returns each record of generation whose header is valid, in file order; the payloads point into
 // bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
+// The records of generation that ScanSegment has skipped for a damaged header, none of them intact.
+// A payload ends at the next record unless its checksum confirms its size.
+std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
+                                              std::span<const SegmentRecord> scanned_records);
 // As ScanSegment, for a file that has lost its name: it returns the records of every generation.
 // The bytes between them become records that are not intact. Those have the part id zero unless
 // they begin with a damaged header, since they are normally the remainder of an overwritten record.

@@ -1,6 +1,7 @@
 #include "storage/segment_log.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/log.h"
 #include "storage/layout.h"
@@ -40,7 +41,8 @@ StatusOr<std::vector<PartId>> EraseHeaders(FileSystem& file_system, const std::s
                                            const std::set<uint64_t>& kept_offsets) {
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kUpdateDirect));
   ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
-  ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, generation));
+  ASSIGN_OR_RETURN(auto records, ScanSegment(bytes, generation));
+  std::ranges::copy(FindDamagedHeaders(bytes, generation, records), std::back_inserter(records));
   std::vector<PartId> erased_ids;
   for (const SegmentRecord& record : records) {
     if (!ids.contains(record.part_id) || kept_offsets.contains(record.offset)) continue;

@@ -58,10 +58,16 @@ class StoreScanner {
   Status ListPartFiles() {
     ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectoryWithErrors(parts_directory_));
     for (const DirectoryEntry& entry : entries) {
-      const auto id = ParsePartFileName(entry.name);
-      if (id && !entry.is_directory) {
+      const auto id = ParseAnyPartFileName(entry.name);
+      if (id && !entry.is_directory && !ParsePartFileName(entry.name)) {
+        store_.relocated_ids.insert(*id);
+      }
+    }
+    for (const DirectoryEntry& entry : entries) {
+      const auto id = ParseAnyPartFileName(entry.name);
+      if (id && !entry.is_directory && entry.name == GetFileName(*id)) {
         store_.file_sizes.emplace(*id, entry.status.ok() ? entry.size : kUnknownFileSize);
-      } else {
+      } else if (!id || entry.status.ok()) {
         RejectUnknownEntry(parts_directory_, entry);
       }
     }
@@ -103,6 +109,11 @@ class StoreScanner {
   }
 
  private:
+  std::string GetFileName(PartId id) const {
+    return store_.relocated_ids.contains(id) ? FormatRelocatedPartFileName(id)
+                                             : FormatPartFileName(id);
+  }
+
   void RejectUnknownEntry(const std::string& directory, const DirectoryEntry& entry) {
     const std::string path = JoinPath(directory, entry.name);
     if (entry.is_directory) {
@@ -158,6 +169,13 @@ class StoreScanner {
                    is_foreign ? QuarantineReason::kForeign : QuarantineReason::kCorrupt,
                    GetMessage(part.status()), segment);
     }
+    for (const SegmentRecord& record : FindDamagedHeaders(bytes, generation, records)) {
+      const auto part = Part::OpenFromMemory(std::string(record.payload));
+      const PartId id = part.ok() ? (*part)->GetInfo().id : record.part_id;
+      segment.part_ids.push_back(id);
+      RejectRecord(id, record.payload, QuarantineReason::kCorrupt, "the record's header is damaged",
+                   segment);
+    }
     if (io_error.ok() && !segment.parts.empty()) {
       io_error = PersistRecords(file_system_, path, bytes, records.back());
     }
@@ -207,7 +225,7 @@ class StoreScanner {
     const PartId id = part.GetInfo().id;
     const auto file = store_.file_sizes.find(id);
     if (file == store_.file_sizes.end()) return false;
-    const std::string name = FormatPartFileName(id);
+    const std::string name = GetFileName(id);
     Status error =
         absl::DataLossError("the file differs from an intact segment record of the same part");
     if (file->second == part.GetMemoryBytes().size()) {
@@ -300,7 +318,7 @@ StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
     const std::string directory = JoinPath(data_directory, name);
     ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
     for (const DirectoryEntry& entry : entries) {
-      if (const auto id = ParsePartFileName(entry.name)) ids.insert(*id);
+      if (const auto id = ParseAnyPartFileName(entry.name)) ids.insert(*id);
       const auto generation = ParseSegmentFileName(entry.name);
       if (!generation) continue;
       ASSIGN_OR_RETURN(const std::string bytes,

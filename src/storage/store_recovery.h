@@ -38,6 +38,7 @@ struct RecoveredStore {
   // Covers the store's directories, from before they were read.
   std::shared_ptr<PathGuard> guard = std::make_shared<PathGuard>();
   absl::btree_map<PartId, uint64_t> file_sizes;
+  std::set<PartId> relocated_ids;  // Of the files with the name of FormatRelocatedPartFileName.
   std::vector<RecoveredSegment> segments;
   std::vector<QuarantineRequest> rejected_files;
   std::vector<QuarantineEntry> quarantine_entries;

@@ -71,6 +71,24 @@ def test_persistently_unreadable_part_is_replaced(cluster, failing_io, call, err
     assert paths[0].read_bytes() == paths[1].read_bytes()
 
 
+def test_part_with_a_damaged_inode_gets_another_file(cluster, failing_io):
+    events, paths = save_merged_part(cluster)
+    relocated_path = paths[0].with_suffix(".part.relocated")
+    failing_io.start_failures("open", "EIO", paths[0])
+    cluster.run_command("verify")
+    assert relocated_path.read_bytes() == paths[1].read_bytes()
+
+    # The regular name is accessible again, as after a transient error.
+    cluster.run_command("local", "stop", "node-0")
+    failing_io.stop_failures()
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+    assert [part["path"] for part in cluster.list_parts(0, "node-0")] == [str(relocated_path)]
+    assert len(list_entries(cluster)) == 1
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
 def test_failed_sync_of_a_journal_ends_the_process(cluster, failing_io):
     failing_io.start_failures("sync", "EIO", f"{cluster.get_data_directory('node-0')}/manifests/*")
     save_merged_part(cluster, NODE_NAMES[1:])

@@ -73,6 +73,23 @@ TEST(SegmentFormatTest, CorruptionLosesExactlyTheAffectedRecord) {
   }));
 }
 
+TEST(SegmentFormatTest, FindsARecordWithAnyDamagedHeaderByte) {
+  const std::vector<std::string> payloads = {"first", std::string(2 * kDiskBlockSize, 'x'), "last"};
+  const std::string intact_bytes = EncodeSegment(payloads);
+  const auto find_records = [](std::string_view bytes, uint64_t generation) {
+    return FindDamagedHeaders(bytes, generation, ScanSegment(bytes, generation).value());
+  };
+  EXPECT_TRUE(find_records(intact_bytes, kIdentity.generation).empty());
+  EXPECT_TRUE(find_records(intact_bytes, kIdentity.generation + 1).empty());
+  for (size_t offset = 0; offset < kSegmentRecordHeaderBytes; ++offset) {
+    std::string bytes = intact_bytes;
+    bytes[2 * kDiskBlockSize + offset] ^= 1;
+    const std::vector<SegmentRecord> records = find_records(bytes, kIdentity.generation);
+    ASSERT_EQ(records.size(), 1) << offset;
+    EXPECT_TRUE(records[0].payload.starts_with(payloads[1])) << offset;
+  }
+}
+
 TEST(SegmentFormatTest, TruncationKeepsThePrefix) {
   EXPECT_TRUE(rc::check([] {
     const auto payloads = GeneratePayloads();
