@@ -16,8 +16,11 @@ A second model tester found that rows of an earlier loss then counted as salvage
 lost". The command now salvages the new parts first, without the ranges that overlap another loss, and
 reports what a second pass over all losses adds (`test_rows_of_an_earlier_loss_do_not_count_as_salvaged`).
 
-**Cost.** It exits with 1 while any node is down or runs an older release. An `unknown` insert that
-never committed counts as salvaged if its rows lie in the lost range.
+**Cost.** It exits with 1 while any node is down or runs an older release.
+
+Rows of an insert that never committed also reduced the number of lost events. Now only an entry with a
+lost part's id, or one that a replica quarantined as its committed merge input, reduces it
+(`test_uncommitted_rows_do_not_count_as_salvaged`). The number is too high if a segment had the rows.
 
 **Test.** `test_accept_loss_salvages_many_entries_and_a_partial_file`,
 `test_released_node_keeps_the_last_copy_of_a_live_part`, `AcceptedLossSalvagesRetainedMergeInputs`.

@@ -58,11 +58,7 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      if (is_foreign) {
-        const bool may_have_ties =
-            !earlier_entries_.empty() && CountEarlierRows(batch.rows.bytes) > 0;
-        CO_RETURN_IF_ERROR(co_await order.ImportRows(batch.rows, may_have_ties));
-      }
+      if (is_foreign) CO_RETURN_IF_ERROR(co_await order.ImportRows(batch.rows));
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));

@@ -1,6 +1,7 @@
 #include "backup/restore_order.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,43 +18,6 @@ constexpr size_t kMaxOpenPartCount = 256;
 constexpr size_t kMaxOpenFileCount = 16;
 // Keeps a job far below its timeout on a slow file system.
 constexpr size_t kGroupsPerJob = 64;
-
-// Consecutive rows of a batch that are ties.
-struct TieGroup {
-  size_t first_index = 0;
-  size_t end_index = 0;
-  TieMap source_ties;
-  TieMap stored_ties;
-};
-
-bool AreTies(RowView left, RowView right) {
-  return left.GetTime() == right.GetTime() && left.GetShipmentId() == right.GetShipmentId();
-}
-
-// The groups for which ImportOrderVersion may not suffice. Blocks.
-StatusOr<std::vector<TieGroup>> ListTieGroups(const ReinsertedRows& batch,
-                                              const std::vector<VisiblePart>& stored_parts) {
-  const std::vector<RowView> rows = SplitRows(batch.bytes);
-  std::vector<TieGroup> groups;
-  for (size_t index = 0; index < rows.size();) {
-    TieGroup group{.first_index = index};
-    const RowView row = rows[index];
-    for (const auto& [part, visible_range] : stored_parts) {
-      if (!visible_range.Contains(row.GetHash())) continue;
-      RETURN_IF_ERROR(AddTies(*part, row, group.stored_ties));
-    }
-    bool needs_ties = false;
-    for (; index < rows.size() && AreTies(rows[index], row); ++index) {
-      const uint64_t version = batch.order_versions[index];
-      group.source_ties.emplace(rows[index].GetBytes(), version);
-      if (group.stored_ties.contains(rows[index].GetBytes())) continue;
-      needs_ties |= !group.stored_ties.empty() || LosesOrderInImport(version);
-    }
-    group.end_index = index;
-    if (needs_ties) groups.push_back(std::move(group));
-  }
-  return groups;
-}
 
 }  // namespace
 
@@ -138,27 +102,24 @@ Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds 
   }
 }
 
-Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows, bool may_have_stored_ties) {
+Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows) {
+  if (rows.bytes.empty()) co_return OkStatus();
+  RowBounds bounds;
+  for (const RowView row : SplitRows(rows.bytes)) bounds.IncludeRow(row.GetHash(), row.GetTime());
+  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts, co_await PinStoredParts(bounds));
   std::vector<TieGroup> groups;
-  if (may_have_stored_ties || std::ranges::any_of(rows.order_versions, LosesOrderInImport)) {
-    std::vector<VisiblePart> parts;
-    if (may_have_stored_ties) {
-      RowBounds bounds;
-      for (const RowView row : SplitRows(rows.bytes)) {
-        bounds.IncludeRow(row.GetHash(), row.GetTime());
-      }
-      CO_ASSIGN_OR_RETURN(parts, co_await PinStoredParts(bounds));
-    }
+  if (!parts.empty() || std::ranges::any_of(rows.order_versions, LosesOrderInImport)) {
     auto listed = co_await RunOnWorker(
-        context_.node.runtime.workers, Lane::kBackfill,
-        [rows, parts = std::move(parts)] { return ListTieGroups(rows, parts); });
+        context_.node.runtime.workers, Lane::kBackfill, [rows, parts = std::move(parts)] {
+          return ListTieGroups(
+              rows, [&](RowView row, TieMap& ties) { return AddVisibleTies(parts, row, ties); });
+        });
     if (!listed.ok()) {
       co_return MakeError(StatusCode::kUnavailable, "cannot read the replica: {}", listed.status());
     }
     groups = *std::move(listed);
   }
-  const std::vector<uint64_t> source_versions = rows.order_versions;
-  for (uint64_t& version : rows.order_versions) version = ImportOrderVersion(version);
+  std::vector<TieGroup> completed_groups;
   while (!groups.empty()) {
     std::vector<TieGroup> job_groups;
     for (; !groups.empty() && job_groups.size() < kGroupsPerJob; groups.pop_back()) {
@@ -170,15 +131,10 @@ Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows, bool may_have_stored
       for (TieGroup& group : job_groups) RETURN_IF_ERROR(reader->CompleteTies(group.source_ties));
       return std::move(job_groups);
     };
-    CO_ASSIGN_OR_RETURN(const std::vector<TieGroup> completed_groups,
-                        co_await context_.worker.RunJob(std::move(complete_groups)));
-    for (const TieGroup& group : completed_groups) {
-      const auto versions = ImportTies(group.source_ties, group.stored_ties);
-      for (size_t index = group.first_index; index < group.end_index; ++index) {
-        rows.order_versions[index] = versions.at(source_versions[index]);
-      }
-    }
+    CO_ASSIGN_OR_RETURN(job_groups, co_await context_.worker.RunJob(std::move(complete_groups)));
+    std::ranges::move(job_groups, std::back_inserter(completed_groups));
   }
+  ImportOrderVersions(completed_groups, rows);
   co_return OkStatus();
 }
 

@@ -18,8 +18,9 @@ class RestoreOrder {
   RestoreOrder(const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
                LogIndex start_version);
 
-  // Looks up the rows' ties in this node's replica only if may_have_stored_ties.
-  Task<Status> ImportRows(ReinsertedRows& rows, bool may_have_stored_ties);
+  // Looks up the rows' ties in this node's replica as it is now, since clients may resend rows
+  // of the backup during the restore.
+  Task<Status> ImportRows(ReinsertedRows& rows);
 
  private:
   Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(RowBounds bounds);

@@ -109,7 +109,7 @@ Task<StatusOr<std::vector<ManifestEntry>>> FetchLosses(Router& router, const Top
 
 // Inserts the readable rows of the copies, which the duplicate check refuses for as long as the
 // lost parts are live. Any node may have one, since a quarantine stays when its replica moves. Sets
-// "finished", "salvaged_events" and "failures" in document.
+// "finished", "salvaged_events", "unconfirmed_events" and "failures" in document.
 Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto::Shard& shard,
                            const std::set<PartId>& lost_ids, uint64_t job_id, Json& document) {
   proto::SalvageRequest request;
@@ -134,6 +134,7 @@ Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto
     replies.emplace_back(&node, router.CallNode(kSalvageLossMethod, node, request, kCallTimeout));
   }
   uint64_t inserted_count = 0;
+  uint64_t unconfirmed_count = 0;
   bool is_finished = true;
   for (auto& [node, reply] : replies) {
     const StatusOr<proto::SalvageResponse> progress = co_await reply;
@@ -145,12 +146,14 @@ Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto
                                                       : std::string(GetMessage(status));
     if (progress.ok()) {
       inserted_count += progress->inserted_count();
+      unconfirmed_count += progress->unconfirmed_count();
       is_finished &= progress->is_finished();
       error = progress->error();
     }
     if (!error.empty()) document["failures"].push_back(fmt::format("{}: {}", node->name(), error));
   }
   document["salvaged_events"] = inserted_count;
+  document["unconfirmed_events"] = unconfirmed_count;
   document["finished"] = is_finished;
   co_return OkStatus();
 }
@@ -167,10 +170,15 @@ Json RenderLoss(ShardId shard_id, uint64_t job_id, const std::vector<ManifestEnt
                      {"first_hash", fmt::format("{:016x}", entry.visible_range.first)},
                      {"last_hash", fmt::format("{:016x}", entry.visible_range.last)}});
   }
-  return {{"shard", shard_id},         {"parts", std::move(parts)},
-          {"events", row_count},       {"job", fmt::format("{:016x}", job_id)},
-          {"finished", false},         {"salvaged_events", 0},
-          {"failures", Json::array()}, {"removed_parts", Json::array()}};
+  return {{"shard", shard_id},
+          {"parts", std::move(parts)},
+          {"events", row_count},
+          {"job", fmt::format("{:016x}", job_id)},
+          {"finished", false},
+          {"salvaged_events", 0},
+          {"unconfirmed_events", 0},
+          {"failures", Json::array()},
+          {"removed_parts", Json::array()}};
 }
 
 }  // namespace

@@ -58,6 +58,20 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   co_return MakeJsonResponse(document);
 }
 
+// An older release returns all entries at once.
+Task<StatusOr<proto::ListQuarantineResponse>> FetchAllEntries(Router& router, proto::Process node) {
+  proto::ListQuarantineResponse result;
+  proto::ListQuarantineRequest request;
+  request.set_after_id("");
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await router.CallNode(kListQuarantineMethod, node,
+                                                                  request, kCallTimeout));
+    result.mutable_entries()->MergeFrom(page.entries());
+    if (!page.has_more() || page.entries().empty()) co_return result;
+    request.set_after_id(page.entries().rbegin()->id());
+  }
+}
+
 // A job continues on the successors of a shard that is replaced meanwhile. The topology has only
 // the last step of each shard's descent, so beyond that every shard that may be one is selected.
 std::set<ShardId> SelectShards(const Topology& topology, std::optional<ShardId> shard_id) {
@@ -129,8 +143,7 @@ EndpointResult ListQuarantine(EndpointCall& call) {
     if (node.role() != proto::ROLE_NODE || (node_name != nullptr && node.name() != *node_name)) {
       continue;
     }
-    replies.emplace_back(node.name(),
-                         call.router.CallNode(kListQuarantineMethod, node, {}, kCallTimeout));
+    replies.emplace_back(node.name(), FetchAllEntries(call.router, node));
   }
   Json entries = Json::array();
   Json unreachable_nodes = Json::array();

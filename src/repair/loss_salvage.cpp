@@ -73,11 +73,20 @@ Task<bool> MayHaveLostRows(NodeContext& context, QuarantineEntry entry,
       OverlapsLoss(lost_parts, description->info.hash_range, description->info.time_range);
 }
 
+// Whether the entry's rows had committed. Any other may have rows of a failed write in the ranges
+// of a loss, and those do not make up for lost ones.
+bool IsConfirmedCopy(const QuarantineEntry& entry, const LostParts& lost_parts) {
+  const std::string& detail = entry.record.cause.detail;
+  return lost_parts.ids.contains(entry.record.part_id) || detail == kLostRowsDetail ||
+         detail == kMissingRowsDetail;
+}
+
 // An entry that fails later returns no counts, so they are taken from each write.
-Task<WriteResult> AddToTotals(Task<WriteResult> write, RestoreCounts& totals,
+Task<WriteResult> AddToTotals(Task<WriteResult> write, bool is_confirmed, RestoreCounts& totals,
                               const std::function<void()>& on_progress) {
   WriteResult result = co_await write;
   totals.inserted_count += result.inserted_count;
+  if (!is_confirmed) totals.unconfirmed_count += result.inserted_count;
   totals.duplicate_count += result.duplicate_count;
   on_progress();
   co_return result;
@@ -90,18 +99,25 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
   RestoreCounts totals;
   const std::function<void()> report_totals =
       [&totals, on_progress = std::exchange(options.on_progress, nullptr)] { on_progress(totals); };
+  bool is_confirmed = false;  // Of the current entry.
   const RowWriter count_and_write_rows = [&](ReinsertedRows rows) {
-    return AddToTotals(write_rows(std::move(rows)), totals, report_totals);
+    return AddToTotals(write_rows(std::move(rows)), is_confirmed, totals, report_totals);
   };
   const auto is_lost_row = [&lost_parts](RowView row) {
     return OverlapsLoss(lost_parts, {row.GetHash(), row.GetHash()}, {row.GetTime(), row.GetTime()});
   };
 
   Status first_error = co_await WaitUntilQuarantined(context, lost_parts, report_totals);
-  CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries,
+  CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries,
                       co_await context.store.ListQuarantineEntries());
+  std::ranges::stable_partition(
+      entries, [&](const QuarantineEntry& entry) { return IsConfirmedCopy(entry, lost_parts); });
   for (const QuarantineEntry& entry : entries) {
     report_totals();
+    is_confirmed = IsConfirmedCopy(entry, lost_parts);
+    // Such as a segment record with a damaged footer, whose header had this cluster's id.
+    options.allows_unknown_origin =
+        is_confirmed && entry.record.cause.reason == QuarantineReason::kCorrupt;
     options.is_selected = nullptr;
     if (!lost_parts.ids.contains(entry.record.part_id)) {
       if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "part/part_salvager.h"
+#include "repair/tie_order.h"
 #include "storage/quarantine_contents.h"
 
 namespace waybill {
@@ -29,16 +30,27 @@ Status CheckOrigin(const QuarantineEntry& entry, std::optional<ClusterId> origin
                    entry.id);
 }
 
-StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager, ClusterId cluster_id) {
+StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
   ReinsertedRows rows;
   ASSIGN_OR_RETURN(rows.bytes, salvager.ReadRows(kBatchBytes));
-  const std::optional<PartDescription>& description = salvager.GetDescription();
-  const bool is_foreign = description && description->cluster_id != cluster_id;
   for (const RowStamp stamp : salvager.GetStamps()) {
-    rows.order_versions.push_back(is_foreign ? ImportOrderVersion(stamp.order_version)
-                                             : stamp.order_version);
+    rows.order_versions.push_back(stamp.order_version);
   }
   return rows;
+}
+
+Task<Status> ImportRowsWithRetries(Clock& clock, ClusterId source_id, const RestoreOptions& options,
+                                   ReinsertedRows& rows) {
+  if (!options.import_rows) {
+    ImportOrderVersions({}, rows);
+    co_return OkStatus();
+  }
+  const TimePoint deadline = clock.GetTime() + options.retry_timeout;
+  while (true) {
+    const Status status = co_await options.import_rows(source_id, rows);
+    if (!IsRetryable(status) || clock.GetTime() >= deadline) co_return status;
+    co_await SleepFor(clock, kRetryDelay);
+  }
 }
 
 // Adds to counts. origin is the cluster in the header of the part's segment record, if it has one.
@@ -54,20 +66,21 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
   while (true) {
     CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground,
-                                             [salvager, cluster_id = options.cluster_id] {
-                                               return ReadRows(*salvager, cluster_id);
-                                             }));
+                                             [salvager] { return ReadRows(*salvager); }));
     if (rows.bytes.empty()) break;
     if (options.is_selected) {
       rows.KeepRows([&](size_t, RowView row) { return options.is_selected(row); });
       if (rows.bytes.empty()) continue;
     }
-    if (!options.allows_foreign) {
+    if (!options.allows_foreign && (origin || !options.allows_unknown_origin)) {
       if (!origin && entry.record.cause.shard_id == 0) CO_RETURN_IF_ERROR(salvager->GetIoError());
       CO_RETURN_IF_ERROR(CheckOrigin(entry, origin, options.cluster_id));
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     if (rows.bytes.empty()) continue;
+    if (origin && *origin != options.cluster_id) {
+      CO_RETURN_IF_ERROR(co_await ImportRowsWithRetries(runtime.clock, *origin, options, rows));
+    }
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
     if (options.on_progress) options.on_progress(counts);

@@ -23,6 +23,7 @@ struct RestoreCounts {
   uint64_t expired_count = 0;
   Status io_error;                        // Unless it is OK, another attempt may read more rows.
   bool is_unreadable_count_exact = true;  // Without a footer, it is a lower bound.
+  uint64_t unconfirmed_count = 0;         // As in SalvageResponse.
 };
 
 struct RestoreOptions {
@@ -31,12 +32,17 @@ struct RestoreOptions {
   HashRange hash_range;
   // Also restores the rows of another cluster, and those whose cluster cannot be determined.
   bool allows_foreign = false;
+  // Also restores only the latter.
+  bool allows_unknown_origin = false;
   // A batch is retried after a retryable error for this long.
   Duration retry_timeout = 30s;
   // Returns the current retention cutoff. The rows below it are skipped.
   std::function<int64_t()> get_cutoff = [] { return kNoCutoff; };
   // If set, the rows for which it returns false are skipped, and not counted.
   std::function<bool(RowView)> is_selected;
+  // Replaces the order versions of another cluster's rows. If it is not set, their stored ties are
+  // ignored.
+  std::function<Task<Status>(ClusterId source_id, ReinsertedRows& rows)> import_rows;
   // If set, it is called after each batch.
   std::function<void(const RestoreCounts&)> on_progress;
 };

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
+#include "repair/quarantine_order.h"
 #include "repair/row_search.h"
 
 namespace waybill {
@@ -16,6 +17,8 @@ constexpr Duration kMaxProgressDelay = 1s;
 constexpr Duration kMaxRedundancyCheckDelay = 3s;
 constexpr size_t kMaxRunningJobs = 2;
 constexpr size_t kMaxRetainedJobs = 32;
+// An entry has two paths and an error message, so this many fit into a frame.
+constexpr size_t kMaxEntriesPerPage = 10'000;
 // Without progress, as behind a hung disk. It exceeds the retries of one batch.
 constexpr Duration kJobTimeout = 90s;
 constexpr Duration kMaxDisposalDelay = 3s;
@@ -33,6 +36,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_inserted_count(counts.inserted_count);
   progress.set_duplicate_count(counts.duplicate_count);
   progress.set_unreadable_count(counts.unreadable_count);
+  progress.set_unconfirmed_count(counts.unconfirmed_count);
   progress.set_expired_count(counts.expired_count);
   progress.set_is_unreadable_count_exact(counts.is_unreadable_count_exact);
   progress.set_token_index(counts.token_index);
@@ -53,8 +57,7 @@ RepairService::RepairService(ReplicaSet& replicas, Router& router)
 
 void RepairService::AddMethods(RpcServer& server) {
   server.AddMethod(kVerifyMethod, std::bind_front(&RepairService::HandleVerify, this));
-  server.AddMethod(kListQuarantineMethod,
-                   [this](const proto::ListQuarantineRequest&) { return HandleList(); });
+  server.AddMethod(kListQuarantineMethod, std::bind_front(&RepairService::HandleList, this));
   server.AddMethod(kSalvageMethod, std::bind_front(&RepairService::HandleSalvage, this, false));
   server.AddMethod(kSalvageLossMethod, std::bind_front(&RepairService::HandleSalvage, this, true));
   server.AddMethod(kDescribeLossesMethod,
@@ -82,9 +85,15 @@ Task<StatusOr<std::vector<QuarantineEntry>>> RepairService::ListEntries() {
   co_return co_await context_->store.ListQuarantineEntries();
 }
 
-Task<StatusOr<proto::ListQuarantineResponse>> RepairService::HandleList() {
-  CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries, co_await ListEntries());
+Task<StatusOr<proto::ListQuarantineResponse>> RepairService::HandleList(
+    proto::ListQuarantineRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  const size_t max_count = request.has_after_id() ? kMaxEntriesPerPage : SIZE_MAX;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<QuarantineEntry> entries,
+      co_await context_->store.ListQuarantineEntries(request.after_id(), max_count));
   proto::ListQuarantineResponse response;
+  response.set_has_more(entries.size() == max_count);
   for (const QuarantineEntry& entry : entries) FillEntry(entry, response.add_entries());
   co_return response;
 }
@@ -108,7 +117,14 @@ Task<StatusOr<proto::PurgeQuarantineResponse>> RepairService::HandlePurge(
     std::erase_if(entries, [&](const auto& entry) { return needed_entries.contains(entry.id); });
   }
   proto::PurgeQuarantineResponse response;
-  for (const QuarantineEntry& entry : entries) FillEntry(entry, response.add_entries());
+  for (const QuarantineEntry& entry : entries) {
+    proto::ListedQuarantineEntry& message = *response.add_entries();
+    FillEntry(entry, &message);
+    if (entries.size() <= kMaxEntriesPerPage) continue;
+    // The response has to fit into a frame, and the files are gone.
+    message.clear_path();
+    message.mutable_record()->clear_detail();
+  }
   if (!entries.empty()) {
     CO_RETURN_IF_ERROR(co_await context_->store.PurgeQuarantineEntries(std::move(entries)));
   }
@@ -283,9 +299,14 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   const proto::SalvageRequest& request = job.request;
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
+  RestoreOptions options = MakeRestoreOptions(job);
+  QuarantineOrder order(*context_, router_);
+  if (request.should_insert()) {
+    options.import_rows = std::bind_front(&QuarantineOrder::ImportRows, &order);
+  }
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
-      co_await RestoreQuarantineEntry(context_->runtime, entry, MakeRestoreOptions(job),
+      co_await RestoreQuarantineEntry(context_->runtime, entry, options,
                                       request.should_insert() ? MakeRowWriter() : CountRows));
   FillProgress(counts, job.progress);
   if (request.should_insert()) {

@@ -33,7 +33,7 @@ class RepairService {
   };
 
   Task<StatusOr<proto::VerifyResponse>> HandleVerify(proto::VerifyRequest request);
-  Task<StatusOr<proto::ListQuarantineResponse>> HandleList();
+  Task<StatusOr<proto::ListQuarantineResponse>> HandleList(proto::ListQuarantineRequest request);
   Task<StatusOr<proto::SalvageResponse>> HandleSalvage(bool is_loss, proto::SalvageRequest request);
   Task<StatusOr<proto::DescribeLossesResponse>> HandleDescribeLosses(
       proto::DescribeLossesRequest request);

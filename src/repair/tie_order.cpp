@@ -4,8 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "repair/reinserted_rows.h"
-
 namespace waybill {
 namespace {
 
@@ -32,8 +30,18 @@ Status AddTies(const Part& part, RowView row, TieMap& ties) {
   });
 }
 
+Status AddVisibleTies(std::span<const VisiblePart> parts, RowView row, TieMap& ties) {
+  for (const auto& [part, visible_range] : parts) {
+    if (visible_range.Contains(row.GetHash())) RETURN_IF_ERROR(AddTies(*part, row, ties));
+  }
+  return OkStatus();
+}
+
 bool LosesOrderInImport(uint64_t version) {
+  // The second is an index beyond the bits of the result.
   return GetEpoch(version) >= kLastImportedEpoch ||
+         (GetEpoch(version) != 0 &&
+          ImportOrderVersion(version) == ImportOrderVersion(version + 1)) ||
          (version != 0 && ImportOrderVersion(version) == 0);
 }
 
@@ -72,6 +80,38 @@ std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap&
     min_version = result + 1;
   }
   return versions;
+}
+
+StatusOr<std::vector<TieGroup>> ListTieGroups(
+    const ReinsertedRows& batch, absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties) {
+  const std::vector<RowView> rows = SplitRows(batch.bytes);
+  std::vector<TieGroup> groups;
+  for (size_t index = 0; index < rows.size();) {
+    TieGroup group{.first_index = index};
+    const RowView row = rows[index];
+    RETURN_IF_ERROR(add_stored_ties(row, group.stored_ties));
+    bool needs_ties = false;
+    for (; index < rows.size() && GetTieKey(rows[index]) == GetTieKey(row); ++index) {
+      const uint64_t version = batch.order_versions[index];
+      group.source_ties.emplace(rows[index].GetBytes(), version);
+      if (group.stored_ties.contains(rows[index].GetBytes())) continue;
+      needs_ties |= !group.stored_ties.empty() || LosesOrderInImport(version);
+    }
+    group.end_index = index;
+    if (needs_ties) groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+void ImportOrderVersions(std::span<const TieGroup> groups, ReinsertedRows& batch) {
+  const std::vector<uint64_t> source_versions = batch.order_versions;
+  for (uint64_t& version : batch.order_versions) version = ImportOrderVersion(version);
+  for (const TieGroup& group : groups) {
+    const auto versions = ImportTies(group.source_ties, group.stored_ties);
+    for (size_t index = group.first_index; index < group.end_index; ++index) {
+      batch.order_versions[index] = versions.at(source_versions[index]);
+    }
+  }
 }
 
 }  // namespace waybill

@@ -7,6 +7,8 @@ namespace {
 
 // Each row may take a few disk reads.
 constexpr size_t kRowsPerStep = 64;
+// Leaves order versions between the ties of one part, for those that a restore may add.
+constexpr uint64_t kTieVersionStride = 8;
 
 // Carries the hash, so that most comparisons do not touch the row.
 struct SortKey {
@@ -180,8 +182,8 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
     std::ranges::sort(tie_indexes, {},
                       [&](size_t tie_index) { return GetArrivalPosition(keys[tie_index]); });
     for (size_t rank = 1; rank < tie_indexes.size(); ++rank) {
-      order_versions[tie_indexes[rank]] += rank;
-      group.commit_version = std::max(group.commit_version, identity.commit_version + rank);
+      order_versions[tie_indexes[rank]] += rank * kTieVersionStride;
+      group.commit_version = std::max(group.commit_version, order_versions[tie_indexes[rank]]);
     }
     tie_indexes.clear();
   }

@@ -5,7 +5,13 @@ import os
 import pytest
 
 from harness.backups import export_lines
-from harness.disk_faults import compute_digest, flip_bit, list_part_files, list_segment_files
+from harness.disk_faults import (
+    compute_digest,
+    copy_directory,
+    flip_bit,
+    list_part_files,
+    list_segment_files,
+)
 from harness.etcd import erase_etcd
 from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.events import assert_stored_once
@@ -157,6 +163,25 @@ def test_rows_of_an_earlier_loss_do_not_count_as_salvaged(cluster):
     assert_stored_once(cluster.get_api().export_events(), earlier_events)
 
 
+def test_uncommitted_rows_do_not_count_as_salvaged(cluster, tmp_path):
+    events, _ = save_merged_part(cluster)
+    cluster.run_command("local", "down")
+    copy_directory(cluster.directory, tmp_path / "copy")
+    # The return to the copy makes this a part of the cluster that has never committed.
+    cluster.bring_up()
+    uncommitted_bytes = save_merged_part(cluster)[1][0].read_bytes()
+    cluster.run_command("local", "down")
+    copy_directory(tmp_path / "copy", cluster.directory)
+    cluster.bring_up()
+    quarantine_directory = cluster.get_data_directory("node-0") / "quarantine"
+    (quarantine_directory / "unknown.data").write_bytes(uncommitted_bytes)
+    lose_parts(cluster, NODE_NAMES)
+
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert report["unconfirmed_events"] == report["salvaged_events"] > 0
+    assert report["lost_events"] == len(events)
+
+
 def test_segment_without_attributes_fails_the_start(cluster):
     """It may have the only copy of acknowledged events."""
     cluster.run_command("local", "stop", "node-0")
@@ -167,16 +192,32 @@ def test_segment_without_attributes_fails_the_start(cluster):
     assert path.name in cluster.read_log("node-0").splitlines()[-1]
 
 
-def test_copies_that_are_damaged_in_different_blocks_complete_each_other(cluster):
-    events, paths = save_merged_part(cluster, event_count=5000)
+def damage_copies(cluster, paths, block_indexes):
+    """Flip a bit in each copy, at that many eighths of its size."""
     cluster.run_command("local", "stop", *NODE_NAMES)
-    for index, (name, path) in enumerate(zip(NODE_NAMES, paths, strict=True)):
-        flip_bit(path, path.stat().st_size * (index + 1) // 8)
+    for index, name, path in zip(block_indexes, NODE_NAMES, paths, strict=True):
+        flip_bit(path, path.stat().st_size * index // 8)
         for segment_path in list_segment_files(cluster.get_data_directory(name)):
             segment_path.unlink()
     cluster.start_processes(*NODE_NAMES)
     for name in NODE_NAMES:
         wait_until(cluster.get_api(name).is_ready, name)
+
+
+def test_copies_that_are_damaged_in_different_blocks_heal_without_a_command(cluster):
+    events, paths = save_merged_part(cluster, event_count=5000)
+    contents = paths[0].read_bytes()
+    damage_copies(cluster, paths, [1, 2, 3])
+    cluster.run_command("verify", expected_exit_code=None)
+    wait_until(
+        lambda: all(path.exists() and path.read_bytes() == contents for path in paths), "healing"
+    )
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_copies_that_are_damaged_in_different_blocks_complete_each_other(cluster):
+    events, paths = save_merged_part(cluster, event_count=5000)
+    damage_copies(cluster, paths, [1, 1, 3])  # Most copies have the same wrong bit.
     cluster.run_command("verify", expected_exit_code=1)
     wait_for_lost_part(cluster)
 

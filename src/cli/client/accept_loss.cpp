@@ -111,13 +111,21 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
   }
   RETURN_IF_ERROR(AddContext(status, "repeat the command, without part ids"));
   const uint64_t salvaged_count = GetCount(*report, "salvaged_events");
-  const uint64_t lost_count = event_count - std::min(event_count, salvaged_count);
+  const uint64_t unconfirmed_count = GetCount(*report, "unconfirmed_events");
+  const uint64_t lost_count =
+      event_count - std::min(event_count, salvaged_count - unconfirmed_count);
   report->update({{"parts", parts}, {"events", event_count}, {"lost_events", lost_count}});
   format == OutputFormat::kJson
       ? PrintJson(*report)
       : PrintText(fmt::format("Removed {}: {} salvaged, up to {} lost. Restore a backup, or send "
                               "the events of these times again.\n",
                               summary, salvaged_count, lost_count));
+  if (unconfirmed_count > 0 && format == OutputFormat::kText) {
+    PrintText(
+        fmt::format("{} of the salvaged events may be of writes that were never "
+                    "acknowledged, so they do not reduce the number of lost ones.\n",
+                    unconfirmed_count));
+  }
   if (const uint64_t count = GetCount(*report, "other_salvaged_events");
       count > 0 && format == OutputFormat::kText) {
     PrintText(fmt::format("Also salvaged {} that may belong to parts removed earlier.\n",

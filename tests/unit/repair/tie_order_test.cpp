@@ -54,6 +54,14 @@ TEST(TieOrderTest, MissingRowPrecedesItsStoredSuccessor) {
   EXPECT_THAT(ListInOrder(RestoreTies(source, {{"a", 100}})), ElementsAre("b", "a"));
 }
 
+TEST(TieOrderTest, IndexesBeyondTheImportedBitsKeepTheirOrder) {
+  const uint64_t version = GetFirstIndex(1) + (uint64_t{1} << 41);
+  EXPECT_TRUE(LosesOrderInImport(version));
+  EXPECT_FALSE(LosesOrderInImport(GetFirstIndex(1) + 5));
+  EXPECT_THAT(ListInOrder(RestoreTies({{"b", version}, {"a", version + 1}})),
+              ElementsAre("b", "a"));
+}
+
 TEST(TieOrderTest, OrderSurvivesAnyNumberOfRestoresAndRecoveries) {
   TieMap ties = {
       {"d", 0}, {"c", GetFirstIndex(1)}, {"b", GetFirstIndex(20) + 9}, {"a", GetFirstIndex(21)}};

@@ -1,0 +1,10 @@
+# A large quarantine could not be listed
+
+- **Found by:** an independent model tester, by reading.
+- **Symptom:** Above about 100,000 entries on a node, the quarantine commands took that node for
+  unreachable.
+- **Cause:** One message of at most 32 MiB carried the whole list.
+- **Fix:** The gateway asks for pages of 10,000. A purge of more entries than that omits their paths and
+  details from its reply, which then has room for about 300,000.
+- **Cost:** None.
+- **Test:** `test_list_works_beyond_the_frame_limit`.

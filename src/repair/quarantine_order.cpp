@@ -1,0 +1,75 @@
+#include "repair/quarantine_order.h"
+
+#include <map>
+#include <string_view>
+#include <utility>
+
+#include "repair/row_search.h"
+#include "repair/tie_order.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 16;
+
+}  // namespace
+
+Task<StatusOr<QuarantineOrder::PartList>> QuarantineOrder::OpenQuarantinedParts() {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await context_.store.ListQuarantineEntries());
+  co_return co_await RunOnWorker(
+      context_.runtime.workers, Lane::kBackground,
+      [&file_system = context_.runtime.file_system, entries = std::move(entries)] {
+        const auto cache =
+            std::make_shared<PartCache>(PartCacheLimits{.open_file_count = kMaxOpenFileCount});
+        PartList parts;
+        for (const QuarantineEntry& entry : entries) {
+          const auto description = Part::DescribeFile(file_system, entry.path);
+          if (!description.ok()) continue;
+          parts.push_back(Part::OpenFromFile(file_system, cache, entry.path,
+                                             description->cluster_id, description->info));
+        }
+        return parts;
+      });
+}
+
+Task<Status> QuarantineOrder::ImportRows(ClusterId source_id, ReinsertedRows& rows) {
+  std::vector<proto::StoredTie> stored_ties;
+  if (context_.topology->HasFeature(kCommitOrderFeature)) {
+    CO_ASSIGN_OR_RETURN(stored_ties, co_await FetchStoredTies(router_, rows.bytes));
+  }
+  std::map<std::pair<std::string_view, int64_t>, TieMap> ties_by_key;
+  for (const proto::StoredTie& tie : stored_ties) {
+    CO_ASSIGN_OR_RETURN(const std::vector<RowView> tie_rows, ParseRows(tie.row()));
+    for (const RowView row : tie_rows) {
+      ties_by_key[GetTieKey(row)].emplace(row.GetBytes(), tie.order_version());
+    }
+  }
+  const auto add_stored_ties = [&ties_by_key](RowView row, TieMap& ties) {
+    const auto found = ties_by_key.find(GetTieKey(row));
+    if (found != ties_by_key.end()) ties = found->second;
+    return OkStatus();
+  };
+  CO_ASSIGN_OR_RETURN(std::vector<TieGroup> groups, ListTieGroups(rows, add_stored_ties));
+  if (!groups.empty()) {
+    if (!parts_) {
+      CO_ASSIGN_OR_RETURN(parts_, co_await OpenQuarantinedParts());
+    }
+    // Damage is skipped here, and counted when its entry is restored.
+    auto complete_groups = [parts = *parts_, source_id, groups = std::move(groups)]() mutable {
+      for (const auto& part : parts) {
+        if (part->GetClusterId() != source_id) continue;
+        for (TieGroup& group : groups) {
+          const RowView row(group.source_ties.begin()->first.data());
+          AddTies(*part, row, group.source_ties).IgnoreError();
+        }
+      }
+      return std::move(groups);
+    };
+    groups = co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
+                                  std::move(complete_groups));
+  }
+  ImportOrderVersions(groups, rows);
+  co_return OkStatus();
+}
+
+}  // namespace waybill

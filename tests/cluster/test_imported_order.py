@@ -1,0 +1,71 @@
+"""Another cluster's events keep their order around those of them that the cluster has."""
+
+import shutil
+
+import pytest
+
+from harness.backups import wait_for_progress
+from harness.cluster import reserve_cluster
+from harness.events import make_event, make_shipment_id
+from harness.operations import (
+    limit_transfers,
+    run_operation,
+    save_bulk_events,
+    submit_operation,
+    wait_for_operation,
+)
+from harness.waiting import wait_until
+
+STATUSES = ["picked_up", "out_for_delivery", "delivered"]
+SHIPMENT_IDS = [make_shipment_id() for _ in range(40)]
+BATCHES = [[make_event(name, status=status) for name in SHIPMENT_IDS] for status in STATUSES]
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """Has a backup with BATCHES, among enough other events for limit_transfers."""
+    root = tmp_path_factory.mktemp("source")
+    with reserve_cluster(root / "cluster") as source:
+        source.bring_up("--shards", 1)
+        for batch in BATCHES:
+            source.get_api().save_events(batch)
+        wait_until(lambda: all(part["level"] > 0 for part in source.list_parts(0)), "the merge")
+        run_operation(source, "backup", root / "small")
+        save_bulk_events(source)
+        run_operation(source, "backup", root / "large")
+    return root
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+def assert_order(cluster):
+    for shipment_id in SHIPMENT_IDS:
+        events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
+        assert [event["status"] for event in events] == STATUSES
+
+
+def test_restore_orders_an_event_between_two_of_one_batch(cluster, directory):
+    cluster.get_api().save_events(BATCHES[0] + BATCHES[2])
+    run_operation(cluster, "restore", directory / "small")
+    assert_order(cluster)
+
+
+def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, directory):
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "restore", directory / "large")
+        wait_for_progress(cluster, operation_id)
+        cluster.get_api().save_events(BATCHES[0])
+    wait_for_operation(cluster, operation_id)
+    assert_order(cluster)
+
+
+def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory):
+    cluster.get_api().save_events(BATCHES[0])
+    for path in directory.glob("small/parts/*/*.part"):
+        shutil.copy(path, cluster.get_data_directory("node-0") / "quarantine" / f"{path.stem}.data")
+    cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
+    assert_order(cluster)
