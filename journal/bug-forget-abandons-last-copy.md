@@ -13,8 +13,12 @@ never been recovered. The first fix relied on the node's incarnation and last re
 second model tester lost events through both, since `recover` clears the one and a down node has no
 report. Refusing every dead node would have made `--allow-data-loss` a habit.
 
-**Cost.** The command takes about a second longer, and needs the new flag in those cases. A gateway
-of an older release makes no check.
+**Cost.** The command takes about a second longer, and needs the new flag in those cases.
+
+A gateway of an older release makes no check, and a third model tester saw the command retry a refusal on
+one. The coordinator now requires a flag that only an upgraded gateway sets, and the command always sends
+`allow_data_loss`, which an older gateway refuses (`test_older_node_cannot_forget_a_node`). So during an
+upgrade, forgetting a node needs an upgraded one, and for a dead node an upgraded replica of each shard.
 
 **Test.** `test_forget_keeps_a_node_that_may_have_lost_events`,
 `test_forgotten_node_has_deleted_its_parts`, `test_forget_keeps_an_absent_node_after_a_recovery`.

@@ -98,12 +98,13 @@ Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings
 }  // namespace
 
 EndpointResult SubmitOperation(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(const auto request, ReadSubmitRequest(call));
+  CO_ASSIGN_OR_RETURN(auto request, ReadSubmitRequest(call));
   CO_ASSIGN_OR_RETURN(const bool allows_data_loss,
                       call.parameters.GetChoice("allow_data_loss", {"false", "true"}));
   if (request.spec().kind() == proto::OPERATION_KIND_FORGET_NODE) {
     CO_RETURN_IF_ERROR(
         co_await PrepareNodeRemoval(call.router, request.spec().node_name(), allows_data_loss));
+    request.set_is_removal_checked(true);
   } else if (allows_data_loss) {
     co_return absl::InvalidArgumentError(R"(only forget_node takes "allow_data_loss")");
   }

@@ -51,7 +51,8 @@ Task<Status> CheckShardIsComplete(Router& router, const Topology& topology,
     co_return MakeError(StatusCode::kInvalidArgument, "shard {} has an accepted loss", shard.id());
   }
   co_return MakeError(StatusCode::kUnavailable,
-                      "no replica of shard {} confirms that it holds every event", shard.id());
+                      "no upgraded replica of shard {} confirms that it holds every event",
+                      shard.id());
 }
 
 // For a node that cannot look at its own disk.
