@@ -521,6 +521,7 @@ paths:
                   job: {type: string}
                   finished: {type: boolean}
                   salvaged_events: {$ref: "#/components/schemas/Count"}
+                  unconfirmed_events: {$ref: "#/components/schemas/Count"}
                   failures: {$ref: "#/components/schemas/Strings"}
                   removed_parts: {$ref: "#/components/schemas/Strings"}
         default: {$ref: "#/components/responses/Error"}
@@ -1234,6 +1235,7 @@ components:
         copied_parts: {type: integer, format: int64, description: For a backup.}
         reused_parts: {type: integer, format: int64, description: For a backup.}
         reused_bytes: {type: integer, format: int64, description: For a backup.}
+        lookup_error: {$ref: "#/components/schemas/OptionalString"}
         inserted: {type: integer, format: int64, description: For a restore.}
         duplicates: {type: integer, format: int64, description: For a restore.}
         expired: {type: integer, format: int64, description: For a restore.}
