@@ -62,6 +62,7 @@ Task<StatusOr<uint64_t>> OperationClient::SubmitOperation(proto::OperationSpec s
   proto::SubmitOperationRequest request;
   request.set_request_id(random_.DrawBits() | 1);
   *request.mutable_spec() = std::move(spec);
+  request.set_is_removal_checked(true);
   if (random_.DrawBool(0.1)) {
     request.set_is_dry_run(true);
     if ((co_await Call(kSubmitOperationMethod, request)).ok()) {
