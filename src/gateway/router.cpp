@@ -59,7 +59,7 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       coordinators_(coordinators),
       watcher_(topology),
       topology_(topology.GetTopology()),
-      writer_(runtime, rpc, topology),
+      writer_(runtime, rpc, topology, &coordinators.GetClusterClock()),
       reader_(runtime, rpc, topology),
       queries_(runtime, rpc, topology_, reader_, writer_),
       zone_verifier_(runtime, rpc, topology_),

@@ -192,9 +192,11 @@ TEST_F(RouterTest, StalledShardAdmitsOneBatchAtATime) {
 }
 
 TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
+  // This node's clock is an hour ahead of the others.
+  const int64_t now_us = kSimulatedEpochUs - 1h / 1us;
+  coordinators_.GetClusterClock().SetMedianTimes({now_us, now_us});
   const std::string late_batch = MakeRows(2000, {.padding_size = 800});
-  const std::string live_batch =
-      MakeRows(2000, {.padding_size = 800, .time_us = kSimulatedEpochUs});
+  const std::string live_batch = MakeRows(2000, {.padding_size = 800, .time_us = now_us});
   replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");
   EXPECT_FALSE(WriteRows(late_batch).error.ok());
   replicas_[0].error = OkStatus();
