@@ -5,7 +5,8 @@ Found by an independent model tester, by reading.
 - **Symptom.** Between the upgrade of the nodes and that of the coordinators, two nodes with different
   `tzdata` stored one local time as two events.
 - **Cause.** Release 1 cannot report its rules, and counted as agreeing so that writes would continue.
-- **Fix.** Nodes answer the same call, and a replica of the first shard votes for each such coordinator.
-- **Cost.** In that phase, a node's first use of a zone needs two of those replicas. A node of an older release
+- **Fix.** Nodes answer the same call, and those of the first three shards vote while such a coordinator
+  exists. With only the first shard's replicas, its outage stopped local times on every shard.
+- **Cost.** In that phase, a node's first use of a zone needs most of those nodes. A node of an older release
   still counts as agreeing: it cannot vote either, and refusing would stop local times during an upgrade.
-- **Test.** `test_nodes_vote_for_coordinators_of_release_1`.
+- **Tests.** `test_nodes_vote_for_coordinators_of_release_1`, `test_voting_nodes_outlast_the_outage_of_one_shard`.

@@ -11,18 +11,27 @@ namespace {
 constexpr Duration kVoteTimeout = 2s;
 constexpr Duration kVoteRetryDelay = 250ms;
 constexpr ClusterVersion kFirstVotingRelease = 2;
+constexpr int kVotingShardCount = 3;
 
-// A coordinator of release 1 cannot vote, so a replica of the first shard does. Those are on
-// different racks, as the coordinators are. index is the coordinator's rank among them. Returns
-// null if the coordinator is asked itself.
-const proto::Process* FindSubstituteVoter(const Topology& topology,
-                                          const proto::Process& coordinator, size_t index) {
-  const auto& shards = topology.GetMessage().shards();
-  if (coordinator.max_cluster_version() >= kFirstVotingRelease || shards.empty() ||
-      index >= size_t(shards[0].replicas_size())) {
-    return nullptr;
+// The coordinators, unless one is of release 1 and cannot vote. Then the nodes of the first shards
+// do, of which neither one rack nor one shard of several has a majority.
+std::vector<const proto::Process*> ListVoters(const Topology& topology) {
+  std::vector<const proto::Process*> voters;
+  bool can_coordinators_vote = true;
+  for (const proto::Process& process : topology.GetMessage().processes()) {
+    if (process.role() != proto::ROLE_COORDINATOR) continue;
+    voters.push_back(&process);
+    can_coordinators_vote &= process.max_cluster_version() >= kFirstVotingRelease;
   }
-  return topology.FindProcess(shards[0].replicas(int(index)).node_id());
+  const auto& shards = topology.GetMessage().shards();
+  if (can_coordinators_vote || shards.empty()) return voters;
+  voters.clear();
+  for (int index = 0; index < std::min(shards.size(), kVotingShardCount); ++index) {
+    for (const proto::ReplicaAssignment& replica : shards[index].replicas()) {
+      voters.push_back(topology.FindProcess(replica.node_id()));
+    }
+  }
+  return voters;
 }
 
 }  // namespace
@@ -61,10 +70,7 @@ const ZoneVerifier::Zone& ZoneVerifier::RefreshZone(absl::TimeZone time_zone) {
 
 void ZoneVerifier::RequestMissingVotes(Zone& zone) {
   std::map<Incarnation, const proto::Process*> coordinators;
-  for (const proto::Process& process : topology_->GetMessage().processes()) {
-    if (process.role() != proto::ROLE_COORDINATOR) continue;
-    const proto::Process* voter = FindSubstituteVoter(*topology_, process, coordinators.size());
-    if (voter == nullptr) voter = &process;
+  for (const proto::Process* const voter : ListVoters(*topology_)) {
     coordinators[{voter->id(), voter->incarnation()}] = voter;
   }
   if (!std::ranges::equal(coordinators | std::views::keys, zone.votes | std::views::keys)) {

@@ -37,7 +37,7 @@ class ZoneVerifier {
   struct Zone {
     std::string name;
     proto::ZoneOffsets local_offsets;
-    std::map<Incarnation, Vote> votes;  // One for each current coordinator, or its substitute.
+    std::map<Incarnation, Vote> votes;  // One for each current voter.
     proto::ZoneOffsets cluster_offsets;
     std::vector<TimeRange> disputed_times = {TimeRange()};
 

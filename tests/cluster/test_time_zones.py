@@ -133,3 +133,18 @@ def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
     post_local_time(api, SUMMER_TIME).parse_json()
     post_local_time(updated_api, WINTER_TIME).parse_json()
     assert_refused(post_local_time(updated_api, SUMMER_TIME))
+
+
+def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
+    cluster = new_cluster
+    upgrades.start_release_1_cluster(cluster, "--shards", 2)
+    stopped_names = cluster.list_replica_nodes(0)[:2]
+    name = cluster.list_replica_nodes(1)[0]
+    upgrades.restart_processes(cluster, BINARY_PATH, name)
+    cluster.kill_processes(*stopped_names)
+    api = cluster.get_api(name)
+    events = [make_event(f"S{index}") | {"event_time": SUMMER_TIME} for index in range(20)]
+    wait_until(
+        lambda: json.loads(api.post_events(events, timezone=ZONE).body).get("inserted"),
+        "a write of local times to the other shard",
+    )
