@@ -30,6 +30,11 @@ bool CouldGroupThousands(std::string_view text, size_t field_index, std::string_
   return field_index == kWeightIndex && CountThousandsSeparators(RemoveSign(text), mark) == 1;
 }
 
+// Whether queries would read text as a fraction, although its point may group thousands.
+bool IsAmbiguousExtraCell(std::string_view text) {
+  return CountThousandsSeparators(text.substr(text.starts_with('-') ? 1 : 0), ".") == 1;
+}
+
 std::optional<double> ParseMagnitude(std::string_view text) {
   std::string magnitude(text);
   std::ranges::replace(magnitude, ',', '.');
@@ -100,13 +105,9 @@ Status ParseCsvNumber(std::string_view text, size_t field_index, DecimalMark mar
   return OkStatus();
 }
 
-Status CheckExtraCell(std::string_view cell, const CsvHeader& header, DecimalMark mark) {
-  const bool may_have_decimal_comma =
-      mark == DecimalMark::kComma || (mark == DecimalMark::kUnstated && header.delimiter == ';');
-  if (!may_have_decimal_comma ||
-      CountThousandsSeparators(cell.substr(cell.starts_with('-') ? 1 : 0), ".") != 1) {
-    return OkStatus();
-  }
+Status CheckExtraCell(std::string_view cell, DecimalMark mark) {
+  const bool may_have_decimal_comma = mark == DecimalMark::kComma || mark == DecimalMark::kUnstated;
+  if (!may_have_decimal_comma || !IsAmbiguousExtraCell(cell)) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "{} is ambiguous: an extra field keeps its text, and queries read the point as "
                    "a decimal mark; remove it if it groups thousands, and otherwise {}",
@@ -123,9 +124,14 @@ Status AssumedPointCheck::AddRow(const CsvHeader& header, std::span<const std::s
   if (cells.size() != header.columns.size()) return OkStatus();
   for (const CsvColumn& column : header.columns) {
     const size_t index = column.field_index;
-    if (index < kFirstNumberIndex || index == kExtraFieldIndex) continue;
+    if (index < kFirstNumberIndex) continue;
     const std::string_view cell = cells[column.cell_index];
-    if (CouldGroupThousands(cell, index, ".")) ambiguous_cell_ = cell;
+    const bool is_extra = index == kExtraFieldIndex;
+    if (is_extra ? IsAmbiguousExtraCell(cell) : CouldGroupThousands(cell, index, ".")) {
+      ambiguous_name_ = column.name;
+      ambiguous_cell_ = cell;
+    }
+    if (is_extra) continue;
     if (double number = 0; cell.find(',') != std::string_view::npos &&
                            !CouldGroupThousands(cell, index, ",") &&
                            ParseCsvNumber(cell, index, DecimalMark::kComma, number).ok()) {
@@ -134,9 +140,10 @@ Status AssumedPointCheck::AddRow(const CsvHeader& header, std::span<const std::s
   }
   if (!HasFailed()) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
-                   "field \"weight_kg\": {} is ambiguous, because the file also has the decimal "
+                   "field {}: {} is ambiguous, because the file also has the decimal "
                    "comma of {}; {}",
-                   QuoteText(ambiguous_cell_), QuoteText(decimal_comma_cell_), kDecimalMarkAdvice);
+                   QuoteText(ambiguous_name_), QuoteText(ambiguous_cell_),
+                   QuoteText(decimal_comma_cell_), kDecimalMarkAdvice);
 }
 
 }  // namespace waybill

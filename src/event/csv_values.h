@@ -27,7 +27,7 @@ Status ParseCsvNumber(std::string_view text, size_t field_index, DecimalMark mar
 
 // An extra field keeps its text, which queries read as JSON. Fails for a cell such as 1.250 if the
 // point may group thousands in this file. mark is the result of SelectDecimalMark.
-Status CheckExtraCell(std::string_view cell, const CsvHeader& header, DecimalMark mark);
+Status CheckExtraCell(std::string_view cell, DecimalMark mark);
 
 // Finds a file that contradicts DecimalMark::kAssumedPoint: it has both 1.250 and "12,5".
 class AssumedPointCheck {
@@ -41,6 +41,7 @@ class AssumedPointCheck {
   bool HasFailed() const { return HasAmbiguousPoint() && !decimal_comma_cell_.empty(); }
 
  private:
+  std::string ambiguous_name_;
   std::string ambiguous_cell_;
   std::string decimal_comma_cell_;
 };

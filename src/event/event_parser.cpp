@@ -119,7 +119,7 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
     }
     Status status = header.marker_index ? ReadMarkedCell(column, cell, literal_mask, mark)
                                         : ReadPlainCell(column, cell, mark);
-    if (column.field_index == kExtraFieldIndex) status.Update(CheckExtraCell(cell, header, mark));
+    if (column.field_index == kExtraFieldIndex) status.Update(CheckExtraCell(cell, mark));
     if (!status.ok()) return AttributeError(column.name, status);
   }
   return FinishRow(rows);

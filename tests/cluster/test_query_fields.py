@@ -279,6 +279,12 @@ def test_extra_column_with_only_grouped_digits_is_not_summed_as_fractions(events
     for parameters in {}, {"decimal_comma": "true"}:
         message = post_price("1.250", **parameters).parse_error(400)["message"]
         assert 'field "price": "1.250" is ambiguous' in message
+    for delimiter in "\t|,":
+        lines = [["shipment_id", "event_time", "weight_kg", "price"]]
+        lines += [["a", format_time(0), '"12,5"', "1.250"]]
+        body = "".join(delimiter.join(line) + "\n" for line in lines).encode()
+        error = events.api.post_body(body, "text/csv").parse_error(400)
+        assert 'field "price": "1.250" is ambiguous' in error["message"]
     post_price("1250", decimal_comma="true").parse_json()
     post_price("1.250", decimal_comma="false").parse_json()
     post_price("0.750").parse_json()
