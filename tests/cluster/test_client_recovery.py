@@ -194,6 +194,21 @@ def test_first_key_is_shown_although_the_command_has_another_clusters_key(new_cl
     assert [listed["id"] for listed in listed_keys] == [key["id"]]
 
 
+def test_refused_creation_saves_no_key(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    run_waybill("keys", "create", "--role=admin", "--endpoint", api.url)
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 401, "the first key")
+    new_cluster.kill_processes(*new_cluster.list_processes("coordinator"))
+    unknown_api = api.copy_with_key("wbk_" + "0" * 64)
+    wait_until(lambda: unknown_api.send_request("GET", "/metrics").status_code == 503, "a 503")
+    path = tmp_path / "admin.key"
+    flags = "--role=admin", "--output", path, "--endpoint", api.url
+    result = run_waybill("keys", "create", *flags, expected_exit_code=1)
+    assert "requires an API key" in result.stderr
+    assert not path.exists()
+
+
 def test_first_key_is_shown_if_its_creation_is_unconfirmed(tmp_path):
     path = tmp_path / "admin.key"
     with serve_responses(lambda _target, _body: b"") as url:

@@ -18,6 +18,8 @@ namespace {
 
 // How long a revocation waits for a node that is merely slow.
 constexpr Duration kRevocationTimeout = 5s;
+// For a key that a proxy's attempt may have created to reach a node.
+constexpr Duration kNewKeyTimeout = 3s;
 
 HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
   if (change.has_added()) {
@@ -97,8 +99,13 @@ class KeyClient {
     if (!results.is_unauthorized) return reply;
     ConnectionOptions connection = connection_;
     connection.api_key = key_text;
+    // Otherwise the 401 most likely means what it says, and a 503 only that the key is unknown.
+    const bool may_be_created = results.has_unconfirmed_attempt;
+    if (!may_be_created) {
+      connection.total_timeout = std::min(connection.total_timeout, kNewKeyTimeout);
+    }
     StatusOr<Json> second_reply = RunTask(SendOverHttp, connection, request.change(), results);
-    is_unconfirmed = IsRetryable(second_reply.status());
+    is_unconfirmed = may_be_created && IsRetryable(second_reply.status());
     return second_reply.ok() || is_unconfirmed ? second_reply : reply;
   }
 
@@ -153,6 +160,9 @@ Status RunKeysCreate(const KeysOptions& options, OutputFormat format) {
   }
   if (options.output_path.empty()) reply["key"] = key_text;
   PrintReply(reply, format, options.output_path.empty() ? key_text + '\n' : "");
+  if (role == proto::KEY_ROLE_ADMIN && paths.empty() && !FlushOutput().ok()) {
+    PrintDiagnostic("The key is " + key_text);
+  }
   return result.status();
 }
 
