@@ -26,6 +26,7 @@ constexpr Duration kSkipDuration = 1s;
 constexpr int kAvoidedTimeoutCount = 6;
 // A failure after this long counts as a timeout, as those of a connect and a handshake must.
 constexpr Duration kMinHangDuration = 4s;
+constexpr Duration kTlsReloadInterval = 2s;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
 constexpr std::chrono::milliseconds kMaxRetryDelay = 5s;
 
@@ -222,6 +223,10 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
 
 Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
   Clock& clock = runtime_.clock;
+  if (options_.reload_tls && clock.GetTime() >= tls_reload_time_) {
+    tls_reload_time_ = clock.GetTime() + kTlsReloadInterval;
+    options_.reload_tls();
+  }
   CallProgress progress;
   std::optional<StatusOr<HttpResponse>> last_trusted_response;
   for (Endpoint* endpoint = &SelectEndpoint(nullptr, progress);;) {

@@ -42,7 +42,8 @@ struct HttpClientOptions {
   // Each is "http[s]://HOST[:PORT]", or "HOST:PORT", which uses TLS if tls is set.
   std::vector<std::string> endpoints;
   std::shared_ptr<TlsContext> tls;  // Null: an https endpoint is verified by the system's CAs.
-  // Called after a TLS failure. If it gives tls other credentials, the request is retried.
+  // Called before a request, at most every two seconds, and after a TLS failure. If it then gives
+  // tls other credentials, the request is retried.
   std::function<void()> reload_tls;
   std::string api_key;  // Sent with each request unless it is empty.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
@@ -105,6 +106,7 @@ class HttpClient {
   HttpClientOptions options_;
   std::unique_ptr<Network> tls_network_;  // Created for the first endpoint that uses TLS.
   std::vector<Endpoint> endpoints_;
+  TimePoint tls_reload_time_ = TimePoint::min();
   size_t next_endpoint_index_ = 0;
 };
 

@@ -31,7 +31,9 @@ void ReloadCaFile(const std::string& path, TlsContext& tls) {
   // Reading a pipe again could block.
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) return;
   StatusOr<TlsCredentials> credentials = TlsFiles{.ca_path = path}.ReadCredentials();
-  if (credentials.ok() && *credentials != tls.GetSnapshot()->credentials) {
+  // A file that is being overwritten may be empty, which would mean the system's CAs.
+  if (credentials.ok() && !credentials->ca_pem.empty() &&
+      *credentials != tls.GetSnapshot()->credentials) {
     tls.ReplaceCredentials(*std::move(credentials)).IgnoreError();
   }
 }

@@ -174,6 +174,18 @@ TEST_F(HttpClientTest, NewRequestsAvoidAnEndpointWhoseConnectionFailedSlowly) {
   EXPECT_EQ(retry_count_, 1);
 }
 
+TEST_F(HttpClientTest, ReloadsTheCaFileWhileRequestsSucceed) {
+  int reload_count = 0;
+  client_ = HttpClient::Create(runtime_,
+                               {.endpoints = {"first:80"}, .reload_tls = [&] { ++reload_count; }})
+                .value();
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(FetchBody().value(), "ok");
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(reload_count, 5);
+}
+
 TEST_F(HttpClientTest, FailsOverPastAdjacentHungEndpoints) {
   std::vector<std::string> endpoints(9, "second:80");
   std::fill_n(endpoints.begin(), 3, "first:80");
