@@ -17,6 +17,8 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kStatusTimeout = 1s;
 // The sample keeps a failover of the coordinator from making every node call every other.
 constexpr size_t kSampleShardCount = 3;
+// Most nodes of a sample may still be a minority of all.
+constexpr Duration kFullCheckInterval = 5s;
 
 Task<> AddIfReached(RpcClient& rpc, const proto::Process& node, std::set<NodeId>& reached_ids) {
   if ((co_await CheckLink(rpc, node)).ok()) reached_ids.insert(node.id());
@@ -109,10 +111,16 @@ Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, 
   topology_monitor.Spawn(MonitorTopology(clock, rpc, watcher, node_id, get_deadline));
   const Status error = absl::UnavailableError(
       "this node reaches neither a coordinator nor most other nodes; use another node");
+  TimePoint full_check_time = registration_time;
   while (true) {
     bool is_isolated = clock.GetTime() >= get_deadline();
+    const bool needs_full_check =
+        !watcher.GetIsolationError().ok() ||
+        clock.GetTime() >= std::max(full_check_time, get_deadline()) + kFullCheckInterval;
+    if (needs_full_check) full_check_time = clock.GetTime();
     for (const size_t shard_count : {kSampleShardCount, SIZE_MAX}) {
       if (!is_isolated) break;
+      if (needs_full_check && shard_count == kSampleShardCount) continue;
       const bool is_connected =
           co_await ReachesShards(rpc, watcher.GetTopology(), node_id, shard_count);
       is_isolated = !is_connected && clock.GetTime() >= get_deadline();

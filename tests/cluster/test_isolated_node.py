@@ -4,6 +4,7 @@ import pytest
 
 from harness.api import build_timeline_path
 from harness.events import make_batch
+from harness.network import start_isolated_cluster
 from harness.waiting import wait_until
 
 ISOLATION_TEXT = "reaches neither a coordinator nor most other nodes"
@@ -47,3 +48,11 @@ def test_nodes_stay_ready_without_coordinators_while_they_can_route_reads(cluste
     assert ISOLATION_TEXT not in response.parse_error(503)["message"]
     assert api.is_ready() and cluster.get_api("node-3").is_ready()
     assert any(api.send_request("GET", path).status_code == 200 for path in paths)
+
+
+def test_minority_is_isolated_although_it_has_most_nodes_of_three_shards(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 4) as cluster:
+        names = {f"node-{index}" for index in (0, 1, 3, 4, 6)}
+        apis = [cluster.get_api(name) for name in names]
+        with cluster.network.partition_two_way(names, cluster.list_processes().keys() - names):
+            wait_until(lambda: not any(api.is_ready() for api in apis), "a 503 from each /readyz")
