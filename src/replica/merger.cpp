@@ -21,8 +21,13 @@ constexpr Duration kTakeoverDelay = 4s;
 // For writing or checking an insert merge, which usually takes milliseconds.
 constexpr Duration kStallDelay = 1500ms;
 
-Lane SelectLane(bool is_insert_merge) {
-  return is_insert_merge ? Lane::kBackground : Lane::kTierMerge;
+// At a low priority, insert merges starve on busy processors until their backlog stops the writes,
+// whose refusals then keep the processors busy.
+Lane SelectLane(bool is_insert_merge, const PartIndex& index, const ReplicaOptions& options) {
+  if (!is_insert_merge) return Lane::kTierMerge;
+  const bool has_backlog = index.GetInsertPartBytes() >= 2 * options.merge.max_insert_merge_bytes ||
+                           index.GetInsertParts().size() >= options.write.max_unmerged_parts / 2;
+  return has_backlog ? Lane::kBacklogMerge : Lane::kBackground;
 }
 
 // How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.
@@ -190,7 +195,8 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
                                                 : policy.min_day_row_count,
                        .cutoff_us = cutoff_us};
   auto [outputs, failed_part] = co_await RunOnWorker(
-      context_.runtime.workers, SelectLane(merge_class == MergeClass::kInsert),
+      context_.runtime.workers,
+      SelectLane(merge_class == MergeClass::kInsert, state_.GetIndex(), context_.options),
       [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
        part_ids = context_.part_ids]() mutable {
         std::vector<PartId> created_ids;
@@ -406,7 +412,8 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
     outputs.push_back({state_.FindStoredPart(output.id)->part, output.hash_range});
   }
   co_return co_await RunOnWorker(
-      context_.runtime.workers, SelectLane(merge.HasOnlyInsertParts()),
+      context_.runtime.workers,
+      SelectLane(merge.HasOnlyInsertParts(), state_.GetIndex(), context_.options),
       [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,

@@ -33,6 +33,7 @@ constexpr std::array kLaneSettings = {
     LaneSettings{"wb-duplicates", 8, 0, ReadClass::kUrgent},
     LaneSettings{"wb-read", 12, 0, ReadClass::kYielding},
     LaneSettings{"wb-backfill", 8, 0, ReadClass::kYielding},
+    LaneSettings{"wb-backlog", 4},
     LaneSettings{"wb-handshake", 2},
     LaneSettings{"wb-metadata", 2},
     LaneSettings{"wb-scan", 4, 10, ReadClass::kYielding},

@@ -18,6 +18,7 @@ enum class Lane : uint8_t {
   kDuplicateCheck,  // Of live batches. The reads of lookups, queries and transfers wait for it.
   kRead,            // Lookups and other reads that miss the caches.
   kBackfill,        // Duplicate checks of batches with many late or repeated events.
+  kBacklogMerge,    // Insert merges and their checks, while their backlog threatens to stop writes.
   kHandshake,       // The public-key operations of TLS handshakes.
   kMetadata,        // Journals, deletions and directory operations.
   kScan,            // Exports, at a low CPU priority.

@@ -1,0 +1,36 @@
+"""A backlog of insert parts is merged at the normal CPU priority."""
+
+import os
+from pathlib import Path
+
+from harness.events import make_batch, make_event, make_shipment_id
+from harness.failing_io import FailingIo
+from harness.waiting import wait_until
+
+
+def has_backlog_thread(pid):
+    return any(
+        path.read_text() == "wb-backlog\n"
+        and os.getpriority(os.PRIO_PROCESS, int(path.parent.name))
+        == os.getpriority(os.PRIO_PROCESS, pid)
+        for path in Path(f"/proc/{pid}/task").glob("*/comm")
+    )
+
+
+def test_backlog_is_merged_at_the_normal_priority(new_cluster, tmp_path):
+    cluster, failing_io = new_cluster, FailingIo(tmp_path / "rule")
+    cluster.bring_up("--shards=1", environment=failing_io.environment)
+    api = cluster.get_api()
+    pids = [node["pid"] for node in cluster.list_processes("node").values()]
+    failing_io.start_hanging("sync", "*/data/staging/0*")
+
+    def is_batch_refused():
+        events = [make_event(make_shipment_id(), text=os.urandom(100_000).hex()) for _ in range(10)]
+        return b"waiting for a merge" in api.post_events(events).body
+
+    try:
+        wait_until(is_batch_refused, "a full backlog")
+    finally:
+        failing_io.stop_failures()
+    api.save_events(make_batch(10))
+    wait_until(lambda: any(map(has_backlog_thread, pids)), "a thread for the backlog")
