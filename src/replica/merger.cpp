@@ -1,6 +1,7 @@
 #include "replica/merger.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/log.h"
 #include "manifest/retention.h"
@@ -20,6 +21,9 @@ constexpr Duration kCommitRetryDelay = 50ms;
 constexpr Duration kTakeoverDelay = 4s;
 // For writing or checking an insert merge, which usually takes milliseconds.
 constexpr Duration kStallDelay = 1500ms;
+// A check decodes the inputs and the outputs, which takes as long for well compressed rows as for
+// others. So it gets this multiple of the time that writing the outputs took.
+constexpr int kCheckTimeFactor = 4;
 
 // At a low priority, insert merges starve on busy processors until their backlog stops the writes,
 // whose refusals then keep the processors busy.
@@ -163,7 +167,9 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   }
   std::optional<TaskScope> monitor;
   monitor.emplace().Spawn(MonitorProgress(merge));
+  const TimePoint start_time = context_.GetTime();
   auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge.cutoff_us);
+  const Duration write_time = context_.GetTime() - start_time;
   reservation.reset();
   Status status = outputs.status();
   if (status.ok()) {
@@ -172,7 +178,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
     monitor.reset();
     // Also after a failure, which may have published some of the outputs.
     state_.AddPendingMerge(merge.inputs, merge.outputs);
-    if (status.ok()) status = co_await CommitMerge(merge);
+    if (status.ok()) status = co_await CommitMerge(merge, write_time);
     if (!status.ok()) state_.AbandonMerge(merge.outputs);
   }
   for (const ManifestEntry& input : merge.inputs) busy_parts_.erase(input.part.id);
@@ -216,7 +222,7 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
   co_return std::move(outputs);
 }
 
-Task<Status> Merger::CommitMerge(const Merge& merge) {
+Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   proto::AdoptMergeRequest request;
   WriteCutoff(merge.cutoff_us, request);
   uint64_t byte_count = 0;
@@ -225,7 +231,8 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
     ToProto(MakeEntry(output), request.add_outputs());
     byte_count += output.byte_count;
   }
-  const Duration timeout = ComputeTransferTimeout(10s, byte_count, 2);
+  const Duration timeout =
+      ComputeTransferTimeout(10s, byte_count, 2) + kCheckTimeFactor * write_time;
 
   // One peer checks the rows: the other follower if it can, and otherwise the writer.
   std::vector<Peer*> checkers;
@@ -234,8 +241,9 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
       checkers.push_back(peer);
   }
   const NodeId writer = peers_.ChooseWriter();
-  std::ranges::stable_sort(checkers, {},
-                           [&](Peer* peer) { return GetRank(peer->node_id, writer); });
+  std::ranges::stable_sort(checkers, {}, [&](Peer* peer) {
+    return std::pair(peers_.NeedsAnotherRackBeside(*peer), GetRank(peer->node_id, writer));
+  });
   HolderPoll copies(context_.runtime.clock, tasks_);
   // Reads avoid a replica that is seeding, catching up or slow, so the commit never waits for it.
   HolderPoll unawaited_copies(context_.runtime.clock, tasks_);
@@ -262,6 +270,9 @@ Task<Status> Merger::CommitMerge(const Merge& merge) {
     co_return MakeError(is_refused ? StatusCode::kAborted : StatusCode::kUnavailable,
                         "no peer confirmed the outputs");
   }
+  // Otherwise the loss of one rack would leave only the inputs, from which no replica reads.
+  co_await poll.WaitForQuorum(context_.GetTime() + timeout,
+                              std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_));
   // A replica that lacks a committed output cannot answer reads until it has fetched it.
   co_await copies.WaitForAllVotes(context_.GetTime() +
                                   ComputeTransferTimeout(200ms, byte_count, 50));

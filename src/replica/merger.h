@@ -45,7 +45,7 @@ class Merger {
                                                      std::vector<VisiblePart> inputs,
                                                      int64_t cutoff_us);
   // Returns only when the outcome is known.
-  Task<Status> CommitMerge(const Merge& merge);
+  Task<Status> CommitMerge(const Merge& merge, Duration write_time);
   // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
   // the healthier one.
   Task<bool> WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,

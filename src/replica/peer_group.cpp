@@ -1,6 +1,7 @@
 #include "replica/peer_group.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "common/log.h"
@@ -81,7 +82,8 @@ bool PeerGroup::ShouldSendParts(const Peer& peer) const {
          std::ranges::none_of(
              peers_,
              [this](const Peer* other) {
-               return other->health == proto::HEALTH_NORMAL && IsUsable(*other);
+               return other->health == proto::HEALTH_NORMAL && IsUsable(*other) &&
+                      !NeedsAnotherRackBeside(*other);
              });
 }
 
@@ -103,6 +105,13 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
     add_replica(peer->node_id, peer->replica_id, IsUsable(*peer) && !peer->has_failed_disk);
   }
   return holder_racks.size() == 1 && usable_racks.size() > 1;
+}
+
+bool PeerGroup::NeedsAnotherRackBeside(const Peer& peer) const {
+  std::array<proto::Holder, 2> holders;
+  holders[0].set_replica_id(state_.GetReplicaId());
+  holders[1].set_replica_id(peer.replica_id);
+  return NeedsAnotherRack(holders);
 }
 
 Status PeerGroup::CheckCanCommit() const {

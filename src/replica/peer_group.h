@@ -64,6 +64,8 @@ class PeerGroup {
   // Whether holders, a quorum, should wait for a further vote: the shard has an extra replica, and
   // the loss of one rack would take all of them.
   bool NeedsAnotherRack(std::span<const proto::Holder> holders) const;
+  // The same for this replica and peer as the holders.
+  bool NeedsAnotherRackBeside(const Peer& peer) const;
 
   // Why this replica cannot commit now, or OK.
   Status CheckCanCommit() const;

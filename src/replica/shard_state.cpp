@@ -262,8 +262,20 @@ LogIndex ShardState::ComputeCompleteVersion() const {
 bool ShardState::IsMergeBacklogFull() const {
   // Half of what the store keeps in memory, so that followers with a backlog still accept parts.
   constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
-  return index_.GetInsertParts().size() >= context_.options.write.max_unmerged_parts ||
-         index_.GetInsertPartBytes() >= kMaxUnmergedBytes;
+  size_t part_count = index_.GetInsertParts().size();
+  uint64_t byte_count = index_.GetInsertPartBytes();
+  const auto is_full = [&] {
+    return part_count >= context_.options.write.max_unmerged_parts ||
+           byte_count >= kMaxUnmergedBytes;
+  };
+  if (!is_full()) return false;
+  // No merge can remove a lost part, and it takes no memory.
+  for (const auto& [key, part] : index_.GetInsertParts()) {
+    if (!part->is_unavailable) continue;
+    --part_count;
+    byte_count -= part->entry.part.byte_count;
+  }
+  return is_full();
 }
 
 void ShardState::FillReport(proto::ReplicaReport* report) const {

@@ -274,6 +274,29 @@ TEST_F(HealingTest, UnavailablePartStopsOnlyItsOwnRequestsUntilAQuarantineHasIt)
   EXPECT_EQ(WriteRow(1, 2), OkStatus());
 }
 
+TEST_F(HealingTest, CopiesThatAreDamagedAtDifferentOffsetsAreCombined) {
+  // The last offset is in the footer.
+  for (const int64_t day : {1, 2}) {
+    const std::string path = SavePart(day);
+    const std::string bytes = ReadFile(0, path);
+    world_.RunFor(20s);
+    const std::vector<size_t> offsets = {day == 1 ? 2 : bytes.size() - 20, 0, 1};
+    for (size_t index = 0; index < 3; ++index) GetDisk(index).CorruptByte(path, offsets[index]);
+    for (size_t index = 0; index < 3; ++index) RunVerify(index);
+    for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(WaitForFile(index, path, bytes));
+  }
+}
+
+TEST_F(HealingTest, CheckOfASlowMergeGetsMoreTime) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  ASSERT_EQ(WriteRow(1, 1), OkStatus());
+  for (size_t index = 0; index < 3; ++index) {
+    GetNode(index).process.GetWorkerOptions().disk_delay = {1200ms, 1200ms};
+  }
+  world_.RunFor(2min);
+  EXPECT_EQ(GetStatus().shards(0).part_count(), 1);
+}
+
 TEST_F(HealingTest, ResendOnBothSidesOfAnUnavailablePartIsConfirmed) {
   const std::string path = SavePart(2);
   SavePart(1);

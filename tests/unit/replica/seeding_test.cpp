@@ -36,8 +36,12 @@ class TestNode {
            const ReplicaOptions& options)
       : runtime_(process.GetRuntime()),
         store_(world
-                   .RunTask(PartStore::Open(runtime_, kDirectory, kTestClusterId, kLatestFormats,
-                                            {}, [](const Status&) {}))
+                   .RunTask(PartStore::Open(
+                       runtime_, kDirectory, kTestClusterId, kLatestFormats, {},
+                       [&process](const Status& error) {
+                         if (process.GetDisk().GetOptions().io_error_probability == 0)
+                           ADD_FAILURE() << error;
+                       }))
                    .value()),
         context_{runtime_, rpc_, *store_, topology, options, kDirectory, node_id, kIncarnation} {
     for (const proto::Shard& shard : topology->GetMessage().shards()) {
@@ -57,7 +61,6 @@ class TestNode {
   PartStore& GetStore() { return *store_; }
   std::deque<Replica>& GetReplicas() { return replicas_; }
   TransferPacer& GetPacer() { return context_.transfers->GetPacer(); }
-  void FailDisk() { context_.is_disk_failed = true; }
   TimePoint GetTime() const { return context_.GetTime(); }
   void SetDiskFailed(bool is_failed) { context_.is_disk_failed = is_failed; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
@@ -467,9 +470,30 @@ TEST_F(SeedingTest, ReplicaThatWasCutOffReportsItsWholeBacklogAtOnce) {
   EXPECT_EQ(node.GetReport().missing_part_count(), 1);
 }
 
+TEST_F(SeedingTest, LostInsertPartsDoNotFillTheMergeBacklog) {
+  options_.write.max_unmerged_parts = 300;
+  StartDonors(0, 16 * kMiB);
+  proto::ManifestUpdate update;
+  update.set_version(++version_);
+  update.mutable_position()->set_index(version_);
+  update.mutable_snapshot()->set_version(version_);
+  for (size_t index = 0; index < options_.write.max_unmerged_parts; ++index) {
+    const ManifestEntry entry{.part = MakePart(1, PartOrigin::kInsert)->GetInfo(),
+                              .insert_versions = {1, 1}};
+    ToProto(entry, update.mutable_snapshot()->add_entries());
+  }
+  for (size_t index = 0; index < kDonorCount; ++index) {
+    nodes_[index]->GetReplicas().front().GetState().ApplyUpdate(update);
+  }
+  EXPECT_TRUE(nodes_[0]->GetReport().is_merge_backlog_full());
+  world_.RunFor(10s);
+  EXPECT_EQ(nodes_[0]->GetReport().missing_part_count(), options_.write.max_unmerged_parts);
+  EXPECT_FALSE(nodes_[0]->GetReport().is_merge_backlog_full());
+}
+
 TEST_F(SeedingTest, CopyIsNotPacedWhileFailedDisksLeaveNoQuorum) {
   StartDonors(2, 16 * kKiB);
-  for (size_t index = 1; index < kDonorCount; ++index) nodes_[index]->FailDisk();
+  for (size_t index = 1; index < kDonorCount; ++index) nodes_[index]->SetDiskFailed(true);
   world_.RunFor(1s);
   StartNode(kDonorCount);
   world_.RunFor(10s);
