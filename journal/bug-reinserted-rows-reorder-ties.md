@@ -12,8 +12,8 @@
   least its rows' order versions. Giving all restored rows new versions was rejected: they would follow
   the live events of a cluster that took over before its restore.
 - **Cost:** A recovery's restore is sequential within a shard. A restore into times that the target has
-  reads the target once more, and the backup for each new tie. A foreign quarantine entry is still
-  imported without its ties, and older releases keep their rules.
+  reads the target once more, and the backup for each new tie. Older releases keep their rules.
+  [Later fixes](bug-imported-ties.md) cover foreign quarantine entries and the ties of one batch.
 - **Test:** `RecoveredTieOrderTest`, `TieOrderTest`, `test_order_survives_a_failback`,
   `test_order_survives_a_restore_into_a_snapshot`.
 - **Open:** a fourth tester saw restored rows pass a later event of the target, so they now stop before

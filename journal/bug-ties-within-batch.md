@@ -4,7 +4,7 @@
 - **Symptom:** Of two events with one time in one batch, `latest` returned the earlier for half of the
   shipments.
 - **Cause:** All rows of an insert part had one order version.
-- **Fix:** The new rows of one shipment and time get consecutive versions in their order of arrival, and
+- **Fix:** The new rows of one shipment and time get rising versions in their order of arrival, and
   the part's commit version is the highest of them, so the next part starts above it. The gateway keeps
   such rows in one piece, because pieces commit in any order. No format changes: the restores already
   stored an order version for each row.
