@@ -5,9 +5,13 @@
   kept two ready replicas.
 - **Cause:** Any two holders were a quorum, and the two in one rack were the fastest.
 - **Fix:** With more than three replicas, a writer waits for a holder in a second rack while a usable
-  replica is there, up to its usual timeout. Merges need no such rule: a replica keeps the inputs until
-  it holds the outputs.
+  replica is there, up to its usual timeout.
 - **Cost:** Four replicas acknowledge no faster than three.
 - **Tests:** `RackQuorumTest`.
 - **Regression:** The first version counted seeding replicas and failed disks, so a second tester saw
   every commit wait 2 s during the replacement of a hung disk. Neither counts now.
+- **Second cause:** A third tester saturated the links to both other racks. The writer sent them no
+  parts, because its rack mate was healthy, and so had no vote to wait for. Now only a healthy peer in
+  another rack lets it skip a slow one. Merges got the rule too: the survivors had the inputs, but served
+  no read from them. So four replicas on slow links are as slow as three
+  (`RackQuorumTest.SlowLinksDoNotLetOneRackAcknowledge`).
