@@ -18,7 +18,11 @@ from harness.waiting import wait_until
 
 STATUSES = ["picked_up", "out_for_delivery", "delivered"]
 SHIPMENT_IDS = [make_shipment_id() for _ in range(40)]
-BATCHES = [[make_event(name, status=status) for name in SHIPMENT_IDS] for status in STATUSES]
+# A later day than that of the bulk events, so that a restore reaches these last.
+TIME_INDEX = 1_000_000
+BATCHES = [
+    [make_event(name, TIME_INDEX, status=status) for name in SHIPMENT_IDS] for status in STATUSES
+]
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +62,7 @@ def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, d
     with limit_transfers(cluster):
         operation_id = submit_operation(cluster, "restore", directory / "large")
         wait_for_progress(cluster, operation_id)
-        cluster.get_api().save_events(BATCHES[0])
+        assert cluster.get_api().save_events(BATCHES[0])["duplicates"] == 0
     wait_for_operation(cluster, operation_id)
     assert_order(cluster)
 
