@@ -1,7 +1,9 @@
-"""Open bugs in the input formats and in access control. The README lists them."""
+"""Open bugs in the input formats and the write path. The README lists them."""
 
+import contextlib
 import os
 import shutil
+import subprocess
 import unittest.mock
 
 import pytest
@@ -41,3 +43,19 @@ def test_release_1_node_stores_no_altered_copy_from_marked_csv(new_cluster):
     text = run_waybill("get", "a", "--csv", "--consistency=strong", "--endpoint", api.url).stdout
     api.post_body(text.encode(), headers={"Content-Type": "text/csv"})
     assert api.count_events() == 1
+
+
+@mark_known_issue("etcd misses its heartbeats, so nothing commits")
+def test_starved_cluster_acknowledges_a_light_load(new_cluster):
+    cpus = os.sched_getaffinity(0)
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, cpus)
+        os.sched_setaffinity(0, {max(cpus)})  # The servers and the busy loops inherit it.
+        new_cluster.bring_up("--shards", 1, "--secure")
+        for _ in range(12):
+            command = ["sh", "-c", f"while kill -0 {os.getpid()}; do :; done"]
+            process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
+            stack.callback(process.kill)
+        os.sched_setaffinity(0, cpus)
+        flags = "--duration=8", "--timeout=5", "--events-per-second=1000", "--lookups-per-second=1"
+        new_cluster.run_command("bench", *flags)
