@@ -18,8 +18,11 @@ starting node waits for all of its shards. Two new fields, which release 2 ignor
 simulator refused them at cluster version 1, so both checks start at version 2.
 
 A second tester broke the first version twice: coordinators that had loaded an empty log trusted a copy that
-was restored afterwards, and an automatic rebuild counted as a confirmation. Neither does now.
+was restored afterwards, and an automatic rebuild counted as a confirmation. Neither does now. A third
+restored over 64 records after an empty start, and those after the first read counted as new; such a coordinator
+now loads up to the head.
 
 **Left.** A rollback is not noticed if a power loss has also erased the holders' last journal entries.
+[Tokens now show it](bug-token-of-lost-history.md).
 
 **Tests.** `test_one_replica_does_not_serve_a_restored_log`, `test_lost_change_of_an_idle_cluster_freezes_the_log`.

@@ -18,8 +18,10 @@ constexpr LogIndex kTrimStepRecords = 16;
 // A worker job loads at least this many pages, and whole shards.
 constexpr size_t kMinPagesPerJob = 1024;
 
-// Room for the root page and for the record's checkpoint mark.
+// Room for the root page and for the record's checkpoint mark or progress.
 constexpr size_t kCompletionByteCount = kKiB;
+
+constexpr Feature kCheckpointProgressFeature{"continuing a checkpoint round", 3};
 
 std::string MakePageKey(PageId id) {
   switch (id.kind) {
@@ -80,6 +82,14 @@ LogHead GetExpectedHead(const proto::LogRecord& record) {
   return {record.index() - 1, record.previous_checksum()};
 }
 
+// After a cutover, ListChangedPages omits the predecessors' pages, which an earlier round needs.
+bool CanContinueRound(const ClusterState& state, const proto::CheckpointMark& round) {
+  return round.index() > state.GetCheckpoint().index() &&
+         std::ranges::all_of(state.GetTopology()->GetMessage().shards(), [&](const auto& shard) {
+           return shard.creation_version() <= round.index();
+         });
+}
+
 bool HasRootPage(const Checkpoint& checkpoint) {
   const std::string root_key = MakePageKey({proto::PAGE_KIND_ROOT});
   return std::ranges::count(checkpoint.pages, root_key, &CheckpointPage::key) > 0;
@@ -134,6 +144,7 @@ LogAppend CheckpointWriter::MakeAppend(const ClusterState& state, proto::LogReco
     AddTrimStep(state, record, append);
     UpdateRound(state);
     if (round_.index() != 0) AddPages(state, record, append);
+    if (state.GetTopology()->HasFeature(kCheckpointProgressFeature)) AddProgress(record);
   }
   append.record = record.SerializeAsString();
   return append;
@@ -145,6 +156,17 @@ void CheckpointWriter::ConfirmAppend() {
 
 void CheckpointWriter::UpdateRound(const ClusterState& state) {
   const LogIndex completed_index = state.GetCheckpoint().index();
+  if (const auto& progress = state.GetCheckpointProgress();
+      CanContinueRound(state, progress.round())) {
+    // The list also has the pages that changed after the round began. It does not need those.
+    if (round_.index() != progress.round().index()) {
+      round_ = progress.round();
+      round_pages_ = state.ListChangedPages();
+    }
+    const PageId last_id{progress.kind(), progress.shard_id(), progress.number()};
+    written_page_count_ = std::ranges::upper_bound(round_pages_, last_id) - round_pages_.begin();
+    return;
+  }
   // A recovery has deleted the pages of an earlier epoch's round.
   const bool is_in_epoch = GetEpoch(round_.index()) == GetEpoch(state.GetIndex());
   if (is_in_epoch && round_.index() > completed_index) return;
@@ -184,6 +206,16 @@ void CheckpointWriter::AddPages(const ClusterState& state, proto::LogRecord& rec
   state.FillPage({proto::PAGE_KIND_ROOT}, root);
   *root.mutable_root() = round_;
   append.pages.push_back(EncodePage(root));
+}
+
+void CheckpointWriter::AddProgress(proto::LogRecord& record) const {
+  if (unconfirmed_page_count_ == 0 || record.has_completed_checkpoint()) return;
+  const PageId last_id = round_pages_[written_page_count_ + unconfirmed_page_count_ - 1];
+  proto::CheckpointProgress& progress = *record.mutable_checkpoint_progress();
+  *progress.mutable_round() = round_;
+  progress.set_kind(last_id.kind);
+  progress.set_shard_id(last_id.shard_id);
+  progress.set_number(last_id.number);
 }
 
 StatusOr<ClusterState> LoadCheckpoint(const Checkpoint& checkpoint, ClusterStateLoader loader) {

@@ -16,7 +16,8 @@ LogAppend MakePlainAppend(const proto::LogRecord& record);
 // Spreads checkpoint rounds and trimming over the appends of one coordinator.
 //
 // A round stays valid when other coordinators append in the middle of it: they too write only
-// current pages, so a stored page never moves back to an older version.
+// current pages, so a stored page never moves back to an older version. From cluster version 3 the
+// records state its progress, and the next appender continues it.
 class CheckpointWriter {
  public:
   explicit CheckpointWriter(uint64_t interval_records) : interval_records_(interval_records) {}
@@ -30,6 +31,7 @@ class CheckpointWriter {
  private:
   void UpdateRound(const ClusterState& state);
   void AddPages(const ClusterState& state, proto::LogRecord& record, LogAppend& append);
+  void AddProgress(proto::LogRecord& record) const;
 
   uint64_t interval_records_;
   proto::CheckpointMark round_;  // Its index is 0 between rounds.

@@ -61,6 +61,26 @@ Status Dispatcher::CheckForwarding(uint32_t hop_count) const {
                    hop_count, address_);
 }
 
+std::string Dispatcher::FindRelayAddress() {
+  const std::string& appender_address = GetAppenderAddress();
+  if (rpc_.IsReachable(appender_address)) return "";
+  const TimePoint now = runtime_.clock.GetTime();
+  if (unreachable_since_ < follower_.GetRunStartTime()) unreachable_since_ = now;
+  // An appender that has exited may have had records in flight.
+  const TimePoint record_time = follower_.GetLastRecordTime();
+  if (record_time < *unreachable_since_ + kSilenceTimeout || now >= record_time + kSilenceTimeout) {
+    return "";
+  }
+  for (const proto::Process& process : state_.GetTopology()->GetMessage().processes()) {
+    const std::string& address = process.rpc_address();
+    if (process.role() == proto::ROLE_COORDINATOR && address != address_ &&
+        address != appender_address && rpc_.IsReachable(address)) {
+      return address;
+    }
+  }
+  return "";
+}
+
 Status Dispatcher::CheckTakeover(const Status& forward_error) const {
   const TimePoint now = runtime_.clock.GetTime();
   if (now < follower_.GetRunStartTime() + kMinRunDuration &&

@@ -38,9 +38,17 @@ class Dispatcher {
         const std::string address = GetAppenderAddress();
         StatusOr<Response> response =
             co_await rpc_.Call(method, {address}, request, kForwardTimeout);
+        if (rpc_.IsReachable(address)) unreachable_since_.reset();
         if (response.ok()) co_return std::optional(*std::move(response));
         if (!IsAppenderFailure(response.status())) co_return response.status();
         if (state_.GetHistoryId() != history_id || GetAppenderAddress() != address) continue;
+        if (const std::string relay_address = hop_count == 0 ? FindRelayAddress() : "";
+            !relay_address.empty()) {
+          response = co_await rpc_.Call(method, {relay_address}, request, kForwardTimeout);
+          if (response.ok()) co_return std::optional(*std::move(response));
+          if (!IsAppenderFailure(response.status())) co_return response.status();
+          if (state_.GetHistoryId() != history_id) continue;
+        }
         CO_RETURN_IF_ERROR(CheckTakeover(response.status()));
       }
       const Status status = co_await appender_.SubmitCommand(urgency, command);
@@ -59,6 +67,9 @@ class Dispatcher {
   const std::string& GetAppenderAddress() const;
   Status CheckForwarding(uint32_t hop_count) const;
   static bool IsAppenderFailure(const Status& status);
+  // After a failed forward, returns a third coordinator if the appender is unreachable but still
+  // appends, so that a failed link causes no takeover. Otherwise returns an empty string.
+  std::string FindRelayAddress();
   // Returns forward_error if it is too early to take over.
   Status CheckTakeover(const Status& forward_error) const;
   Status MakeUnreachableAppenderError() const;
@@ -71,6 +82,7 @@ class Dispatcher {
   const std::string address_;
   proto::AnnounceSuccessorRequest succession_;
   TimePoint succession_deadline_ = TimePoint::min();
+  std::optional<TimePoint> unreachable_since_;  // Of the appender.
 };
 
 }  // namespace waybill

@@ -62,6 +62,17 @@ Task<Status> EtcdAdmin::PutKey(std::string endpoint, std::string key) {
   co_return co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request);
 }
 
+Task<Status> EtcdAdmin::PutKeyIfAbsent(std::string endpoint, std::string key, std::string value) {
+  etcd::TxnRequest request;
+  etcd::Compare& compare = *request.add_compare();
+  compare.set_key(key);
+  compare.set_version(0);
+  etcd::PutRequest& put = *request.add_success()->mutable_put();
+  put.set_key(std::move(key));
+  put.set_value(std::move(value));
+  co_return co_await CallWithSyncs(endpoint, internal::kEtcdTxnMethod, request);
+}
+
 Task<Status> EtcdAdmin::DeleteKey(std::string endpoint, std::string key) {
   etcd::TxnRequest request;
   request.add_success()->mutable_delete_range()->set_key(std::move(key));

@@ -43,6 +43,8 @@ class EtcdAdmin {
   Task<StatusOr<etcd::RangeResponse>> ReadPrefix(std::string endpoint, std::string prefix);
   // The value is empty.
   Task<Status> PutKey(std::string endpoint, std::string key);
+  // Succeeds without a change if key exists.
+  Task<Status> PutKeyIfAbsent(std::string endpoint, std::string key, std::string value);
   Task<Status> DeleteKey(std::string endpoint, std::string key);
 
   Task<Status> AddLearner(std::string endpoint, std::string peer_url);

@@ -156,7 +156,10 @@ Task<Status> EtcdMaintenance::ReclaimSpace() {
     if (alarms.empty()) co_return OkStatus();
     // A member that is skipped raises the alarm again when it returns.
     const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(endpoint);
-    if (!status.ok()) continue;
+    // A member whose disk hangs still answers, and would delay the others by kRewriteTimeout.
+    if (!status.ok() ||
+        !(co_await EtcdAdmin(client_, kMaxTimeout).ListMembersAfterCommit(endpoint)).ok())
+      continue;
     // Fails if the revision is compacted already.
     (co_await CompactHistory(status->header().revision(), true)).IgnoreError();
     etcd::Empty ignored;

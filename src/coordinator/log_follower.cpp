@@ -35,11 +35,22 @@ Task<StatusOr<bool>> LogFollower::ReadRecords() {
   if (needs_restore_) co_return co_await ContinueRestore();
   const LogIndex first_index =
       divergence_.ok() ? state_.GetNextIndex() : GetFirstIndex(GetEpoch(state_.GetIndex()) + 1);
+  if (const auto records = GetPrefetchedRecords(state_.GetNextIndex());
+      !records.empty() && divergence_.ok() && !has_fatal_error_) {
+    AdvanceState([&] { return ApplyRecords(state_, records); });
+    co_return true;
+  }
+  prefetcher_.reset();
   CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
                       co_await log_.ReadRecords(first_index));
   if (records.empty()) co_return false;
-  if (records.front().index != state_.GetNextIndex()) {
+  // An old copy may have replaced an empty log. Only a restore reads up to its head, which
+  // LogConfirmation needs to tell its records from new ones.
+  if (records.front().index != state_.GetNextIndex() || !state_.IsInitialized()) {
     needs_restore_ = true;
+    if (GetEpoch(records.front().index) == GetEpoch(state_.GetIndex())) {
+      prefetcher_.emplace(runtime_.clock, log_);
+    }
     co_return true;
   }
   AdvanceState([&] { return ApplyRecords(state_, records); });
@@ -65,11 +76,14 @@ Task<StatusOr<bool>> LogFollower::ContinueRestore() {
 
   if (restored_state_->GetIndex() < restore_head_.index) {
     const LogIndex next_index = restored_state_->GetNextIndex();
-    CO_ASSIGN_OR_RETURN(const std::vector<StoredRecord> records,
-                        co_await log_.ReadRecords(next_index));
+    std::vector<StoredRecord> records = GetPrefetchedRecords(next_index);
+    if (records.empty()) {
+      CO_ASSIGN_OR_RETURN(records, co_await log_.ReadRecords(next_index));
+    }
     if (records.empty()) co_return false;
     if (records.front().index != next_index) {
       restored_state_.reset();
+      prefetcher_.emplace(runtime_.clock, log_);
       co_return MakeError(StatusCode::kUnavailable,
                           "record {} was trimmed while the checkpoint was being restored",
                           next_index);
@@ -77,6 +91,7 @@ Task<StatusOr<bool>> LogFollower::ContinueRestore() {
     if (const Status status = ApplyRecords(*restored_state_, records, restore_head_.index);
         !status.ok()) {
       restored_state_.reset();
+      prefetcher_.reset();
       // The log may have been replaced between the reads.
       if (status.code() != StatusCode::kFailedPrecondition) StopWithFatalError(status);
       co_return status;
@@ -84,6 +99,10 @@ Task<StatusOr<bool>> LogFollower::ContinueRestore() {
   }
   if (restored_state_->GetIndex() == restore_head_.index) AdoptRestoredState();
   co_return true;
+}
+
+std::vector<StoredRecord> LogFollower::GetPrefetchedRecords(LogIndex first_index) {
+  return prefetcher_ ? prefetcher_->GetRecords(first_index) : std::vector<StoredRecord>();
 }
 
 void LogFollower::AdoptRestoredState() {

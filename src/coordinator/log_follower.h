@@ -5,6 +5,7 @@
 
 #include "coordinator/coordination_log.h"
 #include "coordinator/log_confirmation.h"
+#include "coordinator/record_prefetcher.h"
 #include "manifest/cluster_state.h"
 #include "runtime/runtime.h"
 
@@ -55,6 +56,8 @@ class LogFollower {
   // Loads the checkpoint if necessary, and makes one read towards its head.
   Task<StatusOr<bool>> ContinueRestore();
   void AdoptRestoredState();
+  // Empty without a prefetcher_, or if it lacks the record at first_index.
+  std::vector<StoredRecord> GetPrefetchedRecords(LogIndex first_index);
   // Runs change, which advances the state, and then announces what has changed.
   void AdvanceState(absl::FunctionRef<Status()> change);
   void StopOnError(const Status& status);
@@ -71,6 +74,8 @@ class LogFollower {
   bool needs_restore_ = true;
   std::optional<ClusterState> restored_state_;
   LogHead restore_head_;
+  // From a restore that trimming has overtaken, until the state has caught up.
+  std::optional<RecordPrefetcher> prefetcher_;
   size_t max_read_record_count_ = 1;
   TimePoint last_record_time_;
   TimePoint run_start_time_;

@@ -1,5 +1,7 @@
 #include "coordinator/name_guard.h"
 
+#include <algorithm>
+
 #include "coordinator/process_probe.h"
 
 namespace waybill {
@@ -7,6 +9,16 @@ namespace {
 
 // Only a silent address takes this long. It covers several heartbeats of a node.
 constexpr Duration kProbeTimeout = 750ms;
+
+// Whether a process of release 1 that answers at the address of holder is holder. A coordinator
+// sends no heartbeat that could show it. A requester of release 1 could be that process itself.
+bool IsRelease1Holder(const Topology& topology, const proto::Process& holder,
+                      const proto::Process& requester) {
+  return holder.role() == proto::ROLE_COORDINATOR && holder.max_cluster_version() == 1 &&
+         requester.max_cluster_version() > 1 &&
+         std::ranges::count(topology.GetMessage().processes(), holder.rpc_address(),
+                            &proto::Process::rpc_address) == 1;
+}
 
 }  // namespace
 
@@ -36,7 +48,8 @@ Task<Status> NameGuard::CheckNameIsFree(const proto::RegisterRequest& request) {
     const NodeTracker::Heartbeat* const heartbeat = node_tracker_.FindRecentHeartbeat(*holder);
     return heartbeat != nullptr && heartbeat->time >= period_start + kProbeTimeout / 2;
   };
-  if (!answer.ok()) {
+  if (!answer.ok() &&
+      !(absl::IsUnimplemented(answer) && IsRelease1Holder(*topology, *holder, process))) {
     if (!has_late_heartbeat(start_time)) co_return OkStatus();
     // A partition that heals delivers the heartbeats of an exited process too, but only once.
     const TimePoint second_start_time = runtime_.clock.GetTime();

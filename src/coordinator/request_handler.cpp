@@ -13,6 +13,23 @@ namespace {
 
 // Once a response has this many edits and snapshot entries, the other shards wait for the next.
 constexpr size_t kMaxSyncUpdateSize = 16384;
+// A node does not check a token from before these runs.
+constexpr size_t kMaxSyncRunCount = 1024;
+
+void AddDeferringReplicas(const Topology& topology, const NodeTracker& node_tracker,
+                          ShardId shard_id, proto::SyncResponse& response) {
+  const proto::Shard* const shard = topology.FindShard(shard_id);
+  if (shard == nullptr || shard->restoring_replica_ids().empty()) return;
+  for (const proto::ReplicaAssignment& replica : shard->replicas()) {
+    const NodeTracker::Heartbeat* const heartbeat =
+        node_tracker.FindRecentHeartbeat(*topology.FindProcess(replica.node_id()));
+    if (heartbeat != nullptr && std::ranges::any_of(heartbeat->reports, [&](const auto& report) {
+          return report.replica_id() == replica.replica_id() && report.has_deferred_entries();
+        })) {
+      response.add_deferring_replica_ids(replica.replica_id());
+    }
+  }
+}
 
 }  // namespace
 
@@ -197,6 +214,10 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
       node_tracker_.MakeStatus(state_, follower_.GetRunStartTime());
   traffic_tracker_.FillClusterStatus(request.history_seconds(), response);
   add_host_status_(response);
+  for (const proto::Shard& shard : response.topology().shards()) {
+    if (follower_.GetConfirmation().IsConfirmed(shard.id())) continue;
+    response.add_unconfirmed_shard_ids(shard.id());
+  }
   operation_driver_.FillClusterStatus(response);
   FillHeader(response.mutable_header());
   (is_frozen ? response.mutable_freeze_reason() : response.mutable_coordinator_error())
@@ -271,6 +292,13 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
     const auto times = ComputeMedianWallTimes(node_tracker_, topology, clock_.GetTime());
     if (times) ToProto(*times, response.mutable_median_wall_times());
+    for (const proto::ShardCursor& cursor : request.cursors()) {
+      AddDeferringReplicas(topology, node_tracker_, cursor.shard_id(), response);
+    }
+  }
+  if (is_current && request.has_history_id() && request.history_id() != state_.GetHistoryId()) {
+    const std::vector<proto::LogPosition> runs = state_.ListLastRuns(kMaxSyncRunCount);
+    response.mutable_history()->Add(runs.begin(), runs.end());
   }
   const bool is_superseded = request.has_sender() && FindSender(request.sender()) == nullptr;
   if (is_superseded || topology.GetVersion() > request.topology_version()) {

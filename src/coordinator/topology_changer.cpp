@@ -1,6 +1,9 @@
 #include "coordinator/topology_changer.h"
 
 #include <algorithm>
+#include <memory>
+
+#include "runtime/signal.h"
 
 namespace waybill {
 namespace {
@@ -49,6 +52,30 @@ std::optional<Task<>> CallNode(RpcClient& rpc, const Topology& topology, NodeId 
   return DiscardReply(rpc.Call(method, {node->rpc_address(), node_id}, request, timeout));
 }
 
+// Whether command submits or cancels an operation.
+bool IsOperatorRequest(const ClusterState& state, const proto::TopologyCommand& command) {
+  if (!command.has_operation()) return false;
+  const auto known = state.GetOperations().find(command.operation().id());
+  return known == state.GetOperations().end() ||
+         (known->second.state() == proto::OPERATION_STATE_RUNNING &&
+          command.operation().state() == proto::OPERATION_STATE_CANCELLING);
+}
+
+struct WitnessCalls {
+  size_t pending_count = 0;
+  bool has_succeeded = false;
+  Signal changed;
+};
+
+Task<> CountReply(Task<StatusOr<proto::ReportEndedRunResponse>> call,
+                  std::shared_ptr<WitnessCalls> calls) {
+  ++calls->pending_count;
+  const bool is_ok = (co_await std::move(call)).ok();
+  calls->has_succeeded |= is_ok;
+  --calls->pending_count;
+  calls->changed.NotifyAll();
+}
+
 }  // namespace
 
 Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand command) {
@@ -69,6 +96,7 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
     CO_RETURN_IF_ERROR(CheckIsAppender());
   }
 
+  const bool needs_witness = IsOperatorRequest(state_, command);
   Decision<uint64_t> decision;
   const auto add_command = [&](RecordBuilder& builder) {
     decision = builder.AddTopologyCommand(command);
@@ -78,6 +106,7 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
   if (status.code() == StatusCode::kAborted) co_return absl::UnavailableError(status.message());
   CO_RETURN_IF_ERROR(status);
   if (decision->ok()) AnnounceTopology(node_ids);
+  if (decision->ok() && needs_witness) co_await AnnouncePosition();
   if (!decision->ok() && should_pause) co_await PauseCommits(change, /*should_resume=*/true);
   co_return *decision;
 }
@@ -103,6 +132,23 @@ Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change, bool shou
     }
   }
   for (Task<>& call : calls) co_await std::move(call);
+}
+
+// Only the nodes can tell two etcd members that their logs lack the record, and an operation may
+// change nothing that a node follows. A node adds the evidence of an ended run to its own. It never
+// reports a run to itself, so its own id is free for this.
+Task<> TopologyChanger::AnnouncePosition() {
+  const auto calls = std::make_shared<WitnessCalls>();
+  proto::LogEvidence evidence;
+  *evidence.add_positions() = state_.GetPosition();
+  for (const proto::Process& node : state_.GetTopology()->GetMessage().processes()) {
+    if (node.role() != proto::ROLE_NODE || node.rpc_address().empty()) continue;
+    evidence.set_node_id(node.id());
+    tasks_.Spawn(CountReply(rpc_.Call(kReportEndedRunMethod, {node.rpc_address(), node.id()},
+                                      evidence, kAnnouncementTimeout),
+                            calls));
+  }
+  while (calls->pending_count > 0 && !calls->has_succeeded) co_await calls->changed.Wait();
 }
 
 void TopologyChanger::AnnounceTopology(const std::vector<NodeId>& node_ids) {

@@ -24,6 +24,8 @@ class TopologyChanger {
   Status CheckIsAppender() const;
   Task<> PauseCommits(const proto::ShardChange& change, bool should_resume);
   void AnnounceTopology(const std::vector<NodeId>& node_ids);
+  // Returns once a node has the position of the last record, or every call has failed.
+  Task<> AnnouncePosition();
 
   const ClusterState& state_;
   Appender& appender_;

@@ -54,14 +54,16 @@ std::string FormatTimeAndTieBreaker(RowView row) {
 
 }  // namespace
 
-std::string FormatToken(ClusterId cluster_id, LogIndex index) {
-  return fmt::format("{:016x}{:016x}", cluster_id, index);
+std::string FormatToken(ClusterId cluster_id, LogIndex index, uint64_t history_id) {
+  return history_id == 0 ? fmt::format("{:016x}{:016x}", cluster_id, index)
+                         : fmt::format("{:016x}{:016x}{:016x}", cluster_id, index, history_id);
 }
 
-StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id) {
+StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluster_id) {
   std::string_view remaining = token;
   const auto words = ConsumeHexWords<2>(remaining, "");
-  if (!words || !remaining.empty()) {
+  const uint64_t history_id = ParseHex64(remaining).value_or(0);
+  if (!words || (!remaining.empty() && history_id == 0)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "token {} is malformed; expected the token of a POST /v1/events response",
                      QuoteText(token));
@@ -72,7 +74,10 @@ StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id) {
                      "token {} belongs to cluster {:016x}, but this is cluster {:016x}",
                      QuoteText(token), token_cluster_id, cluster_id);
   }
-  return index;
+  proto::LogPosition position;
+  position.set_index(index);
+  position.set_history_id(history_id);
+  return position;
 }
 
 std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version) {

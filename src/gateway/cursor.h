@@ -13,9 +13,10 @@
 namespace waybill {
 
 // Tokens of one cluster sort as strings in the order of their log indexes.
-std::string FormatToken(ClusterId cluster_id, LogIndex index);
+// history_id is that of the record at index, or 0 for a token without one.
+std::string FormatToken(ClusterId cluster_id, LogIndex index, uint64_t history_id = 0);
 // Fails if another cluster issued token.
-StatusOr<LogIndex> ParseToken(std::string_view token, ClusterId cluster_id);
+StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluster_id);
 
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.

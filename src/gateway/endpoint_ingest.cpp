@@ -125,9 +125,10 @@ nlohmann::ordered_json DescribeRejections(const ParsedBatch& batch) {
 
 ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& options,
                                   const ParsedBatch& batch, WriteResult result) {
-  nlohmann::ordered_json document = {{"inserted", result.inserted_count},
-                                     {"duplicates", result.duplicate_count},
-                                     {"token", FormatToken(cluster_id, result.token_index)}};
+  nlohmann::ordered_json document = {
+      {"inserted", result.inserted_count},
+      {"duplicates", result.duplicate_count},
+      {"token", FormatToken(cluster_id, result.token_index, result.token_history_id)}};
   if (options.should_report_invalid) document["rejected"] = DescribeRejections(batch);
   if (result.error.ok()) return MakeJsonResponse(document);
 

@@ -14,16 +14,16 @@ namespace {
 constexpr size_t kMaxJsonBodySize = 2 * kMiB;
 
 // Uses the greater token if both the parameter and the header are present.
-StatusOr<LogIndex> GetTokenIndex(const EndpointCall& call) {
-  LogIndex parameter_index = 0;
-  LogIndex header_index = 0;
+StatusOr<proto::LogPosition> GetTokenPosition(const EndpointCall& call) {
+  proto::LogPosition parameter;
+  proto::LogPosition header;
   if (const std::string* const token = call.parameters.FindValue("token")) {
-    ASSIGN_OR_RETURN(parameter_index, ParseToken(*token, call.cluster_id));
+    ASSIGN_OR_RETURN(parameter, ParseToken(*token, call.cluster_id));
   }
   if (!call.request.token.empty()) {
-    ASSIGN_OR_RETURN(header_index, ParseToken(call.request.token, call.cluster_id));
+    ASSIGN_OR_RETURN(header, ParseToken(call.request.token, call.cluster_id));
   }
-  return std::max(parameter_index, header_index);
+  return parameter.index() >= header.index() ? parameter : header;
 }
 
 Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) {
@@ -50,8 +50,9 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
   ASSIGN_OR_RETURN(const size_t level_index,
                    call.parameters.GetChoice("consistency", {"bounded", "strong", "stale"}));
   options.set_consistency(kLevels[level_index]);
-  ASSIGN_OR_RETURN(const LogIndex token_index, GetTokenIndex(call));
-  options.set_token_index(token_index);
+  ASSIGN_OR_RETURN(const proto::LogPosition token, GetTokenPosition(call));
+  options.set_token_index(token.index());
+  if (token.history_id() != 0) *options.mutable_token_position() = token;
   return LoadTimeRange(call.parameters, options);
 }
 

@@ -251,6 +251,7 @@ Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows r
     result.duplicate_count += response->duplicate_count();
     duplicate_count += response->duplicate_count();
     result.has_client_writes |= response->has_client_writes();
+    if (response->version() > result.token_index) result.token_history_id = response->history_id();
     result.token_index = std::max(result.token_index, response->version());
   } else if (IsMisrouted(response.status())) {
     uint64_t split_duplicate_count = 0;

@@ -22,6 +22,7 @@ struct WriteResult {
   // Whether the batch was refused before any row was stored: a shard is congested or full.
   bool was_refused = false;
   bool has_client_writes = false;  // As in proto::WriteResponse, for any shard.
+  uint64_t token_history_id = 0;   // Of the record at token_index, or 0.
 };
 
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one

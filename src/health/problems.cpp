@@ -82,14 +82,27 @@ struct ShardGroup {
   std::set<std::string> starting_names;
 };
 
+// With fewer replicas down, the confirmation takes only a heartbeat.
+bool IsWaitingForWitnesses(const ClusterHealth& health, const ShardHealth& shard) {
+  const auto is_absent = [](const ReplicaHealth& replica) {
+    return replica.assignment->state() != proto::REPLICA_STATE_SEEDING &&
+           !replica.node->status->is_up();
+  };
+  return health.CanAppend() && std::ranges::count_if(shard.replicas, is_absent) > 1 &&
+         std::ranges::count(health.GetStatus().unconfirmed_shard_ids(), shard.message->id()) > 0;
+}
+
 void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   ShardGroup restoring;
+  ShardGroup unconfirmed;
   ShardGroup unwritable;
   ShardGroup incomplete;
   ShardGroup unmergeable;
   for (const ShardHealth& shard : health.GetShards()) {
     if (!shard.message->restoring_replica_ids().empty()) {
       restoring.AddShard(shard);
+    } else if (IsWaitingForWitnesses(health, shard)) {
+      unconfirmed.AddShard(shard);
     } else if (!shard.is_writable && !shard.is_blocked_by_merges && health.CanAppend()) {
       unwritable.AddShard(shard);
     }
@@ -111,6 +124,19 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
                         FormatShardIds(restoring.ids) +
                             ": requests fail until every replica has restored its events.",
                         restoring.FormatRemedy("Wait. `waybill recover` shows the progress.")});
+  }
+  if (!unconfirmed.ids.empty()) {
+    NameList names(unconfirmed.down_names.begin(), unconfirmed.down_names.end());
+    problems.push_back(
+        {"shard_unconfirmed", Severity::kOutage,
+         fmt::format("requests fail on {} of {}", unconfirmed.ids.size(),
+                     FormatQuantity(health.GetShards().size(), "shard")),
+         FormatShardIds(unconfirmed.ids) +
+             ": the coordinators have restarted, so all but one replica must confirm that etcd is "
+             "not an old copy. Any two may be the only holders of a write.",
+         fmt::format("Start {}, with an empty data directory where the disk is lost. If that is "
+                     "impossible, run `waybill recover --force --allow-data-loss`.",
+                     names.empty() ? "the other replicas" : FormatNames(names))});
   }
   if (!unwritable.ids.empty()) {
     problems.push_back({"shard_unwritable", Severity::kOutage,
@@ -271,8 +297,20 @@ void AddEtcdProblems(const ClusterHealth& health, ProblemList& problems) {
   std::map<HealthState, NameList> names;
   for (const auto& member : members) names[GetMemberState(member)].push_back(GetMemberName(member));
   const NameList& down_names = names[HealthState::kDown];
+  // Without a quorum, the list also has the configured endpoints, which have no names.
+  NameList voter_names;
+  for (const auto& member : members) {
+    if (!member.name().empty()) voter_names.push_back(member.name());
+  }
   // Without a quorum, a member that runs cannot commit either.
-  if (members.size() > 1 && std::ssize(down_names) == members.size()) {
+  if (voter_names.size() == 2 && !down_names.empty() && !health.CanAppend()) {
+    problems.push_back(
+        {"etcd_member_down", Severity::kDegraded, "etcd has no quorum",
+         "It has only two voters, so the quorum needs both, and --force-start cannot form one.",
+         fmt::format("Start the etcd members {} and {}. If one cannot return, start three members "
+                     "with empty directories and run `waybill recover`.",
+                     voter_names[0], voter_names[1])});
+  } else if (members.size() > 1 && std::ssize(down_names) == members.size()) {
     problems.push_back({"etcd_member_down", Severity::kDegraded, "etcd has no quorum", "",
                         fmt::format("Start those of the etcd members {} that do not run. If most "
                                     "of them run, check their disks and their network.",

@@ -1,6 +1,7 @@
 #include "manifest/cluster_state.h"
 
 #include <algorithm>
+#include <span>
 
 #include "manifest/arena_message.h"
 #include "manifest/topology_effects.h"
@@ -45,6 +46,7 @@ Status ClusterState::ApplyRecord(const proto::LogRecord& record, uint64_t checks
     RETURN_IF_ERROR(ApplyShardEffect(effect, is_replay));
   }
   if (IsCutover(record.topology(), index_)) RETURN_IF_ERROR(ApplyCutover(record.topology()));
+  if (record.has_checkpoint_progress()) checkpoint_progress_ = record.checkpoint_progress();
   if (record.has_completed_checkpoint()) {
     checkpoint_ = record.completed_checkpoint();
     absl::erase_if(page_change_indexes_,
@@ -130,6 +132,14 @@ proto::LogPosition ClusterState::GetPositionAt(LogIndex index) const {
   position.set_index(index);
   if (next_run != history_.begin()) position.set_history_id(std::prev(next_run)->history_id);
   return position;
+}
+
+std::vector<proto::LogPosition> ClusterState::ListLastRuns(size_t max_count) const {
+  std::vector<proto::LogPosition> runs;
+  for (const HistoryRun& run : std::span(history_).last(std::min(max_count, history_.size()))) {
+    runs.push_back(GetPositionAt(run.first_index));
+  }
+  return runs;
 }
 
 Status ClusterState::CheckPosition(const proto::LogPosition& position) const {

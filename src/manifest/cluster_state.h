@@ -54,6 +54,8 @@ class ClusterState {
 
   LogIndex GetNextIndex() const { return index_ == 0 ? first_index_ : index_ + 1; }
   size_t GetHistoryRunCount() const { return history_.size(); }
+  // The first position of each of the last max_count runs, ascending.
+  std::vector<proto::LogPosition> ListLastRuns(size_t max_count) const;
 
   // Null until the cluster is initialized.
   const SharedTopology& GetTopology() const { return topology_; }
@@ -88,6 +90,8 @@ class ClusterState {
 
   // The last completed round; all zero before the first.
   const proto::CheckpointMark& GetCheckpoint() const { return checkpoint_; }
+  // The last one in a record. Its round may have ended since.
+  const proto::CheckpointProgress& GetCheckpointProgress() const { return checkpoint_progress_; }
   // The pages that have changed after GetCheckpoint().index().
   std::vector<PageId> ListChangedPages() const;
   // id is the root, whose contents the caller sets, or comes from ListChangedPages.
@@ -145,6 +149,7 @@ class ClusterState {
   OperationTable operations_;
   std::vector<HistoryRun> history_;
   proto::CheckpointMark checkpoint_;
+  proto::CheckpointProgress checkpoint_progress_;
   absl::flat_hash_map<PageId, LogIndex> page_change_indexes_;
 };
 

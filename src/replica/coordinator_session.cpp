@@ -92,6 +92,7 @@ proto::SyncRequest CoordinatorSession::MakeSyncRequest(proto::SyncMode mode) con
   request.set_mode(mode);
   request.set_sent_request_count(client_.GetSentRequestCount());
   request.set_topology_version(context_.topology->GetVersion());
+  request.set_history_id(context_.log_history.GetLastHistoryId());
   return request;
 }
 
@@ -126,6 +127,9 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     if (mode == proto::SYNC_MODE_PERIODIC) shard->FillReport(request.add_reports());
   }
   if (mode == proto::SYNC_MODE_PERIODIC) {
+    for (proto::ReplicaReport& report : *request.mutable_reports()) {
+      report.set_has_deferred_entries(context_.deferring_replica_ids.contains(report.replica_id()));
+    }
     FillDiskReport(request.mutable_disk());
     request.set_wall_time_us(context_.runtime.clock.GetWallTimeUs());
     callbacks_.on_heartbeat(request);
@@ -155,6 +159,10 @@ void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint 
   if (response.has_median_wall_times()) {
     client_.GetClusterClock().SetMedianTimes(FromProto(response.median_wall_times()));
   }
+  context_.log_history.UpdateRuns(response.history());
+  // A replica that has finished its first turn has done so for good, even if it restarts.
+  context_.deferring_peer_ids.insert(response.deferring_replica_ids().begin(),
+                                     response.deferring_replica_ids().end());
   std::map<ShardId, const proto::ManifestUpdate*> updates;
   for (const proto::ManifestUpdate& update : response.updates()) {
     if (update.version() != 0) updates[update.shard_id()] = &update;

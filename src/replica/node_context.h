@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "manifest/topology.h"
+#include "replica/log_history.h"
 #include "replica/node_transfers.h"
 #include "replica/replica_counters.h"
 #include "replica/replica_options.h"
@@ -55,6 +57,10 @@ struct NodeContext {
   bool is_disk_failed = false;  // According to the node's disk probe.
   bool is_disk_hung = false;    // That probe has timed out.
   ReplicaCounters counters;
+  LogHistory log_history;
+  // The replicas with ReplicaReport.has_deferred_entries: local ones, and as the coordinator lists.
+  std::set<ReplicaId> deferring_replica_ids;
+  std::set<ReplicaId> deferring_peer_ids;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
 };

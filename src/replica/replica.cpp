@@ -15,6 +15,19 @@ constexpr Duration kHandOverTimeout = 1s;
 // every slot of the RPC server.
 constexpr Duration kInsertSyncTimeout = 3s;
 
+Status CheckTokenHistory(const NodeContext& context, const ShardState& state,
+                         const proto::LogPosition& token) {
+  if (token.history_id() == 0) return OkStatus();
+  const uint64_t history_id = context.log_history.FindHistoryId(token.index(), state.GetPosition());
+  if (history_id == 0 || history_id == token.history_id()) return OkStatus();
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the token is from a history that the log lacks: its record {:#x} has history "
+      "id {:016x}, not {:016x}; if etcd was restored from a copy, run `waybill recover "
+      "--force`",
+      token.index(), token.history_id(), history_id);
+}
+
 }  // namespace
 
 Replica::Replica(NodeContext& context, CoordinatorSession& session, const proto::Shard& shard,
@@ -83,9 +96,11 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     if (is_current && state_.GetKnownIndex() < token_index) {
       co_return MakeError(StatusCode::kInvalidArgument,
                           "the token was not issued by this cluster: its version {:#x} is above "
-                          "the newest one, {:#x}",
+                          "the newest one, {:#x}; if etcd was restored from a copy, run `waybill "
+                          "recover --force`",
                           token_index, state_.GetKnownIndex());
     }
+    CO_RETURN_IF_ERROR(CheckTokenHistory(context_, state_, options.token_position()));
     const TimePoint now = context_.GetTime();
     const bool is_agreed = state_.GetFreshTime() >= arrival_time;
     const bool covers_token = state_.GetKnownIndex() >= token_index || is_agreed;

@@ -76,6 +76,7 @@ class ShardState {
   PartId GetLastInsertId() const;
   // The shard has no edit after GetVersion() up to this log index.
   LogIndex GetKnownIndex() const { return position_.index(); }
+  const proto::LogPosition& GetPosition() const { return position_; }
   void FillCursor(proto::ShardCursor* cursor) const;
   // Applies whatever in update is new and follows the current version.
   void ApplyUpdate(const proto::ManifestUpdate& update);

@@ -165,6 +165,10 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
   response.set_earlier_inserted_count(earlier_count);
   response.set_version(state_.GetVersion());
+  if (context_.topology->HasFeature(kTokenHistoryFeature)) {
+    response.set_history_id(
+        context_.log_history.FindHistoryId(response.version(), state_.GetPosition()));
+  }
   response.set_writer_node_id(context_.node_id);
   co_return response;
 }

@@ -1,5 +1,7 @@
 """A small etcd quota."""
 
+import contextlib
+import time
 from pathlib import Path
 
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from harness.etcd import EtcdMembers, send_request
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
+from harness.slow_processes import delay_syncs
 from harness.units import MIB
 from harness.waiting import wait_until
 
@@ -79,6 +82,32 @@ def test_history_that_fills_the_quota_is_reclaimed(new_cluster, members):
         load.wait_for_service()
         cluster.bring_up()
     assert count_log_messages(cluster, "disarmed etcd's space alarm") >= 2
+
+
+def test_member_with_a_hung_disk_is_not_defragmented(new_cluster, members):
+    cluster = new_cluster
+    configure_quota(cluster, 8)
+    cluster.bring_up("--shards", 1)
+    members.wait_for_voters()
+    with contextlib.ExitStack() as stack:
+        # A member whose disk hangs in a commit of its database would not even answer.
+        with cluster.pause_processes(*cluster.list_processes("coordinator")):
+            members.move_leader("etcd-0")
+            time.sleep(0.5)
+            pid = cluster.get_pids()["etcd-2"]
+            stack.enter_context(delay_syncs([pid], 600_000_000))
+            status_path = Path(f"/proc/{pid}/status")
+            wait_until(lambda: "TracerPid:\t0" not in status_path.read_text(), "strace")
+        url = members.get_url("etcd-0")
+
+        def fill_quota():
+            send_request(url, "put", FILLER_PREFIX, input_text="x" * FILLER_SIZE)
+            return count_log_messages(cluster, "quota is full")
+
+        wait_until(fill_quota, "a full quota")
+        wait_until(lambda: count_log_messages(cluster, "disarmed"), "the end of the alarm")
+        cluster.get_api().save_events(make_batch(10))
+        assert count_log_messages(cluster, "cannot defragment") == 0
 
 
 def test_live_data_above_the_quota_gives_retryable_errors(new_cluster, members):

@@ -185,8 +185,9 @@ bool FuzzGateway(std::string_view input) {
 
 bool FuzzCursor(std::string_view input) {
   const std::string lower_case_input = absl::AsciiStrToLower(std::string(input));
-  const auto index = ParseToken(input, kFuzzClusterId);
-  WAYBILL_CHECK(!index.ok() || FormatToken(kFuzzClusterId, *index) == lower_case_input);
+  const auto token = ParseToken(input, kFuzzClusterId);
+  WAYBILL_CHECK(!token.ok() || FormatToken(kFuzzClusterId, token->index(), token->history_id()) ==
+                                   lower_case_input);
 
   const auto ascending_key = ParseTimelineCursor(input, kSampleShipmentId, false);
   const auto descending_key = ParseTimelineCursor(input, kSampleShipmentId, true);
@@ -198,7 +199,7 @@ bool FuzzCursor(std::string_view input) {
     const RowView view = ParseRows(row).value().front();
     WAYBILL_CHECK(position->time_us == INT64_MIN || !position->Precedes(view));
   }
-  return index.ok() || ascending_key.ok() || position.ok();
+  return token.ok() || ascending_key.ok() || position.ok();
 }
 
 }  // namespace

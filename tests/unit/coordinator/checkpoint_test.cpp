@@ -22,6 +22,20 @@ TEST(CheckpointTest, RoundRewritesOnlyChangedPages) {
   EXPECT_THAT(keys, testing::AllOf(testing::Contains("shard/1/0"), testing::Each("shard/1/0")));
 }
 
+TEST(CheckpointTest, RoundCompletesAlthoughTheAppenderRestartsAfterEachAppend) {
+  CheckpointedCluster cluster(2, 10);
+  cluster.AddParts(1000, 3);
+  const LogIndex index = cluster.GetState().GetIndex();
+  for (int count = 0; count < 200; ++count) {
+    ClusterState state = *cluster.RestoreState();
+    CheckpointWriter writer(10);
+    cluster.StartNewRun();
+    cluster.Append(writer, &state);
+  }
+  EXPECT_GT(cluster.GetState().GetFirstRetainedIndex(), index);
+  EXPECT_TRUE(DescribeState(*cluster.RestoreState()) == DescribeState(cluster.GetState()));
+}
+
 TEST(CheckpointTest, YoungEntriesOverflowFromTheHeaderPage) {
   CheckpointedCluster cluster(1, 10);
   for (int index = 0; index < 60; ++index) cluster.AddParts(250, 1);

@@ -139,6 +139,20 @@ TEST_P(FailoverTest, CoordinatorsThatCannotReachEachOtherDoNotDuel) {
   EXPECT_LE(log_state_.GetHistoryRunCount(), 1 + world_.GetElapsedTime() / 1s);
 }
 
+TEST_P(FailoverTest, ThirdCoordinatorRelaysAcrossAFailedLink) {
+  World::CutLink(hosts_[0].process, hosts_[1].process);
+  for (int index = 0; index < 200; ++index) {
+    CallHost(hosts_[index % 2], kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE)).IgnoreError();
+    world_.RunFor(30ms);
+  }
+  for (const Host& host : hosts_) {
+    EXPECT_EQ(CallHost(host, kSyncMethod, MakeSync(proto::SYNC_MODE_IMMEDIATE)).status(),
+              OkStatus());
+  }
+  StopLoad();
+  EXPECT_LE(log_state_.GetHistoryRunCount(), 2);
+}
+
 TEST_P(FailoverTest, UnknownOutcomeIsSettledByTheSameAppender) {
   for (const TimedOutWrite outcome : {TimedOutWrite::kAppliedAtOnce, TimedOutWrite::kAppliedLater,
                                       TimedOutWrite::kNeverApplied}) {

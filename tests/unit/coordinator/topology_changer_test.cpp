@@ -48,6 +48,9 @@ struct FakeNode {
     server.AddMethod(kAnnounceTopologyMethod, [this](const auto& request) {
       return HandleAnnouncement(request.topology_version());
     });
+    server.AddMethod(kReportEndedRunMethod, [this](const auto& evidence) {
+      return HandleEvidence(evidence.positions(0).index());
+    });
     EXPECT_EQ(server.Listen(process.GetName() + ":1"), OkStatus());
   }
 
@@ -60,12 +63,17 @@ struct FakeNode {
     announced_versions.push_back(version);
     co_return proto::AnnounceTopologyResponse();
   }
+  Task<StatusOr<proto::ReportEndedRunResponse>> HandleEvidence(LogIndex index) {
+    witnessed_index = index;
+    co_return proto::ReportEndedRunResponse();
+  }
 
   SimulatedProcess& process;
   const ClusterState& state;
   Duration pause_delay = 20ms;
   std::vector<ShardId> paused_shard_ids;  // Those that were paused before their cutover.
   std::vector<LogIndex> announced_versions;
+  LogIndex witnessed_index = 0;
   RpcServer server;
 };
 
@@ -113,6 +121,13 @@ TEST_F(TopologyChangerTest, CutoverFollowsThePausesAndPrecedesTheAnnouncements) 
     EXPECT_THAT(nodes_[index].announced_versions, ElementsAre(GetTopology().GetVersion()));
   }
   EXPECT_THAT(nodes_[3].announced_versions, IsEmpty());
+}
+
+TEST_F(TopologyChangerTest, ANodeHasHeardOfAnOperationBeforeItsSubmissionReturns) {
+  for (const int index : {0, 1, 2}) nodes_[index].process.Pause();
+  ASSERT_EQ(world_.RunTask(host_.changer.SubmitCommand(MakeOperationCommand(7))).status(),
+            OkStatus());
+  EXPECT_EQ(nodes_[3].witnessed_index, host_.follower.GetState().GetIndex());
 }
 
 TEST_F(TopologyChangerTest, SlowAndCrashedNodesDoNotPreventACutover) {

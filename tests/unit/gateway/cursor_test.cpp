@@ -15,8 +15,18 @@ TEST(TokenTest, SortsAsItsIndexAndParsesBack) {
   EXPECT_TRUE(rc::check([](ClusterId cluster_id, LogIndex first, LogIndex second) {
     RC_ASSERT((FormatToken(cluster_id, first) < FormatToken(cluster_id, second)) ==
               (first < second));
-    RC_ASSERT(ParseToken(FormatToken(cluster_id, first), cluster_id).value() == first);
+    RC_ASSERT(ParseToken(FormatToken(cluster_id, first), cluster_id)->index() == first);
   }));
+}
+
+TEST(TokenTest, HistoryIdParsesBackAndKeepsTheOrderOfIndexes) {
+  const std::string token = FormatToken(1, 5, 0xff);
+  EXPECT_EQ(ParseToken(token, 1)->index(), 5);
+  EXPECT_EQ(ParseToken(token, 1)->history_id(), 0xff);
+  EXPECT_LT(FormatToken(1, 4), token);
+  EXPECT_LT(token, FormatToken(1, 6));
+  EXPECT_LT(token, FormatToken(1, 6, 1));
+  EXPECT_FALSE(ParseToken(token + "0", 1).ok());
 }
 
 TEST(TokenTest, RefusesMalformedAndForeignTokens) {

@@ -1,0 +1,22 @@
+# A token of a lost history was served
+
+A stated limit, from an independent model tester's report. After a restore of etcd and a power loss that
+erased the holders' last journal entries, the log reused the token's index, and the read got a 200 without
+its events. Cluster version 1 served a restored log from one lagging replica.
+
+**Cause.** A token named only an index. Records of cluster version 1 cannot list unconfirmed shards.
+
+**Fix.** From cluster version 3, a token ends with the history id of its record. Syncs bring each node the
+last 1,024 runs of the log, so a replica checks a token without a coordinator. In cluster version 1, each
+coordinator keeps its own confirmation, which an insert into the shard or its replicas' syncs give.
+
+**Cost.** Tokens have 48 characters. A replica that has not yet heard of a takeover, or a token from before
+those runs, skips the check. In cluster version 1, an idle shard with two absent replicas also stops serving
+when a restarted coordinator takes over.
+
+**No fix.** A read without a token still misses such a write. Two histories leave the same disks: the
+part's commit was lost with etcd, or it never arrived. Only a sync after each commit would tell them apart,
+and it would double the syncs of a write. `recover --force` brings the events back.
+
+**Tests.** `test_token_of_a_lost_history_is_refused_until_a_recovery`, `LogHistoryTest`,
+`test_one_replica_does_not_serve_a_restored_log_of_cluster_version_1`.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/version.h"
+#include "proto/manifest.pb.h"
+
+namespace waybill {
+
+// Older releases refuse a token with a history id.
+inline constexpr Feature kTokenHistoryFeature{"a token with a history id", 3};
+
+// The recent runs of the log's appenders, as a current coordinator has listed them. After a restore
+// of etcd the log reuses indexes, and only the history id tells a lost record from its successor.
+class LogHistory {
+ public:
+  // runs is as in SyncResponse.history. A list that ends before the present one is ignored.
+  void UpdateRuns(const google::protobuf::RepeatedPtrField<proto::LogPosition>& runs);
+  // 0 before the first list.
+  uint64_t GetLastHistoryId() const { return runs_.empty() ? 0 : runs_.back().history_id(); }
+  // Returns the history id of the record at index, or 0 if it is unknown. known_position is a
+  // record of the same log, which may be later than the list.
+  uint64_t FindHistoryId(LogIndex index, const proto::LogPosition& known_position) const;
+
+ private:
+  std::vector<proto::LogPosition> runs_;
+};
+
+}  // namespace waybill

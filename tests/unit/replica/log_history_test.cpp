@@ -1,0 +1,39 @@
+#include "replica/log_history.h"
+
+#include <gtest/gtest.h>
+
+namespace waybill {
+namespace {
+
+proto::LogPosition MakePosition(LogIndex index, uint64_t history_id) {
+  proto::LogPosition position;
+  position.set_index(index);
+  position.set_history_id(history_id);
+  return position;
+}
+
+TEST(LogHistoryTest, FindsOnlyTheHistoryIdsThatAreCertain) {
+  google::protobuf::RepeatedPtrField<proto::LogPosition> runs;
+  *runs.Add() = MakePosition(10, 0xa);
+  *runs.Add() = MakePosition(20, 0xb);
+  LogHistory history;
+  history.UpdateRuns(runs);
+  runs.RemoveLast();
+  history.UpdateRuns(runs);  // A delayed response.
+
+  const proto::LogPosition position = MakePosition(30, 0xb);
+  EXPECT_EQ(history.FindHistoryId(9, position), 0);
+  EXPECT_EQ(history.FindHistoryId(10, position), 0xa);
+  EXPECT_EQ(history.FindHistoryId(19, position), 0xa);
+  EXPECT_EQ(history.FindHistoryId(20, position), 0xb);
+  EXPECT_EQ(history.FindHistoryId(31, position), 0);
+
+  // A takeover that the list lacks may have happened at any index from 21 to 30.
+  const proto::LogPosition later_position = MakePosition(30, 0xc);
+  EXPECT_EQ(history.FindHistoryId(19, later_position), 0xa);
+  EXPECT_EQ(history.FindHistoryId(25, later_position), 0);
+  EXPECT_EQ(history.FindHistoryId(30, later_position), 0xc);
+}
+
+}  // namespace
+}  // namespace waybill
