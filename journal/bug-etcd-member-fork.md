@@ -16,6 +16,12 @@ so that their proof covers it.
 **Cost.** The third member copies the database. Each supervisor makes three small reads a second.
 
 **Left.** A forked member that never stopped takes part for up to a second before it notices the mark. If it
-serves a commit meanwhile, the log freezes. The proof does not cover an operation that changed no topology.
+serves a commit meanwhile, the log freezes. Closing that window would need the two members to remove the third before
+they commit, on which the launchers of older releases halt.
 
-**Test.** `test_member_that_the_others_resumed_without_rejoins_as_a_learner`.
+**Operations.** The proof did not cover one that no node had heard of. The coordinator now sends the position of
+each submission and cancellation to the nodes, and waits up to 200 ms for one of them. They keep it in memory
+(`ANodeHasHeardOfAnOperationBeforeItsSubmissionReturns`).
+
+**Tests.** `test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner`,
+`test_member_whose_state_lags_at_the_same_log_index_rejoins`. [A later fix](bug-needless-etcd-rejoin.md) narrows the rule.

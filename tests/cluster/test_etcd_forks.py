@@ -3,20 +3,27 @@
 import contextlib
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import reserve_cluster
 from harness.commands import start_waybill
-from harness.etcd import EtcdMembers
+from harness.disk_faults import copy_directory
+from harness.etcd import EtcdMembers, call_method, erase_etcd, send_request
 from harness.events import assert_stored_once, make_batch
+from harness.health import get_problems
 from harness.network import CLIENT_NAME
 from harness.slow_processes import delay_syncs
 from harness.waiting import wait_until
 
 MEMBER_NAMES = ["etcd-0", "etcd-1", "etcd-2"]
 HUNG_SYNC_US = 600_000_000
+# Of `coordinator replace`, for a refusal that rests on no timeout.
+REFUSAL_DELAY_SECONDS = 5
+MARK_MESSAGE = "the absent member will rejoin"
+RELAUNCH_MESSAGE = "needs a new launch plan"
 
 
 def list_member_ids(members, name):
@@ -34,8 +41,23 @@ def wait_for_rejoin(members, name, old_id):
     members.wait_for_voters()
 
 
+def copy_members(cluster, directory):
+    """Stop the coordinators, so that no Raft entry has a record, and copy each member."""
+    cluster.kill_processes(*cluster.list_processes("coordinator"), *MEMBER_NAMES)
+    for name in MEMBER_NAMES:
+        copy_directory(cluster.get_data_directory(name), directory / name)
+    cluster.start_processes(*MEMBER_NAMES)
+    EtcdMembers(cluster).wait_for_voters()
+
+
+def restore_members(cluster, directory, names):
+    cluster.kill_processes(*MEMBER_NAMES)
+    for name in names:
+        copy_directory(directory / name, cluster.get_data_directory(name))
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_member_that_the_others_resumed_without_rejoins_as_a_learner(cluster, members, fault):
+def test_member_that_the_others_resumed_without_passes_its_launcher(cluster, members, fault):
     events = make_batch(200)
     old_id = members.list_members("etcd-1")["etcd-0"]["ID"]
     with contextlib.ExitStack() as stack:
@@ -47,10 +69,101 @@ def test_member_that_the_others_resumed_without_rejoins_as_a_learner(cluster, me
         cluster.kill_processes("etcd-1")
         cluster.start_processes("etcd-1")
         cluster.get_api().save_events(events[100:])
-    cluster.start_processes("etcd-0")
-    wait_for_rejoin(members, "etcd-0", old_id)
+        members.wait_for_message("etcd-1", MARK_MESSAGE)
+    if fault == "kill":
+        # Its log is behind the one that the others resumed from, so etcd keeps three voters.
+        cluster.start_processes("etcd-0")
+        members.wait_for_voters()
+        assert members.list_members("etcd-1")["etcd-0"]["ID"] == old_id
+        assert not members.has_key("etcd-1", f"waybill/v1/member/excluded/{old_id:016x}")
+    else:
+        wait_until(lambda: RELAUNCH_MESSAGE in cluster.read_log("etcd-0"), "a new launch plan")
+        members.wait_for_voters()
     cluster.wait_until_healthy()
     assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner(cluster, members, tmp_path):
+    old_id = members.list_members("etcd-1")["etcd-0"]["ID"]
+    copy_members(cluster, tmp_path)
+    members.put_key("etcd-0", "lost")
+    restore_members(cluster, tmp_path, MEMBER_NAMES[1:])
+    cluster.run_command("local", "start", *MEMBER_NAMES[1:], "--force-start")
+    # A second resumption, from a later position, must not replace the mark.
+    members.put_key("etcd-1", "kept", repeat_count=30)
+    wait_until(
+        lambda: members.has_key("etcd-1", f"waybill/v1/member/excluded/{old_id:016x}"), "the mark"
+    )
+    cluster.kill_processes("etcd-1")
+    cluster.run_command("local", "start", "etcd-1", "--force-start")
+    members.wait_for_message("etcd-1", MARK_MESSAGE)
+    cluster.start_processes("etcd-0", *cluster.list_processes("coordinator"))
+    wait_for_rejoin(members, "etcd-0", old_id)
+    assert members.has_key("etcd-0", "kept") and not members.has_key("etcd-0", "lost")
+
+
+def test_member_whose_state_lags_at_the_same_log_index_rejoins(cluster, members, tmp_path):
+    """Its database is from another branch, in which the same Raft indexes changed fewer keys."""
+    old_id = members.list_members("etcd-1")["etcd-0"]["ID"]
+    database_path = members.get_directory("etcd-0") / "member/snap/db"
+    copy_members(cluster, tmp_path)
+    url = members.get_url("etcd-0")
+    for _ in range(40):
+        call_method(url, "del", "absent")
+    members.put_key("etcd-0", "branch")  # Only a change stores the index in the database.
+    branch_index = members.get_status("etcd-0")["raftIndex"]
+    cluster.run_command("local", "stop", "etcd-0")
+    branch_database = database_path.read_bytes()
+    cluster.start_processes("etcd-0")
+
+    restore_members(cluster, tmp_path, MEMBER_NAMES)
+    cluster.start_processes(*MEMBER_NAMES)
+    members.wait_for_voters()
+    while members.get_status("etcd-0")["raftIndex"] <= branch_index:
+        members.put_key("etcd-0", "kept", repeat_count=16)
+    members.put_key("etcd-0", "kept")
+    cluster.run_command("local", "stop", "etcd-0")
+    database_path.write_bytes(branch_database)
+    cluster.start_processes("etcd-0")
+    wait_until(lambda: RELAUNCH_MESSAGE in cluster.read_log("etcd-0"), "a new launch plan")
+    cluster.start_processes(*cluster.list_processes("coordinator"))
+    wait_for_rejoin(members, "etcd-0", old_id)
+    assert members.has_key("etcd-0", "kept") and not members.has_key("etcd-0", "branch")
+
+
+def test_status_names_the_remedy_for_the_loss_of_one_of_two_voters(cluster, members):
+    events = make_batch(100)
+    cluster.get_api().save_events(events)
+    member_id = members.get_member_id("etcd-0")
+    cluster.kill_processes("etcd-0")
+    url = members.get_url("etcd-1")
+
+    def is_removed():
+        send_request(url, "member", "remove", member_id)
+        return "etcd_voter_missing" in get_problems(cluster)
+
+    wait_until(is_removed, "two voters")
+    cluster.kill_processes("etcd-1")
+    remedy = "start three members with empty directories and run `waybill recover`"
+    wait_until(
+        lambda: remedy in get_problems(cluster).get("etcd_member_down", {}).get("remedy", ""),
+        "the remedy",
+    )
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_replacement_outlasts_a_stall_of_a_member_that_stays(cluster, members, tmp_path):
+    arguments = ("coordinator", "replace", "coordinator-0", "coordinator-3")
+    with contextlib.ExitStack() as stack:
+        with cluster.pause_processes("etcd-1"):
+            command = stack.enter_context(
+                start_waybill(tmp_path / "replace", *arguments, "--dir", cluster.directory)
+            )
+            time.sleep(2 * REFUSAL_DELAY_SECONDS)
+        command.wait_for_exit()
+    assert members.list_members("etcd-1").keys() == {"etcd-1", "etcd-2", "etcd-3"}
 
 
 def test_restart_for_a_longer_election_timeout_checks_the_directory(isolated_cluster):

@@ -65,10 +65,15 @@ class Launcher {
       if (plan.action != LaunchAction::kWait) {
         CO_ASSIGN_OR_RETURN(const bool can_start, co_await ExecutePlan(plan));
         if (can_start) {
+          const bool is_forced_alone = input_.should_force_start && !plan.needs_new_leader &&
+                                       plan.action == LaunchAction::kResume &&
+                                       plan.absent_ids.empty();
           co_return EtcdLaunch{
               {std::move(plan.members), plan.action == LaunchAction::kBootstrap, runtime_.random()},
               std::move(plan.absent_ids),
-              input_.GetDirectory().last_index()};
+              input_.GetDirectory().last_index(),
+              GetOwnPosition(),
+              is_forced_alone};
         }
       } else if (runtime_.clock.GetTime() >= start_time + kFirstReportDelay) {
         CO_RETURN_IF_ERROR(ReportWait(plan));
@@ -155,6 +160,10 @@ class Launcher {
     co_return co_await PlanWithoutLeader();
   }
 
+  RaftPosition GetOwnPosition() const {
+    return {input_.GetDirectory().last_term(), input_.GetDirectory().last_index()};
+  }
+
   static LaunchPlan MakeWaitPlan(const Status& error) {
     return {.reason = std::string(GetMessage(error))};
   }
@@ -182,7 +191,10 @@ class Launcher {
   Task<StatusOr<LaunchPlan>> PlanWithLeader(const etcd::MemberListResponse& current) {
     const std::string& endpoint = leadership_.leader_endpoint;
     CO_ASSIGN_OR_RETURN(MemberMarks marks, co_await ReadMemberMarks(admin_, endpoint));
-    input_.has_diverged |= marks.excluded_ids.contains(input_.GetDirectory().member_id());
+    const auto mark = marks.excluded_members.find(input_.GetDirectory().member_id());
+    const bool is_marked = mark != marks.excluded_members.end();
+    // Otherwise the quorum resumed from a log that has every entry that this member has applied.
+    input_.has_diverged |= is_marked && GetOwnPosition() > mark->second;
     input_.rejoining_urls = std::move(marks.rejoining_urls);
     LaunchPlan plan = PlanLaunchWithQuorum(input_, current);
     if (plan.action == LaunchAction::kResume) {
@@ -197,6 +209,9 @@ class Launcher {
       leader_log_.reset();  // It has learned of the followers, whose logs may lag.
       input_.has_diverged = !is_in_log;
       plan = PlanLaunchWithQuorum(input_, current);
+    }
+    if (plan.action == LaunchAction::kResume && is_marked) {
+      CO_RETURN_IF_ERROR(co_await admin_.DeleteKey(endpoint, MakeExcludedMemberKey(mark->first)));
     }
     if (plan.needs_new_leader && leadership_.follower_id == 0) {
       co_return absl::UnavailableError("no other voter can take over the leadership");

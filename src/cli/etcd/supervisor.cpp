@@ -102,11 +102,34 @@ class Supervisor {
                         config_.data_directory);
   }
 
+  // The members that have taken part in the first commit are running by then.
+  Task<> FindAbsentMembers() {
+    StatusOr<etcd::MemberListResponse> list;
+    while (!(list = co_await admin_.ListMembersAfterCommit(endpoint_)).ok()) {
+      co_await SleepFor(runtime_.clock, kExclusionRetryDelay);
+    }
+    std::set<std::string> urls;
+    for (const etcd::Member& member : list->members()) urls.insert(GetPeerUrl(member));
+    const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, std::move(urls));
+    for (const etcd::Member& member : list->members()) {
+      if (!member.is_learner() && GetPeerUrl(member) != config_.GetPeerUrl() &&
+          !peers.at(GetPeerUrl(member)).members) {
+        launch_.absent_ids.push_back(member.id());
+      }
+    }
+    launch_.should_find_absent_ids = false;
+  }
+
   Task<> ExcludeAbsentMembers() {
+    if (launch_.should_find_absent_ids) co_await FindAbsentMembers();
     while (!launch_.absent_ids.empty()) {
       const uint64_t id = launch_.absent_ids.back();
-      if ((co_await admin_.PutKey(endpoint_, MakeExcludedMemberKey(id))).ok()) {
-        LogInfo("the absent member will rejoin as a learner", {{"id", fmt::format("{:x}", id)}});
+      // An earlier mark stays, because a fork would have begun at its position.
+      const Status status = co_await admin_.PutKeyIfAbsent(
+          endpoint_, MakeExcludedMemberKey(id), MakeExcludedMemberValue(launch_.start_position));
+      if (status.ok()) {
+        LogInfo("the absent member will rejoin as a learner if its log is ahead",
+                {{"id", fmt::format("{:x}", id)}});
         launch_.absent_ids.pop_back();
       } else {
         co_await SleepFor(runtime_.clock, kExclusionRetryDelay);
@@ -143,7 +166,7 @@ class Supervisor {
       if (other_endpoint.empty()) co_return false;
       const StatusOr<MemberMarks> marks = co_await ReadMemberMarks(check_admin_, other_endpoint);
       if (!marks.ok()) co_return false;
-      is_excluded |= marks->excluded_ids.contains(self->id());
+      is_excluded |= marks->excluded_members.contains(self->id());
       lowest_revision = std::min(lowest_revision, marks->revision);
     }
     if (is_excluded) co_return true;

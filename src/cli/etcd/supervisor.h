@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cli/etcd/etcd_command.h"
+#include "cli/etcd/member_marks.h"
 #include "coordinator/etcd_admin.h"
 
 namespace waybill {
@@ -13,6 +14,9 @@ struct EtcdLaunch {
   EtcdInitialCluster initial_cluster;
   std::vector<uint64_t> absent_ids;  // As in LaunchPlan.
   uint64_t last_index = 0;           // Of the directory's log.
+  RaftPosition start_position;  // The same with its term, which the supervisor leaves as it is.
+  // A forced start that saw no other member does not know yet which one completes the quorum.
+  bool should_find_absent_ids = false;
 };
 
 // Runs etcd as a child process, and restarts it whenever its election timeout must change. Returns
