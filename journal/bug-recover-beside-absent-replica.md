@@ -13,7 +13,7 @@ part beforehand would take hours.
 
 **Cost.** After a power loss, or a `recover` that had restarted the nodes, an absent node needs the flag.
 
-**Left.** A holder that lost its disk, beside an old copy of the other, is still not noticed.
+[A later fix](bug-recover-beside-emptied-replica.md) covers an emptied holder, and reads the other parts.
 
 **Tests.** `test_late_replica_inserts_its_rows_without_an_operator`,
 `test_running_replicas_show_that_they_are_current`, `test_recover_names_a_part_whose_copies_are_all_damaged`.

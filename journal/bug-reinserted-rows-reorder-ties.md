@@ -19,6 +19,4 @@
 - **Open:** a fourth tester saw restored rows pass a later event of the target, so they now stop before
   the next stored tie. If too few versions are free there, they share one and sort by hash. A stride
   between versions would help new data only, and would soon exceed the 40 bits of an import.
-- **Open:** a writer that was cut from its peers but reached a coordinator has a current journal without
-  the parts, so it may restore first. Its uncommitted entries should wait for all replicas' other entries,
-  which needs a second phase in their reports.
+- A writer that was cut from its peers needed [a second turn](bug-failed-commit-restored-first.md).

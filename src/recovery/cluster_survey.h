@@ -33,11 +33,16 @@ class ClusterSurvey {
   // Fails with kFailedPrecondition, naming the state of each replica, if both holders of an
   // acknowledged event may be missing. With allows_data_loss, only if all replicas of a hash are.
   Status CheckIntactReplicas(bool allows_data_loss) const;
-  // Fails with kFailedPrecondition if a replica is absent, and may hold the only copy of an event
-  // because another one is not known to be current.
+  // Fails with kFailedPrecondition if a replica is absent or emptied, and may have held the only
+  // copy of an event, because the other holder may be an old copy or an unknown, absent replica.
   Status CheckAbsentReplicas(const CurrentRanges& current_ranges) const;
   // Treats the node as absent.
   void RemoveNode(const std::string& name) { nodes_.erase(name); }
+  // The same for a node whose journals list all of its parts. They show what the others lack, so
+  // those need not be known to be current.
+  void MarkAsWitness(const std::string& name) { witnesses_.insert(nodes_.extract(name)); }
+  // The witnesses that are intact for any hash in range.
+  std::vector<proto::Process> ListWitnesses(HashRange range) const;
   // The topology of a new epoch. No process is registered, every replica is active, and every node
   // that is intact for a hash has a replica of its shard, which has yet to restore its quarantine.
   proto::Topology MakeRecoveredTopology(uint64_t epoch) const;
@@ -52,6 +57,10 @@ class ClusterSurvey {
   // Empty if shard has enough intact replicas.
   std::string DescribeShortage(const Topology& topology, const proto::Shard& shard,
                                bool allows_data_loss) const;
+  // Empty if shard passes CheckAbsentReplicas. absent_nodes are those of the whole cluster.
+  std::string DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
+                                  const CurrentRanges& current_ranges,
+                                  const std::vector<std::string>& absent_nodes) const;
   void RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,
                        ReplicaId& last_replica_id) const;
 
@@ -59,6 +68,7 @@ class ClusterSurvey {
   uint64_t highest_epoch_ = 0;
   proto::Topology topology_;
   std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.
+  std::map<std::string, proto::SurveyNodeResponse> witnesses_;
 };
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 #include "recovery/node_survey.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace waybill {
@@ -53,6 +54,11 @@ class NodeSurvey {
       if (!options_.should_skip_full_nodes || node == nullptr || !node->is_disk_full()) continue;
       ClusterSurvey reduced = survey;
       reduced.RemoveNode(process.name());
+      if (!CheckReplicas(reduced, /*allows_data_loss=*/false).ok() &&
+          witness_names_.contains(process.name())) {
+        reduced = survey;
+        reduced.MarkAsWitness(process.name());
+      }
       if (CheckReplicas(reduced, /*allows_data_loss=*/false).ok()) survey = std::move(reduced);
     }
     return survey;
@@ -89,6 +95,12 @@ class NodeSurvey {
       request.set_should_fence(should_fence);
       CO_ASSIGN_OR_RETURN(const proto::SurveyNodeResponse node,
                           co_await rpc_.Call(kSurveyNodeMethod, {address}, request, kCallTimeout));
+      if (node.is_disk_full()) {
+        const auto evidence = co_await rpc_.Call(kLogEvidenceMethod, {address}, {}, kCallTimeout);
+        if (evidence.ok() && evidence->undecided_part_ids().empty()) {
+          witness_names_.insert(node.node_name());
+        }
+      }
       const bool is_last_request = should_fence == options_.should_fence;
       const Status status =
           is_last_request ? survey_.AddNode(node) : survey_.AddTopology(node.topology());
@@ -123,6 +135,7 @@ class NodeSurvey {
   CurrentRanges& current_ranges_;
   ClusterSurvey survey_;
   std::map<std::string, Status> errors_;  // The last result for each address.
+  std::set<std::string> witness_names_;   // Of the full nodes whose journals list all their parts.
   Status seed_error_;
   TaskScope tasks_;
 };

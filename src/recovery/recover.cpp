@@ -9,6 +9,7 @@
 #include "coordinator/coordinator_client.h"
 #include "manifest/quorum.h"
 #include "recovery/epoch_writer.h"
+#include "recovery/manifest_verifier.h"
 #include "recovery/node_survey.h"
 #include "recovery/replica_survey.h"
 #include "recovery/retry.h"
@@ -138,7 +139,14 @@ class Recovery {
         co_return status;
       }
     }
-    co_return co_await WaitForRestores();
+    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await WaitForRestores());
+    ReportProgress(
+        "every shard serves again; reading one copy of each part, which `waybill verify` can do "
+        "instead");
+    const Status status =
+        co_await VerifyRecoveredParts(clock_, coordinators_, replica_survey_, options_.timeout);
+    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
+    co_return result;
   }
 
  private:
@@ -252,7 +260,7 @@ class Recovery {
     }
     const Topology topology(survey.MakeRecoveredTopology(epoch));
     ReportProgress("verifying the parts that only some replicas have");
-    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology));
+    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, survey));
     co_return topology.GetMessage();
   }
 

@@ -20,8 +20,8 @@ struct RecoverOptions {
   // Accepts a shard that lacks more than one replica or every copy of a part, and so may lack
   // acknowledged events.
   bool allows_data_loss = false;
-  // Goes on without one absent replica of a shard even if the others cannot show that they are
-  // current. allows_data_loss implies it.
+  // Goes on without one absent or emptied replica of a shard even if the others cannot show that
+  // they are current. allows_data_loss implies it.
   bool allows_absent_nodes = false;
   // How long to wait for the other nodes once every shard has enough intact replicas.
   Duration grace_period = 5s;

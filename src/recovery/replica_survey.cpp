@@ -1,7 +1,9 @@
 #include "recovery/replica_survey.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
+#include <set>
 
 #include "common/bytes.h"
 #include "recovery/entry_selector.h"
@@ -77,7 +79,8 @@ Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> metho
   co_return response;
 }
 
-Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topology) {
+Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topology,
+                                                          const ClusterSurvey& survey) {
   ManifestPlan plan;
   // Concurrently, because a census may read all parts of a shard while every node is fenced.
   std::map<ShardId, Future<StatusOr<PartCensus>>> censuses;
@@ -88,8 +91,10 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topolo
       if (!IsRestoringReplica(shard, replica.replica_id())) continue;
       nodes.push_back(*topology.FindProcess(replica.node_id()));
     }
-    tasks.Spawn(StoreCensus(TakeCensus(FromProto(shard.hash_range()), topology.GetCutoff(), nodes),
-                            censuses[shard.id()]));
+    const HashRange range = FromProto(shard.hash_range());
+    tasks.Spawn(
+        StoreCensus(TakeCensus(range, topology.GetCutoff(), nodes, survey.ListWitnesses(range)),
+                    censuses[shard.id()]));
   }
   EntrySelector selector;
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
@@ -98,7 +103,9 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topolo
     CO_ASSIGN_OR_RETURN(const PartCensus census, co_await censuses.at(shard.id()).TakeValue());
     selector.AddShard(range, census.ListIntactFiles());
     PartAccount account = census.AccountForParts();
-    DescribeLosses(topology, shard, nodes, census, account, plan.losses);
+    std::vector<proto::Process> census_nodes = nodes;
+    std::ranges::copy(survey.ListWitnesses(range), std::back_inserter(census_nodes));
+    DescribeLosses(topology, shard, census_nodes, census, account, plan.losses);
     parts = std::move(account.needed_parts);
   }
   plan.manifests = selector.MakeManifests(topology);
@@ -110,7 +117,10 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topolo
 }
 
 Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cutoff_us,
-                                                     const std::vector<proto::Process>& nodes) {
+                                                     std::vector<proto::Process> nodes,
+                                                     std::vector<proto::Process> witnesses) {
+  const size_t restoring_count = nodes.size();
+  nodes.insert(nodes.end(), witnesses.begin(), witnesses.end());
   proto::SurveyReplicaRequest request;
   ToProto(range, request.mutable_hash_range());
   std::vector<proto::SurveyReplicaResponse> replicas;
@@ -119,7 +129,7 @@ Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cu
                         co_await CallNode(kSurveyReplicaMethod, node, request));
   }
   PartCensus census(range, cutoff_us, std::move(replicas));
-  for (size_t index = 0; index < nodes.size(); ++index) {
+  for (size_t index = 0; index < restoring_count; ++index) {
     const std::vector<PartInfo> parts = census.ListUnverifiedParts();
     auto copies = co_await VerifyCopies(nodes[index], parts);
     if (absl::IsUnimplemented(copies.status()))
@@ -146,6 +156,26 @@ Task<StatusOr<proto::VerifyCopiesResponse>> ReplicaSurvey::VerifyCopies(
     copies.MergeFrom(response);
   }
   co_return copies;
+}
+
+Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
+    std::vector<proto::Process> nodes, std::vector<PartInfo> parts) {
+  Status error;
+  bool has_release_1_node = false;
+  for (const proto::Process& node : nodes) {
+    const auto copies = co_await VerifyCopies(node, parts);
+    has_release_1_node |= absl::IsUnimplemented(copies.status());
+    error.Update(copies.status());
+    if (!copies.ok()) continue;
+    std::set<PartId> intact_ids;
+    for (const proto::PartId& id : copies->file_ids()) intact_ids.insert(FromProto(id));
+    for (const proto::PartId& id : copies->other_ids()) intact_ids.insert(FromProto(id));
+    std::erase_if(parts, [&](const PartInfo& part) { return intact_ids.contains(part.id); });
+  }
+  // As in PresumeCopies.
+  if (has_release_1_node) parts.clear();
+  if (!parts.empty()) CO_RETURN_IF_ERROR(error);
+  co_return parts;
 }
 
 Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manifest/topology.h"
+#include "recovery/cluster_survey.h"
 #include "recovery/part_census.h"
 #include "rpc/rpc_client.h"
 
@@ -30,14 +31,21 @@ class ReplicaSurvey {
   ReplicaSurvey(Clock& clock, RpcClient& rpc, Duration timeout)
       : clock_(clock), rpc_(rpc), timeout_(timeout) {}
 
-  // topology is that of the new epoch. Its restoring replicas must all answer.
-  Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology);
+  // topology is that of the new epoch. Its restoring replicas and the witnesses of survey must all
+  // answer.
+  Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology, const ClusterSurvey& survey);
   // After the restores, fails with kDataLoss if a part was damaged or removed before its turn.
   Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us);
+  // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts
+  // without one. Fails if a node that may have one does not answer.
+  Task<StatusOr<std::vector<PartInfo>>> FindDamagedParts(std::vector<proto::Process> nodes,
+                                                         std::vector<PartInfo> parts);
 
  private:
+  // The journals of witnesses count, but not their copies.
   Task<StatusOr<PartCensus>> TakeCensus(HashRange range, int64_t cutoff_us,
-                                        const std::vector<proto::Process>& nodes);
+                                        std::vector<proto::Process> nodes,
+                                        std::vector<proto::Process> witnesses);
   // Fails with kUnimplemented if node runs release 1.
   Task<StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(const proto::Process& node,
                                                            std::vector<PartInfo> parts);

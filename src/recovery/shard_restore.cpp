@@ -17,6 +17,8 @@ constexpr Duration kReadinessPollInterval = 50ms;
 // For the retries that no recovery waits for.
 constexpr Backoff kBackgroundBackoff(kRetryDelay, 10min);
 constexpr double kBackgroundJitter = 0.25;
+// An older coordinator does not pass on which replicas wait.
+constexpr Feature kDeferredRestoreFeature{"restoring failed commits last", 3};
 
 class QuarantineRestore {
  public:
@@ -57,6 +59,9 @@ class QuarantineRestore {
     }
   }
 
+  // While it is set, RestoreAllEntries leaves out the entries of failed commits.
+  void SetDeferral(bool should_defer) { should_defer_ = should_defer; }
+  bool HasDeferredEntries() const { return has_deferred_entries_; }
   uint64_t GetInsertedCount() const { return inserted_count_; }
   size_t GetRestoredEntryCount() const { return restored_ids_.size(); }
 
@@ -84,7 +89,10 @@ class QuarantineRestore {
     const auto is_untried = [&](const QuarantineEntry& entry) {
       return !is_uncommitted(entry) && !failed_ids_.contains(entry.id);
     };
-    if (std::ranges::any_of(entries_, is_untried)) std::erase_if(entries_, is_uncommitted);
+    has_deferred_entries_ = should_defer_ && std::ranges::any_of(entries_, is_uncommitted);
+    if (should_defer_ || std::ranges::any_of(entries_, is_untried)) {
+      std::erase_if(entries_, is_uncommitted);
+    }
     co_return OkStatus();
   }
 
@@ -137,6 +145,8 @@ class QuarantineRestore {
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
   std::set<std::string> failed_ids_;  // Of the entries that could not be read.
+  bool should_defer_ = false;
+  bool has_deferred_entries_ = false;
   uint64_t inserted_count_ = 0;
   Status error_;
   Status read_error_;
@@ -156,26 +166,29 @@ HashRangeSet ListUnrestoredRanges(const NodeContext& context) {
   return ranges;
 }
 
-// The replicas restore one after the other, the most recent first. One that was cut off may have a
-// failed attempt at a row whose committed copy is on the others.
-bool IsPrecededByRestoringReplica(const NodeContext& context, const ShardState& shard) {
+// The first copy of a row gives it its order, and a failed attempt at a row may be on another
+// replica than the copy that committed. So the replicas restore one after the other, the most
+// recent first, and take a second turn for the entries of commits that they know to have failed.
+bool IsRestoreTurn(const NodeContext& context, const ShardState& shard, bool is_second_turn) {
   const proto::Shard* const message = context.topology->FindShard(shard.GetShardId());
-  return message != nullptr && IsRestoringReplica(*message, shard.GetReplicaId()) &&
-         message->restoring_replica_ids(0) != shard.GetReplicaId();
+  if (message == nullptr || !IsRestoringReplica(*message, shard.GetReplicaId())) return true;
+  const auto& ids = message->restoring_replica_ids();
+  const auto own_id = std::ranges::find(ids, shard.GetReplicaId());
+  const auto is_deferring = [&](ReplicaId id) { return context.deferring_peer_ids.contains(id); };
+  return is_second_turn ? own_id == ids.begin() && std::all_of(own_id + 1, ids.end(), is_deferring)
+                        : std::all_of(ids.begin(), own_id, is_deferring);
 }
 
-}  // namespace
-
-Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
-  while (IsPrecededByRestoringReplica(context, shard)) {
+// Fails only if entries stay unreadable until deadline, which the first such error sets.
+Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shard,
+                                    QuarantineRestore& restore, bool is_second_turn,
+                                    TimePoint& deadline) {
+  while (!IsRestoreTurn(context, shard, is_second_turn)) {
     co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
   }
-  QuarantineRestore restore(context,
-                            {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
-                            std::move(write_rows));
+  restore.SetDeferral(!is_second_turn && context.topology->HasFeature(kDeferredRestoreFeature));
   Status status;
-  for (TimePoint deadline = TimePoint::max();
-       !(status = co_await restore.RestoreAllEntries()).ok();) {
+  while (!(status = co_await restore.RestoreAllEntries()).ok()) {
     if (IsFileAccessError(status)) {
       // `recover` fails if such an entry was the only copy of a part.
       if (context.GetTime() >= deadline) break;
@@ -184,6 +197,24 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter
     LogWarning("restoring the quarantine will be retried",
                {{"shard", shard.GetShardId()}, {"error", status}});
     co_await SleepFor(context.runtime.clock, kRetryDelay);
+  }
+  restore.SetDeferral(false);
+  co_return status;
+}
+
+}  // namespace
+
+Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
+  QuarantineRestore restore(context,
+                            {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
+                            std::move(write_rows));
+  TimePoint deadline = TimePoint::max();
+  Status status =
+      co_await RestoreReadableEntries(context, shard, restore, /*is_second_turn=*/false, deadline);
+  if (restore.HasDeferredEntries()) {
+    context.deferring_replica_ids.insert(shard.GetReplicaId());
+    status =
+        co_await RestoreReadableEntries(context, shard, restore, /*is_second_turn=*/true, deadline);
   }
   LogInfo("restored the quarantine",
           {{"shard", shard.GetShardId()}, {"inserted_rows", restore.GetInsertedCount()}});

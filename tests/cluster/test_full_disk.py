@@ -273,14 +273,44 @@ def test_operation_never_fills_a_disk(cluster):
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
-def test_recover_does_without_a_node_whose_disk_is_full(cluster):
+@pytest.mark.parametrize("should_restart_nodes", [False, True])
+def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_nodes):
     events = make_batch(200)
     cluster.get_api().save_events(events[:100])
     cluster.wait_until_healthy()
     fill_disk(cluster, "node-2")
     cluster.get_api().save_events(events[100:])
     erase_etcd(cluster)
+    if should_restart_nodes:
+        cluster.kill_processes(*NODE_NAMES)
+        cluster.start_processes(*NODE_NAMES)
     cluster.run_command("recover")
     assert_stored_once(cluster.get_api().export_events(), events)
     free_disk(cluster, "node-2")
     cluster.wait_until_healthy()
+
+
+def test_recover_waits_for_a_full_node_that_has_the_only_copy(cluster, tmp_path):
+    cluster.get_api().save_events(make_batch(1))
+    cluster.run_command("local", "stop", "node-0", "node-1")
+    old_directory = tmp_path / "old"
+    run_tool("cp", "--archive", cluster.get_data_directory("node-0"), old_directory)
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    events = make_batch(100)
+    cluster.get_api().save_events(events)
+    cluster.run_command("local", "stop", "node-0", "node-2")
+    fill_disk(cluster, "node-2")
+    run_tool("find", cluster.get_data_directory("node-0"), "-mindepth", 1, "-delete")
+    run_tool("cp", "--archive", f"{old_directory}/.", cluster.get_data_directory("node-0"))
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    # The node may free enough space for its restore by itself.
+    result = cluster.run_command("recover", "--timeout=8", expected_exit_code=None)
+    if result.returncode == 0:
+        assert f"Recovered {1 + len(events)} events" in result.stdout
+
+    free_disk(cluster, "node-2")
+    cluster.run_command("recover", expected_exit_code=None)  # The restore may have ended already.
+    cluster.wait_until_healthy()
+    assert cluster.get_api().count_events() == 1 + len(events)

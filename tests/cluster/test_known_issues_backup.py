@@ -1,8 +1,6 @@
 """Known faults of backups and restores."""
 
 import datetime
-import os
-import signal
 
 import pytest
 
@@ -10,8 +8,7 @@ from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill
 from harness.disk_faults import flip_bit
-from harness.etcd import erase_etcd
-from harness.events import make_batch, make_event, make_shipment_id
+from harness.events import make_event, make_shipment_id
 from harness.operations import (
     limit_transfers,
     run_operation,
@@ -20,7 +17,6 @@ from harness.operations import (
     wait_for_operation,
 )
 from harness.retention import get_current_time, get_cutoff, make_aged_events
-from harness.scenarios import list_replicas_writer_first
 from harness.upgrades import start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
@@ -75,32 +71,3 @@ def test_restore_orders_many_events_between_two_of_one_batch(cluster, tmp_path):
         for shipment_id in shipment_ids:
             events = target.get_api().get_timeline(shipment_id)["events"]
             assert [event["status"] for event in events] == statuses
-
-
-@pytest.mark.xfail(
-    reason="a writer that reached a coordinator restores its failed attempt first",
-    strict=False,
-    raises=AssertionError,
-)
-def test_recover_keeps_the_order_after_a_writer_was_cut_from_its_peers(isolated_cluster):
-    cluster = isolated_cluster
-    shipment_ids = [make_shipment_id() for _ in range(20)]
-    first_events, last_events = (
-        [make_event(name, status=status) for name in shipment_ids]
-        for status in ("out_for_delivery", "delivered")
-    )
-    writer_name, *peer_names = list_replicas_writer_first(cluster, 0)
-    api = cluster.get_api(peer_names[0])
-    etcd_pids = [process["pid"] for process in cluster.list_processes("etcd").values()]
-    with cluster.network.partition_two_way([writer_name], peer_names):
-        cluster.get_api(writer_name).post_events(last_events)
-        for events in (make_batch(20), first_events, last_events):
-            api.save_events(events)
-        for pid in etcd_pids:  # At once, before a merge of the insert parts commits.
-            os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not set(etcd_pids) & set(cluster.get_pids().values()), "etcd's exit")
-        erase_etcd(cluster)
-        cluster.run_command("local", "stop", writer_name)
-    cluster.start_processes(writer_name)
-    cluster.run_command("recover")
-    assert api.get_latest(shipment_ids) == dict(zip(shipment_ids, last_events, strict=True))

@@ -4,10 +4,11 @@ import json
 
 import pytest
 
-from harness import disk_faults
+from harness.api import build_timeline_path
 from harness.commands import BINARY_PATH
 from harness.etcd import erase_etcd
 from harness.events import make_batch
+from harness.log_rollback import lose_write_without_a_witness
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
 from harness.upgrades import start_release_1_cluster
@@ -71,35 +72,11 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
     cluster.run_command("recover")
 
 
-@mark_known_issue("no disk that answers has a trace of the lost events")
-def test_recover_notices_an_emptied_holder_beside_an_old_copy(new_cluster, tmp_path):
+@mark_known_issue("no disk shows that the part had committed")
+def test_strong_read_notices_a_restored_log_beside_lost_journal_entries(new_cluster):
     cluster = new_cluster
     cluster.bring_up("--shards", 1)
-    cluster.run_command("local", "stop", "node-0", "node-2")
-    disk_faults.copy_directory(cluster.get_data_directory("node-0"), tmp_path / "old")
-    cluster.start_processes("node-0")
-    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
-    cluster.get_api().save_events(make_batch(100))
-    cluster.kill_processes("node-0", "node-1")
-    disk_faults.copy_directory(tmp_path / "old", cluster.get_data_directory("node-0"))
-    disk_faults.wipe_directory(cluster.get_data_directory("node-1"))
-    erase_etcd(cluster)
-    cluster.start_processes(*NODE_NAMES)
-    cluster.run_command("recover", expected_exit_code=1)
-
-
-@mark_known_issue("the two absent replicas may be the only witnesses of a rollback of etcd")
-def test_two_of_four_replicas_serve_after_a_restart_of_all_coordinators(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    name = cluster.run_json_command("local", "add-node", "--rack", "rack-1")["name"]
-    cluster.run_command("replica", "add", "--shard", 1, "--node", name, "--wait")
-    coordinator_names = list(cluster.list_processes("coordinator"))
-    cluster.kill_processes("node-1", name, *coordinator_names)
-    cluster.start_processes(*coordinator_names)
-    api = cluster.get_api()
-    wait_until(
-        lambda: api.send_request("GET", "/v1/export", consistency="strong").status_code == 200,
-        "a strong read",
-        timeout_seconds=10,
-    )
+    events, _ = lose_write_without_a_witness(cluster)
+    path = build_timeline_path(events[0]["shipment_id"])
+    response = cluster.get_api().send_request("GET", path, consistency="strong")
+    assert response.status_code != 200 or len(response.parse_json()["events"]) == len(events)

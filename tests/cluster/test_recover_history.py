@@ -9,47 +9,27 @@ from harness.api import build_timeline_path
 from harness.commands import run_waybill, start_command, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, make_timeline
+from harness.health import get_problems
+from harness.log_rollback import (
+    CONTROL_NAMES,
+    lose_write_without_a_witness,
+    restore_etcd,
+    save_etcd,
+)
 from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
+from harness.upgrades import replace_binary, start_release_1_cluster
 from harness.waiting import wait_until
 
-CONTROL_NAMES = [f"{role}-{index}" for role in ("etcd", "coordinator") for index in range(3)]
-MEMBER_NAMES = CONTROL_NAMES[:3]
 JOURNAL_SYNC_TIMEOUT_SECONDS = 5
-LOAD_MESSAGE = "restored the cluster state"
+MAX_RECORDS_PER_READ = 64  # Of a coordinator, from etcd.
 
 
 @pytest.fixture
 def cluster(new_cluster):
     new_cluster.bring_up("--shards", 1)
     return new_cluster
-
-
-def save_etcd(cluster):
-    cluster.kill_processes(*MEMBER_NAMES)
-    for name in MEMBER_NAMES:
-        directory = cluster.get_data_directory(name)
-        disk_faults.copy_directory(directory, directory.with_name("copy"))
-    cluster.start_processes(*MEMBER_NAMES)
-
-
-def restore_etcd(cluster, should_start_empty=False):
-    """Stop every process, and start the control hosts on the copy."""
-    cluster.kill_processes(*cluster.get_pids())
-    if should_start_empty:
-        load_count = cluster.read_log("coordinator-0").count(LOAD_MESSAGE)
-        erase_etcd(cluster)
-        cluster.start_processes("coordinator-0")
-        wait_until(
-            lambda: cluster.read_log("coordinator-0").count(LOAD_MESSAGE) > load_count,
-            "the load of the empty log",
-        )
-        cluster.kill_processes(*MEMBER_NAMES)
-    for name in MEMBER_NAMES:
-        directory = cluster.get_data_directory(name)
-        disk_faults.copy_directory(directory.with_name("copy"), directory)
-    cluster.start_processes(*(MEMBER_NAMES if should_start_empty else CONTROL_NAMES))
 
 
 def get_status(cluster, node_name):
@@ -65,6 +45,18 @@ def wait_for_freeze(cluster):
 
 @pytest.mark.parametrize("should_start_empty", [False, True])
 def test_one_replica_does_not_serve_a_restored_log(cluster, should_start_empty):
+    assert_restored_log_is_not_served(cluster, should_start_empty)
+
+
+def test_one_replica_does_not_serve_a_restored_log_of_cluster_version_1(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    replace_binary(new_cluster)
+    assert_restored_log_is_not_served(new_cluster, should_start_empty=False)
+
+
+def assert_restored_log_is_not_served(cluster, should_start_empty):
+    for _ in range(MAX_RECORDS_PER_READ if should_start_empty else 0):
+        cluster.get_api().save_events(make_batch(1))
     cluster.run_command("local", "stop", "node-2")
     save_etcd(cluster)
     events = make_timeline(5)
@@ -89,6 +81,91 @@ def test_one_replica_does_not_serve_a_restored_log(cluster, should_start_empty):
     cluster.run_command("recover")
     assert len(api.get_response(path, token=token).parse_json()["events"]) == len(events)
     assert api.save_events(make_batch(1))["token"] > token
+
+
+def test_token_of_a_lost_history_is_refused_until_a_recovery(cluster):
+    events, token = lose_write_without_a_witness(cluster)
+    api, path = cluster.get_api(), build_timeline_path(events[0]["shipment_id"])
+    wait_until(lambda: api.save_events(make_batch(1))["token"][:32] > token, "a later log index")
+    error = api.send_request("GET", path, token=token).parse_error(400)
+    assert "recover --force" in error["message"]
+
+    cluster.run_command("recover", "--force")
+    assert len(api.get_response(path, token=token).parse_json()["events"]) == len(events)
+
+
+def test_token_stays_valid_across_restarts_of_all_processes(cluster):
+    api, events = cluster.get_api(), make_timeline(5)
+    token = api.save_events(events)["token"]
+    cluster.kill_processes(*cluster.get_pids())
+    cluster.bring_up()
+    path = build_timeline_path(events[0]["shipment_id"])
+    assert len(api.get_response(path, token=token).parse_json()["events"]) == len(events)
+
+
+@pytest.mark.parametrize("remedy", ["empty directory", "recover"])
+def test_status_names_the_remedies_for_a_shard_without_enough_witnesses(cluster, remedy):
+    name = cluster.run_json_command("local", "add-node", "--rack", "rack-1")["name"]
+    cluster.run_command("replica", "add", "--shard", 1, "--node", name, "--wait")
+    events = make_batch(100)
+    with cluster.pause_processes("node-1", name):
+        cluster.get_api().save_events(events)
+    cluster.kill_processes("node-1", name, *CONTROL_NAMES[3:])
+    cluster.start_processes(*CONTROL_NAMES[3:])
+    problem = wait_until(lambda: get_problems(cluster).get("shard_unconfirmed"), "the problem")
+    assert "recover --force --allow-data-loss" in problem["remedy"]
+    if remedy == "recover":
+        cluster.run_command("recover", "--force", "--allow-data-loss", "--grace=1")
+    else:
+        disk_faults.wipe_directory(cluster.get_data_directory(name))
+        cluster.start_processes(name)
+    wait_until(
+        lambda: (
+            cluster.get_api().send_request("GET", "/v1/export", consistency="strong").status_code
+            == 200
+        ),
+        "a strong read",
+    )
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_recover_notices_an_emptied_holder_beside_an_old_copy(cluster, tmp_path):
+    events = make_batch(200)
+    cluster.get_api().save_events(events[:100])
+    cluster.wait_until_healthy()
+    cluster.run_command("local", "stop", "node-0", "node-2")
+    disk_faults.copy_directory(cluster.get_data_directory("node-0"), tmp_path / "old")
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    cluster.get_api().save_events(events[100:])
+    cluster.kill_processes("node-0", "node-1")
+    disk_faults.copy_directory(cluster.get_data_directory("node-0"), tmp_path / "current")
+    disk_faults.copy_directory(tmp_path / "old", cluster.get_data_directory("node-0"))
+    disk_faults.wipe_directory(cluster.get_data_directory("node-1"))
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    refusal = cluster.run_command("recover", expected_exit_code=1).stderr
+    assert "node-1 was emptied" in refusal and "--allow-absent" in refusal
+
+    cluster.kill_processes("node-0")
+    disk_faults.copy_directory(tmp_path / "current", cluster.get_data_directory("node-0"))
+    cluster.start_processes("node-0")
+    cluster.run_command("recover", "--allow-absent")
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def test_recover_fails_for_a_damaged_part_that_no_restore_reads(cluster):
+    _, paths = save_merged_part(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name, path in zip(NODE_NAMES, paths, strict=True):
+        disk_faults.flip_bit(path, 100)
+        # A restore of the merge's inputs would read the part.
+        for segment_path in cluster.get_data_directory(name).glob("segments/*"):
+            segment_path.write_bytes(bytes(segment_path.stat().st_size))
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    result = cluster.run_command("recover", expected_exit_code=1)
+    assert paths[0].stem in result.stderr and "the log is recovered" in result.stderr
 
 
 def test_lost_change_of_an_idle_cluster_freezes_the_log(cluster):

@@ -65,6 +65,37 @@ TEST_P(RecoveredTieOrderTest, FailedAttemptOnAnIsolatedWriterDoesNotReorderTies)
   EXPECT_EQ(ReadTimeline(survivor), first_row + second_row);
 }
 
+TEST_P(RecoveredTieOrderTest, FailedAttemptOnAWriterThatFollowedTheLogDoesNotReorderTies) {
+  StopLoad();
+  RunFor(10s);
+  const std::vector<Server*> replicas = ListReplicas(0);
+  const NodeId writer_id = world_.RunTask(FetchStatus()).shards(0).writer_node_id();
+  Server& writer = cluster_.GetNode(Topology(topology_).FindProcess(writer_id)->name());
+  Server& survivor = *replicas[replicas[0] == &writer ? 1 : 0];
+  const std::string first_row = MakeRow("first");
+  const std::string second_row = MakeRow("second");
+
+  for (Server* replica : replicas) {
+    if (replica != &writer) World::CutLink(writer.process, replica->process);
+  }
+  std::optional<std::optional<WriteResult>> failed_result;
+  TaskScope failed_write;
+  failed_write.Spawn(World::StoreResult(WriteRow(writer, second_row), failed_result));
+  RunFor(3s);
+  SaveRow(survivor, first_row);
+  SaveRow(survivor, second_row);
+  ASSERT_EQ(ReadTimeline(survivor), first_row + second_row);
+
+  RunFor(300ms);  // The writer learns of the commits, but no merge has started.
+  log_store_.RestoreContents({});
+  RunFor(3s);
+  StopServer(writer, CrashKind::kProcess);
+  world_.HealAllLinks();
+  StartServer(writer);
+  ASSERT_EQ(Recover().status(), OkStatus());
+  EXPECT_EQ(ReadTimeline(survivor), first_row + second_row);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveredTieOrderTest, testing::Range<uint64_t>(1, 11));
 
 }  // namespace

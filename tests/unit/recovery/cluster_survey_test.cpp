@@ -91,6 +91,21 @@ TEST_F(ClusterSurveyTest, CountsOnlyIntactReplicasOfTheSameCluster) {
   EXPECT_EQ(survey_.MakeRecoveredTopology(5).shards(0).restoring_replica_ids_size(), 2);
 }
 
+TEST_F(ClusterSurveyTest, EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode) {
+  AddNode(1, {});
+  AddNode(2);
+  AddNode(3);
+  CurrentRanges current_ranges;
+  current_ranges["node-2"].InsertRange(kAllHashes);
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
+              HasSubstr("node-1 was emptied, and node-3 cannot show being current"));
+  current_ranges["node-3"].InsertRange(kAllHashes);
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
+              HasSubstr("node-4, which may have become a replica, did not answer"));
+  AddNode(4, {});
+  EXPECT_EQ(survey_.CheckAbsentReplicas(current_ranges), OkStatus());
+}
+
 TEST_F(ClusterSurveyTest, FourReplicasNeedThreeIntactOnes) {
   AddFourthReplica(proto::REPLICA_STATE_LEAVING);
   AddNode(1);

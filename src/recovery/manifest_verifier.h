@@ -1,0 +1,13 @@
+#pragma once
+
+#include "coordinator/coordinator_client.h"
+#include "recovery/replica_survey.h"
+
+namespace waybill {
+
+// Reads one copy of each live part that an earlier epoch created, while the shards serve. Fails
+// with kDataLoss if no running replica has an intact one. timeout limits the retries of a request.
+Task<Status> VerifyRecoveredParts(Clock& clock, CoordinatorClient& coordinators,
+                                  ReplicaSurvey& survey, Duration timeout);
+
+}  // namespace waybill
