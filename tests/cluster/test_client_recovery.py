@@ -130,7 +130,8 @@ def test_query_fails_over_from_a_hung_endpoint():
         socket.create_server(("127.0.0.1", 0)) as hung_listener,
         serve_responses(lambda _target, _body: response) as mock_url,
     ):
-        endpoints = f"http://127.0.0.1:{hung_listener.getsockname()[1]},{mock_url}"
+        hung_url = f"http://127.0.0.1:{hung_listener.getsockname()[1]}"
+        endpoints = f"{hung_url},{mock_url},{hung_url}"  # The second is tried last.
         flags = "--timeout=5", "--attempt-timeout-ms=100", "--query-timeout-ms=5000"
         assert run_waybill_json("query", "--endpoint", endpoints, *flags) == {"events": []}
 

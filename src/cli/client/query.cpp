@@ -63,9 +63,9 @@ Task<Status> PrintEvents(HttpClient& client, const HttpRequest& request,
 Task<Status> PrintResult(Runtime& runtime, const QueryOptions& options, OutputFormat format) {
   CO_ASSIGN_OR_RETURN(const HttpRequest request, MakeRequest(options));
   ConnectionOptions connection = options.connection;
-  // A node sends nothing while a query runs.
+  // A node sends nothing while a query runs, and leaving a hung rack may take three attempts.
   connection.attempt_timeout += options.query_timeout;
-  if (connection.total_timeout > 0s) connection.total_timeout += options.query_timeout;
+  if (connection.total_timeout > 0s) connection.total_timeout += 2 * options.query_timeout;
   CO_ASSIGN_OR_RETURN(const auto client,
                       CreateClient(runtime, connection, EndpointSelection::kUntilFailure));
   if (options.group_keys.empty() && options.aggregates.empty()) {
