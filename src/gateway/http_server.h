@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "gateway/connection_throttle.h"
 #include "gateway/http_message.h"
 #include "gateway/http_options.h"
 #include "gateway/request_metrics.h"
@@ -31,7 +30,6 @@ struct HttpServerContext {
   Budget response_budget{options.response_budget_bytes, options.small_response_size,
                          options.small_response_allowance_bytes};
   RetryPacer retry_pacer;
-  ConnectionThrottle connection_throttle{clock};
   RequestMetrics metrics;
   std::optional<TimePoint> drain_start_time;
   TimePoint overload_time = TimePoint::min();  // Of a recent 429 for a request with a body.

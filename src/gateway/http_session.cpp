@@ -47,12 +47,6 @@ HttpSession::~HttpSession() {
 // Enforces the read timeouts with one lazily renewed timer, so that a request starts none.
 Task<> HttpSession::ServeRequests() {
   const HttpServerOptions& options = context_.options;
-  ConnectionThrottle& throttle = context_.connection_throttle;
-  if (!throttle.TryAdmitConnection()) {
-    is_reading_enabled_ = false;
-    connection_->SetReadingEnabled(false);
-    if (!co_await throttle.WaitForAdmission()) co_return;
-  }
   tasks_.Spawn(RunRequestLoop());
   tasks_.Spawn(WatchDeadlines());
   while (state_ == State::kReading || state_ == State::kResponding) {
@@ -72,9 +66,6 @@ Task<> HttpSession::ServeRequests() {
           fmt::format("the request stalled or arrived too slowly, after {} bytes", received_size_));
       state_ = State::kDiscarding;
     }
-  }
-  if (state_ == State::kClosed && (is_handler_running_ || !has_responded_)) {
-    throttle.RecordAbandonedConnection();
   }
   tasks_.CancelTasks();
   if (state_ == State::kDiscarding) co_await RefuseConnection(std::move(*parser_->GetRefusal()));
@@ -349,7 +340,6 @@ Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
 }
 
 void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep_alive) {
-  has_responded_ = true;
   context_.metrics.RecordResponse(ClassifyTarget(request_.target), response.status_code,
                                   clock_.GetTime() - request_end_time_);
   fmt::memory_buffer header;

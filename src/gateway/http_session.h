@@ -62,7 +62,6 @@ class HttpSession final : private ConnectionHandler {
   bool is_reading_enabled_ = true;
   bool has_input_ended_ = false;
   bool is_handler_running_ = false;
-  bool has_responded_ = false;
   size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.
   TimePoint last_activity_time_;

@@ -273,11 +273,9 @@ void TlsStream::DeliverPlaintext(std::string_view ciphertext) {
 }
 
 void TlsStream::UpdateSocketReading() {
-  socket_.SetReadingEnabled(handshake_ != nullptr
-                                ? !handshake_->is_step_running &&
-                                      (handshake_->has_started || is_reading_enabled_)
-                                : state_ == State::kOpen && is_reading_enabled_ &&
-                                      !has_early_input_ && close_cause_.ok());
+  socket_.SetReadingEnabled(handshake_ != nullptr ? !handshake_->is_step_running
+                                                  : state_ == State::kOpen && is_reading_enabled_ &&
+                                                        !has_early_input_ && close_cause_.ok());
 }
 
 void TlsStream::Fail(const Status& cause) {
