@@ -5,7 +5,7 @@
   kept two ready replicas.
 - **Cause:** Any two holders were a quorum, and the two in one rack were the fastest.
 - **Fix:** With more than three replicas, a writer waits for a holder in a second rack while a usable
-  replica is there, up to its usual timeout.
+  replica with free space is there.
 - **Cost:** Four replicas acknowledge no faster than three.
 - **Tests:** `RackQuorumTest`.
 - **Regression:** The first version counted seeding replicas and failed disks, so a second tester saw
@@ -15,3 +15,7 @@
   another rack lets it skip a slow one. Merges got the rule too: the survivors had the inputs, but served
   no read from them. So four replicas on slow links are as slow as three
   (`RackQuorumTest.SlowLinksDoNotLetOneRackAcknowledge`).
+- **Third cause:** The timeout of a vote waived the rule. Now the attempt fails, as with three replicas
+  (`ExtraReplicaDoesNotLetOneRackAcknowledge`, `SlowRacksHoldEveryPartWhenTheFastOneIsLost`). Failed heartbeats on
+  congested links waived it too. A peer now counts until it has been silent for 3 s, which writes wait if
+  both other racks crash (`RacksWhoseHeartbeatsTimeOutStillCount`).

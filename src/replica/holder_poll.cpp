@@ -20,11 +20,12 @@ Task<> HolderPoll::CountVote(std::shared_ptr<Tally> tally, HolderVote vote) {
 }
 
 Task<bool> HolderPoll::WaitForQuorum(TimePoint deadline, HolderPredicate needs_more) {
-  co_await tally_->changed.WaitUntil(clock_, deadline, [&] {
-    return tally_->pending_count == 0 ||
-           (HasWriteQuorum(tally_->holders.size()) && !(needs_more && needs_more(tally_->holders)));
-  });
-  co_return HasWriteQuorum(tally_->holders.size());
+  const auto has_quorum = [&] {
+    return HasWriteQuorum(tally_->holders.size()) && !(needs_more && needs_more(tally_->holders));
+  };
+  co_await tally_->changed.WaitUntil(clock_, deadline,
+                                     [&] { return tally_->pending_count == 0 || has_quorum(); });
+  co_return has_quorum();
 }
 
 Task<bool> HolderPoll::WaitForAllVotes(TimePoint deadline) {

@@ -24,7 +24,7 @@ class HolderPoll {
   void AddVote(HolderVote vote);
 
   // Returns false if all votes end, or deadline passes, without a write quorum.
-  // With a quorum, it still waits for the pending votes while needs_more is true.
+  // Holders for which needs_more is true are no quorum.
   Task<bool> WaitForQuorum(TimePoint deadline, HolderPredicate needs_more = nullptr);
   Task<bool> WaitForAllVotes(TimePoint deadline);
   bool HasPendingVotes() const { return tally_->pending_count > 0; }

@@ -1,7 +1,6 @@
 #include "replica/merger.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/log.h"
 #include "manifest/retention.h"
@@ -237,13 +236,12 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   // One peer checks the rows: the other follower if it can, and otherwise the writer.
   std::vector<Peer*> checkers;
   for (Peer* peer : peers_.GetPeers()) {
-    if (peer->state == proto::REPLICA_STATE_ACTIVE && peers_.IsUsable(*peer))
-      checkers.push_back(peer);
+    // Otherwise the loss of one rack would leave only the inputs, from which no replica reads.
+    if (peers_.IsUsable(*peer) && !peers_.NeedsAnotherRackBeside(*peer)) checkers.push_back(peer);
   }
   const NodeId writer = peers_.ChooseWriter();
-  std::ranges::stable_sort(checkers, {}, [&](Peer* peer) {
-    return std::pair(peers_.NeedsAnotherRackBeside(*peer), GetRank(peer->node_id, writer));
-  });
+  std::ranges::stable_sort(checkers, {},
+                           [&](Peer* peer) { return GetRank(peer->node_id, writer); });
   HolderPoll copies(context_.runtime.clock, tasks_);
   // Reads avoid a replica that is seeding, catching up or slow, so the commit never waits for it.
   HolderPoll unawaited_copies(context_.runtime.clock, tasks_);
@@ -270,9 +268,6 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
     co_return MakeError(is_refused ? StatusCode::kAborted : StatusCode::kUnavailable,
                         "no peer confirmed the outputs");
   }
-  // Otherwise the loss of one rack would leave only the inputs, from which no replica reads.
-  co_await poll.WaitForQuorum(context_.GetTime() + timeout,
-                              std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_));
   // A replica that lacks a committed output cannot answer reads until it has fetched it.
   co_await copies.WaitForAllVotes(context_.GetTime() +
                                   ComputeTransferTimeout(200ms, byte_count, 50));

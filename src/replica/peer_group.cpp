@@ -18,6 +18,8 @@ constexpr Duration kMaxConfirmationAge = 400ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 // A longer round trip is a queue, in which all other messages to the peer wait too.
 constexpr Duration kMaxRoundTrip = 250ms;
+// One rack may acknowledge alone once the others have been silent for this long.
+constexpr Duration kRackOutageDelay = 3s;
 constexpr Duration kSuspensionDuration = 500ms;
 
 }  // namespace
@@ -97,12 +99,18 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
     const std::string& rack = context_.topology->FindProcess(node_id)->rack();
     const bool is_holder = std::ranges::count(holders, replica_id, &proto::Holder::replica_id) > 0;
     if (is_holder) holder_racks.insert(rack);
-    if (is_holder || is_usable) usable_racks.insert(rack);
+    const bool has_space = GetHealth(node_id) != proto::HEALTH_DISK_FULL;
+    if (is_holder || (is_usable && has_space)) usable_racks.insert(rack);
   };
   add_replica(context_.node_id, state_.GetReplicaId(),
               state_.IsActive() && !context_.is_disk_failed);
   for (const Peer* peer : peers_) {
-    add_replica(peer->node_id, peer->replica_id, IsUsable(*peer) && !peer->has_failed_disk);
+    // On a congested link calls time out, although messages keep arriving.
+    const bool is_heard = peer->state == proto::REPLICA_STATE_ACTIVE && peer->is_caught_up &&
+                          peer->health != proto::HEALTH_LEAVING &&
+                          peer->message_time > context_.GetTime() - kRackOutageDelay;
+    add_replica(peer->node_id, peer->replica_id,
+                (IsUsable(*peer) || is_heard) && !peer->has_failed_disk);
   }
   return holder_racks.size() == 1 && usable_racks.size() > 1;
 }

@@ -61,7 +61,7 @@ class PeerGroup {
   // then fetches what it lacks at its own pace.
   bool ShouldSendParts(const Peer& peer) const;
 
-  // Whether holders, a quorum, should wait for a further vote: the shard has an extra replica, and
+  // Whether holders, a quorum, must wait for a further vote: the shard has an extra replica, and
   // the loss of one rack would take all of them.
   bool NeedsAnotherRack(std::span<const proto::Holder> holders) const;
   // The same for this replica and peer as the holders.

@@ -3,17 +3,22 @@
 namespace waybill {
 namespace {
 
-using RackQuorumTest = OperationFixture;
+class RackQuorumTest : public OperationFixture {
+ protected:
+  Status AddReplicaBeside(const Server& node) {
+    proto::OperationSpec spec;
+    spec.set_kind(proto::OPERATION_KIND_ADD_REPLICA);
+    spec.add_shard_ids(topology_.shards(0).id());
+    spec.set_node_name(GetRackPeer(node).GetName());
+    return world_.RunTask(RunOperation(spec));
+  }
+};
 
 TEST_P(RackQuorumTest, ExtraReplicaDoesNotLetOneRackAcknowledge) {
   constexpr Duration kSyncDelay = 500ms;  // In simulated time.
   const std::vector<Server*> replicas = ListReplicas(0);
   Server& gateway = *replicas.front();
-  proto::OperationSpec spec;
-  spec.set_kind(proto::OPERATION_KIND_ADD_REPLICA);
-  spec.add_shard_ids(topology_.shards(0).id());
-  spec.set_node_name(GetRackPeer(gateway).GetName());
-  ASSERT_EQ(world_.RunTask(RunOperation(spec)), OkStatus());
+  ASSERT_EQ(AddReplicaBeside(gateway), OkStatus());
   StopLoad();
   RunFor(2s);
   for (Server* node : replicas) {
@@ -22,6 +27,17 @@ TEST_P(RackQuorumTest, ExtraReplicaDoesNotLetOneRackAcknowledge) {
   const TimePoint start_time = cluster_.GetClientClock().GetTime();
   ASSERT_TRUE(world_.RunTask(WriteEvents(gateway)));
   EXPECT_GE(cluster_.GetClientClock().GetTime() - start_time, kSyncDelay);
+
+  // A vote's timeout does not waive the rule.
+  constexpr Duration kLongSyncDelay = 2500ms;
+  RunFor(2s);
+  for (Server* node : replicas) {
+    if (node == &gateway) continue;
+    node->process.GetWorkerOptions().sync_delay = {kLongSyncDelay, kLongSyncDelay};
+  }
+  const TimePoint slow_time = cluster_.GetClientClock().GetTime();
+  const bool is_saved = world_.RunTask(WriteEvents(gateway));
+  EXPECT_TRUE(!is_saved || cluster_.GetClientClock().GetTime() - slow_time >= kLongSyncDelay);
 
   // Once the other racks' disks have failed their probes, no write waits for them.
   for (Server* node : replicas) {
@@ -33,15 +49,25 @@ TEST_P(RackQuorumTest, ExtraReplicaDoesNotLetOneRackAcknowledge) {
   EXPECT_LT(cluster_.GetClientClock().GetTime() - failure_time, kSyncDelay);
 }
 
+TEST_P(RackQuorumTest, SlowRacksHoldEveryPartWhenTheFastOneIsLost) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  ASSERT_EQ(AddReplicaBeside(*replicas[0]), OkStatus());
+  for (const int index : {1, 2}) replicas[index]->process.SetSlowness({.send_delay = 300ms});
+  RunFor(20s);
+  ASSERT_TRUE(world_.RunTask(WriteEvents(*replicas[0])));
+
+  StopServer(*replicas[0]);
+  StopServer(GetRackPeer(*replicas[0]));
+  for (const int index : {1, 2}) replicas[index]->process.SetSlowness({});
+  RunFor(10s);
+  EXPECT_EQ(CountEvents(*replicas[1], proto::CONSISTENCY_STRONG).status(), OkStatus());
+}
+
 TEST_P(RackQuorumTest, SlowLinksDoNotLetOneRackAcknowledge) {
   constexpr Duration kSendDelay = 300ms;  // In simulated time.
   const std::vector<Server*> replicas = ListReplicas(0);
   Server& gateway = *replicas.front();
-  proto::OperationSpec spec;
-  spec.set_kind(proto::OPERATION_KIND_ADD_REPLICA);
-  spec.add_shard_ids(topology_.shards(0).id());
-  spec.set_node_name(GetRackPeer(gateway).GetName());
-  ASSERT_EQ(world_.RunTask(RunOperation(spec)), OkStatus());
+  ASSERT_EQ(AddReplicaBeside(gateway), OkStatus());
   for (Server* node : replicas) {
     if (node != &gateway) node->process.SetSlowness({.send_delay = kSendDelay});
   }
@@ -59,6 +85,21 @@ TEST_P(RackQuorumTest, SlowLinksDoNotLetOneRackAcknowledge) {
   const TimePoint start_time = cluster_.GetClientClock().GetTime();
   ASSERT_EQ(CallNode(kWriteMethod, gateway, request).value().inserted_count(), 1);
   EXPECT_GE(cluster_.GetClientClock().GetTime() - start_time, kSendDelay);
+}
+
+TEST_P(RackQuorumTest, RacksWhoseHeartbeatsTimeOutStillCount) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  ASSERT_EQ(AddReplicaBeside(*replicas[0]), OkStatus());
+  StopLoad();
+  for (const int index : {1, 2}) replicas[index]->process.SetSlowness({.send_delay = 1200ms});
+  RunFor(5s);
+  const TimePoint start_time = cluster_.GetClientClock().GetTime();
+  const bool is_saved = world_.RunTask(WriteEvents(*replicas[0]));
+  EXPECT_TRUE(!is_saved || cluster_.GetClientClock().GetTime() - start_time >= 1200ms);
+
+  for (const int index : {1, 2}) StopServer(*replicas[index]);
+  RunFor(10s);
+  EXPECT_TRUE(world_.RunTask(WriteEvents(*replicas[0])));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
