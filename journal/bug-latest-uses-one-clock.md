@@ -9,3 +9,6 @@
 - **Cost:** One field in the reply. Until its first such reply, as under an older coordinator, a node has
   only its own clock.
 - **Test:** `test_latest_clock.py`.
+- **Second cause:** Another tester stopped one of three nodes. The median of two clocks was a range that
+  held the wrong one. The coordinator's clock now decides between the two middle values. The reply to a
+  registration carries the median too, since a restarted node used its own clock for about 0.1 s.

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
 
-#include "common/range.h"
 #include "runtime/clock.h"
 
 namespace waybill {
@@ -17,23 +15,21 @@ class ClusterClock {
  public:
   explicit ClusterClock(const Clock& clock) : clock_(clock) {}
 
-  // See SyncResponse::median_wall_times.
-  void SetMedianTimes(TimeRange times) {
-    if (times.IsEmpty()) return;
-    median_times_ = times;
+  // Takes the median of a SyncResponse or RegisterResponse, if it has one.
+  void ApplyResponse(const auto& response) {
+    if (!response.has_median_wall_time_us()) return;
+    median_time_us_ = response.median_wall_time_us();
     update_time_ = clock_.GetTime();
   }
 
   int64_t GetWallTimeUs() const {
-    if (!median_times_) return clock_.GetWallTimeUs();
-    const int64_t age_us = (clock_.GetTime() - update_time_) / 1us;
-    return std::clamp(clock_.GetWallTimeUs(), median_times_->first + age_us,
-                      median_times_->last + age_us);
+    if (!median_time_us_) return clock_.GetWallTimeUs();
+    return *median_time_us_ + (clock_.GetTime() - update_time_) / 1us;
   }
 
  private:
   const Clock& clock_;
-  std::optional<TimeRange> median_times_;
+  std::optional<int64_t> median_time_us_;
   TimePoint update_time_;
 };
 

@@ -5,8 +5,9 @@
 
 namespace waybill {
 
-std::optional<TimeRange> ComputeMedianWallTimes(const NodeTracker& tracker,
-                                                const Topology& topology, TimePoint now) {
+std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
+                                             const Clock& clock) {
+  const TimePoint now = clock.GetTime();
   std::vector<int64_t> times;
   size_t node_count = 0;
   for (const proto::Process& process : topology.GetMessage().processes()) {
@@ -18,7 +19,7 @@ std::optional<TimeRange> ComputeMedianWallTimes(const NodeTracker& tracker,
   }
   if (2 * times.size() <= node_count) return std::nullopt;
   std::ranges::sort(times);
-  return TimeRange{times[(times.size() - 1) / 2], times[times.size() / 2]};
+  return std::clamp(clock.GetWallTimeUs(), times[(times.size() - 1) / 2], times[times.size() / 2]);
 }
 
 }  // namespace waybill

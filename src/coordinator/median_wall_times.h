@@ -7,8 +7,9 @@
 
 namespace waybill {
 
-// For SyncResponse::median_wall_times. Returns nothing unless most registered nodes have reported.
-std::optional<TimeRange> ComputeMedianWallTimes(const NodeTracker& tracker,
-                                                const Topology& topology, TimePoint now);
+// For SyncResponse::median_wall_time_us. Returns nothing unless most registered nodes have
+// reported.
+std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
+                                             const Clock& clock);
 
 }  // namespace waybill

@@ -102,6 +102,8 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
   proto::RegisterResponse response;
   FillHeader(response.mutable_header());
   response.set_is_registered(is_registered);
+  const auto time_us = ComputeMedianWallTime(node_tracker_, *state_.GetTopology(), clock_);
+  if (time_us) response.set_median_wall_time_us(*time_us);
   *response.mutable_topology() = state_.GetTopology()->GetMessage();
   SetPosition(*response.mutable_topology());
   co_return response;
@@ -290,8 +292,8 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   response.set_is_current(is_current);
   const Topology& topology = *state_.GetTopology();
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
-    const auto times = ComputeMedianWallTimes(node_tracker_, topology, clock_.GetTime());
-    if (times) ToProto(*times, response.mutable_median_wall_times());
+    const auto time_us = ComputeMedianWallTime(node_tracker_, topology, clock_);
+    if (time_us) response.set_median_wall_time_us(*time_us);
     for (const proto::ShardCursor& cursor : request.cursors()) {
       AddDeferringReplicas(topology, node_tracker_, cursor.shard_id(), response);
     }

@@ -330,6 +330,7 @@ class Node::Implementation {
     for (Backoff backoff = kRegistrationBackoff;;) {
       auto response = co_await coordinators_.Call(kRegisterMethod, request);
       if (response.ok()) {
+        coordinators_.GetClusterClock().ApplyResponse(*response);
         const Topology topology(response->topology());
         const proto::Process* process = topology.FindProcessByName(options_.name);
         if (process != nullptr &&

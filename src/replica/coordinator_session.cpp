@@ -156,9 +156,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
 // The updates go first, so that a replaced shard has its final edit when its successors are
 // created.
 void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint send_time) {
-  if (response.has_median_wall_times()) {
-    client_.GetClusterClock().SetMedianTimes(FromProto(response.median_wall_times()));
-  }
+  client_.GetClusterClock().ApplyResponse(response);
   context_.log_history.UpdateRuns(response.history());
   // A replica that has finished its first turn has done so for good, even if it restarts.
   context_.deferring_peer_ids.insert(response.deferring_replica_ids().begin(),

@@ -1,6 +1,7 @@
 """The default `to` of latest follows the cluster's time, not one node's clock."""
 
 import datetime
+import time
 
 from harness.commands import BINARY_PATH
 from harness.events import TIME_FORMAT
@@ -40,6 +41,19 @@ def test_one_clock_changes_no_answer(new_cluster):
     )
     restart_with_wrong_clocks(cluster, "node-0")
     wait_for_latest_status(cluster, "in_transit")
+    # Two reports have no single median.
+    cluster.run_command("local", "stop", "node-2")
+    wait_until(lambda: cluster.get_replica_state("node-2") == "down", "the absence of node-2")
+    deadline = time.monotonic() + 2  # Several heartbeats.
+    while time.monotonic() < deadline:
+        assert cluster.get_api().get_latest(["A"])["A"]["status"] == "in_transit"
+    cluster.start_processes("node-2")
+    # The first answer of a new run already uses the median.
+    cluster.wait_until_healthy()
+    api = cluster.get_api()
+    cluster.kill_processes("node-0")
+    cluster.run_command("local", "start", "node-0", environment={"LD_PRELOAD": WRONG_CLOCK_PATH})
+    assert api.get_latest(["A"])["A"]["status"] == "in_transit"
     # Now the clock of node-2 is the one that is behind.
     restart_with_wrong_clocks(cluster, "node-1")
     wait_for_latest_status(cluster, "delivered")
