@@ -186,8 +186,9 @@ Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count)
   if (shard_indexes.first != shard_indexes.last) byte_count /= topology.GetMessage().shards_size();
   const bool is_late = IsLateBatch(rows, GetClusterTimeUs());
   for (const RowView row : rows) {
-    RETURN_IF_ERROR(
-        CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count, is_late));
+    Status status =
+        CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count, is_late);
+    if (absl::IsResourceExhausted(status)) return status;
   }
   return OkStatus();
 }
@@ -201,11 +202,16 @@ Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index, 
                                     byte_count, shards.size(), runtime_.clock.GetTime())) {
     return OkStatus();
   }
+  if (route->second.GetWindow(is_late)->HasOutage(runtime_.clock.GetTime())) {
+    return MakeError(StatusCode::kUnavailable, "shard {}: no write was acknowledged for {} s",
+                     shard_id, WriteWindow::kOutageDelay / 1s);
+  }
   return MakeError(StatusCode::kResourceExhausted,
                    "shard {} is overloaded; no event of the batch was saved", shard_id);
 }
 
 // All shards or none: the client would send the whole batch again, and waste the others' work.
+// A shard with an outage fails alone, so that the others keep serving.
 Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   const auto& shards = topology.GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
@@ -215,8 +221,13 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   for (int index = 0; index < shards.size(); ++index) {
     const size_t byte_count = batch.rows->GetByteCount(index);
     if (byte_count == 0) continue;
-    if (should_check_capacity) RETURN_IF_ERROR(CheckCapacity(topology, index, byte_count, is_late));
     ShardWrite& shard = batch.shards[index];
+    if (should_check_capacity) {
+      Status status = CheckCapacity(topology, index, byte_count, is_late);
+      if (absl::IsResourceExhausted(status)) return status;
+      shard.has_failed = !status.ok();
+      batch.result.error.Update(status);
+    }
     shard.hash_range = FromProto(shards[index].hash_range());
     shard.unsent_pieces = batch.rows->GetPieces(index);
     shard.last_progress_time = now;

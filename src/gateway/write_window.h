@@ -20,6 +20,8 @@ class WriteWindow {
   static constexpr Duration kStallDelay = 1s;
   // How long such a delay keeps the limit in force, with a lower minimum.
   static constexpr Duration kStallDuration = 3s;
+  // A stalled shard without an acknowledgement for this long is unavailable, not overloaded.
+  static constexpr Duration kOutageDelay = 5s;
 
   // Counts one batch's bytes as in flight, until they are released or it is destroyed.
   class Lease {
@@ -42,6 +44,10 @@ class WriteWindow {
   // Whether a batch with byte_count bytes for this shard may start. Small batches compete only with
   // each other, so that clients that flood the shard with large ones do not lock them out.
   bool HasCapacity(size_t byte_count, size_t shard_count, TimePoint now) const;
+
+  bool HasOutage(TimePoint now) const {
+    return now < stall_end_time_ && now - acknowledgement_time_ > kOutageDelay;
+  }
 
   void RecordAcknowledgement(size_t byte_count, TimePoint now);
   void SetCongestionEndTime(TimePoint time) { congestion_end_time_ = time; }

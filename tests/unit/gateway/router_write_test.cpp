@@ -191,10 +191,31 @@ TEST_F(RouterTest, StalledShardAdmitsOneBatchAtATime) {
   }
 }
 
+TEST_F(RouterTest, ShardThatAcknowledgesNothingFailsAlone) {
+  const std::string batch = MakeRows(2000, {.padding_size = 800});
+  replicas_[0].delay = 1h;
+  std::optional<WriteResult> waiting_result;
+  TaskScope writes;
+  // Each client times out, and the last one fills the window.
+  for (int count = 0; count < 4; ++count) {
+    writes.CancelTasks();
+    writes.Spawn(World::StoreResult(router_.WriteRows(batch), waiting_result));
+    world_.RunFor(2s);
+  }
+
+  EXPECT_EQ(router_.GetWriteRouter().CheckSample(batch, kMiB), OkStatus());
+  const WriteResult result = WriteRows(batch);
+  EXPECT_EQ(result.error, absl::UnavailableError("shard 1: no write was acknowledged for 5 s"));
+  EXPECT_FALSE(result.was_refused);
+  EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch, 0));
+}
+
 TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
   // This node's clock is an hour ahead of the others.
   const int64_t now_us = kSimulatedEpochUs - 1h / 1us;
-  coordinators_.GetClusterClock().SetMedianTimes({now_us, now_us});
+  proto::SyncResponse response;
+  response.set_median_wall_time_us(now_us);
+  coordinators_.GetClusterClock().ApplyResponse(response);
   const std::string late_batch = MakeRows(2000, {.padding_size = 800});
   const std::string live_batch = MakeRows(2000, {.padding_size = 800, .time_us = now_us});
   replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");
