@@ -15,6 +15,7 @@ from harness.health import (
     get_stop_refusal,
     wait_until_safe_to_stop,
 )
+from harness.network import start_isolated_cluster
 from harness.operations import (
     add_node,
     count_replicas,
@@ -92,6 +93,33 @@ def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
         while time.monotonic() < deadline:
             get_stop_refusal(cluster, leader_name)
     wait_until_safe_to_stop(cluster, leader_name)
+
+
+def test_etcd_link_that_only_one_end_calls_inactive_works(isolated_cluster):
+    cluster, members = isolated_cluster, EtcdMembers(isolated_cluster)
+    leader_name = members.find_leader()
+    first_name, second_name = sorted(cluster.list_processes("etcd").keys() - {leader_name})
+    with cluster.network.block_connections([first_name], [second_name]):
+        time.sleep(15)  # Until the blocked streams have failed at both ends.
+        # The second member dials again, which makes the link active only at its end.
+        cluster.network.reset_connections(second_name)
+        time.sleep(5)  # For later samples of both ends.
+        wait_until_safe_to_stop(cluster, leader_name)
+        cluster.run_command("local", "stop", leader_name)
+        cluster.get_api().save_events(make_batch(1))
+
+
+def test_rebuild_passes_over_two_spares_that_reach_no_replica(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1, "--spare-nodes=6") as cluster:
+        name = add_node(cluster, "rack-0")  # Among equal nodes, the newest is the last choice.
+        cluster.get_api().save_events(make_batch(100))
+        set_settings(cluster, rebuild_delay="3s")
+        with cluster.network.partition_two_way(["node-3", "node-6"], NODE_NAMES):
+            cluster.kill_processes("node-0")
+            wait_until(
+                lambda: sorted(cluster.list_replica_nodes(0)) == ["node-1", "node-2", name],
+                f"the rebuild on {name}",
+            )
 
 
 def test_shard_on_two_racks_moves_to_a_third(new_cluster):

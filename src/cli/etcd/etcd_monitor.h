@@ -34,8 +34,10 @@ class EtcdMonitor {
   };
 
   struct Member {
+    // Either end suffices. etcd marks a peer inactive at any failure, also of an outdated stream,
+    // and only a new connection or a message outside the streams marks it active again.
     bool IsConnectedTo(const Member& peer) const {
-      return &peer == this || connected_ids.contains(peer.id);
+      return &peer == this || connected_ids.contains(peer.id) || peer.connected_ids.contains(id);
     }
 
     std::string name;

@@ -80,6 +80,9 @@ ClusterView OperationDriver::MakeView() const {
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
     if (heartbeat != nullptr) view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
+    const auto lost = run_.lost_incarnations.find(id);
+    view.nodes[id].may_be_unreachable |= lost != run_.lost_incarnations.end() &&
+                                         lost->second == view.nodes[id].process->incarnation();
   }
   return view;
 }
@@ -104,6 +107,7 @@ Task<> OperationDriver::RunLoop() {
       run_.outage_monitor.ObserveNodes(
           *state_.GetTopology(), clock.GetTime(),
           [&](const proto::Process& node) { return nodes[node.id()].is_up; });
+      RecordLostNodes();
       co_await StartRebuilds();
     } else if (HasUnfinishedOperations()) {
       const bool has_appended = co_await AdvanceOperations();
@@ -111,6 +115,14 @@ Task<> OperationDriver::RunLoop() {
     } else {
       co_await wake_up_.WaitUntil(clock, run_.next_observation_time);
     }
+  }
+}
+
+void OperationDriver::RecordLostNodes() {
+  const std::vector<NodeId>& ids = run_.outage_monitor.GetLostNodeIds();
+  if (ids.empty() && !HasUnfinishedOperations()) run_.lost_incarnations.clear();
+  for (const NodeId id : ids) {
+    run_.lost_incarnations[id] = state_.GetTopology()->FindProcess(id)->incarnation();
   }
 }
 

@@ -43,6 +43,9 @@ class OperationDriver {
   struct RunState {
     uint64_t history_id = 0;
     OutageMonitor outage_monitor;
+    // The incarnations of the nodes that have been lost since the last idle time. A target's
+    // evidence of failed links disappears with the rollback of its move.
+    std::map<NodeId, LogIndex> lost_incarnations;
     ProgressTracker progress_tracker;
     TimePoint next_observation_time = TimePoint::min();
     TimePoint next_replan_time = TimePoint::min();
@@ -57,6 +60,7 @@ class OperationDriver {
                                       const proto::Operation& operation) const;
   bool HasUnfinishedOperations() const;
   Task<> RunLoop();
+  void RecordLostNodes();
   Task<> StartRebuilds();
   // The lost nodes that have replicas, and no operation that moves them.
   std::vector<NodeId> ListNodesToRebuild();

@@ -1,0 +1,11 @@
+# A rebuild alternated between two unreachable spares
+
+- **Found by:** an independent model tester.
+- **Symptom:** Two spares reached the coordinators but no node. A rebuild tried them in turn, 13 times
+  in 75 s, and never took a third that worked.
+- **Cause:** A node reports links only to the peers of its replicas, so the rollback of a move erased
+  the evidence against its target.
+- **Fix:** The appender remembers each run of a node that was lost, until no node is lost and no
+  operation runs. Such a node is the last choice as a target.
+- **Cost:** Each unreachable spare still costs one `rebuild_delay`, and again after a takeover.
+- **Tests:** `test_rebuild_passes_over_two_spares_that_reach_no_replica`.
