@@ -13,6 +13,8 @@ Found by an independent model tester.
 - **Splits and shard merges.** A new shard inherits the receipts of its predecessors. A receipt cannot be divided
   between two halves, so if they report duplicates, the gateway repeats one shipment's rows with the original id and
   moves the receipt's count from `duplicates` to `inserted`. That costs one small request.
+  The first version kept both halves' copies in a merge, so a tester saw each split and merge double the memory
+  (`SplitAndMergeKeepOneCopyOfEachReceipt`).
 - **One commit group.** A later tester found that a repetition could join its first attempt's group, and so find no
   stored row. Every request that inserts nothing now looks for its receipt.
 - **Test.** `WriteCountTest`, `RepeatedWriteCountTest`.

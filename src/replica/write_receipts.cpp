@@ -21,8 +21,17 @@ void WriteReceipts::AddPart(PartId id, std::vector<Receipt> receipts) {
 
 void WriteReceipts::InheritParts(WriteReceipts& predecessor) {
   predecessor.UpdateParts();
-  std::ranges::copy(predecessor.pending_parts_, std::back_inserter(pending_parts_));
-  std::ranges::copy(predecessor.committed_parts_, std::back_inserter(committed_parts_));
+  // Both shards of a merge have the receipts from before their split.
+  const auto merge_parts = [](const auto& inherited_parts, auto& parts) {
+    std::ranges::copy(inherited_parts, std::back_inserter(parts));
+    const auto get_key = [](const PartReceipts& part) {
+      return std::pair(part.expiry_time, part.id);
+    };
+    std::ranges::sort(parts, {}, get_key);
+    parts.erase(std::ranges::unique(parts, {}, get_key).begin(), parts.end());
+  };
+  merge_parts(predecessor.pending_parts_, pending_parts_);
+  merge_parts(predecessor.committed_parts_, committed_parts_);
   if (!std::exchange(is_watching_, true)) tasks_.Spawn(WatchManifest());
 }
 

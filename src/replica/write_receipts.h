@@ -25,6 +25,7 @@ class WriteReceipts {
   void InheritParts(WriteReceipts& predecessor);
   // Returns 0 unless a part with rows of that request is known to have committed.
   uint64_t FindInsertedCount(uint64_t write_id);
+  size_t GetPartCount() const { return pending_parts_.size() + committed_parts_.size(); }
 
  private:
   struct PartReceipts {

@@ -516,6 +516,24 @@ TEST_F(SeedingTest, InsertPartOnAHungDiskDoesNotHoldItsRequest) {
   EXPECT_LT(nodes_[0]->GetTime() - start_time, 1min);
 }
 
+TEST_F(SeedingTest, SplitAndMergeKeepOneCopyOfEachReceipt) {
+  StartDonors(1, kMiB);
+  Clock& clock = processes_[0]->GetRuntime().clock;
+  ShardState& state = nodes_[0]->GetReplicas().front().GetState();
+  WriteReceipts original(clock, state);
+  original.AddPart(parts_[0]->GetInfo().id, {{.write_id = 1, .inserted_count = 5}});
+  original.AddPart(MakePart(1)->GetInfo().id, {{.write_id = 2, .inserted_count = 7}});
+  WriteReceipts merged(clock, state);
+  for (int count = 0; count < 2; ++count) {
+    WriteReceipts half(clock, state);
+    half.InheritParts(original);
+    merged.InheritParts(half);
+  }
+  EXPECT_EQ(merged.GetPartCount(), 2);
+  EXPECT_EQ(merged.FindInsertedCount(1), 5);
+  EXPECT_EQ(merged.FindInsertedCount(2), 0) << "its part has not committed";
+}
+
 TEST_F(SeedingTest, SyncAtTheTimestampOfAStrongReadDoesNotConfirmIt) {
   StartDonors(1, kMiB);
   Replica& replica = nodes_[0]->GetReplicas().front();
