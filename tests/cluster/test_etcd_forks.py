@@ -10,8 +10,8 @@ import pytest
 
 from harness.cluster import reserve_cluster
 from harness.commands import start_waybill
-from harness.disk_faults import copy_directory
-from harness.etcd import EtcdMembers, call_method, erase_etcd, send_request
+from harness.etcd import EtcdMembers, erase_etcd, send_request
+from harness.etcd_forks import RELAUNCH_MESSAGE, copy_members, restore_members, start_forked_member
 from harness.events import assert_stored_once, make_batch
 from harness.health import get_problems
 from harness.network import CLIENT_NAME
@@ -23,7 +23,6 @@ HUNG_SYNC_US = 600_000_000
 # Of `coordinator replace`, for a refusal that rests on no timeout.
 REFUSAL_DELAY_SECONDS = 5
 MARK_MESSAGE = "the absent member will rejoin"
-RELAUNCH_MESSAGE = "needs a new launch plan"
 
 
 def list_member_ids(members, name):
@@ -39,21 +38,6 @@ def wait_for_rejoin(members, name, old_id):
     other_name = next(other for other in MEMBER_NAMES if other != name)
     wait_until(lambda: old_id not in list_member_ids(members, other_name), f"the removal of {name}")
     members.wait_for_voters()
-
-
-def copy_members(cluster, directory):
-    """Stop the coordinators, so that no Raft entry has a record, and copy each member."""
-    cluster.kill_processes(*cluster.list_processes("coordinator"), *MEMBER_NAMES)
-    for name in MEMBER_NAMES:
-        copy_directory(cluster.get_data_directory(name), directory / name)
-    cluster.start_processes(*MEMBER_NAMES)
-    EtcdMembers(cluster).wait_for_voters()
-
-
-def restore_members(cluster, directory, names):
-    cluster.kill_processes(*MEMBER_NAMES)
-    for name in names:
-        copy_directory(directory / name, cluster.get_data_directory(name))
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -103,28 +87,8 @@ def test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner(cluster, 
 
 
 def test_member_whose_state_lags_at_the_same_log_index_rejoins(cluster, members, tmp_path):
-    """Its database is from another branch, in which the same Raft indexes changed fewer keys."""
     old_id = members.list_members("etcd-1")["etcd-0"]["ID"]
-    database_path = members.get_directory("etcd-0") / "member/snap/db"
-    copy_members(cluster, tmp_path)
-    url = members.get_url("etcd-0")
-    for _ in range(40):
-        call_method(url, "del", "absent")
-    members.put_key("etcd-0", "branch")  # Only a change stores the index in the database.
-    branch_index = members.get_status("etcd-0")["raftIndex"]
-    cluster.run_command("local", "stop", "etcd-0")
-    branch_database = database_path.read_bytes()
-    cluster.start_processes("etcd-0")
-
-    restore_members(cluster, tmp_path, MEMBER_NAMES)
-    cluster.start_processes(*MEMBER_NAMES)
-    members.wait_for_voters()
-    while members.get_status("etcd-0")["raftIndex"] <= branch_index:
-        members.put_key("etcd-0", "kept", repeat_count=16)
-    members.put_key("etcd-0", "kept")
-    cluster.run_command("local", "stop", "etcd-0")
-    database_path.write_bytes(branch_database)
-    cluster.start_processes("etcd-0")
+    start_forked_member(cluster, tmp_path)
     wait_until(lambda: RELAUNCH_MESSAGE in cluster.read_log("etcd-0"), "a new launch plan")
     cluster.start_processes(*cluster.list_processes("coordinator"))
     wait_for_rejoin(members, "etcd-0", old_id)

@@ -6,7 +6,8 @@ import pytest
 
 from harness.api import build_timeline_path
 from harness.commands import BINARY_PATH
-from harness.etcd import erase_etcd
+from harness.etcd import erase_etcd, send_request
+from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
 from harness.log_rollback import lose_write_without_a_witness
 from harness.single_shard import NODE_NAMES, save_merged_part
@@ -80,3 +81,15 @@ def test_strong_read_notices_a_restored_log_beside_lost_journal_entries(new_clus
     path = build_timeline_path(events[0]["shipment_id"])
     response = cluster.get_api().send_request("GET", path, consistency="strong")
     assert response.status_code != 200 or len(response.parse_json()["events"]) == len(events)
+
+
+@mark_known_issue("the supervisor compares the members' states only once a second")
+def test_forked_etcd_member_answers_no_request(cluster, members, tmp_path):
+    url = members.get_url("etcd-0")
+    start_forked_member(cluster, tmp_path)
+
+    def has_stopped():
+        assert '"kvs"' not in (send_request(url, "get", "branch") or "")
+        return RELAUNCH_MESSAGE in cluster.read_log("etcd-0")
+
+    wait_until(has_stopped, "a new launch plan")
