@@ -89,16 +89,21 @@ def test_member_with_a_hung_disk_is_not_defragmented(new_cluster, members):
     configure_quota(cluster, 8)
     cluster.bring_up("--shards", 1)
     members.wait_for_voters()
+    # Another coordinator would find the member busy with its defragmentation, and skip it.
+    cluster.kill_processes("coordinator-1", "coordinator-2")
     with contextlib.ExitStack() as stack:
         # A member whose disk hangs in a commit of its database would not even answer.
-        with cluster.pause_processes(*cluster.list_processes("coordinator")):
+        with cluster.pause_processes("coordinator-0"):
             members.move_leader("etcd-0")
             time.sleep(0.5)
             pid = cluster.get_pids()["etcd-2"]
             stack.enter_context(delay_syncs([pid], 600_000_000))
             status_path = Path(f"/proc/{pid}/status")
             wait_until(lambda: "TracerPid:\t0" not in status_path.read_text(), "strace")
-        url = members.get_url("etcd-0")
+            url = members.get_url("etcd-0")
+            # So it must hang on an entry that cannot commit yet.
+            with cluster.pause_processes("etcd-1"):
+                send_request(url, "put", FILLER_PREFIX, "value")
 
         def fill_quota():
             send_request(url, "put", FILLER_PREFIX, input_text="x" * FILLER_SIZE)

@@ -282,9 +282,11 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
     cluster.get_api().save_events(events[100:])
     erase_etcd(cluster)
     if should_restart_nodes:
-        cluster.kill_processes(*NODE_NAMES)
+        cluster.run_command("local", "stop", *NODE_NAMES)
+        fill_disk(cluster, "node-2")  # The node may have freed some space.
         cluster.start_processes(*NODE_NAMES)
-    cluster.run_command("recover")
+    progress = cluster.run_command("recover").stderr
+    assert not should_restart_nodes or "shard 1 on node-2" not in progress
     assert_stored_once(cluster.get_api().export_events(), events)
     free_disk(cluster, "node-2")
     cluster.wait_until_healthy()
