@@ -61,6 +61,16 @@ Task<> StopServer(EventLoop& loop, Server& server) {
   loop.RequestStop();
 }
 
+// Starts server, which may block on the lookup of its listening address. It has nothing to hand
+// over or to store before its event loop runs, so a signal ends the process at once.
+template <typename Server>
+void StartOrExit(Server& server) {
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    std::signal(signal_number, [](int /*signal_number*/) { std::_Exit(EXIT_SUCCESS); });
+  }
+  if (const Status status = server.Start(); !status.ok()) ExitOnFatalError(status);
+}
+
 template <typename Server>
 void StopOnSignal(EventLoop& loop, Server& server, TaskScope& stop_task, bool& is_stopping) {
   loop.SetTerminationHandler([&] {
@@ -174,8 +184,8 @@ Status RunNode(NodeConfig config) {
     is_stopping ? ExitOnFatalError(error) : RestartOrExit(error);
   });
   TaskScope stop_task;
+  StartOrExit(node);
   StopOnSignal(loop, node, stop_task, is_stopping);
-  if (const Status status = node.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   // The destructors would wait for a large merge or a hung disk, and no longer handle a signal.
   if (!WaitForIdleWorkers(loop)) {
@@ -223,8 +233,8 @@ Status RunCoordinator(CoordinatorConfig config) {
   Coordinator coordinator(runtime.GetRuntime(), log, std::move(options), ExitOnFatalError);
   bool is_stopping = false;
   TaskScope stop_task;
+  StartOrExit(coordinator);
   StopOnSignal(loop, coordinator, stop_task, is_stopping);
-  if (const Status status = coordinator.Start(); !status.ok()) ExitOnFatalError(status);
   loop.Run();
   exit_timer = StartExitTimer();
   return OkStatus();

@@ -18,8 +18,9 @@ def is_listening():
         return client.connect_ex(("127.0.0.1", 7401)) == 0
 
 
+@pytest.mark.parametrize("listen_host", ["127.0.0.1", "listener.test"])
 @pytest.mark.parametrize("role", ["node", "coordinator"])
-def test_server_stops_while_its_name_server_is_silent(tmp_path, role):
+def test_server_stops_while_its_name_server_is_silent(tmp_path, role, listen_host):
     config_path = tmp_path / "resolv.conf"
     config_path.write_text(RESOLVER_CONFIG)
     flags = {
@@ -32,12 +33,14 @@ def test_server_stops_while_its_name_server_is_silent(tmp_path, role):
     }[role]
     script = 'mount --bind "$0" /etc/resolv.conf && exec "$@"'
     command_line = ["unshare", "--mount", "sh", "-c", script, config_path, BINARY_PATH, role]
-    command_line += [*flags, "--name=a", "--rack=a", "--listen=127.0.0.1:7401", "--insecure"]
+    command_line += [*flags, "--name=a", "--rack=a", f"--listen={listen_host}:7401", "--insecure"]
     with enter_network_namespace(), socket.socket(type=socket.SOCK_DGRAM) as name_server:
         name_server.bind(("127.0.0.1", 53))
         name_server.settimeout(TIMEOUT_SECONDS)
         with start_command(tmp_path / role, command_line) as server:
-            name_server.recv(512)
-            wait_until(is_listening, "the listener, which follows the signal handler")
+            expected_label = b"waybill" if listen_host == "127.0.0.1" else b"listener"
+            wait_until(lambda: expected_label in name_server.recv(512), "the lookup")
+            if listen_host == "127.0.0.1":
+                wait_until(is_listening, "the listener, which follows the signal handler")
             server.process.terminate()
             assert server.process.wait(STOP_TIMEOUT_SECONDS) == 0
