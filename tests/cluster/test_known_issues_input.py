@@ -1,4 +1,4 @@
-"""Open bugs in the input formats and the write path. The README lists them."""
+"""Open bugs in the input formats, access control and the write path. The README lists them."""
 
 import contextlib
 import os
@@ -8,10 +8,11 @@ import unittest.mock
 
 import pytest
 
-from harness.api import retry_request
+from harness.api import build_timeline_path, retry_request
 from harness.commands import run_waybill
 from harness.events import make_event
 from harness.upgrades import start_release_1_cluster
+from harness.waiting import wait_until
 
 
 def mark_known_issue(reason):
@@ -59,3 +60,21 @@ def test_starved_cluster_acknowledges_a_light_load(new_cluster):
         os.sched_setaffinity(0, cpus)
         flags = "--duration=8", "--timeout=5", "--events-per-second=1000", "--lookups-per-second=1"
         new_cluster.run_command("bench", *flags)
+
+
+@mark_known_issue("they cannot tell the partition from an outage, in which reads must continue")
+def test_replicas_that_are_cut_off_together_refuse_a_revoked_key(isolated_cluster):
+    cluster = isolated_cluster
+    names, other_name = cluster.list_replica_nodes(0), cluster.list_replica_nodes(1)[0]
+    admin_api = cluster.get_api(other_name).copy_with_key(cluster.create_key("admin")["key"])
+    key = cluster.create_key("read")
+    api = cluster.get_api(names[0]).copy_with_key(key["key"])
+    wait_until(lambda: api.send_request("GET", "/metrics").status_code == 200, "the new key")
+    with cluster.network.partition_two_way(names, cluster.list_processes().keys() - set(names)):
+        retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
+        path = build_timeline_path("a")
+        wait_until(
+            lambda: b"revoked" in api.send_request("GET", path, consistency="stale").body,
+            "a refusal of the key",
+            timeout_seconds=12,
+        )

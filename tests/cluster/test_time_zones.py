@@ -9,7 +9,7 @@ import pytest
 
 from harness import upgrades
 from harness.commands import BINARY_PATH
-from harness.events import make_event
+from harness.events import make_event, make_shipment_id
 from harness.waiting import wait_until
 
 ZONE = "Europe/Berlin"
@@ -143,8 +143,9 @@ def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
     upgrades.restart_processes(cluster, BINARY_PATH, name)
     cluster.kill_processes(*stopped_names)
     api = cluster.get_api(name)
-    events = [make_event(f"S{index}") | {"event_time": SUMMER_TIME} for index in range(20)]
-    wait_until(
-        lambda: json.loads(api.post_events(events, timezone=ZONE).body).get("inserted"),
-        "a write of local times to the other shard",
-    )
+
+    def insert_new_events():
+        events = [make_event(make_shipment_id()) | {"event_time": SUMMER_TIME} for _ in range(20)]
+        return json.loads(api.post_events(events, timezone=ZONE).body).get("inserted")
+
+    wait_until(insert_new_events, "a write of local times to the other shard")
