@@ -1,5 +1,7 @@
 #include "simulation/cluster/operator_client.h"
 
+#include "storage/layout.h"
+
 namespace waybill {
 namespace {
 
@@ -47,6 +49,13 @@ Task<Status> OperatorClient::RestoreEntry(Server& node, std::string entry_id) {
                         co_await RunJob(kSalvageMethod, node, request));
     if (response.error().find("--allow-foreign") != std::string::npos && (is_foreign || !rows)) {
       world_.IncrementCounter("operator.restore_refused");
+      break;
+    }
+    // The restore must report a byte that stays unreadable, however often it is repeated.
+    const std::string path = JoinPath(GetDataPath(kQuarantineDirectoryName), entry_id + ".data");
+    if (response.error().find(SimulatedDisk::kIoErrorMessage) != std::string::npos &&
+        node.process.GetDisk().HasUnreadableByte(path)) {
+      world_.IncrementCounter("operator.restore_unreadable");
       break;
     }
     if (!response.error().empty()) co_return absl::UnavailableError(response.error());
