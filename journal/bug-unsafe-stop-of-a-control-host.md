@@ -14,5 +14,4 @@
 - **Second tester:** A link without a sample first counted as up, so a member's return hid a cut link; and
   a coordinator that one node could not reach counted toward the majority. Both now count as failed.
 - **Regression:** After a short partition or a burst of resets, one member's gauge could stay 0 for
-  minutes, and `safe-to-stop` refused. A link now works if either end calls it active, since one end's
-  connections carry both directions (`test_etcd_link_that_only_one_end_calls_inactive_works`).
+  minutes, and `safe-to-stop` refused. See `bug-etcd-link-stays-down.md`.

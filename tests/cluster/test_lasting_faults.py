@@ -95,18 +95,23 @@ def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
     wait_until_safe_to_stop(cluster, leader_name)
 
 
-def test_etcd_link_that_only_one_end_calls_inactive_works(isolated_cluster):
+def test_etcd_link_that_only_one_end_calls_inactive_is_not_relied_on(isolated_cluster):
     cluster, members = isolated_cluster, EtcdMembers(isolated_cluster)
     leader_name = members.find_leader()
     first_name, second_name = sorted(cluster.list_processes("etcd").keys() - {leader_name})
-    with cluster.network.block_connections([first_name], [second_name]):
-        time.sleep(15)  # Until the blocked streams have failed at both ends.
-        # The second member dials again, which makes the link active only at its end.
-        cluster.network.reset_connections(second_name)
-        time.sleep(5)  # For later samples of both ends.
-        wait_until_safe_to_stop(cluster, leader_name)
-        cluster.run_command("local", "stop", leader_name)
-        cluster.get_api().save_events(make_batch(1))
+    # The first member accepts each new stream, so it never notices that its messages are lost.
+    with cluster.network.drop_replies([first_name], [second_name]):
+        # If the leadership moves to one of the two, the other may be reported as down instead.
+        deadline = time.monotonic() + 30
+        wait_until(
+            lambda: (
+                "reach each other" in str(get_problems(cluster).get("link_down"))
+                or time.monotonic() > deadline
+            ),
+            "the report of the link",
+        )
+        get_stop_refusal(cluster, leader_name)
+    wait_until_safe_to_stop(cluster, leader_name)
 
 
 def test_rebuild_passes_over_two_spares_that_reach_no_replica(tmp_path):

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
+#include <utility>
 
 #include "cli/http_client.h"
 #include "coordinator/etcd_admin.h"
@@ -21,6 +23,9 @@ constexpr int kSyncsPerCommitTimeout = 10;
 constexpr Duration kMinDownDuration = 1s;
 // etcd states its quota only in its own metrics, which are large. It changes only at a restart.
 constexpr Duration kQuotaLifetime = 60s;
+// Only the heartbeats of the links have no sender.
+constexpr std::string_view kHeartbeatBytesMetricName =
+    R"(etcd_network_peer_received_bytes_total{From="0"})";
 
 StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime, std::string endpoint,
                                                    std::shared_ptr<TlsContext> tls) {
@@ -107,20 +112,33 @@ Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   for (TimePoint sample_time = TimePoint::min(); client.ok();) {
     co_await SleepFor(runtime_.clock, kLinkRetryDelay);
     const bool is_confirmed = std::ranges::all_of(members_, [&](const auto& entry) {
-      return entry.second.is_up != true || member.IsConnectedTo(entry.second);
+      return entry.second.is_up != true || IsConnected(member, entry.second);
     });
     if (is_confirmed && runtime_.clock.GetTime() < sample_time + kLinkPollInterval) continue;
     sample_time = runtime_.clock.GetTime();
     const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/metrics"});
     if (!text.ok() && member.is_up == true) continue;
-    member.connected_ids.clear();
+    if (!text.ok()) {
+      member.links = {};
+      continue;
+    }
+    std::set<uint64_t> active_ids;
     for (const auto& [peer_endpoint, peer] : members_) {
       const std::string name = fmt::format(
           R"(etcd_network_active_peers{{Local="{:x}",Remote="{:x}"}})", member.id, peer.id);
-      if (text.ok() && ParseMetric(*text, name).value_or(0) > 0)
-        member.connected_ids.insert(peer.id);
+      if (ParseMetric(*text, name).value_or(0) > 0) active_ids.insert(peer.id);
     }
+    const bool has_inactive_peer = active_ids.size() + 1 < members_.size();
+    member.links.AddSample(sample_time, std::move(active_ids), has_inactive_peer,
+                           ParseMetric(*text, kHeartbeatBytesMetricName).value_or(0));
   }
+}
+
+bool EtcdMonitor::IsConnected(const Member& member, const Member& peer) const {
+  return &peer == &member || member.links.IsActive(peer.id) ||
+         std::ranges::any_of(members_, [&](const auto& entry) {
+           return &entry.second != &member && member.links.HasAllHeartbeats(entry.second.links);
+         });
 }
 
 // A commit through any member waits for the leader's disk, so only etcd can time one member's.
@@ -164,7 +182,7 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
     entry.set_is_up(member.is_up.value_or(false));
     entry.set_is_unknown(!member.is_up.has_value());
     for (const auto& [peer_endpoint, peer] : members_) {
-      if (!member.IsConnectedTo(peer)) entry.add_disconnected_endpoints(peer_endpoint);
+      if (!IsConnected(member, peer)) entry.add_disconnected_endpoints(peer_endpoint);
     }
   }
 }

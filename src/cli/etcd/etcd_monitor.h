@@ -2,8 +2,8 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
+#include "cli/etcd/peer_links.h"
 #include "coordinator/etcd_leadership.h"
 #include "coordinator/etcd_log.h"
 #include "metrics/metric_set.h"
@@ -34,22 +34,17 @@ class EtcdMonitor {
   };
 
   struct Member {
-    // Either end suffices. etcd marks a peer inactive at any failure, also of an outdated stream,
-    // and only a new connection or a message outside the streams marks it active again.
-    bool IsConnectedTo(const Member& peer) const {
-      return &peer == this || connected_ids.contains(peer.id) || peer.connected_ids.contains(id);
-    }
-
     std::string name;
     uint64_t id = 0;
     std::optional<bool> is_up;
-    std::set<uint64_t> connected_ids;  // According to its last metrics.
+    PeerLinks links;
     TaskScope poll;
   };
 
   Task<> FollowEndpoints();
   Task<> PollMember(std::string endpoint, Member& member);
   Task<> PollPeerLinks(std::string endpoint, Member& member);
+  bool IsConnected(const Member& member, const Member& peer) const;
   Task<> PollSyncLatency();
   void RecordNames(const etcd::MemberListResponse& list);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
