@@ -7,6 +7,9 @@
 - **Fix:** The topology's cutoff stops too. Afterwards its next step may cover the time that this
   coordinator saw the backup copy, on the monotonic clock, so it does not fall behind. A duration that
   is not shorter leaves the cutoff alone meanwhile.
+- **Regression:** A second tester began the next backup before the shards had followed that step, so they
+  kept its events readable. A backup no longer holds back a cutoff from before its start
+  (`ShardsReachTheCutoffFromBeforeABackup`).
 - **Cost:** Ingest accepts the kept times during a backup. After a restart of the coordinators during a
   backup, the cutoff makes up the earlier share at 10%.
 - **Test:** `RetentionDriverTest.LongerDurationDuringABackupSavesTheEventsThatHaveAgedMeanwhile`.

@@ -72,6 +72,7 @@ void RetentionDriver::ObserveCutoff() {
   cutoff_us_ = cutoff_us;
   epoch_ = epoch;
   cutoff_time_ = clock_.GetTime();
+  is_cutoff_before_backup_ = !HasCopyingBackup(state_);
   cutoff_changed_.NotifyAll();
 }
 
@@ -113,13 +114,18 @@ Task<Status> RetentionDriver::AdvanceCutoff() {
 Task<Status> RetentionDriver::ExpireShards() {
   const int64_t cutoff_us = cutoff_us_;
   if (state_.FindLowestCutoff() >= cutoff_us) co_return OkStatus();
+  // The events below such a cutoff had expired when the backup began. If the shards kept them,
+  // reads would return events that no later `off` can save.
+  const auto is_held = [&state = state_, is_earlier = is_cutoff_before_backup_] {
+    return !is_earlier && AreShardCutoffsHeld(state);
+  };
   co_await SleepUntil(clock_, cutoff_time_ + kCutoffDelay);
-  const auto add_expiries = [&state = state_, cutoff_us](RecordBuilder& builder) {
-    if (!AreShardCutoffsHeld(state)) builder.AddExpiries(cutoff_us);
+  const auto add_expiries = [is_held, cutoff_us](RecordBuilder& builder) {
+    if (!is_held()) builder.AddExpiries(cutoff_us);
     return true;
   };
   // A recovery may have lowered the topology's cutoff.
-  while (appender_.CanChangeCluster() && !AreShardCutoffsHeld(state_) &&
+  while (appender_.CanChangeCluster() && !is_held() &&
          state_.FindLowestCutoff() < std::min(cutoff_us, cutoff_us_)) {
     CO_RETURN_IF_ERROR(co_await appender_.SubmitCommand(Urgency::kPriority, add_expiries));
   }

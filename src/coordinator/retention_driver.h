@@ -44,6 +44,7 @@ class RetentionDriver {
   int64_t cutoff_us_ = kNoCutoff;
   uint64_t epoch_ = 0;
   TimePoint cutoff_time_;
+  bool is_cutoff_before_backup_ = false;  // Whether no backup was copying at that time.
   Signal cutoff_changed_;
   // When this process saw the current or the last backup copy. The cutoff then makes up that time.
   bool is_held_ = false;

@@ -239,6 +239,16 @@ TEST_F(RetentionDriverTest, LongerDurationDuringABackupSavesTheEventsThatHaveAge
   EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 10);
 }
 
+TEST_F(RetentionDriverTest, ShardsReachTheCutoffFromBeforeABackup) {
+  SetDuration(110s);
+  const int64_t first_cutoff_us = GetCutoff();
+  ASSERT_TRUE(world_.RunUntil([&] { return GetCutoff() > first_cutoff_us; }));
+  StartBackup();
+  ASSERT_LT(log_state_.FindLowestCutoff(), GetCutoff());
+  world_.RunFor(5s);
+  EXPECT_EQ(log_state_.FindLowestCutoff(), GetCutoff());
+}
+
 TEST_F(RetentionDriverTest, FullDiskConfirmsOnlyWhatItHasStored) {
   SetDuration(1h);
   are_disks_full_ = true;
