@@ -125,8 +125,8 @@ def test_verify_heals_a_segment_record(cluster):
 def test_verify_fails_without_an_intact_copy_until_one_is_supplied(cluster):
     events, part_id, paths = save_part(cluster)
     intact_bytes = paths[0].read_bytes()
-    for index, path in enumerate(paths):
-        flip_bit(path, 1000 * (index + 1))
+    for path in paths:
+        flip_bit(path, 1000)  # Copies that are damaged at different offsets heal each other.
 
     for replica in run_verify(cluster, expected_exit_code=1).values():
         assert (replica["state"], replica["missing_parts"]) == ("failed", [part_id])
