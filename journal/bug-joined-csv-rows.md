@@ -9,3 +9,7 @@ Found by an independent model tester.
   contains a line with the cells of an event. The header gets the same check.
 - **Cost.** A cell that really quotes a row of its own file must be sent as JSON. Marked CSV is exempt.
 - **Test.** `StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike`.
+- **Third tester.** The check needed two lines that look like events, so a multi-line cell or a bad time in one
+  row hid the other. Now any such line counts, except the one with the record's own time. A renamed header
+  after a row without a line end is found by two names of columns
+  (`JoinedRowIsFoundWhateverTheOtherRowLooksLike`, `RenamedHeaderAfterARowWithoutALineEndEndsTheInput`).

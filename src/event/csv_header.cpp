@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "event/byte_search.h"
 #include "event/csv_cells.h"
 #include "event/event_parser.h"
 #include "event/marked_csv.h"
@@ -148,12 +149,19 @@ bool IsTimeCell(std::string_view cell) {
          ParseTimestamp(cell, absl::UTCTimeZone()).ok();
 }
 
-Status CheckNoAppendedHeader(std::string_view text) {
+Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
   const std::string normalized_text = NormalizeFieldName(text);
-  if (normalized_text.find(kFieldNames[kShipmentIdIndex]) == std::string::npos ||
-      normalized_text.find(kFieldNames[kEventTimeIndex]) == std::string::npos) {
-    return OkStatus();
+  const bool has_required_names =
+      normalized_text.find(kFieldNames[kShipmentIdIndex]) != std::string::npos &&
+      normalized_text.find(kFieldNames[kEventTimeIndex]) != std::string::npos;
+  // The row is malformed, so its quotes say nothing about its cells.
+  size_t name_count = 0;
+  for (size_t offset = 0; offset < text.size() && name_count < 2;) {
+    const size_t end = FindAnyByte(text, offset, header.delimiter, '"');
+    name_count += IsColumnName(text.substr(offset, end - offset), header);
+    offset = end + 1;
   }
+  if (!has_required_names && name_count < 2) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "the row {} contains a second CSV header; send each file separately",
                    QuoteText(text));

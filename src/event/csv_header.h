@@ -43,7 +43,7 @@ bool IsTimeCell(std::string_view cell);
 
 // Fails if the malformed row text contains a header, as when a file without a final line end is
 // concatenated with another.
-Status CheckNoAppendedHeader(std::string_view text);
+Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header);
 
 // Concatenated files have a header each. Returns whether the row text is one, and fails if its
 // columns differ from those of header, since the next rows would then fill the wrong fields.

@@ -1,6 +1,7 @@
 #include "event/joined_events.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "event/byte_search.h"
 #include "event/event_limits.h"
@@ -27,6 +28,16 @@ bool HasEventCells(std::string_view line, const CsvHeader& header, bool is_inner
     if (index >= header.time_index && IsTimeCell(cell)) return true;
   }
   return false;
+}
+
+size_t CountLineEnds(std::string_view text) {
+  size_t count = 0;
+  char previous = 0;
+  for (const char character : text) {
+    count += character == '\r' || (character == '\n' && previous != '\r');
+    previous = character;
+  }
+  return count;
 }
 
 // Returns the first character of the next token, or 0 at the end.
@@ -99,19 +110,26 @@ Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finde
                    text.empty() ? "oversized value" : "value");
 }
 
-Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header, bool is_header) {
-  size_t event_line_count = is_header ? 1 : 0;
-  for (size_t offset = 0; offset < text.size();) {
+Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header,
+                         std::span<const std::string_view> cells) {
+  std::optional<size_t> time_line_index;
+  if (!cells.empty()) {
+    time_line_index = 0;
+    for (const std::string_view cell : cells.first(header.time_index)) {
+      *time_line_index += CountLineEnds(cell);
+    }
+  }
+  for (size_t offset = 0, line_index = 0; offset < text.size(); ++line_index) {
     const size_t end = FindAnyByte(text, offset, '\n', '\r');
     const std::string_view line = text.substr(offset, end - offset);
     const bool is_inner_line = offset > 0 && end < text.size();
-    if (HasEventCells(line, header, is_inner_line) && (is_inner_line || ++event_line_count > 1)) {
+    if (line_index != time_line_index && HasEventCells(line, header, is_inner_line)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "a quoted cell extends into the row {}; look for a stray quote, or send "
                        "the event as JSON if that text belongs to the cell",
                        QuoteText(line));
     }
-    offset = end + 1;
+    offset = end + (text.substr(end).starts_with("\r\n") ? 2 : 1);
   }
   return OkStatus();
 }

@@ -2,6 +2,7 @@
 // One rejection would not account for them, so such a record ends the input.
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "common/status.h"
@@ -26,8 +27,9 @@ class InnerEventFinder {
 // text is a whole record, or empty if it was too large to keep.
 Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finder);
 
-// Fails if several lines of the record text each have the cells of an event. A header counts as
-// one such line.
-Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header, bool is_header);
+// Fails if a line of the record text has the cells of an event, other than the line with the
+// record's own time. cells are those of the record, or none if it is the header.
+Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header,
+                         std::span<const std::string_view> cells);
 
 }  // namespace waybill

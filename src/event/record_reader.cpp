@@ -129,7 +129,7 @@ StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
   ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_));
   csv_header_->line_count = record.line_count;
   if (record.line_count > 1) {
-    RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*is_header=*/true));
+    RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*cells=*/{}));
   }
   splitter_->SetCsvDelimiter(csv_header_->delimiter);
   return false;
@@ -146,14 +146,14 @@ StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
     ASSIGN_OR_RETURN(const bool is_header, IsRepeatedHeader(RemoveByteOrderMark(record.text),
                                                             csv_cells_.GetCells(), header));
     if (is_header) return false;
-    if (!csv_cells_error_.ok()) RETURN_IF_ERROR(CheckNoAppendedHeader(record.text));
+    if (!csv_cells_error_.ok()) RETURN_IF_ERROR(CheckNoAppendedHeader(record.text, header));
   }
   if (record.line_count == 1) return true;
   // A stray quote may have joined valid rows, which one rejection would not account for.
   RETURN_IF_ERROR(csv_cells_error_);
   // Waybill's own quotes are right, whatever text they enclose.
   if (header.marker_index) return true;
-  const Status status = CheckSingleCsvRow(record.text, header, /*is_header=*/false);
+  const Status status = CheckSingleCsvRow(record.text, header, csv_cells_.GetCells());
   if (!status.ok()) return record.AddLineCount(status);
   return true;
 }

@@ -300,6 +300,30 @@ TEST(CsvTest, HeaderAfterARowWithoutALineEndEndsTheInput) {
   }
 }
 
+TEST(CsvTest, RenamedHeaderAfterARowWithoutALineEndEndsTheInput) {
+  const std::string text =
+      "shipment_id,event_time,status,city\n"
+      "a,1772716680000,delivered,BonnTracking,event_time,city,status\nb,1772716680000,Kiel,lost\n";
+  EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("second CSV header"));
+}
+
+TEST(CsvTest, JoinedRowIsFoundWhateverTheOtherRowLooksLike) {
+  for (const char* const text : {
+           "shipment_id,event_time,street,note\na,1772716680000,\"Main St\nBonn\",\"fragile\n"
+           "b,1772716680000,Kiel,pipe 12\"\n",
+           "shipment_id,event_time,note\na,,\"fragile\r\nb,1772716680000,pipe 12\"\n",
+           "note,shipment_id,event_time\n\"fragile,a,1772716680000\npipe 12\",b,\n",
+       }) {
+    EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("stray quote")) << text;
+  }
+  // The line with the row's own time has the cells of an event too.
+  for (const char* const line_end : {"\n", "\r\n", "\r"}) {
+    const std::string text = fmt::format(
+        "street,shipment_id,event_time,note{0}\"a{0}{0}b\",c,1772716680000,\"d{0}e\"{0}", line_end);
+    EXPECT_THAT(ListIds(ParseBatch(text, kCsv)), ElementsAre("c"));
+  }
+}
+
 TEST(CsvTest, QuotedDelimiterDoesNotHideJoinedRows) {
   EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,city,event_time,note\n"
                                      "a,\"Bonn, DE\",1772716680000,\"fragile\n"
