@@ -8,3 +8,4 @@ Found by an independent model tester.
   `zone_info_source_factory`. Loading under another spelling of the path would have changed the zone's name.
 - **Cost.** It uses an extension point in one of Abseil's internal headers.
 - **Test.** `FailedOpenOfAZoneFileIsRetryable`.
+- **Regression.** `UTC` then needed a zone file. It is built in again (`test_utc_needs_no_zone_file`).

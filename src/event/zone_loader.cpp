@@ -75,6 +75,7 @@ StatusOr<std::string> ReadZoneFile(const std::string& name) {
 }  // namespace
 
 StatusOr<absl::TimeZone> LoadZoneFile(const std::string& name) {
+  if (name == "UTC") return absl::UTCTimeZone();  // It needs no file.
   static auto& mutex = *new std::mutex;
   static auto& loaded_zones = *new std::map<std::string, absl::TimeZone>;
   const std::lock_guard lock(mutex);

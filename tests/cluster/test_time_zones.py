@@ -149,3 +149,10 @@ def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
         return json.loads(api.post_events(events, timezone=ZONE).body).get("inserted")
 
     wait_until(insert_new_events, "a write of local times to the other shard")
+
+
+def test_utc_needs_no_zone_file(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1, environment={"TZDIR": tmp_path / "absent"})
+    api = new_cluster.get_api()
+    api.save_events([make_event("a") | {"event_time": "2026-07-15T00:30:00"}], timezone="UTC")
+    assert api.get_timeline("a")["events"][0]["event_time"].startswith("2026-07-15T00:30:00")
