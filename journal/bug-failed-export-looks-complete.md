@@ -11,3 +11,8 @@ Found by an independent model tester.
 - **Cost.** The last line of a page is complete only with the next page. An older node still has the bug.
 - **Tests.** `NeverEndsAFailedExportNormally`, `ExportThatFailsBeforeItsFirstLineIsAnErrorResponse`,
   `ExportStreamTest`, `StopsAStreamWithoutOutputWhenTheClientDisconnects`.
+- **Second tester.** A crash breaks the stream at any byte, also at a line end (2 of 342 exports). With
+  `Waybill-Progress` the body now has an end byte, which the command requires. Without that header, nothing
+  in the documented body can show such a break behind an HTTP/1.0 proxy. The command also gave up at once after 30 s without a
+  match; its timeout now starts at the first failure (`ResumesAfterACompleteResponseWithoutTheEndByte`,
+  `ResumesAfterALongScanWithoutAMatch`).

@@ -24,9 +24,10 @@ inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonM
 // The User-Agent of the waybill commands.
 inline constexpr std::string_view kCommandUserAgent = "waybill";
 // With this request header, a streamed body has kProgressByte at its start and at any position at
-// which the node is busy without output, and always ends with a line feed.
+// which the node is busy without output, and kEndByte at its end.
 inline constexpr std::string_view kProgressHeaderName = "Waybill-Progress";
-inline constexpr char kProgressByte = '\t';  // The JSON that a node writes has none.
+inline constexpr char kProgressByte = '\t';  // The JSON that a node writes has neither.
+inline constexpr char kEndByte = '\r';
 
 // A connection reuses one, so that its strings are allocated once. A missing header is empty, and
 // the values of a repeated header are joined by commas.

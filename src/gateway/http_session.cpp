@@ -285,7 +285,8 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
       co_return false;
     }
     if (!chunk->has_value()) {
-      QueueChunk(withheld_bytes.empty() && request_.accepts_progress ? "\n" : withheld_bytes);
+      if (request_.accepts_progress) withheld_bytes += kEndByte;
+      QueueChunk(withheld_bytes);
       if (is_chunked) connection_->SendBytes("0\r\n\r\n");
       if (!co_await WaitForSendQueue(0)) co_return false;
       connection_->SetResetOnClose(false);

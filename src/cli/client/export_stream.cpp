@@ -1,6 +1,7 @@
 #include "cli/client/export_stream.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "event/event_limits.h"
 #include "gateway/cursor.h"
@@ -19,7 +20,13 @@ class LineSplitter {
       : on_lines_(std::move(on_lines)) {}
 
   Status AddBytes(std::string_view bytes) {
-    if (!bytes.empty()) is_within_line_ = !bytes.ends_with('\n');
+    if (bytes.empty()) return OkStatus();
+    // An older release sends neither byte.
+    if (!std::exchange(has_started_, true)) needs_end_byte_ = bytes.starts_with(kProgressByte);
+    if (bytes.ends_with(kEndByte)) {
+      needs_end_byte_ = false;
+      bytes.remove_suffix(1);
+    }
     for (size_t index = 0; (index = bytes.find(kProgressByte)) != std::string_view::npos;) {
       RETURN_IF_ERROR(AddText(bytes.substr(0, index)));
       bytes.remove_prefix(index + 1);
@@ -27,10 +34,12 @@ class LineSplitter {
     return AddText(bytes);
   }
 
-  // Returns whether there was an incomplete line.
-  bool DiscardIncompleteLine() {
+  // Discards an incomplete line, and returns whether the stream was complete.
+  bool FinishStream() {
+    const bool is_complete = pending_.empty() && !needs_end_byte_;
     pending_.clear();
-    return std::exchange(is_within_line_, false);
+    has_started_ = needs_end_byte_ = false;
+    return is_complete;
   }
 
   uint64_t GetLineCount() const { return line_count_; }
@@ -38,7 +47,6 @@ class LineSplitter {
 
  private:
   Status AddText(std::string_view bytes) {
-    if (pending_.empty() && bytes == "\n") return OkStatus();  // It ends an empty result.
     const size_t last_newline = bytes.rfind('\n');
     if (last_newline != std::string_view::npos) {
       pending_ += bytes.substr(0, last_newline + 1);
@@ -60,7 +68,8 @@ class LineSplitter {
   std::string pending_;
   std::string last_line_;
   uint64_t line_count_ = 0;
-  bool is_within_line_ = false;
+  bool has_started_ = false;
+  bool needs_end_byte_ = false;
 };
 
 Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineSplitter& splitter) {
@@ -74,9 +83,9 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
       .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); },
       .accepts_progress = true};
   const Status status = (co_await client.FetchBody(std::move(request))).status();
-  if (splitter.DiscardIncompleteLine() && status.ok()) {
+  if (!splitter.FinishStream() && status.ok()) {
     // A proxy may turn a broken stream into a complete response.
-    co_return absl::UnavailableError("the response has ended, but its last line is incomplete");
+    co_return absl::UnavailableError("the response has ended, but its body is incomplete");
   }
   co_return status;
 }
@@ -85,14 +94,15 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
 
 Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions options) {
   LineSplitter splitter(std::move(options.on_lines));
-  TimePoint progress_time = clock.GetTime();
+  // The first failure since the last line. A scan without a match may have taken long before it.
+  std::optional<TimePoint> failure_time;
   while (true) {
     const uint64_t previous_line_count = splitter.GetLineCount();
     const Status status = co_await ReceiveStream(client, options.read, splitter);
     if (status.ok()) co_return status;
     const TimePoint now = clock.GetTime();
-    if (splitter.GetLineCount() > previous_line_count) progress_time = now;
-    if (!IsRetryable(status) || now - progress_time >= options.progress_timeout) {
+    if (!failure_time || splitter.GetLineCount() > previous_line_count) failure_time = now;
+    if (!IsRetryable(status) || now - *failure_time >= options.progress_timeout) {
       co_return AddContext(
           status, fmt::format("the export failed after {} events", splitter.GetLineCount()));
     }

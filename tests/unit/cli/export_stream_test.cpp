@@ -62,6 +62,7 @@ class ExportStreamTest : public testing::Test {
       if (request.target.ends_with(*ComputeExportCursor(MakeLine(index)))) first_index = index + 1;
     }
     const std::string lines = MakeLines(first_index);
+    if (first_response_) co_return *std::exchange(first_response_, std::nullopt);
     co_return ServerResponse{.stream = std::make_unique<TextStream>(
                                  node_.clock, lines.substr(0, max_body_size_),
                                  lines.size() > max_body_size_ ? cut_status_ : OkStatus(),
@@ -86,6 +87,7 @@ class ExportStreamTest : public testing::Test {
   World world_;
   Runtime& node_ = world_.AddProcess("node").GetRuntime();
   HttpServer server_{node_, std::bind_front(&ExportStreamTest::HandleRequest, this)};
+  std::optional<ServerResponse> first_response_;
   size_t max_body_size_ = 0;
   size_t empty_chunk_count_ = 0;
   Status cut_status_ = absl::UnavailableError("no quorum");
@@ -113,6 +115,24 @@ TEST_F(ExportStreamTest, ResumesAfterACompleteResponseThatEndsWithinALine) {
   EXPECT_EQ(RunExport(), OkStatus());
   EXPECT_EQ(received_, MakeLines(0));
   EXPECT_EQ(resume_count_, kLineCount - 1);
+}
+
+// As from a proxy that hides the crash of a node.
+TEST_F(ExportStreamTest, ResumesAfterACompleteResponseWithoutTheEndByte) {
+  max_body_size_ = SIZE_MAX;
+  first_response_ = ServerResponse{.body = kProgressByte + MakeLine(0) + '\n'};
+  EXPECT_EQ(RunExport(), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 1);
+}
+
+TEST_F(ExportStreamTest, ResumesAfterALongScanWithoutAMatch) {
+  max_body_size_ = SIZE_MAX;
+  first_response_ =
+      ServerResponse{.stream = std::make_unique<TextStream>(node_.clock, "", cut_status_, 300)};
+  EXPECT_EQ(RunExport(), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 1);
 }
 
 TEST_F(ExportStreamTest, OutlastsScansThatAreLongerThanTheTimeout) {

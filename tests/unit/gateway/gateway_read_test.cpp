@@ -181,7 +181,7 @@ TEST_F(GatewayTest, ExportThatFailsBeforeItsFirstLineIsAnErrorResponse) {
   EXPECT_THAT(GetErrorMessage(SendGet("/v1/export"), 503), HasSubstr("no quorum"));
   store_.unavailable_range.reset();
   EXPECT_EQ(SendGet("/v1/export").body(), "");
-  EXPECT_EQ(SendGet("/v1/export", "Waybill-Progress: 1\r\n").body(), "\t\n");
+  EXPECT_EQ(SendGet("/v1/export", "Waybill-Progress: 1\r\n").body(), "\t\r");
 }
 
 TEST_F(GatewayTest, LimitsConcurrentExports) {
