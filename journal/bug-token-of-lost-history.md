@@ -14,6 +14,9 @@ coordinator keeps its own confirmation, which an insert into the shard or its re
 those runs, skips the check. In cluster version 1, an idle shard with two absent replicas also stops serving
 when a restarted coordinator takes over.
 
+**Open.** A second tester got a 200 while the restored log was still below the token's index. An agreement of the
+replicas covers any such index, and comes first if the coordinator is slow or absent.
+
 **No fix.** A read without a token still misses such a write. Two histories leave the same disks: the
 part's commit was lost with etcd, or it never arrived. Only a sync after each commit would tell them apart,
 and it would double the syncs of a write. `recover --force` brings the events back.

@@ -95,6 +95,7 @@ bool IsWaitingForWitnesses(const ClusterHealth& health, const ShardHealth& shard
 void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   ShardGroup restoring;
   ShardGroup unconfirmed;
+  bool can_recover = true;  // A restore needs two holders for each commit.
   ShardGroup unwritable;
   ShardGroup incomplete;
   ShardGroup unmergeable;
@@ -103,6 +104,10 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
       restoring.AddShard(shard);
     } else if (IsWaitingForWitnesses(health, shard)) {
       unconfirmed.AddShard(shard);
+      can_recover &= std::ranges::count_if(shard.replicas, [](const ReplicaHealth& replica) {
+                       return replica.assignment->state() != proto::REPLICA_STATE_SEEDING &&
+                              replica.node->status->is_up();
+                     }) > 1;
     } else if (!shard.is_writable && !shard.is_blocked_by_merges && health.CanAppend()) {
       unwritable.AddShard(shard);
     }
@@ -134,9 +139,13 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
          FormatShardIds(unconfirmed.ids) +
              ": the coordinators have restarted, so all but one replica must confirm that etcd is "
              "not an old copy. Any two may be the only holders of a write.",
-         fmt::format("Start {}, with an empty data directory where the disk is lost. If that is "
-                     "impossible, run `waybill recover --force --allow-data-loss`.",
-                     names.empty() ? "the other replicas" : FormatNames(names))});
+         fmt::format(
+             "Start {}. Where a disk or a machine is lost, start the node under its old name with "
+             "an empty data directory.{}",
+             names.empty() ? "the other replicas" : FormatNames(names),
+             can_recover
+                 ? " If that is impossible, run `waybill recover --force --allow-data-loss`."
+                 : "")});
   }
   if (!unwritable.ids.empty()) {
     problems.push_back({"shard_unwritable", Severity::kOutage,

@@ -6,6 +6,7 @@ import pytest
 
 from harness.api import build_timeline_path
 from harness.commands import BINARY_PATH
+from harness.disk_faults import flip_bit
 from harness.etcd import erase_etcd, send_request
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
@@ -93,3 +94,32 @@ def test_forked_etcd_member_answers_no_request(cluster, members, tmp_path):
         return RELAUNCH_MESSAGE in cluster.read_log("etcd-0")
 
     wait_until(has_stopped, "a new launch plan")
+
+
+@mark_known_issue("an agreement of the replicas covers any index beyond the one that they know")
+def test_token_beyond_a_restored_log_is_refused_without_a_coordinator(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    events, token = lose_write_without_a_witness(cluster)
+    # As if the lost history had been longer, so that the restored log is still below the token.
+    token = f"{token[:16]}{int(token[16:32], 16) + 1_000_000:016x}{token[32:]}"
+    cluster.kill_processes(*cluster.list_processes("coordinator"))
+    path = build_timeline_path(events[0]["shipment_id"])
+    assert cluster.get_api().send_request("GET", path, token=token).status_code != 200
+
+
+@mark_known_issue("release 1 cannot verify its copy, which therefore counts as intact")
+def test_recover_notices_a_damaged_part_beside_a_release_1_node(new_cluster):
+    cluster = new_cluster
+    start_release_1_cluster(cluster, "--shards", 1)
+    _, paths = save_merged_part(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name, path in zip(NODE_NAMES, paths, strict=True):
+        flip_bit(path, 100)
+        # A restore of the merge's inputs would read the part.
+        for segment_path in cluster.get_data_directory(name).glob("segments/*"):
+            segment_path.write_bytes(bytes(segment_path.stat().st_size))
+    erase_etcd(cluster)
+    cluster.start_processes(NODE_NAMES[0])
+    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
+    cluster.run_command("recover", expected_exit_code=1)

@@ -129,6 +129,20 @@ def test_status_names_the_remedies_for_a_shard_without_enough_witnesses(cluster,
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
+def test_status_does_not_advise_a_recovery_from_one_replica(cluster):
+    events = make_batch(100)
+    with cluster.pause_processes("node-2"):
+        cluster.get_api().save_events(events)
+    cluster.kill_processes("node-1", "node-2", *CONTROL_NAMES[3:])
+    cluster.start_processes(*CONTROL_NAMES[3:])
+    problem = wait_until(lambda: get_problems(cluster).get("shard_unconfirmed"), "the problem")
+    assert "empty data directory" in problem["remedy"] and "recover" not in problem["remedy"]
+    for name in ("node-1", "node-2"):
+        disk_faults.wipe_directory(cluster.get_data_directory(name))
+    cluster.bring_up()
+    assert_stored_once(cluster.get_api().export_events(), events)
+
+
 def test_recover_notices_an_emptied_holder_beside_an_old_copy(cluster, tmp_path):
     events = make_batch(200)
     cluster.get_api().save_events(events[:100])
