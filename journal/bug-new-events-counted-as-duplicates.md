@@ -17,4 +17,5 @@ Found by an independent model tester.
   (`SplitAndMergeKeepOneCopyOfEachReceipt`).
 - **One commit group.** A later tester found that a repetition could join its first attempt's group, and so find no
   stored row. Every request that inserts nothing now looks for its receipt.
+- **Still open.** A seeded replica gets no earlier receipts, and a split's receipt is not fetched if one half fails.
 - **Test.** `WriteCountTest`, `RepeatedWriteCountTest`.
