@@ -19,3 +19,8 @@
   (`ExtraReplicaDoesNotLetOneRackAcknowledge`, `SlowRacksHoldEveryPartWhenTheFastOneIsLost`). Failed heartbeats on
   congested links waived it too. A peer now counts until it has been silent for 3 s, which writes wait if
   both other racks crash (`RacksWhoseHeartbeatsTimeOutStillCount`).
+- **Regressions of that:** A writer that heard the other racks but could not call them kept its role, and
+  failed every write. It now announces that it cannot commit
+  (`test_writer_that_can_call_only_its_own_rack_gives_up_its_role`). A restarted rack took the others for silent
+  at once (`RestartedRackWaitsForTheSlowOthers`). A leaving replica counted as the extra one, which stalled
+  a drain on two racks beside a slow disk.

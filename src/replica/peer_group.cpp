@@ -90,9 +90,8 @@ bool PeerGroup::ShouldSendParts(const Peer& peer) const {
 }
 
 bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
-  const auto peer_count = std::ranges::count_if(
-      peers_, [](const Peer* peer) { return peer->state != proto::REPLICA_STATE_SEEDING; });
-  if (size_t(peer_count) < kReplicasPerShard) return false;
+  const size_t active_count = std::ranges::count(peers_, proto::REPLICA_STATE_ACTIVE, &Peer::state);
+  if (active_count + (state_.IsActive() ? 1 : 0) <= kReplicasPerShard) return false;
   std::set<std::string_view> holder_racks;
   std::set<std::string_view> usable_racks;
   const auto add_replica = [&](NodeId node_id, ReplicaId replica_id, bool is_usable) {
@@ -106,9 +105,12 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
               state_.IsActive() && !context_.is_disk_failed);
   for (const Peer* peer : peers_) {
     // On a congested link calls time out, although messages keep arriving.
-    const bool is_heard = peer->state == proto::REPLICA_STATE_ACTIVE && peer->is_caught_up &&
-                          peer->health != proto::HEALTH_LEAVING &&
-                          peer->message_time > context_.GetTime() - kRackOutageDelay;
+    // The silence of a peer without any message counts from this replica's start.
+    const bool has_message = peer->message_time != TimePoint::min();
+    const bool is_heard =
+        peer->state == proto::REPLICA_STATE_ACTIVE && (peer->is_caught_up || !has_message) &&
+        peer->health != proto::HEALTH_LEAVING &&
+        std::max(peer->message_time, start_time_) > context_.GetTime() - kRackOutageDelay;
     add_replica(peer->node_id, peer->replica_id,
                 (IsUsable(*peer) || is_heard) && !peer->has_failed_disk);
   }
@@ -133,6 +135,13 @@ Status PeerGroup::CheckCanCommit() const {
   if (!HasWriteQuorum(replica_count)) {
     return MakeError(StatusCode::kUnavailable, "shard {} has no quorum: {} of {} replicas is ready",
                      shard_id, replica_count, assignment_order_.size());
+  }
+  // A replica in another rack may still be able to commit.
+  if (std::ranges::all_of(peers_, [this](const Peer* peer) {
+        return !IsUsable(*peer) || NeedsAnotherRackBeside(*peer);
+      })) {
+    return MakeError(StatusCode::kUnavailable,
+                     "shard {} has no quorum: no replica in a second rack is ready", shard_id);
   }
   const Status& cause =
       context_.GetTime() < suspension_end_ ? suspension_cause_ : session_.GetLastError();

@@ -175,7 +175,8 @@ class PeerGroup {
   bool is_committing_ = false;
   bool is_taking_over_ = false;
   bool is_stopping_ = false;
-  Standing standing_;     // As announced to the peers.
+  Standing standing_;  // As announced to the peers.
+  TimePoint start_time_ = context_.GetTime();
   TimePoint unfit_time_;  // When it last was not healthy, or could not commit.
   uint64_t sequence_ = 0;
 

@@ -71,27 +71,28 @@ def test_follower_with_a_hung_merge_is_reported_and_stops_on_a_signal(
     wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
 
 
+def wait_for_cut_etcd_link(cluster, third_name):
+    def is_reported():
+        problems = get_problems(cluster)
+        # If the leadership moves to one end of the link, the other is reported as down instead.
+        return "etcd members" in str(problems.get("link_down")) or "etcd_member_down" in problems
+
+    wait_until(is_reported, "the report of the cut link")
+    wait_until(lambda: "etcd" in get_stop_refusal(cluster, third_name), "a refusal for etcd")
+
+
 def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
     cluster = isolated_cluster
     leader_name = EtcdMembers(cluster).find_leader()
     first_name, second_name = sorted(cluster.list_processes("etcd").keys() - {leader_name})
     with cluster.network.partition_two_way([first_name], [second_name]):
-        # If the leadership moves to one of the two, the other is reported as down instead.
-        deadline = time.monotonic() + 30
-        wait_until(
-            lambda: (
-                "reach each other" in str(get_problems(cluster).get("link_down"))
-                or time.monotonic() > deadline
-            ),
-            "the report of the cut link",
-        )
-        assert not cluster.get_status()["healthy"]
-        get_stop_refusal(cluster, leader_name)
+        wait_for_cut_etcd_link(cluster, leader_name)
         with cluster.pause_processes(first_name):
-            time.sleep(4)  # Long enough for it to count as down.
+            wait_until(lambda: "etcd_member_down" in get_problems(cluster), "a member that is down")
         deadline = time.monotonic() + 4
         while time.monotonic() < deadline:
             get_stop_refusal(cluster, leader_name)
+        wait_for_cut_etcd_link(cluster, leader_name)
     wait_until_safe_to_stop(cluster, leader_name)
 
 
@@ -101,16 +102,7 @@ def test_etcd_link_that_only_one_end_calls_inactive_is_not_relied_on(isolated_cl
     first_name, second_name = sorted(cluster.list_processes("etcd").keys() - {leader_name})
     # The first member accepts each new stream, so it never notices that its messages are lost.
     with cluster.network.drop_replies([first_name], [second_name]):
-        # If the leadership moves to one of the two, the other may be reported as down instead.
-        deadline = time.monotonic() + 30
-        wait_until(
-            lambda: (
-                "reach each other" in str(get_problems(cluster).get("link_down"))
-                or time.monotonic() > deadline
-            ),
-            "the report of the link",
-        )
-        get_stop_refusal(cluster, leader_name)
+        wait_for_cut_etcd_link(cluster, leader_name)
     wait_until_safe_to_stop(cluster, leader_name)
 
 
@@ -167,3 +159,12 @@ def test_last_copy_on_a_read_only_disk_is_backed_up(faulty_cluster, failing_io, 
     failing_io.start_failures("open", "EROFS", "*/node-0/data/staging/*")
     wait_until(lambda: {"disk_failed", "node_down"} <= get_problems(cluster).keys(), "both faults")
     assert run_operation(cluster, "backup", tmp_path / "backup")["backup"]["events"] == len(events)
+
+
+def test_writer_that_can_call_only_its_own_rack_gives_up_its_role(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1, "--spare-nodes=1") as cluster:
+        run_operation(cluster, "replica", "add", "--shard", 1, "--node", "node-3")
+        api = cluster.get_api("node-1")
+        api.save_events(make_batch(1))
+        with cluster.network.block_connections(["node-0", "node-3"], ["node-1", "node-2"]):
+            api.save_events(make_batch(1))

@@ -102,6 +102,21 @@ TEST_P(RackQuorumTest, RacksWhoseHeartbeatsTimeOutStillCount) {
   EXPECT_TRUE(world_.RunTask(WriteEvents(*replicas[0])));
 }
 
+TEST_P(RackQuorumTest, RestartedRackWaitsForTheSlowOthers) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  ASSERT_EQ(AddReplicaBeside(*replicas[0]), OkStatus());
+  StopLoad();
+  for (Server* node : {replicas[0], &GetRackPeer(*replicas[0])}) StopServer(*node);
+  for (const int index : {1, 2}) replicas[index]->process.SetSlowness({.send_delay = 1h});
+  const TimePoint start_time = cluster_.GetClientClock().GetTime();
+  for (Server* node : {replicas[0], &GetRackPeer(*replicas[0])}) StartServer(*node);
+  for (int count = 0; count < 200 && !world_.RunTask(WriteEvents(*replicas[0])); ++count) {
+    RunFor(100ms);
+  }
+  EXPECT_GE(cluster_.GetClientClock().GetTime() - start_time, 3s);
+  EXPECT_TRUE(world_.RunTask(WriteEvents(*replicas[0])));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
