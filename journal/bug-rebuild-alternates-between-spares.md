@@ -7,5 +7,7 @@
   the evidence against its target.
 - **Fix:** The appender remembers each run of a node that was lost, until no node is lost and no
   operation runs. Such a node is the last choice as a target.
+- **Second tester:** If the third spare had been lost too, all three tied. The one whose loss is the oldest now
+  comes first.
 - **Cost:** Each unreachable spare still costs one `rebuild_delay`, and again after a takeover.
 - **Tests:** `test_rebuild_passes_over_two_spares_that_reach_no_replica`.

@@ -12,6 +12,7 @@
 #include "manifest/shard_metadata.h"
 #include "manifest/topology.h"
 #include "proto/coordinator.pb.h"
+#include "runtime/clock.h"
 
 namespace waybill {
 
@@ -38,6 +39,8 @@ struct NodeView {
   // Set if it sends heartbeats but cannot hold a replica.
   std::string_view fault;
   bool may_be_unreachable = false;  // It is the last choice as a target.
+  // When it was last lost. The earliest is preferred as a target, so each gets its turn.
+  TimePoint loss_time = TimePoint::min();
   // Down and not expected back, according to the OutageMonitor.
   bool is_lost = false;
   bool is_drained = false;

@@ -80,9 +80,8 @@ ClusterView OperationDriver::MakeView() const {
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
     if (heartbeat != nullptr) view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
-    const auto lost = run_.lost_incarnations.find(id);
-    view.nodes[id].may_be_unreachable |= lost != run_.lost_incarnations.end() &&
-                                         lost->second == view.nodes[id].process->incarnation();
+    const auto loss = run_.loss_times.find({id, view.nodes[id].process->incarnation()});
+    if (loss != run_.loss_times.end()) view.nodes[id].loss_time = loss->second;
   }
   return view;
 }
@@ -120,9 +119,10 @@ Task<> OperationDriver::RunLoop() {
 
 void OperationDriver::RecordLostNodes() {
   const std::vector<NodeId>& ids = run_.outage_monitor.GetLostNodeIds();
-  if (ids.empty() && !HasUnfinishedOperations()) run_.lost_incarnations.clear();
+  if (ids.empty() && !HasUnfinishedOperations()) run_.loss_times.clear();
   for (const NodeId id : ids) {
-    run_.lost_incarnations[id] = state_.GetTopology()->FindProcess(id)->incarnation();
+    const LogIndex incarnation = state_.GetTopology()->FindProcess(id)->incarnation();
+    run_.loss_times[{id, incarnation}] = runtime_.clock.GetTime();
   }
 }
 

@@ -43,9 +43,9 @@ class OperationDriver {
   struct RunState {
     uint64_t history_id = 0;
     OutageMonitor outage_monitor;
-    // The incarnations of the nodes that have been lost since the last idle time. A target's
-    // evidence of failed links disappears with the rollback of its move.
-    std::map<NodeId, LogIndex> lost_incarnations;
+    // When each node and incarnation was last lost, since the last idle time. A target's evidence
+    // of failed links disappears with the rollback of its move.
+    std::map<std::pair<NodeId, LogIndex>, TimePoint> loss_times;
     ProgressTracker progress_tracker;
     TimePoint next_observation_time = TimePoint::min();
     TimePoint next_replan_time = TimePoint::min();
