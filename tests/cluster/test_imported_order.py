@@ -33,7 +33,14 @@ def directory(tmp_path_factory):
         source.bring_up("--shards", 1)
         for batch in BATCHES:
             source.get_api().save_events(batch)
-        wait_until(lambda: all(part["level"] > 0 for part in source.list_parts(0)), "the merge")
+
+        def is_merged():
+            insert_part_count = [part["level"] for part in source.list_parts(0)].count(0)
+            if insert_part_count == 1:  # A single insert part is not merged.
+                source.get_api().save_events([make_event(make_shipment_id(), TIME_INDEX)])
+            return insert_part_count == 0
+
+        wait_until(is_merged, "the merge")
         run_operation(source, "backup", root / "small")
         save_bulk_events(source)
         run_operation(source, "backup", root / "large")

@@ -2,13 +2,12 @@
 
 import datetime
 
-import pytest
-
 from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill
 from harness.disk_faults import flip_bit
 from harness.events import make_event, make_shipment_id
+from harness.known_issues import mark_known_issue
 from harness.operations import (
     limit_transfers,
     run_operation,
@@ -21,9 +20,7 @@ from harness.upgrades import start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
 
-@pytest.mark.xfail(
-    reason="no upgraded process takes part in the backup", strict=False, raises=AssertionError
-)
+@mark_known_issue("no upgraded process takes part in the backup")
 def test_backup_by_release_1_nodes_does_not_reuse_a_damaged_part(new_cluster, tmp_path):
     cluster, directory = new_cluster, tmp_path / "backups"
     start_release_1_cluster(cluster, "--shards", 1)
@@ -35,11 +32,7 @@ def test_backup_by_release_1_nodes_does_not_reuse_a_damaged_part(new_cluster, tm
     run_waybill("backup", "verify", directory)
 
 
-@pytest.mark.xfail(
-    reason="no upgraded process takes part in the backup",
-    strict=False,
-    raises=AssertionError,
-)
+@mark_known_issue("no upgraded process takes part in the backup")
 def test_backup_under_a_release_2_coordinator_has_expiring_events(new_cluster, tmp_path):
     cluster, node_names = new_cluster, ["node-0", "node-1", "node-2"]
     start_release_cluster(cluster, 2, "--shards", 1)
@@ -54,9 +47,7 @@ def test_backup_under_a_release_2_coordinator_has_expiring_events(new_cluster, t
     assert wait_for_operation(cluster, operation_id)["backup"]["events"] == 200
 
 
-@pytest.mark.xfail(
-    reason="too few order versions are free between them", strict=False, raises=AssertionError
-)
+@mark_known_issue("too few order versions are free between them")
 def test_restore_orders_many_events_between_two_of_one_batch(cluster, tmp_path):
     shipment_ids = [make_shipment_id() for _ in range(20)]
     statuses = [f"step-{index}" for index in range(12)]

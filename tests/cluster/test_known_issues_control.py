@@ -2,23 +2,18 @@
 
 import json
 
-import pytest
-
 from harness.api import build_timeline_path
 from harness.commands import BINARY_PATH
 from harness.disk_faults import flip_bit
 from harness.etcd import erase_etcd, send_request
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
+from harness.known_issues import mark_known_issue
 from harness.log_rollback import lose_write_without_a_witness
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
 from harness.upgrades import start_release_1_cluster
 from harness.waiting import wait_until
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
 
 
 @mark_known_issue("nothing shows that the absent member did not commit the writer's last part")

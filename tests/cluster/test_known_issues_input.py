@@ -6,17 +6,12 @@ import shutil
 import subprocess
 import unittest.mock
 
-import pytest
-
 from harness.api import build_timeline_path, retry_request
 from harness.commands import run_waybill
 from harness.events import make_event
+from harness.known_issues import mark_known_issue
 from harness.upgrades import start_release_1_cluster
 from harness.waiting import wait_until
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
 
 
 @mark_known_issue("a row stores only the UTC time, so the two events differ")

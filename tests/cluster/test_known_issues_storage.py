@@ -2,13 +2,8 @@
 
 import os
 
-import pytest
-
+from harness.known_issues import mark_known_issue
 from harness.waiting import wait_until
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
 
 
 @mark_known_issue("the segment may have acknowledged events, and cannot be quarantined")

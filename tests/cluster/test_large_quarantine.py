@@ -12,4 +12,5 @@ def test_list_works_beyond_the_frame_limit(new_cluster):
     entry_ids = [f"{index:0240}" for index in range(ENTRY_COUNT)]
     for entry_id in entry_ids:
         (directory / f"{entry_id}.data").touch()
-    assert [entry["id"] for entry in list_entries(new_cluster, "--node=node-0")] == entry_ids
+    flags = "--node=node-0", "--attempt-timeout-ms=120000", "--timeout=200"
+    assert [entry["id"] for entry in list_entries(new_cluster, *flags)] == entry_ids

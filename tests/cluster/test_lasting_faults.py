@@ -72,6 +72,9 @@ def test_follower_with_a_hung_merge_is_reported_and_stops_on_a_signal(
 
 
 def wait_for_cut_etcd_link(cluster, third_name):
+    # etcd notices a silent link after 5 s. An earlier report has another cause, and may end.
+    time.sleep(10)
+
     def is_reported():
         problems = get_problems(cluster)
         # If the leadership moves to one end of the link, the other is reported as down instead.
@@ -106,13 +109,17 @@ def test_etcd_link_that_only_one_end_calls_inactive_is_not_relied_on(isolated_cl
     wait_until_safe_to_stop(cluster, leader_name)
 
 
-def test_rebuild_passes_over_two_spares_that_reach_no_replica(tmp_path):
+@pytest.mark.parametrize("was_third_lost", [False, True])
+def test_rebuild_passes_over_two_spares_that_reach_no_replica(tmp_path, was_third_lost):
     with start_isolated_cluster(tmp_path / "cluster", 1, "--spare-nodes=6") as cluster:
         name = add_node(cluster, "rack-0")  # Among equal nodes, the newest is the last choice.
         cluster.get_api().save_events(make_batch(100))
         set_settings(cluster, rebuild_delay="3s")
         with cluster.network.partition_two_way(["node-3", "node-6"], NODE_NAMES):
             cluster.kill_processes("node-0")
+            if was_third_lost:
+                with cluster.pause_processes(name):
+                    time.sleep(8)  # Longer than the rebuild delay.
             wait_until(
                 lambda: sorted(cluster.list_replica_nodes(0)) == ["node-1", "node-2", name],
                 f"the rebuild on {name}",
