@@ -353,7 +353,9 @@ def test_keys_survive_restarts_and_the_loss_of_etcd(cluster):
     assert get_status_code(empty_api, None) == get_status_code(empty_api, kept_key["key"]) == 503
 
     cluster.start_processes(*cluster.list_processes())
-    cluster.run_command("recover")
+    # The restarted replicas cannot show that the emptied one held nothing newer.
+    assert "node-2 was emptied" in cluster.run_command("recover", expected_exit_code=1).stderr
+    cluster.run_command("recover", "--allow-absent")
     cluster.wait_until_healthy()
     for name in NODE_NAMES:
         check_keys(name)
