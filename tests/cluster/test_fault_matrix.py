@@ -63,20 +63,12 @@ SAMPLE_CASES = [
     ("full_disk", "spare"),
     ("cut_link", "control_host"),
 ]
-KNOWN_ISSUE_MARKS = {
-    ("cut_link", "control_host"): pytest.mark.xfail(
-        reason="see test_replacement_ignores_the_status_of_the_cut_off_host",
-        strict=False,
-        raises=AssertionError,
-    )
-}
 
 
 def pytest_generate_tests(metafunc):
     is_full = metafunc.config.getoption("--full-fault-matrix")
     cases = list(itertools.product(NODE_PROBLEM_KINDS, ROLES)) if is_full else SAMPLE_CASES
-    parameters = [pytest.param(*case, marks=KNOWN_ISSUE_MARKS.get(case, ())) for case in cases]
-    metafunc.parametrize(("fault", "role"), parameters)
+    metafunc.parametrize(("fault", "role"), cases)
 
 
 class MatrixCluster(IsolatedCluster):

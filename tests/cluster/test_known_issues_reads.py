@@ -1,4 +1,4 @@
-"""Known bugs of reads and of routing."""
+"""Known bugs of reads."""
 
 import contextlib
 import json
@@ -8,12 +8,11 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.api import NDJSON_CONTENT_TYPE, build_timeline_path
 from harness.checker import BOUNDED_STALENESS_SECONDS
-from harness.commands import run_waybill, start_waybill
+from harness.commands import run_waybill
 from harness.events import encode_ndjson, make_batch
+from harness.known_issues import mark_known_issue
 from harness.operations import (
     STALLING_TRANSFER_RATE,
     get_operation,
@@ -23,10 +22,6 @@ from harness.operations import (
 )
 from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
 
 
 @mark_known_issue("the restarted replica cannot rule out that the seed was promoted")
@@ -86,18 +81,3 @@ def test_new_events_are_not_duplicates_after_their_shard_has_moved(isolated_clus
             os.kill(pid, signal.SIGCONT)
         counts = json.loads(connection.getresponse().read())
     assert counts.get("duplicates", 0) == 0, counts
-
-
-@mark_known_issue("the command keeps asking the old coordinator, which answers from its memory")
-def test_replacement_ignores_the_status_of_the_cut_off_host(isolated_cluster, tmp_path):
-    cluster, names = isolated_cluster, ["coordinator-0", "etcd-0"]
-    # The command asks coordinator-0 first, which must have been the appender.
-    cluster.kill_processes("coordinator-1", "coordinator-2")
-    cluster.get_api().save_events(make_batch(1))
-    cluster.start_processes("coordinator-1", "coordinator-2")
-    cluster.wait_until_healthy()
-    arguments = ("coordinator", "replace", names[0], "coordinator-3", "--dir", cluster.directory)
-    with cluster.network.partition_two_way(names, cluster.list_processes().keys() - names):
-        cluster.get_api().save_events(make_batch(1))
-        with start_waybill(tmp_path / "replace", *arguments) as command:
-            wait_until(lambda: command.process.poll() == 0, "the end of the replacement", 20)

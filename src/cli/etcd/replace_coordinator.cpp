@@ -176,7 +176,17 @@ class Replacer {
 
   Task<StatusOr<proto::ClusterStatusResponse>> FetchStatus() {
     auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
-    if (status.ok()) coordinators_.UpdateAddresses(status->topology());
+    if (!status.ok()) co_return status;
+    coordinators_.UpdateAddresses(status->topology());
+    if (status->coordinator_error().empty()) co_return status;
+    // A coordinator that is cut off from etcd answers from its memory, and stays the preferred one.
+    constexpr Duration kStatusTimeout = 2s;
+    for (const proto::Process& process : status->topology().processes()) {
+      if (process.role() != proto::ROLE_COORDINATOR) continue;
+      auto other =
+          co_await rpc_.Call(kClusterStatusMethod, {process.rpc_address()}, {}, kStatusTimeout);
+      if (other.ok() && other->coordinator_error().empty()) co_return other;
+    }
     co_return status;
   }
 
