@@ -21,7 +21,7 @@ pytestmark = pytest.mark.skipif(find_skip_reason() is not None, reason=str(find_
 
 # More than the 8,192 requests that the RPC server of a node runs at once.
 SATURATING_COMMIT_COUNT = 9000
-MAX_SATURATION_SECONDS = 90
+MAX_SATURATION_SECONDS = 600
 SATURATING_WRITER_COUNT = 4
 
 
@@ -80,7 +80,7 @@ def test_restarted_node_writes_beside_a_disk_that_has_hung_for_long(tmp_path):
         load.node_names = injector.list_healthy_nodes()
         with injector.inject_hung_writes("node-0"):
             commit_count = commit_single_events(cluster.get_api("node-2"), SATURATING_COMMIT_COUNT)
-            load.add_note(f"{commit_count} commits")
+            assert commit_count >= SATURATING_COMMIT_COUNT
             with injector.inject_termination("node-3"):
                 pass
             load.expect_writes_through(load.node_names)

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "simulation/cluster/phases.h"
+#include "storage/layout.h"
 #include "unit/gateway/raw_http_client.h"
 
 namespace waybill {
@@ -12,11 +13,16 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 
 // An entry that an earlier fault has damaged may have lost rows, so each job rightly reports it.
-bool NamesDamagedEntry(const nlohmann::json& failure) {
+bool NamesDamagedEntry(SimulationRun& run, const nlohmann::json& failure) {
   const auto& text = failure.get_ref<const std::string&>();
-  return text.find(": entry ") != std::string::npos &&
-         (text.find(SimulatedDisk::kIoErrorMessage) != std::string::npos ||
-          text.find("has no intact footer") != std::string::npos);
+  return std::ranges::any_of(run.cluster.GetNodes(), [&](const Server* node) {
+    return std::ranges::any_of(run.quarantine_checker.GetEntries(*node), [&](const auto& item) {
+      const auto& [id, entry] = item;
+      const std::string path = JoinPath(GetDataPath(kQuarantineDirectoryName), id + ".data");
+      return text.starts_with(fmt::format("{}: entry {}: ", node->GetName(), id)) &&
+             (node->process.GetDisk().HasUnreadableByte(path) || !DecodePartRows(entry.bytes));
+    });
+  });
 }
 
 class LossClient {
@@ -49,7 +55,11 @@ class LossClient {
     for (uint64_t job_id = DrawJobId(); !run_.HasFailed(); run_.RunFor(kPollInterval)) {
       const nlohmann::json report = SendRequest(id, job_id);
       if (!report.is_null() && report.at("finished") == true) {
-        if (std::ranges::all_of(report.at("failures"), NamesDamagedEntry)) return;
+        run_.CheckDisks();
+        const auto is_expected = [this](const auto& failure) {
+          return NamesDamagedEntry(run_, failure);
+        };
+        if (std::ranges::all_of(report.at("failures"), is_expected)) return;
         job_id = DrawJobId();
       }
       if (run_.world.GetElapsedTime() >= deadline) {

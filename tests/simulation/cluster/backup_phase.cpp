@@ -62,7 +62,7 @@ class BackupPhase {
     for (const auto& [path, bytes] : disk_.GetDurableFiles()) {
       if (IsPartPath(path)) paths.push_back(path);
     }
-    if (paths.empty() || has_release_1_nodes_) return;
+    if (paths.empty() || has_release_1_coordinators_) return;
     const std::string path = run_.random.DrawElement(paths);
     run_.random.DrawBool(0.2)
         ? disk_.EraseFile(path)
@@ -160,6 +160,7 @@ class BackupPhase {
     for (const ModelEvent& event : run_.model.GetEvents()) {
       if (!event.acknowledgements.empty()) expected_events.push_back(&event);
     }
+    const Duration start_time = run_.world.GetElapsedTime();
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_BACKUP);
     if (operation == nullptr || operation->state() != proto::OPERATION_STATE_DONE) return;
     if (run_.random.DrawBool(0.3)) {
@@ -173,10 +174,16 @@ class BackupPhase {
       run_.verdict.ReportSafetyViolation("backup", "{} has succeeded, but {}", name,
                                          contents.error);
     }
+    // A release 1 coordinator lets events expire meanwhile, which only an upgraded node notices.
+    const auto has_run_release_1 = [&](const Server* server) {
+      return server->HasRunRelease1Since(start_time);
+    };
+    const bool may_expire =
+        std::ranges::any_of(run_.cluster.GetCoordinators(), has_run_release_1) &&
+        std::ranges::any_of(run_.cluster.GetNodes(), has_run_release_1);
     for (const ModelEvent* event : expected_events) {
-      const bool may_be_omitted =
-          run_.model.HasExpired(*event) &&
-          (has_release_1_coordinators_ || event->GetRow().GetTime() < start_cutoff_us_);
+      const bool may_be_omitted = run_.model.HasExpired(*event) &&
+                                  (may_expire || event->GetRow().GetTime() < start_cutoff_us_);
       if (contents.events.contains(event) || may_be_omitted) continue;
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
@@ -203,9 +210,7 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
-  // Such a node reuses a damaged file.
-  const bool has_release_1_nodes_ = run_.cluster.GetNodes().front()->may_run_release_1;
-  // Such a coordinator lets events expire during a backup, and commits it while a superseded
+  // Such a coordinator commits a backup whose reused files nobody has read, and while a superseded
   // release 1 copier may still publish a damaged file.
   const bool has_release_1_coordinators_ = std::ranges::any_of(
       run_.cluster.GetServers(),

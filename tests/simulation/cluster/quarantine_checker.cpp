@@ -113,9 +113,13 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
           "quarantine", "{} calls entry {} corrupt because of an I/O error", node.GetName(), *id);
     }
     const PartId part_id = FromProto(record->part_id());
+    // The current release syncs a file before it moves it, unless the disk fails.
+    const SimulatedDisk& disk = node.process.GetDisk();
+    const bool may_be_unsynced =
+        disk.GetIoErrorCount() > 0 || release_1_moves_.contains({node.GetName(), path});
     entries[std::string(*id)] = {
         .bytes = std::string(bytes),
-        .cached_bytes = std::string(node.process.GetDisk().GetCachedContents(path)),
+        .cached_bytes = std::string(may_be_unsynced ? disk.GetCachedContents(path) : bytes),
         .part_id = part_id,
         .awaits_refetch =
             reason == QuarantineReason::kCorrupt && manifest_checker_.WasDamaged(node, part_id)};
@@ -164,6 +168,8 @@ void QuarantineChecker::HandleMove(const Server& node, const std::string& source
   if (node.runs_release_1 && target_path.ends_with(kRecordSuffix)) {
     release_1_records_.emplace(bytes);
   }
+  if (node.runs_release_1 && ParseEntryId(target_path))
+    release_1_moves_.emplace(node.GetName(), target_path);
   if (IsSegmentPath(source_path) && IsSegmentPath(target_path)) {
     world_.IncrementCounter("recovery.segment_recycling");
   }

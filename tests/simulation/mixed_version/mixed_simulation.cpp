@@ -12,7 +12,7 @@ constexpr int kMinMixedWorkloadCount = 3;
 constexpr double kReleaseChangeProbability = 0.3;
 // Only upgraded coordinators protect a backup from faults of release 1 nodes.
 constexpr double kUpgradedBackupProbability = 0.7;
-// Only upgraded nodes do not reuse the damaged files of an earlier backup.
+// A backup that reuses a damaged file succeeds only on upgraded nodes.
 constexpr double kUpgradedNodesProbability = 0.3;
 constexpr double kLateRollbackProbability = 0.05;
 
