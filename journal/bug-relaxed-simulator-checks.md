@@ -10,6 +10,10 @@
   `docs/simulator.md` lists them. A node with a replaced disk counts as a holder only of what was durable on
   the lost one. The batches have 30 events again, and the model keeps each timeline sorted instead.
   `--allow-absent` follows only a refusal that names the faulty node.
+- **Review:** An independent model reviewer confirmed the checks of read outages, purges, I/O errors in the
+  quarantine, damage and `--allow-data-loss` in a recovery, the batch size, durability and duplicate processes.
+  Its remaining points, on backups and torn quarantine entries, were narrowed afterwards without a second review.
+  Backups still meet no random fault while a coordinator may roll back.
 - **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
 - **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
   `before_finalize.disk.read_outage`, `before_finalize.recovery.log_rebuild_with_damage` and

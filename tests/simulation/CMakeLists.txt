@@ -62,8 +62,10 @@ waybill_add_mutation_test(no_part_census "log loss")
 waybill_add_mutation_test(early_release "release")
 waybill_add_mutation_test(no_read_cutoff "expired read")
 waybill_add_mutation_test(no_drift_margin "read freshness")
-waybill_add_mutation_test(no_segment_path_check "durability")
 waybill_add_mutation_test(no_write_cutoff "expired write")
 waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
+# About one seed in 200 detects it, and the test ends at the first.
+set(seed_arguments --seed 1 --seeds 5000)
+waybill_add_mutation_test(no_segment_path_check "durability")
 
 add_subdirectory(mixed_version)

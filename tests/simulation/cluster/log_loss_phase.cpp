@@ -239,9 +239,7 @@ void InterruptRecovery(SimulationRun& run, RecoveryState& state) {
   run.CheckDisks();
 }
 
-}  // namespace
-
-void CheckLogLoss(SimulationRun& run) {
+void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
   RecoveryState state{.phase_start_time = run.world.GetElapsedTime()};
   run.workload.StartClients();
   std::vector<Action> actions = run.scenario.operations.actions;
@@ -255,8 +253,10 @@ void CheckLogLoss(SimulationRun& run) {
       run.random.DrawElement(run.manifest_checker.GetShards()).second.ListNodes();
   std::ranges::rotate(replicas, replicas.begin() + int64_t(run.random.DrawIndex(replicas.size())));
   using enum ReplicaFault;
-  const ReplicaFault fault =
-      run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage, kLateDamage, kLostHolders});
+  const ReplicaFault fault = must_lose_holders
+                                 ? kLostHolders
+                                 : run.random.DrawChoice({kNone, kLostNode, kLostNode, kEarlyDamage,
+                                                          kLateDamage, kLostHolders});
   const bool has_lag = fault == kLostHolders || run.random.DrawBool(0.5);
   Server& damaged_node = fault == kEarlyDamage ? *run.random.DrawElement(replicas) : *replicas[1];
   // Release 1 cannot verify its copies for `recover`. The other processes run either release.
@@ -296,5 +296,11 @@ void CheckLogLoss(SimulationRun& run) {
   damaged_node.may_run_release_1 = may_run_release_1;
   FinishOperations(run);
 }
+
+}  // namespace
+
+void CheckLogLoss(SimulationRun& run) { RunLogLoss(run, /*must_lose_holders=*/false); }
+
+void CheckLogLossWithoutHolders(SimulationRun& run) { RunLogLoss(run, /*must_lose_holders=*/true); }
 
 }  // namespace waybill

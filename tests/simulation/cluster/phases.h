@@ -30,6 +30,8 @@ void CheckDuplicateProcess(SimulationRun& run);
 // The log is erased, rolled back or forked. Nothing is deleted, and a recovery, which crashes
 // interrupt, brings back each acknowledged event once.
 void CheckLogLoss(SimulationRun& run);
+// The same, with one holder of the last writes damaged and the other late.
+void CheckLogLossWithoutHolders(SimulationRun& run);
 // A node is lost for good. A rebuild or a replacement finishes without it, under aimed faults.
 void CheckNodeLoss(SimulationRun& run);
 // With every disk full, expired parts are deleted, also by nodes that were down or restart. With

@@ -8,6 +8,8 @@
 namespace waybill {
 namespace {
 
+constexpr double kLostHoldersProbability = 0.2;
+
 // Indexed by Phase.
 constexpr std::array<void (*)(SimulationRun&), kPhaseCount> kPhaseFunctions = {
     CheckCoordinatorOutage, CheckFullDisks, CheckReplicaLoss, CheckUnavailablePart,
@@ -94,6 +96,11 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
   return RunScenario(seed, is_verbose, DrawCompleteScenario, [](SimulationRun& run) {
     StartCluster(run);
     RunSteps(run, ListSteps(run.scenario.faults));
+    // Only few runs of this case leave a part without a copy, so it needs more than its share.
+    if (run.scenario.HasFaults() && run.random.DrawBool(kLostHoldersProbability)) {
+      RunSteps(run, {ConvergeReplicas, CheckLogLossWithoutHolders, ConvergeReplicas,
+                     CheckFinalContents});
+    }
   });
 }
 
