@@ -120,10 +120,15 @@ def test_rebuild_passes_over_two_spares_that_reach_no_replica(tmp_path, was_thir
             if was_third_lost:
                 with cluster.pause_processes(name):
                     time.sleep(8)  # Longer than the rebuild delay.
-            wait_until(
-                lambda: sorted(cluster.list_replica_nodes(0)) == ["node-1", "node-2", name],
-                f"the rebuild on {name}",
-            )
+            target_names = []
+
+            def is_rebuilt():
+                names = set(cluster.list_replica_nodes(0))
+                target_names.extend(names - {*NODE_NAMES, *target_names[-1:]})
+                return names == {"node-1", "node-2", name}
+
+            wait_until(is_rebuilt, f"the rebuild on {name}")
+    assert max(map(target_names.count, target_names)) <= 2, target_names
 
 
 def test_shard_on_two_racks_moves_to_a_third(new_cluster):
