@@ -1,6 +1,8 @@
 """`waybill coordinator replace`."""
 
 import contextlib
+import os
+import select
 import signal
 from pathlib import Path
 
@@ -55,11 +57,16 @@ def test_replace_every_host(cluster, members, signal_number):
     with record_load(cluster) as load:
         for index in range(3):
             members.move_leader(f"etcd-{index}")
-            old_pids = [cluster.get_pids()[name] for name in list_host_names(index)]
+            # A busy machine reuses a pid within seconds, but a descriptor names one process.
+            old_pidfds = [
+                os.pidfd_open(cluster.get_pids()[name]) for name in list_host_names(index)
+            ]
             cluster.send_signal(signal_number, *list_host_names(index))
             replace_host(cluster, index, index + 3)
             assert_hosts(cluster, members, range(index + 1, index + 4))
-            assert not any(Path(f"/proc/{pid}/exe").exists() for pid in old_pids)
+            for pidfd in old_pidfds:
+                assert select.select([pidfd], [], [], 0)[0], "an old process has not exited"
+                os.close(pidfd)
             load.wait_for_service()
         replace_host(cluster, 2, 5)
         cluster.kill_processes(*cluster.get_pids())
