@@ -6,5 +6,7 @@
 - **Cause:** One message of at most 32 MiB carried the whole list.
 - **Fix:** The gateway asks for pages of 10,000. A purge of more entries than that omits their paths and
   details from its reply, which then has room for about 300,000.
-- **Cost:** None.
+- **Second cause:** On a busy machine the test failed now and then. In the run that was examined, the node had missed a
+  probe while it built a page. The gateway now repeats such a call.
+- **Cost:** The list takes up to 2 s longer while a node is down.
 - **Test:** `test_list_works_beyond_the_frame_limit`.

@@ -58,17 +58,27 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   co_return MakeJsonResponse(document);
 }
 
-// An older release returns all entries at once.
-Task<StatusOr<proto::ListQuarantineResponse>> FetchAllEntries(Router& router, proto::Process node) {
+// An older release returns all entries at once. A node that builds a large page can miss a probe,
+// so a failed call is repeated. All nodes share retry_count, which bounds the delay by dead ones.
+Task<StatusOr<proto::ListQuarantineResponse>> FetchAllEntries(EndpointCall& call,
+                                                              proto::Process node,
+                                                              int& retry_count) {
+  constexpr int kMaxRetryCount = 10;
+  constexpr Duration kRetryDelay = 200ms;
   proto::ListQuarantineResponse result;
   proto::ListQuarantineRequest request;
   request.set_after_id("");
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto page, co_await router.CallNode(kListQuarantineMethod, node,
-                                                                  request, kCallTimeout));
-    result.mutable_entries()->MergeFrom(page.entries());
-    if (!page.has_more() || page.entries().empty()) co_return result;
-    request.set_after_id(page.entries().rbegin()->id());
+    const auto page =
+        co_await call.router.CallNode(kListQuarantineMethod, node, request, kCallTimeout);
+    if (absl::IsUnavailable(page.status()) && retry_count++ < kMaxRetryCount) {
+      co_await SleepFor(call.runtime.clock, kRetryDelay);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(page.status());
+    result.mutable_entries()->MergeFrom(page->entries());
+    if (!page->has_more() || page->entries().empty()) co_return result;
+    request.set_after_id(page->entries().rbegin()->id());
   }
 }
 
@@ -138,12 +148,13 @@ EndpointResult ListQuarantine(EndpointCall& call) {
   const std::string* const node_name = call.parameters.FindValue("node");
   if (node_name != nullptr) CO_RETURN_IF_ERROR(FindNode(*topology, *node_name).status());
 
+  int retry_count = 0;
   std::vector<std::pair<std::string, Task<StatusOr<proto::ListQuarantineResponse>>>> replies;
   for (const proto::Process& node : topology->GetMessage().processes()) {
     if (node.role() != proto::ROLE_NODE || (node_name != nullptr && node.name() != *node_name)) {
       continue;
     }
-    replies.emplace_back(node.name(), FetchAllEntries(call.router, node));
+    replies.emplace_back(node.name(), FetchAllEntries(call, node, retry_count));
   }
   Json entries = Json::array();
   Json unreachable_nodes = Json::array();
