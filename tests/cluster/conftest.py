@@ -29,6 +29,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--full-fault-matrix",
         action="store_true",
+        default=False,  # Without a path argument, pytest sets only explicit defaults.
         help="run every case of test_fault_matrix.py instead of a sample",
     )
     parser.addoption(
