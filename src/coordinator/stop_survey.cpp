@@ -107,9 +107,13 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
   }
   StatusUpdater updater(clock, rpc, status);
   co_await updater.UpdateProcesses(std::move(processes));
-  // The answers give the present reasons, but never lift a refusal.
+  // The answers add the present reasons. The status keeps its own: a process that does not answer
+  // this caller may only have lost that link.
   std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);
-  co_return obstacles.empty() ? cached_obstacles : obstacles;
+  for (std::string& obstacle : cached_obstacles) {
+    if (std::ranges::count(obstacles, obstacle) == 0) obstacles.push_back(std::move(obstacle));
+  }
+  co_return obstacles;
 }
 
 }  // namespace waybill

@@ -117,6 +117,8 @@ def test_blocked_connections(isolated_cluster):
         problem = wait_for_problems(cluster, "link_down")["link_down"]
         assert problem["summary"] == "node-0 cannot reach node-1"
         assert "cannot reach each other" in get_stop_refusal(cluster, "node-2")
+        response = cluster.get_api("node-0").get_response("/v1/nodes/node-2/safe-to-stop")
+        assert b"cannot reach each other" in response.body
         wait_until_safe_to_stop(cluster, "node-0")
     cluster.wait_until_healthy()
 
