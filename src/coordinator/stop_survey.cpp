@@ -104,16 +104,20 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
     cached_obstacles = ListStopObstacles(health, request);
     if (!health.CanAppend()) co_return cached_obstacles;
     processes = ListRequiredProcesses(health, request);
+    // The cut link may be this caller's, so a failed call would misreport the node as down.
+    const auto has_cut_link = [&](const proto::Process* process) {
+      return process->role() == proto::ROLE_NODE &&
+             std::ranges::any_of(status.nodes(), [&](const proto::NodeStatus& node) {
+               return health.GetLinks().GetState(node.node_id(), *process) == LinkState::kDown;
+             });
+    };
+    if (!cached_obstacles.empty()) std::erase_if(processes, has_cut_link);
   }
   StatusUpdater updater(clock, rpc, status);
   co_await updater.UpdateProcesses(std::move(processes));
-  // The answers add the present reasons. The status keeps its own: a process that does not answer
-  // this caller may only have lost that link.
+  // The answers give the present reasons, but never lift a refusal.
   std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);
-  for (std::string& obstacle : cached_obstacles) {
-    if (std::ranges::count(obstacles, obstacle) == 0) obstacles.push_back(std::move(obstacle));
-  }
-  co_return obstacles;
+  co_return obstacles.empty() ? cached_obstacles : obstacles;
 }
 
 }  // namespace waybill
