@@ -6,9 +6,12 @@
 - **Cause:** The default `to` came from the wall clock of the gateway.
 - **Fix:** A periodic sync reply carries the median of the nodes' clocks once most have reported. A node
   uses it instead of its own time, and advances it with its monotonic clock.
-- **Cost:** One field in the reply. Until its first such reply, as under an older coordinator, a node has
-  only its own clock.
+- **Cost:** Three fields in the reply. Under an older coordinator, a node has only its own clock.
 - **Test:** `test_latest_clock.py`.
 - **Second cause:** Another tester stopped one of three nodes. The median of two clocks was a range that
   held the wrong one. The coordinator's clock now decides between the two middle values. The reply to a
   registration carries the median too, since a restarted node used its own clock for about 0.1 s.
+- **Third cause:** A third tester restarted the node while half of the nodes were down, so no median came.
+  The coordinator then sends its own clock if half of the reporting nodes, the registering one included,
+  agree within a minute. Otherwise `latest` without `to` gets a 503. A median of the few was rejected: most of
+  them may be the wrong minority. The cost is that refusal, also if only the coordinator's clock is wrong.

@@ -11,5 +11,21 @@ namespace waybill {
 // reported.
 std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
                                              const Clock& clock);
+// For SyncResponse::provisional_wall_time_us. Returns nothing unless at least one reporting node,
+// and at least half of them, agree with clock.
+std::optional<int64_t> ComputeProvisionalWallTime(const NodeTracker& tracker,
+                                                  const Topology& topology, const Clock& clock);
+
+// response is a SyncResponse or a RegisterResponse.
+void FillWallTime(const NodeTracker& tracker, const Topology& topology, const Clock& clock,
+                  auto& response) {
+  if (const auto median_us = ComputeMedianWallTime(tracker, topology, clock)) {
+    response.set_median_wall_time_us(*median_us);
+  } else if (const auto provisional_us = ComputeProvisionalWallTime(tracker, topology, clock)) {
+    response.set_provisional_wall_time_us(*provisional_us);
+  } else {
+    response.set_has_conflicting_clocks(true);
+  }
+}
 
 }  // namespace waybill

@@ -98,12 +98,15 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
     }
   }
   CO_ASSIGN_OR_RETURN(const bool is_registered, *decision);
-  if (is_registered) node_tracker_.RecordHeartbeat(*process, {});
+  if (is_registered) {
+    proto::SyncRequest heartbeat;
+    if (request.has_wall_time_us()) heartbeat.set_wall_time_us(request.wall_time_us());
+    node_tracker_.RecordHeartbeat(*process, heartbeat);
+  }
   proto::RegisterResponse response;
   FillHeader(response.mutable_header());
   response.set_is_registered(is_registered);
-  const auto time_us = ComputeMedianWallTime(node_tracker_, *state_.GetTopology(), clock_);
-  if (time_us) response.set_median_wall_time_us(*time_us);
+  FillWallTime(node_tracker_, *state_.GetTopology(), clock_, response);
   *response.mutable_topology() = state_.GetTopology()->GetMessage();
   SetPosition(*response.mutable_topology());
   co_return response;
@@ -292,8 +295,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   response.set_is_current(is_current);
   const Topology& topology = *state_.GetTopology();
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
-    const auto time_us = ComputeMedianWallTime(node_tracker_, topology, clock_);
-    if (time_us) response.set_median_wall_time_us(*time_us);
+    FillWallTime(node_tracker_, topology, clock_, response);
     for (const proto::ShardCursor& cursor : request.cursors()) {
       AddDeferringReplicas(topology, node_tracker_, cursor.shard_id(), response);
     }

@@ -123,7 +123,14 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
-    const int64_t to_us = call.router.GetClusterTimeUs() + kLatestHorizon.count();
+    const ClusterClock& clock = call.router.GetClusterClock();
+    if (clock.HasConflict()) {
+      co_return absl::UnavailableError(
+          R"(the default "to" needs the current time, but at most half of the nodes have reported )"
+          R"(their clocks, and most of those differ from the coordinator's; set "to", correct the )"
+          "clocks, or start the nodes that are down");
+    }
+    const int64_t to_us = clock.GetWallTimeUs() + kLatestHorizon.count();
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);

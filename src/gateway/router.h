@@ -38,7 +38,7 @@ class Router {
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
   // The node's wall time, corrected by the other nodes' clocks.
-  int64_t GetClusterTimeUs() const { return coordinators_.GetClusterClock().GetWallTimeUs(); }
+  const ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
   QueryRouter& GetQueryRouter() { return queries_; }
   ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
   // request.hash_range may span shards, and covers all of them if it is absent. Follow

@@ -328,6 +328,7 @@ class Node::Implementation {
   // Returns a topology in which this run is the registered one.
   Task<StatusOr<proto::Topology>> RegisterProcess(proto::RegisterRequest request) {
     for (Backoff backoff = kRegistrationBackoff;;) {
+      request.set_wall_time_us(runtime_.clock.GetWallTimeUs());
       auto response = co_await coordinators_.Call(kRegisterMethod, request);
       if (response.ok()) {
         coordinators_.GetClusterClock().ApplyResponse(*response);

@@ -144,6 +144,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     for (ShardState* shard : ListShards()) shard->GetChangeSignal().NotifyAll();
     co_return;
   }
+  if (mode == proto::SYNC_MODE_PERIODIC) client_.GetClusterClock().ApplyResponse(*response);
   ApplyResponse(*response, send_time);
   for (const proto::ManifestUpdate& update : response->updates()) {
     if (update.version() != 0) continue;
@@ -156,7 +157,6 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
 // The updates go first, so that a replaced shard has its final edit when its successors are
 // created.
 void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint send_time) {
-  client_.GetClusterClock().ApplyResponse(response);
   context_.log_history.UpdateRuns(response.history());
   // A replica that has finished its first turn has done so for good, even if it restarts.
   context_.deferring_peer_ids.insert(response.deferring_replica_ids().begin(),

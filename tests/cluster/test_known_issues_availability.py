@@ -1,10 +1,9 @@
 """Open bugs beside absent nodes. The README's known issues describe each."""
 
-import datetime
 import json
 
 from harness.commands import BINARY_PATH
-from harness.events import TIME_FORMAT, make_event, make_shipment_id
+from harness.events import make_event, make_shipment_id
 from harness.known_issues import mark_known_issue
 from harness.upgrades import restart_processes, start_release_1_cluster
 from harness.waiting import wait_until
@@ -43,17 +42,3 @@ def test_local_times_are_saved_while_half_of_the_voting_nodes_are_down(new_clust
         return json.loads(api.post_events(events, timezone="Europe/Berlin").body).get("inserted")
 
     wait_until(insert_new_events, "a write of local times to the other shard", TIMEOUT_SECONDS)
-
-
-@mark_known_issue("the coordinators send no median unless most nodes have reported their clocks")
-def test_latest_ignores_a_wrong_clock_while_half_of_the_nodes_are_down(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards=1", "--spare-nodes=3")
-    now = datetime.datetime.now(datetime.UTC)
-    times = [(now + datetime.timedelta(days=count)).strftime(TIME_FORMAT) for count in (0, 200)]
-    cluster.get_api().save_events([{"shipment_id": "A", "event_time": text} for text in times])
-    cluster.kill_processes("node-0", "node-3", "node-4", "node-5")
-    wait_until(lambda: cluster.get_replica_state("node-0") == "down", "the absence of the nodes")
-    library_path = BINARY_PATH.with_name("libwaybill_wrong_clock.so")  # 400 days ahead.
-    cluster.run_command("local", "start", "node-0", environment={"LD_PRELOAD": library_path})
-    assert cluster.get_api().get_latest(["A"])["A"]["event_time"][:10] == times[0][:10]

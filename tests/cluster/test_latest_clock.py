@@ -1,6 +1,7 @@
 """The default `to` of latest follows the cluster's time, not one node's clock."""
 
 import datetime
+import json
 import time
 
 from harness.commands import BINARY_PATH
@@ -57,3 +58,46 @@ def test_one_clock_changes_no_answer(new_cluster):
     # Now the clock of node-2 is the one that is behind.
     restart_with_wrong_clocks(cluster, "node-1")
     wait_for_latest_status(cluster, "delivered")
+
+
+def start_without_a_median(cluster, *wrong_names):
+    """Leave three of six nodes running, restart wrong_names, and return the expected date."""
+    cluster.bring_up("--shards=1", "--spare-nodes=3")
+    now = datetime.datetime.now(datetime.UTC)
+    times = [(now + datetime.timedelta(days=count)).strftime(TIME_FORMAT) for count in (0, 200)]
+    cluster.get_api().save_events([{"shipment_id": "A", "event_time": text} for text in times])
+    stopped_names = {*wrong_names, "node-3", "node-4", "node-5"}
+    cluster.kill_processes(*stopped_names)
+    wait_until(
+        lambda: (
+            stopped_names
+            <= {node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "down"}
+        ),
+        "the absence of the nodes",
+    )
+    cluster.run_command(
+        "local", "start", *wrong_names, environment={"LD_PRELOAD": WRONG_CLOCK_PATH}
+    )
+    return times[0][:10]
+
+
+def test_latest_ignores_a_wrong_clock_while_half_of_the_nodes_are_down(new_cluster):
+    expected_date = start_without_a_median(new_cluster, "node-0")
+    assert new_cluster.get_api().get_latest(["A"])["A"]["event_time"][:10] == expected_date
+
+
+def test_latest_is_refused_while_most_of_the_few_known_clocks_are_wrong(new_cluster):
+    expected_date = start_without_a_median(new_cluster, "node-0", "node-1")
+    api, body = new_cluster.get_api(), json.dumps({"shipment_ids": ["A"]})
+    wait_until(api.is_ready, "the readiness of node-0")
+
+    def is_refused():
+        response = api.send_request(
+            "POST", "/v1/shipments/latest", body, {"Content-Type": "application/json"}
+        )
+        if response.status_code == 200:
+            assert response.parse_json()["latest"]["A"]["event_time"][:10] == expected_date
+        return response.status_code == 503 and b"correct the clocks" in response.body
+
+    wait_until(is_refused, "a refusal that names the clocks")
+    assert api.get_latest(["A"], to="2200-01-01T00:00:00Z")["A"]
