@@ -14,9 +14,13 @@
 - **Later finds:** A replica whose syncs have marked its disk as slow now refuses a query that has that
   limit. And a stall looked like a lack of memory, so with all disks slow the shards stalled one after
   another; it now lifts the limit for the whole query, and leaves its concurrency alone.
-- **Cost:** A query that leaves a replica starts again on the next. A disk with no such mark whose slices stay
-  below the limit is avoided only after a query has timed out on it: the gateway then asks the shard's
-  other follower first for five minutes. Before that, such a disk cannot be told from a costly query.
+- **Slow reads:** A disk with fast syncs, whose slices stayed below the limit, was avoided only after a query
+  had timed out on it. A slice's duration cannot tell it from a costly query, but the time inside the read
+  calls can. A replica now gives a query up once reads of 10 ms or more have taken a third of the limit and
+  half of its time (`test_slow_reads.py`, `QuerySchedulerTest`).
+- **Cost:** A query that leaves a replica starts again on the next. If the reads of all replicas are slow,
+  it loses up to about the limit, 2 s by default. After a timeout for any other cause, the gateway asks the
+  shard's other follower first for five minutes.
 - **Test:** `LeavesTheReplicasWhoseDisksHang`, `WaitsForOneReplicaIfAllDisksAreSlow`,
   `LongQueryThatProgressesRunsOnOneReplica`, `ExportPageOvertakesAStalledReplica`,
   `TimeoutCoversTheCheckOfFieldNames`, `AvoidsAReplicaOnWhichAQueryHasTimedOut`,

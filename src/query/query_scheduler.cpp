@@ -6,7 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "manifest/quorum.h"
 #include "query/query_job.h"
+#include "runtime/slow_reads.h"
 
 namespace waybill {
 namespace {
@@ -30,6 +32,9 @@ struct QueryScheduler::Slice {
 
   std::atomic<TimePoint> start_time = kNotStarted;  // Set by the worker.
   Future<StatusOr<bool>> result;
+  // Valid once result is ready.
+  Duration run_time{};
+  Duration slow_read_time{};
   bool is_abandoned = false;
   Reservation memory;  // Of the query, once that has abandoned the slice.
 };
@@ -38,7 +43,11 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
                                     std::shared_ptr<QueryExecution> execution) {
   auto work = [slice, execution = std::move(execution), clock = &runtime_.clock] {
     slice->start_time = clock->GetTime();
-    return execution->RunSlice(clock);
+    const Duration earlier_slow_read_time = GetSlowReadTime();
+    StatusOr<bool> has_more = execution->RunSlice(clock);
+    slice->run_time = clock->GetTime() - slice->start_time.load();
+    slice->slow_read_time = GetSlowReadTime() - earlier_slow_read_time;
+    return has_more;
   };
   slice->result.SetValue(co_await RunQueryJob(runtime_.workers, Lane::kQuery, std::move(work)));
   last_progress_time_ = runtime_.clock.GetTime();
@@ -93,7 +102,16 @@ Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecuti
     }
     co_await slice->result.WaitUntil(clock, progress_time + stall_timeout_);
   }
-  co_return co_await slice->result.TakeValue();
+  StatusOr<bool> has_more = co_await slice->result.TakeValue();
+  run_time_ += slice->run_time;
+  slow_read_time_ += slice->slow_read_time;
+  co_return has_more;
+}
+
+// If the reads of every replica are slow, their attempts take about one stall timeout in all.
+bool QueryScheduler::Slot::IsLimitedBySlowReads() const {
+  return stall_timeout_ > 0s && slow_read_time_ >= stall_timeout_ / int{kReplicasPerShard} &&
+         2 * slow_read_time_ >= run_time_;
 }
 
 Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> execution) {
@@ -101,6 +119,10 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
   while (runtime.clock.GetTime() < deadline_) {
     CO_ASSIGN_OR_RETURN(const bool has_more, co_await RunSlice(execution));
     if (!has_more) co_return OkStatus();
+    if (IsLimitedBySlowReads()) {
+      ++scheduler_.expired_count_;
+      co_return MakeStallError();
+    }
     if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
       ++scheduler_.memory_refusal_count_;
       co_return MakeQueryMemoryError();

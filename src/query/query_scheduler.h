@@ -38,12 +38,16 @@ class QueryScheduler {
     friend class QueryScheduler;
 
     Task<StatusOr<bool>> RunSlice(std::shared_ptr<QueryExecution> execution);
+    // Whether the query should leave this replica, although each of its slices ends in time.
+    bool IsLimitedBySlowReads() const;
 
     QueryScheduler& scheduler_;
     uint64_t query_id_;
     uint64_t client_query_id_;
     TimePoint deadline_;
     Duration stall_timeout_;
+    Duration run_time_{};        // Of its slices.
+    Duration slow_read_time_{};  // Within run_time_.
     Reservation memory_;
   };
 

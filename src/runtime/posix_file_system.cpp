@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <filesystem>
@@ -19,6 +20,7 @@
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/read_priority.h"
+#include "runtime/slow_reads.h"
 
 namespace waybill {
 namespace {
@@ -134,9 +136,13 @@ class BufferedFile : public File {
     if (mode == ReadMode::kBlocking) internal::ReadPriority::WaitForUrgentJobs();
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
+    const auto start_time = std::chrono::steady_clock::now();
     const ssize_t size =
         TEMP_FAILURE_RETRY(preadv2(descriptor_.Get(), &buffer, 1, off_t(offset), flags));
-    if (size >= 0) return size_t(size);
+    if (size >= 0) {
+      RecordReadLatency(std::chrono::steady_clock::now() - start_time);
+      return size_t(size);
+    }
     // EOPNOTSUPP: this file system cannot promise not to block.
     if (flags != 0 && (errno == EAGAIN || errno == EOPNOTSUPP)) return MakeWouldBlockError();
     return MakeSystemError("read", path_);

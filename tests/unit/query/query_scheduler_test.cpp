@@ -1,0 +1,52 @@
+#include "query/query_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+
+#include "runtime/slow_reads.h"
+#include "simulation/world/world.h"
+
+namespace waybill {
+namespace {
+
+// Reports one read for each 2,048 steps, which is one for each slice.
+class ReadingExecution final : public QueryExecution {
+ public:
+  ReadingExecution(int read_count, Duration read_latency)
+      : QueryExecution({}), remaining_count_(read_count * kStepsPerRead), latency_(read_latency) {}
+
+  size_t GetMemoryBytes() const override { return 0; }
+
+ private:
+  static constexpr int kStepsPerRead = 2048;
+
+  StatusOr<bool> Advance() override {
+    if (remaining_count_ % kStepsPerRead == 0) RecordReadLatency(latency_);
+    return --remaining_count_ > 0;
+  }
+
+  int remaining_count_;
+  const Duration latency_;
+};
+
+Status RunReads(int read_count, Duration read_latency, uint32_t stall_timeout_ms) {
+  World world;
+  QueryScheduler scheduler(world.AddProcess("node").GetRuntime());
+  proto::QueryControl control;
+  control.set_timeout_ms(30'000);
+  control.set_stall_timeout_ms(stall_timeout_ms);
+  const auto slot = scheduler.AdmitQuery(control).value();
+  return world.RunTask(
+      slot->RunQuery(std::make_shared<ReadingExecution>(read_count, read_latency)));
+}
+
+TEST(QuerySchedulerTest, GivesUpAQueryOnlyAfterManySlowReads) {
+  EXPECT_TRUE(IsStallError(RunReads(100, 50ms, 2000)));
+  EXPECT_EQ(RunReads(10, 50ms, 2000), OkStatus());
+  EXPECT_EQ(RunReads(1000, 5ms, 2000), OkStatus());
+  EXPECT_EQ(RunReads(100, 50ms, 0), OkStatus()) << "no other replica can answer";
+}
+
+}  // namespace
+}  // namespace waybill
