@@ -7,9 +7,13 @@
   acknowledged a write, without their knowledge.
 - **Fix:** A seed reports that it is complete only after another replica has heard so. If every replica
   last heard that it lacks parts, it cannot have been promoted, and the agreement omits it.
-- **Cost:** One heartbeat before a promotion, and cluster version 3. A seed that was already complete, or
-  that some replica has not heard from since its own start, is still needed.
-- **Why those remain:** Such a seed may have been promoted unknown to the three others, if they are cut off
-  from it and from the coordinators. It can then seed and witness a fifth replica, and acknowledge writes
-  with it. The three see the same as if it were down, so an answer without it could be stale.
-- **Test:** `test_reads_continue_while_a_seed_is_down`.
+- **Second cause:** A replica that had not heard from the seed since its own start still needed it, because
+  its previous run might have been the witness. The seed now reports the witness's incarnation, and is
+  promoted only while that is current. A witness that restarts earlier is replaced, and one that restarts
+  later learns of the promotion when it registers. So having heard nothing is as good as "lacks parts".
+- **Cost:** One heartbeat before a promotion, and cluster version 3.
+- **Open:** A complete seed is needed, as is a fourth replica. It may have been promoted unknown to the three
+  others, if they are cut off from it and from the coordinators. It can then seed and witness a fifth replica,
+  and acknowledge writes with it. The three see the same as if it were down, so an answer without it could be
+  stale. A further handshake would only move that moment.
+- **Tests:** `test_reads_without_seed.py`, `PromotesASeedOnlyWhileTheRunOfItsWitnessIsCurrent`.

@@ -283,7 +283,7 @@ Task<> PeerGroup::RunHeartbeats() {
     const TimePoint start_time = clock.GetTime();
     const bool was_caught_up = state_.IsCaughtUp();
     const bool needs_agreement = std::exchange(is_agreement_requested_, false) ||
-                                 state_.NeedsSeededWitness() ||
+                                 NeedsSeededWitness() ||
                                  state_.GetCurrentTime() < start_time - kMaxConfirmationAge;
     const bool is_agreed =
         co_await RunHeartbeatRound(needs_agreement ? GetPeers() : ListSilentPeers()) &&
@@ -301,6 +301,15 @@ Task<> PeerGroup::RunHeartbeats() {
     co_await heartbeat_changed_.WaitUntil(clock, next_time,
                                           [this] { return is_agreement_requested_; });
   }
+}
+
+bool PeerGroup::NeedsSeededWitness() const {
+  const proto::Holder& witness = state_.GetSeededWitness();
+  return state_.IsSeeding() && state_.IsSeeded() &&
+         std::ranges::none_of(peers_, [&](const Peer* peer) {
+           return peer->replica_id == witness.replica_id() &&
+                  GetHighestIncarnation(*peer) == witness.incarnation();
+         });
 }
 
 PeerList PeerGroup::ListSilentPeers() const {
@@ -326,7 +335,8 @@ Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
     const auto lists_peer = [peer](const proto::HeartbeatResponse& response) {
       return std::ranges::count(response.unseeded_replica_ids(), peer->replica_id) > 0;
     };
-    // A seed that no replica has seen complete cannot have been promoted, so it need not answer.
+    // A seed that no replica has seen complete cannot have been promoted, so it need not answer. A
+    // witness that restarts after the promotion learns of it when it registers.
     return std::ranges::any_of(responses, is_from_peer) ||
            (peer->state == proto::REPLICA_STATE_SEEDING && peer->is_unseeded &&
             context_.topology->HasFeature(kUnseededPeerFeature) &&
@@ -341,7 +351,10 @@ Task<> PeerGroup::SendHeartbeat(Peer& peer,
   const bool is_witness = state_.IsSeeded() && peer.state != proto::REPLICA_STATE_SEEDING;
   const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
   peer.is_responding = response.ok();
-  if (response.ok() && is_witness) state_.MarkSeededWitness();
+  if (response.ok() && is_witness && NeedsSeededWitness()) {
+    state_.SetSeededWitness(
+        MakeHolder(response->state().replica_id(), response->state().incarnation()));
+  }
   // A replica that is seeding in its own topology has never acknowledged a write.
   if (response.ok() &&
       (response->state().is_caught_up() || peer.state == proto::REPLICA_STATE_SEEDING) &&

@@ -21,7 +21,7 @@ struct Peer {
   LogIndex version = 0;
   bool is_responding = false;  // Whether the last heartbeat to it succeeded.
   bool is_caught_up = false;
-  bool is_unseeded = false;
+  bool is_unseeded = true;  // Also until its first message.
   bool can_commit = false;
   bool has_failed_disk = false;
   bool has_hung_disk = false;
@@ -154,6 +154,8 @@ class PeerGroup {
   bool HasYielded(const Peer& peer) const;
   Task<> RunAnnouncements();
   Task<> RunHeartbeats();
+  // Whether this replica is a complete seed of which no current run of a peer has heard so.
+  bool NeedsSeededWitness() const;
   // The peers that have sent nothing for a heartbeat interval, or count as unreachable.
   PeerList ListSilentPeers() const;
   // Returns whether every peer agreed with this replica on the membership and the version.

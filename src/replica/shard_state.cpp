@@ -285,8 +285,9 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
   // A replica that was cut off does not know yet what it lacks.
   report->set_is_caught_up(is_caught_up_ && (is_retired_ || GetFreshTime() >= cutoff));
-  report->set_is_seeded(is_seeded_ && IsSeeding() && has_seeded_witness_ &&
+  report->set_is_seeded(is_seeded_ && IsSeeding() && seeded_witness_.replica_id() != 0 &&
                         !is_seeded_report_blocked_);
+  if (report->is_seeded()) *report->mutable_seeded_witness() = seeded_witness_;
   report->set_complete_version(ComputeCompleteVersion());
   // `recover` times out unless this count or that of the restored rows changes.
   report->set_unrestored_entry_count(unrestored_entry_count_ +

@@ -154,8 +154,8 @@ class ShardState {
   void MarkCaughtUp();
   bool IsSeeded() const { return is_seeded_; }
   // The report does not say that it is seeded until a peer knows; see PeerState::is_unseeded.
-  bool NeedsSeededWitness() const { return is_seeded_ && IsSeeding() && !has_seeded_witness_; }
-  void MarkSeededWitness() { has_seeded_witness_ = true; }
+  const proto::Holder& GetSeededWitness() const { return seeded_witness_; }
+  void SetSeededWitness(const proto::Holder& witness) { seeded_witness_ = witness; }
   // While blocked, the report does not say that the replica is seeded, so it is not promoted.
   void SetSeededReportBlocked(bool is_blocked) { is_seeded_report_blocked_ = is_blocked; }
   // The manifest has every edit that was committed before this time.
@@ -218,7 +218,7 @@ class ShardState {
   uint64_t copied_byte_count_ = 0;
   bool has_found_corruption_ = false;
   bool is_seeded_ = false;
-  bool has_seeded_witness_ = false;
+  proto::Holder seeded_witness_;  // Its replica_id is 0 if there is none.
   bool is_seeded_report_blocked_ = false;
   bool is_caught_up_ = false;
   TimePoint current_time_ = TimePoint::min();

@@ -72,6 +72,18 @@ StepDecision MakeUnmarking(const ClusterView& view, const ShardView& shard,
                                   view.nodes.GetName(replica.GetNodeId()))};
 }
 
+// A witness that has restarted has forgotten that the seed is complete, and would agree without it.
+bool IsSeededWithCurrentWitness(const ClusterView& view, const ShardView& shard,
+                                const proto::ReplicaReport& report) {
+  const auto is_witness = [&](const ReplicaView& replica) {
+    return replica.assignment->replica_id() == report.seeded_witness().replica_id() &&
+           view.nodes[replica.GetNodeId()].process->incarnation() ==
+               report.seeded_witness().incarnation();
+  };
+  return report.is_seeded() &&
+         (!report.has_seeded_witness() || std::ranges::any_of(shard.replicas, is_witness));
+}
+
 StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
                              const ReplicaView& seed) {
   if (!view.nodes[seed.GetNodeId()].is_up) return MakeWaitForReplica(view, shard, seed.GetNodeId());
@@ -81,7 +93,8 @@ StepDecision DecidePromotion(const ClusterView& view, const ShardView& shard,
     return !replica.IsSeeding() && replica.report != nullptr &&
            replica.report->membership_version() >= seed.assignment->state_version();
   });
-  if (has_witness && seed.report != nullptr && seed.report->is_seeded()) {
+  if (has_witness && seed.report != nullptr &&
+      IsSeededWithCurrentWitness(view, shard, *seed.report)) {
     const std::string defect =
         FindCommitDefect(view, seed.GetNodeId(), shard.ListNodes(&ReplicaView::IsReady));
     if (!defect.empty()) return MakeWaitForRepair(shard, defect);
@@ -216,7 +229,7 @@ StepDecision DecideMove(const ClusterView& view, const proto::OperationStep& ste
     }
     return {.outcome = is_forward ? StepOutcome::kDone : StepOutcome::kRolledBack};
   }
-  // Both replicas stay. A rebuild removes a lost one once the shard can do without it.
+  // Both replicas stay, until a rebuild or ListSurplusRemovals finds that one can go.
   const NodeId successor_id = !should_roll_back && kept != nullptr ? kept->GetNodeId() : 0;
   if (!IsRemovable(view, shard, ListStayingNodes(shard), removed->GetNodeId(), successor_id) ||
       (should_roll_back && IsRollbackBlocked(view, shard, step, *removed))) {

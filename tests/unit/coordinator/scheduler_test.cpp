@@ -262,6 +262,24 @@ TEST_P(InterruptedMoveTest, CancelsARebuildWhoseNodeReturnsBeforeTheCopyIsComple
   }
 }
 
+TEST(SchedulerTest, PromotesASeedOnlyWhileTheRunOfItsWitnessIsCurrent) {
+  OperationModel model(1, 3, 1);
+  ASSERT_TRUE(model.SubmitOperation(MakeSpec(OPERATION_KIND_ADD_REPLICA, {1}, 4)).ok());
+  ASSERT_TRUE(model.AppendNextCommand());
+  ClusterView view = model.MakeView();
+  ReplicaView& seed = view.shards[0].replicas.back();
+  const ReplicaView& witness = view.shards[0].replicas.front();
+  proto::ReplicaReport report = *seed.report;
+  seed.report = &report;
+  report.mutable_seeded_witness()->set_replica_id(witness.assignment->replica_id());
+  const LogIndex incarnation = view.nodes[witness.GetNodeId()].process->incarnation();
+  report.mutable_seeded_witness()->set_incarnation(incarnation - 1);
+  EXPECT_THAT(ScheduleOperations(view, 0).commands, IsEmpty());
+  report.mutable_seeded_witness()->set_incarnation(incarnation);
+  EXPECT_EQ(ScheduleOperations(view, 0).commands.at(0).shard_change().kind(),
+            proto::SHARD_CHANGE_KIND_PROMOTE);
+}
+
 TEST(SchedulerTest, RemovesASurplusReplicaWithoutCopying) {
   for (const proto::OperationSpec& spec : {MakeSpec(OPERATION_KIND_DRAIN_NODE, {}, 1),
                                            MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4)}) {
