@@ -12,6 +12,5 @@
 
 | report | reason |
 |---|---|
-| A cancelled move leaves a fourth replica. | It happens only if no replica can go without leaving fewer than three ready ones. Waiting instead would block the cancellation on a lost node, and that node's rebuild on the cancellation. The rebuild removes the lost replica. |
 | An evacuation exceeds `max_concurrent_seeds`. | It ignores only the seeds that a down node has stalled, which copy nothing. Counting them can block a rebuild for good, and deleting them would discard hours of copying. Each node's transfer rate still bounds the load if they resume. |
 | A replica refused a merge because an output "is not stored". | By reading: it fetches the outputs one by one, and deletes one as soon as the merger has given that merge up, or the output has been merged away. It is then no holder, so the refusal is right, and the merge has another checker or is repeated. |

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/log.h"
+#include "coordinator/operations/abandoned_moves.h"
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
@@ -108,6 +109,7 @@ Task<> OperationDriver::RunLoop() {
           [&](const proto::Process& node) { return nodes[node.id()].is_up; });
       RecordLostNodes();
       co_await StartRebuilds();
+      co_await StartSurplusRemoval();
     } else if (HasUnfinishedOperations()) {
       const bool has_appended = co_await AdvanceOperations();
       co_await SleepFor(clock, has_appended ? kCommandInterval : kPollInterval);
@@ -165,6 +167,30 @@ Task<> OperationDriver::StartRebuilds() {
     }
   }
   run_.rebuild_refusal = std::move(refusal);
+}
+
+Task<> OperationDriver::StartSurplusRemoval() {
+  const OperationMap& operations = state_.GetOperations();
+  const auto has_abandoned_move = [](const auto& entry) {
+    return !entry.second.abandoned_moves().empty();
+  };
+  if (std::ranges::none_of(operations, has_abandoned_move)) co_return;
+  const uint64_t last_operation_id = operations.rbegin()->first;
+  const std::vector<proto::OperationSpec> specs = ListSurplusRemovals(MakeView());
+  for (const proto::OperationSpec& spec : specs) {
+    StatusOr<proto::TopologyCommand> command = co_await PlanOperation(spec);
+    // A new operation may have superseded the removal.
+    if (!IsAppender() || state_.GetOperations().empty() ||
+        state_.GetOperations().rbegin()->first != last_operation_id) {
+      co_return;
+    }
+    if (!command.ok()) continue;
+    // Equal in a retry, as for a rebuild.
+    command->mutable_operation()->set_request_id(
+        ComputeChecksum(spec.SerializeAsString(), last_operation_id));
+    co_await SubmitCommand(*std::move(command));
+    co_return;
+  }
 }
 
 std::vector<proto::TopologyCommand> OperationDriver::AdvanceBackups() {

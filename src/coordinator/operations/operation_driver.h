@@ -62,6 +62,7 @@ class OperationDriver {
   Task<> RunLoop();
   void RecordLostNodes();
   Task<> StartRebuilds();
+  Task<> StartSurplusRemoval();
   // The lost nodes that have replicas, and no operation that moves them.
   std::vector<NodeId> ListNodesToRebuild();
   // Returns the commands that record the progress of the backups and restores.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/operations/abandoned_moves.h"
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/move_step.h"
 #include "coordinator/operations/operation_queries.h"
@@ -90,6 +91,7 @@ class Scheduler {
     if (decision.outcome == StepOutcome::kRolledBack) {
       step.set_is_started(false);
       updated.set_retry_count(updated.retry_count() + 1);
+      if (!decision.change) RecordAbandonedMove(view_, step, updated);
     }
     if (!decision.change) return;
     if (step.kind() != proto::STEP_KIND_MOVE) {
