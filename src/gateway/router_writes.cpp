@@ -39,6 +39,19 @@ bool IsFullDiskRefusal(const Status& status) {
          GetMessage(status).starts_with("too few replicas of shard");
 }
 
+// An older replica gives the same errors after a forward whose outcome is unknown.
+constexpr Feature kQueueRefusalFeature{"a 429 for the full queue of a writer", 3};
+
+// The unchanged errors of Writer::CheckCapacity and of a full backfill queue, which also precede
+// the storing of any row.
+bool IsFullQueueRefusal(const Status& status) {
+  const std::string_view message = GetMessage(status);
+  return absl::IsResourceExhausted(status) && message.starts_with("shard ") &&
+         (message.ends_with(" bytes of writes waiting") ||
+          message.ends_with(" bytes waiting for a merge") ||
+          message.ends_with(" bytes of late or repeated events waiting"));
+}
+
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
   WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
   std::iota(result.unsaved_indexes.begin(), result.unsaved_indexes.end(), 0);
@@ -61,9 +74,11 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 }  // namespace
 
 struct WriteRouter::ShardWrite {
-  void RecordCallEnd(const Status& status, TimePoint now) {
+  void RecordCallEnd(const Status& status, const Topology& topology, TimePoint now) {
     --call_count;
-    may_have_saved_rows |= !IsFullDiskRefusal(status);
+    may_have_saved_rows |=
+        !IsFullDiskRefusal(status) &&
+        !(IsFullQueueRefusal(status) && topology.HasFeature(kQueueRefusalFeature));
     if (status.ok()) {
       ++saved_piece_count;
       last_progress_time = now;
@@ -319,7 +334,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       const uint64_t saved_piece_count = shard.saved_piece_count;
       ++shard.call_count;
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
-      shard.RecordCallEnd(response.status(), clock.GetTime());
+      shard.RecordCallEnd(response.status(), *topology, clock.GetTime());
       WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
         // A slow writer's last responses may arrive after its successor's first one.

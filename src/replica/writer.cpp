@@ -49,6 +49,13 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
     co_await WaitForHandover(context_, peers_, writer);
     writer = peers_.ChooseWriter();
   }
+  bool was_forwarded = false;
+  // A gateway takes an unchanged refusal as proof that no row was stored.
+  const auto annotate_error = [&was_forwarded](const Status& error) {
+    return was_forwarded && absl::IsResourceExhausted(error)
+               ? AddContext(error, "the previous writer may have stored the rows")
+               : error;
+  };
   if (Peer* peer = peers_.FindPeer(writer)) {
     if (request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
       co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
@@ -63,10 +70,11 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
                                                kForwardTimeout);
     writer = peers_.ChooseWriter();
     if (response.ok() || writer != context_.node_id) co_return response;
+    was_forwarded = true;
   }
   CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
   const size_t byte_count = request.rows().size();
-  CO_RETURN_IF_ERROR(CheckCapacity(byte_count));
+  CO_RETURN_IF_ERROR(annotate_error(CheckCapacity(byte_count)));
   const size_t large_byte_count = byte_count > kMaxInlineBytes ? byte_count : 0;
   admitted_bytes_ += byte_count;
   large_request_bytes_ += large_byte_count;
@@ -83,6 +91,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
   large_request_bytes_ -= large_byte_count;
+  if (!response.ok()) co_return annotate_error(response.status());
   co_return response;
 }
 

@@ -26,10 +26,11 @@ def test_backlog_is_merged_at_the_normal_priority(new_cluster, tmp_path):
 
     def is_batch_refused():
         events = [make_event(make_shipment_id(), text=os.urandom(100_000).hex()) for _ in range(10)]
-        return b"waiting for a merge" in api.post_events(events).body
+        response = api.post_events(events)
+        return response.status_code == 429 and b"waiting for a merge" in response.body
 
     try:
-        wait_until(is_batch_refused, "a full backlog")
+        wait_until(is_batch_refused, "the 429 of a full backlog")
     finally:
         failing_io.stop_failures()
     api.save_events(make_batch(10))

@@ -136,6 +136,24 @@ TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
   EXPECT_EQ(result.unsaved_indexes.size(), 100);
 }
 
+TEST_F(RouterTest, FullQueuesRefuseABatchOnlyIfNoRowMayBeStored) {
+  const auto is_refused = [this](const std::string& message) {
+    for (FakeReplica& replica : replicas_) replica.error = absl::ResourceExhaustedError(message);
+    return WriteRows(batch_).was_refused;
+  };
+  const std::string full_queue = "shard 1 has 9 bytes of writes waiting";
+  EXPECT_FALSE(is_refused(full_queue)) << "in cluster version 1";
+  message_.set_cluster_version(kMaxClusterVersion);
+  PublishTopology();
+  EXPECT_TRUE(is_refused(full_queue));
+  EXPECT_TRUE(is_refused("shard 1 has 9 parts of 9 bytes waiting for a merge"));
+  EXPECT_TRUE(is_refused("shard 1 has 9 bytes of late or repeated events waiting"));
+  EXPECT_FALSE(is_refused("the previous writer may have stored the rows: " + full_queue));
+  replicas_[0].error = OkStatus();
+  replicas_[3].error = absl::ResourceExhaustedError(full_queue);
+  EXPECT_FALSE(WriteRows(batch_).was_refused) << "the first shard has saved its rows";
+}
+
 TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
   replicas_[0].delay = 300ms;
   ExpectSaved(batch_);
