@@ -23,4 +23,4 @@
   failed every write. It now announces that it cannot commit
   (`test_writer_that_can_call_only_its_own_rack_gives_up_its_role`). A restarted rack took the others for silent
   at once (`RestartedRackWaitsForTheSlowOthers`). A leaving replica counted as the extra one, which stalled
-  a drain on two racks beside a slow disk.
+  a drain on two racks beside a slow disk (`TwoRackTest`).

@@ -119,5 +119,52 @@ TEST_P(RackQuorumTest, RestartedRackWaitsForTheSlowOthers) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
 
+class TwoRackTest : public OperationFixture {
+ protected:
+  TwoRackTest() : OperationFixture([](Scenario& scenario) { scenario.rack_count = 2; }) {}
+
+  bool HasLeavingReplica() {
+    RefreshTopology();
+    return std::ranges::count(topology_.shards(0).replicas(), proto::REPLICA_STATE_LEAVING,
+                              &proto::ReplicaAssignment::state) > 0;
+  }
+};
+
+TEST_P(TwoRackTest, DrainDoesNotMakeWritesWaitForTheOnlyReplicaOfARack) {
+  constexpr Duration kSyncDelay = 2500ms;  // In simulated time.
+  std::vector<Server*> replicas = ListReplicas(0);
+  std::ranges::stable_sort(replicas, {}, [all = replicas](const Server* node) {
+    return std::ranges::count(all, node->rack, &Server::rack);
+  });
+  ASSERT_NE(replicas[0]->rack, replicas[1]->rack);
+  ASSERT_EQ(replicas[1]->rack, replicas[2]->rack);
+  replicas[0]->process.GetWorkerOptions().sync_delay = {kSyncDelay, kSyncDelay};
+  RunFor(10s);
+
+  proto::OperationSpec spec;
+  spec.set_kind(proto::OPERATION_KIND_DRAIN_NODE);
+  spec.set_node_name(replicas[2]->GetName());
+  std::optional<Status> result;
+  TaskScope operation;
+  operation.Spawn(World::StoreResult(RunOperation(spec), result));
+  int leaving_write_count = 0;
+  for (int count = 0; !result; ++count) {
+    ASSERT_LT(count, 2000) << "the drain does not finish";
+    RunFor(50ms);
+    if (!HasLeavingReplica()) continue;
+    const TimePoint start_time = cluster_.GetClientClock().GetTime();
+    ASSERT_TRUE(world_.RunTask(WriteEvents(*replicas[1])));
+    // The first may queue behind a part from the short time with four active replicas.
+    if (leaving_write_count++ == 0) continue;
+    EXPECT_LT(cluster_.GetClientClock().GetTime() - start_time, kSyncDelay / 2);
+  }
+  EXPECT_EQ(*result, OkStatus());
+  EXPECT_GT(leaving_write_count, 1);
+  RefreshTopology();
+  EXPECT_EQ(ListReplicas(0).size(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackTest, testing::Range<uint64_t>(1, 4));
+
 }  // namespace
 }  // namespace waybill
