@@ -13,3 +13,6 @@ Found by an independent model tester.
   row hid the other. Now any such line counts, except the one with the record's own time. A renamed header
   after a row without a line end is found by two names of columns
   (`JoinedRowIsFoundWhateverTheOtherRowLooksLike`, `RenamedHeaderAfterARowWithoutALineEndEndsTheInput`).
+- **Fourth and fifth testers.** Physical lines were judged, so the cells after a valid multi-line cell looked like an event,
+  and a joined row with a multi-line cell did not. Now the lines within each cell are judged, against the columns that they
+  would have (`MultiLineCellDoesNotHideJoinedRows`, `CellsAfterAMultiLineCellAreNoJoinedRow`).

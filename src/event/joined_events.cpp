@@ -1,8 +1,8 @@
 #include "event/joined_events.h"
 
 #include <algorithm>
-#include <optional>
 
+#include "common/range.h"
 #include "event/byte_search.h"
 #include "event/event_limits.h"
 #include "event/json_text.h"
@@ -12,14 +12,18 @@ namespace {
 
 constexpr std::string_view kIdKey = "\"shipment_id\"";
 
-// Splits at every delimiter, which is exact for a line that lies within a quoted cell. The first
-// and the last line may have other quoted cells, whose delimiters add to the count.
-bool HasEventCells(std::string_view line, const CsvHeader& header, bool is_inner_line) {
-  const size_t cell_count = std::ranges::count(line, header.delimiter) + 1;
-  if (cell_count < header.columns.size()) return false;
-  const size_t surplus_count = cell_count - header.columns.size();
+// Whether line has the cells of an event for columns. It splits at every delimiter, which is exact
+// within a quoted cell. A line that a stray quote cuts may have surplus cells.
+bool HasEventCells(std::string_view line, const CsvHeader& header, Range<size_t> columns,
+                   bool is_inner_line) {
+  const size_t last_index = columns.first + std::ranges::count(line, header.delimiter);
+  if (!columns.Contains(header.time_index) || last_index < columns.last ||
+      last_index == columns.first) {
+    return false;
+  }
+  const size_t surplus_count = last_index - columns.last;
   if (is_inner_line && surplus_count > 0) return false;
-  for (size_t index = 0; index <= header.time_index + surplus_count; ++index) {
+  for (size_t index = columns.first; index <= header.time_index + surplus_count; ++index) {
     std::string_view cell = line.substr(0, line.find(header.delimiter));
     line.remove_prefix(std::min(cell.size() + 1, line.size()));
     constexpr std::string_view kPadding = " \t\"";
@@ -30,14 +34,25 @@ bool HasEventCells(std::string_view line, const CsvHeader& header, bool is_inner
   return false;
 }
 
-size_t CountLineEnds(std::string_view text) {
-  size_t count = 0;
-  char previous = 0;
-  for (const char character : text) {
-    count += character == '\r' || (character == '\n' && previous != '\r');
-    previous = character;
+// text spans columns. If it has joined rows, its first line ends one and its last line starts one.
+Status CheckLines(std::string_view text, const CsvHeader& header, Range<size_t> columns) {
+  for (size_t offset = 0; offset < text.size();) {
+    const size_t end = FindAnyByte(text, offset, '\n', '\r');
+    const std::string_view line = text.substr(offset, end - offset);
+    const bool is_first_line = offset == 0;
+    const bool is_last_line = end == text.size();
+    const Range<size_t> line_columns = {is_first_line ? columns.first : 0,
+                                        is_last_line ? columns.last : header.columns.size() - 1};
+    if (!(is_first_line && is_last_line) &&
+        HasEventCells(line, header, line_columns, !is_first_line && !is_last_line)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "a quoted cell extends into the row {}; look for a stray quote, or send "
+                       "the event as JSON if that text belongs to the cell",
+                       QuoteText(line));
+    }
+    offset = end + 1;
   }
-  return count;
+  return OkStatus();
 }
 
 // Returns the first character of the next token, or 0 at the end.
@@ -112,24 +127,9 @@ Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finde
 
 Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header,
                          std::span<const std::string_view> cells) {
-  std::optional<size_t> time_line_index;
-  if (!cells.empty()) {
-    time_line_index = 0;
-    for (const std::string_view cell : cells.first(header.time_index)) {
-      *time_line_index += CountLineEnds(cell);
-    }
-  }
-  for (size_t offset = 0, line_index = 0; offset < text.size(); ++line_index) {
-    const size_t end = FindAnyByte(text, offset, '\n', '\r');
-    const std::string_view line = text.substr(offset, end - offset);
-    const bool is_inner_line = offset > 0 && end < text.size();
-    if (line_index != time_line_index && HasEventCells(line, header, is_inner_line)) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "a quoted cell extends into the row {}; look for a stray quote, or send "
-                       "the event as JSON if that text belongs to the cell",
-                       QuoteText(line));
-    }
-    offset = end + (text.substr(end).starts_with("\r\n") ? 2 : 1);
+  if (cells.empty()) return CheckLines(text, header, {0, header.columns.size() - 1});
+  for (size_t index = 0; index < cells.size(); ++index) {
+    RETURN_IF_ERROR(CheckLines(cells[index], header, {index, index}));
   }
   return OkStatus();
 }

@@ -27,8 +27,8 @@ class InnerEventFinder {
 // text is a whole record, or empty if it was too large to keep.
 Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finder);
 
-// Fails if a line of the record text has the cells of an event, other than the line with the
-// record's own time. cells are those of the record, or none if it is the header.
+// Fails if a line within one of cells has the time and the other cells of an event, as far as they
+// would lie between two stray quotes. For the header, cells is empty and its text is checked.
 Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header,
                          std::span<const std::string_view> cells);
 

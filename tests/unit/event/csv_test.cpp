@@ -324,6 +324,24 @@ TEST(CsvTest, JoinedRowIsFoundWhateverTheOtherRowLooksLike) {
   }
 }
 
+TEST(CsvTest, MultiLineCellDoesNotHideJoinedRows) {
+  for (const char* const text : {
+           "shipment_id,event_time,note,street,status\na,1772716680000,\"fragile,Kiel,lost\n"
+           "b,1772716680000,pipe 12\",\"Main St\nBonn\",lost\n",
+           "shipment_id,street,note,event_time\na,\"Main St\nBonn\",\"fragile,1772716680000\n"
+           "b,Kiel,pipe 12\",1772716690000\n",
+       }) {
+    EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("stray quote")) << text;
+  }
+}
+
+TEST(CsvTest, CellsAfterAMultiLineCellAreNoJoinedRow) {
+  EXPECT_THAT(ListIds(ParseBatch("shipment_id,event_time,street,eta,note\n"
+                                 "a,1772716680000,\"Main St\nBonn\",1772716690000,\"x, y, z\"\n",
+                                 kCsv)),
+              ElementsAre("a"));
+}
+
 TEST(CsvTest, QuotedDelimiterDoesNotHideJoinedRows) {
   EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,city,event_time,note\n"
                                      "a,\"Bonn, DE\",1772716680000,\"fragile\n"
