@@ -7,6 +7,9 @@ Found by independent model testers.
 | A pipeline stopped for good at a line of over 64 MiB. | The limit also applied to NDJSON, whose lines end reliably. | The line is rejected at the limit, and its rest is skipped. | `OversizedEventsAreRefused` |
 | `ingest` exited after a CA rotation. | The CA file was read once. | It is read again after a TLS failure. | `test_running_ingest_reads_a_replaced_ca_file` |
 | One damaged TLS record ended a command. | Every TLS error was permanent. | Record errors are retried. | `test_damaged_tls_record_is_retried` |
+| One damaged byte in a handshake ended a command with one endpoint. | It can cause any TLS error, also a bad certificate. | A request's first two TLS failures are retried, so a real one is reported 0.2 s later. | `test_damaged_tls_handshake_is_retried` |
+| `ingest` exited after a firewall had dropped its idle connections. | Each retry took another of them. | After a timeout, the retry connects anew, and that endpoint's idle connections are closed. | `RetriesOnANewConnectionAfterATimeout` |
+| Behind a TCP load balancer, retries stayed on an isolated node. | Its 503 kept the connection open. | A node that cannot route closes it. | `test_isolated_node_is_not_ready_and_refuses_requests` |
 | Operations failed behind a load balancer. | TLS failures were counted across rounds. | They are remembered per endpoint. | `test_untrusted_endpoint_does_not_end_the_retries_of_another` |
 | `query` never left a hung endpoint. | Its attempt outlasted the retry period. | Both include the query's timeout. | `test_query_fails_over_from_a_hung_endpoint` |
 | A hung endpoint delayed most batches, and a hung rack used up `--timeout`. | It was skipped for 1 s, and the list was walked in order. | New requests avoid it for six timeouts, and a retry skips its neighbours. | `NewRequestsAvoidAHungEndpointForSeveralTimeouts`, `FailsOverPastAdjacentHungEndpoints` |

@@ -27,6 +27,8 @@ constexpr int kAvoidedTimeoutCount = 6;
 // A failure after this long counts as a timeout, as those of a connect and a handshake must.
 constexpr Duration kMinHangDuration = 4s;
 constexpr Duration kTlsReloadInterval = 2s;
+// A damaged byte in a handshake can cause any TLS error, so a call's first ones are not permanent.
+constexpr size_t kRetriedTlsFailureCount = 2;
 constexpr std::chrono::milliseconds kDefaultRetryDelay = 100ms;
 constexpr std::chrono::milliseconds kMaxRetryDelay = 5s;
 
@@ -170,7 +172,8 @@ HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous,
 Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                                      CallProgress& progress) {
   std::unique_ptr<HttpConnection> connection;
-  while (connection == nullptr &&
+  // After a timeout, a firewall may have dropped every idle connection.
+  while (connection == nullptr && progress.timeout_count == 0 &&
          endpoint.idle_connections.size() >= std::max<size_t>(options_.min_connection_count, 1)) {
     if (endpoint.idle_connections.back()->IsReusable()) {
       connection = std::move(endpoint.idle_connections.back());
@@ -195,6 +198,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
     // them. So a distant endpoint and an adjacent one follow in turn.
     const size_t skipped_count = progress.timeout_count++ % 2 == 0 ? endpoints_.size() * 3 / 8 : 0;
     next_endpoint_index_ = &endpoint - endpoints_.data() + 1 + skipped_count;
+    endpoint.idle_connections.clear();
   } else {
     progress.timeout_count = 0;
   }
@@ -238,7 +242,9 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
     if (absl::IsFailedPrecondition(response.status())) {
       // Another endpoint or a replaced CA file may help, but waiting does not.
       if (options_.reload_tls) options_.reload_tls();
-      progress.untrusted_endpoints.push_back(endpoint);
+      if (++progress.tls_failure_count > kRetriedTlsFailureCount) {
+        progress.untrusted_endpoints.push_back(endpoint);
+      }
       if (credentials != nullptr && credentials != options_.tls->GetSnapshot()) {
         progress.untrusted_endpoints.clear();
       }

@@ -90,6 +90,7 @@ class HttpClient {
     size_t timeout_count = 0;                          // Of the last attempts in a row.
     std::optional<TimePoint> deadline;                 // For retries. The first attempt sets it.
     std::vector<const Endpoint*> untrusted_endpoints;  // TLS has failed with each.
+    size_t tls_failure_count = 0;
   };
 
   HttpClient(Runtime& runtime, HttpClientOptions options);

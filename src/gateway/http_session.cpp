@@ -234,9 +234,12 @@ Task<> HttpSession::RunRequestLoop() {
     is_handler_running_ = false;
     ReleaseRequestBody();
     PaceRetry(response);
-    // A draining server still answers the pipelined requests that it has received.
-    should_keep_alive_ =
-        parser_->ShouldKeepAlive() && (!context_.drain_start_time || !input_.empty());
+    const auto& should_be_avoided = context_.options.should_be_avoided;
+    const bool should_close =
+        context_.drain_start_time ||
+        (response.status_code == 503 && should_be_avoided && should_be_avoided());
+    // The server still answers the pipelined requests that it has received.
+    should_keep_alive_ = parser_->ShouldKeepAlive() && (!should_close || !input_.empty());
     if (!co_await SendResponse(std::move(response))) co_return SetState(State::kClosed);
     if (!should_keep_alive_) break;
   }

@@ -1,10 +1,9 @@
 """The commands across lost replies, damaged TLS records, hung nodes and a new CA."""
 
 import contextlib
+import functools
 import json
-import socket
 import threading
-import urllib.parse
 
 import pytest
 
@@ -12,6 +11,7 @@ from harness.cluster import reserve_cluster
 from harness.commands import run_on_terminal, run_waybill, run_waybill_json, start_waybill
 from harness.events import encode_ndjson, make_batch, make_event, make_shipment_id
 from harness.mock_server import format_response, serve_responses
+from harness.relay import relay_connections
 from harness.waiting import wait_until
 
 
@@ -22,50 +22,9 @@ def secured_cluster(tmp_path_factory):
         yield cluster
 
 
-def copy_bytes(source, destination, transform):
-    """transform(offset, data) returns the bytes to pass on, or nothing to close."""
-    offset = 0
-    with contextlib.suppress(OSError):
-        while (data := source.recv(1 << 16)) and (output := transform(offset, data)):
-            destination.sendall(output)
-            offset += len(data)
-    with contextlib.suppress(OSError):
-        destination.shutdown(socket.SHUT_RDWR)
-
-
-def keep_bytes(_offset, data):
-    return data
-
-
-@contextlib.contextmanager
-def relay_connections(url, transform_request=keep_bytes, transform_reply=keep_bytes):
-    """Yield the URL of a relay to url, which applies the transforms to its first connection."""
-    address = urllib.parse.urlsplit(url)
-
-    def accept_connections(listener, sockets):
-        transforms = transform_request, transform_reply
-        with contextlib.suppress(OSError):
-            while True:
-                client = sockets.enter_context(listener.accept()[0])
-                node = sockets.enter_context(
-                    socket.create_connection((address.hostname, address.port))
-                )
-                for arguments in (client, node, transforms[0]), (node, client, transforms[1]):
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
-                transforms = keep_bytes, keep_bytes
-
-    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as sockets:
-        thread = threading.Thread(target=accept_connections, args=(listener, sockets))
-        thread.start()
-        try:
-            yield f"{address.scheme}://127.0.0.1:{listener.getsockname()[1]}"
-        finally:
-            listener.shutdown(socket.SHUT_RDWR)
-            thread.join()
-
-
-def flip_bit(offset, data):
-    index = 20_000 - offset  # After the handshake.
+def flip_bit(offset, data, damaged_offset=20_000):
+    """The default damaged_offset is after the handshake."""
+    index = damaged_offset - offset
     if not 0 <= index < len(data):
         return data
     return data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]
@@ -83,6 +42,17 @@ def test_damaged_tls_record_is_retried(secured_cluster):
         result = run_waybill("export", "--consistency=strong", "--endpoint", relay_url, *flags)
     assert "damaged" in result.stderr
     assert all(result.stdout.count(event["shipment_id"]) == 1 for event in events)
+
+
+@pytest.mark.parametrize("transform_name", ["transform_request", "transform_reply"])
+def test_damaged_tls_handshake_is_retried(secured_cluster, transform_name):
+    url = secured_cluster.get_api().url
+    flags = "--ca-file", secured_cluster.ca_path, "--api-key-file", secured_cluster.admin_key_path
+    # The record's type and version, the message's type, its random value and its session id.
+    for offset in 0, 1, 5, 20, 50:
+        transform = functools.partial(flip_bit, damaged_offset=offset)
+        with relay_connections(url, **{transform_name: transform}) as relay_url:
+            assert "retrying" in run_waybill("export", "--endpoint", relay_url, *flags).stderr
 
 
 def test_running_ingest_reads_a_replaced_ca_file(secured_cluster, tmp_path):

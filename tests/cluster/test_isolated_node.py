@@ -26,6 +26,8 @@ def test_isolated_node_is_not_ready_and_refuses_requests(isolated_cluster, isola
         response = api.post_events(make_batch(3))
         assert ISOLATION_TEXT in response.parse_error(503)["message"]
         assert response.parse_json(503)["unsaved"] == [0, 1, 2]
+        # A TCP load balancer can send the retry elsewhere only on a new connection.
+        assert response.headers["Connection"] == "close"
         for consistency in ("bounded", "strong"):
             response = api.send_request("GET", paths[0], consistency=consistency)
             assert ISOLATION_TEXT in response.parse_error(503)["message"]

@@ -34,6 +34,7 @@ class ScriptedServer {
       connection->SetHandler(this);
     }
     void HandleData(std::string_view bytes) override {
+      if (is_dropped) return;
       input += bytes;
       if (!input.ends_with(input.starts_with("GET") ? "\r\n\r\n" : "END")) return;
       server.requests.push_back(std::exchange(input, {}));
@@ -45,6 +46,7 @@ class ScriptedServer {
     ScriptedServer& server;
     std::unique_ptr<Connection> connection;
     std::string input;
+    bool is_dropped = false;  // As by a firewall, which tells neither end.
   };
 
   SimulatedProcess& process;
@@ -128,6 +130,22 @@ TEST_F(HttpClientTest, ReplacesConnectionsThatTheServerCloses) {
   EXPECT_EQ(FetchBody().value(), "");
   EXPECT_EQ(FetchBody().value(), "");
   EXPECT_EQ(retry_count_, 0);
+}
+
+TEST_F(HttpClientTest, RetriesOnANewConnectionAfterATimeout) {
+  CreateClient({"first:80", "second:80"});
+  TaskScope requests;
+  std::vector<std::optional<StatusOr<std::string>>> bodies(40);
+  for (auto& body : bodies) {
+    requests.Spawn(World::StoreResult(client_->FetchBody({.target = "/"}), body));
+  }
+  world_.RunFor(100ms);
+  for (ScriptedServer* const server : {&first_, &second_}) {
+    ASSERT_EQ(server->sessions.size(), 20);
+    for (ScriptedServer::Session& session : server->sessions) session.is_dropped = true;
+  }
+  EXPECT_EQ(FetchBody().status(), OkStatus());
+  EXPECT_EQ(retry_count_, 1);
 }
 
 TEST_F(HttpClientTest, FailsOverAndSkipsEndpointsThatJustFailed) {
