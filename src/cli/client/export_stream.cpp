@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kExportPath = "/v1/export";
 constexpr Duration kResumeDelay = 100ms;
+// A scan without a match starts again at the last line, so a permanent fault may end each one.
+constexpr int kMaxRepeatedScanCount = 5;
 
 // Passes on the complete lines of a stream, and remembers the last one.
 class LineSplitter {
@@ -28,6 +30,7 @@ class LineSplitter {
       bytes.remove_suffix(1);
     }
     for (size_t index = 0; (index = bytes.find(kProgressByte)) != std::string_view::npos;) {
+      ++progress_byte_count_;
       RETURN_IF_ERROR(AddText(bytes.substr(0, index)));
       bytes.remove_prefix(index + 1);
     }
@@ -43,6 +46,7 @@ class LineSplitter {
   }
 
   uint64_t GetLineCount() const { return line_count_; }
+  uint64_t GetProgressByteCount() const { return progress_byte_count_; }
   const std::string& GetLastLine() const { return last_line_; }
 
  private:
@@ -68,6 +72,7 @@ class LineSplitter {
   std::string pending_;
   std::string last_line_;
   uint64_t line_count_ = 0;
+  uint64_t progress_byte_count_ = 0;
   bool has_started_ = false;
   bool needs_end_byte_ = false;
 };
@@ -94,14 +99,25 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
 
 Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions options) {
   LineSplitter splitter(std::move(options.on_lines));
-  // The first failure since the last line. A scan without a match may have taken long before it.
+  // The first failure since the last line, or since a long scan without a match.
   std::optional<TimePoint> failure_time;
+  int repeated_scan_count = 0;
   while (true) {
     const uint64_t previous_line_count = splitter.GetLineCount();
+    const uint64_t previous_progress_count = splitter.GetProgressByteCount();
+    const TimePoint start_time = clock.GetTime();
     const Status status = co_await ReceiveStream(client, options.read, splitter);
     if (status.ok()) co_return status;
     const TimePoint now = clock.GetTime();
-    if (!failure_time || splitter.GetLineCount() > previous_line_count) failure_time = now;
+    // The first progress byte precedes the scan.
+    const bool was_long_scan = splitter.GetProgressByteCount() > previous_progress_count + 1 &&
+                               now - start_time >= options.progress_timeout / 2;
+    if (!failure_time || splitter.GetLineCount() > previous_line_count) {
+      failure_time = now;
+      repeated_scan_count = 0;
+    } else if (was_long_scan && ++repeated_scan_count <= kMaxRepeatedScanCount) {
+      failure_time = now;
+    }
     if (!IsRetryable(status) || now - *failure_time >= options.progress_timeout) {
       co_return AddContext(
           status, fmt::format("the export failed after {} events", splitter.GetLineCount()));

@@ -135,6 +135,12 @@ TEST_F(ExportStreamTest, ResumesAfterALongScanWithoutAMatch) {
   EXPECT_EQ(resume_count_, 1);
 }
 
+TEST_F(ExportStreamTest, RepeatsALongScanWithoutAMatchABoundedNumberOfTimes) {
+  empty_chunk_count_ = 300;
+  EXPECT_TRUE(IsRetryable(RunExport()));
+  EXPECT_EQ(resume_count_, 6);
+}
+
 TEST_F(ExportStreamTest, OutlastsScansThatAreLongerThanTheTimeout) {
   max_body_size_ = SIZE_MAX;
   empty_chunk_count_ = 300;
