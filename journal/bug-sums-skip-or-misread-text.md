@@ -14,3 +14,11 @@ Found by an independent model tester.
 - **Tests.** `test_extra_column_with_only_grouped_digits_is_not_summed_as_fractions`,
   `test_a_sum_refuses_text_that_may_be_a_number`, `test_a_trailing_minus_may_make_a_number_negative`,
   `test_version_1_answers_as_release_1_or_refuses`.
+- **Cluster version 1, again.** The range missed `+5` and `EUR 5`, and a numeric condition skipped numeric strings if any
+  number matched. The gateway now fetches the field's distinct strings, and refuses if one has a digit, or would match as
+  a number. Each such condition takes another query, for a scan only over the times of its page
+  (`test_version_1_refuses_to_skip_a_number_in_a_string`).
+- **Why a stored `1.250` stays open.** Release 2 stored the same row for that cell with either decimal mark, and kept
+  nothing about its file. So a sum that refuses it also refuses every correct amount with three decimals, in new data too,
+  since merges mix old and new rows and row identity is frozen
+  (`test_grouped_digits_that_release_2_stored_are_not_summed_as_a_fraction`, expected to fail).

@@ -56,6 +56,14 @@ StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& paramet
   return request;
 }
 
+// The times that the scan has covered for page.
+TimeRange GetPageTimes(const proto::ScanRequest& request, const RowPage& page) {
+  TimeRange times;
+  if (request.has_after()) times.first = FromProto(request.after()).position.time;
+  if (page.IsTruncated()) times.last = page.GetRows().rbegin()->first.position.time;
+  return page.GetOrder().OrientTimes(times);
+}
+
 StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_prefix,
                                  std::string_view cursor_suffix) {
   std::string json = R"({"events":[)";
@@ -83,6 +91,7 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
     CO_ASSIGN_OR_RETURN(const auto time_zone, call.parameters.GetTimeZone());
     CO_RETURN_IF_ERROR(co_await CheckSummedStrings(call.router, body, timeout));
+    CO_RETURN_IF_ERROR(co_await CheckComparedStrings(call.router, body, TimeRange(), timeout));
     if (time_zone) {
       *request.mutable_grouping()->mutable_cluster_offsets() =
           co_await call.router.GetZoneVerifier().FetchClusterOffsets(*time_zone);
@@ -95,7 +104,9 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body));
-    CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(std::move(request), timeout));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(request, timeout));
+    CO_RETURN_IF_ERROR(
+        co_await CheckComparedStrings(call.router, body, GetPageTimes(request, *page), timeout));
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }

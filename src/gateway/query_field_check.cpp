@@ -8,12 +8,16 @@
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "event/event_parser.h"
 #include "event/json_text.h"
 #include "gateway/read_continuation.h"
+#include "manifest/proto_conversion.h"
 #include "query/field_path.h"
+#include "query/json_cell.h"
 #include "query/query_limits.h"
+#include "query/row_filter.h"
 #include "query/time_bucket.h"
 
 namespace waybill {
@@ -164,6 +168,47 @@ Task<Status> CompareMatchings(QueryRouter& queries, const QueryBody& body, Field
   co_return AddContext(refusal, name.empty() ? R"(member "where")" : "field " + QuoteText(name));
 }
 
+Status MakeSkippedTextError(const std::string& field, std::string_view description) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "field {} has {}, and cluster version 1 skips a number in a string; run "
+                   "`waybill upgrade finalize` first",
+                   QuoteText(field), description);
+}
+
+// Returns the cells of the distinct strings that field has in the events that request selects. It
+// uses only a range and a grouping, which a replica of release 1 evaluates too.
+Task<StatusOr<std::vector<std::string>>> FetchStrings(Router& router,
+                                                      proto::AggregateRequest request,
+                                                      const std::string& field, Duration timeout) {
+  auto& conditions = *request.mutable_filter()->mutable_conditions();
+  if (size_t(conditions.size()) == kMaxConditionCount) conditions.RemoveLast();
+  proto::Condition& condition = *conditions.Add();
+  condition.set_field(field);
+  condition.mutable_lower()->set_cell(R"("")");
+  proto::Grouping& grouping = *request.mutable_grouping();
+  // With the name of a time bucket, the key would not be the field.
+  const bool is_grouped = !TimeBuckets::IsUnitName(field, proto::FIELD_MATCHING_LITERAL);
+  if (is_grouped) grouping.add_keys(field);
+  for (const auto function : {proto::AGGREGATE_FUNCTION_MIN, proto::AGGREGATE_FUNCTION_MAX}) {
+    proto::Aggregate& aggregate = *grouping.add_aggregates();
+    aggregate.set_function(function);
+    aggregate.set_field(field);
+    if (is_grouped) break;
+  }
+  StatusOr<std::string> json =
+      co_await router.GetQueryRouter().ComputeAggregates(std::move(request), timeout);
+  if (absl::IsOutOfRange(json.status())) co_return MakeSkippedTextError(field, "many strings");
+  CO_RETURN_IF_ERROR(json.status());
+  std::vector<std::string> cells;
+  for (const nlohmann::json result = nlohmann::json::parse(*json);
+       const auto& row : result.at("rows")) {
+    for (const nlohmann::json& value : row) {
+      if (value.is_string()) cells.push_back(value.dump());
+    }
+  }
+  co_return cells;
+}
+
 }  // namespace
 
 bool MayLackValues(std::string_view rows_json) {
@@ -200,7 +245,6 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration tim
                                       proto::AGGREGATE_FUNCTION_MIN, feature_status, timeout);
 }
 
-// It counts with a range of strings, which a replica of release 1 evaluates too.
 Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration timeout) {
   if (body.filter.matching() != proto::FIELD_MATCHING_LITERAL) co_return OkStatus();
   FieldNames fields;
@@ -209,27 +253,35 @@ Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration 
       fields.insert(aggregate.field());
     }
   }
-  const FieldNames any_event = {""};
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  *request.mutable_filter() = body.filter;
   for (const std::string& field : fields) {
-    proto::AggregateRequest request;
-    *request.mutable_options() = body.options;
-    *request.mutable_filter() = body.filter;
-    auto& conditions = *request.mutable_filter()->mutable_conditions();
-    if (size_t(conditions.size()) == kMaxConditionCount) conditions.RemoveLast();
-    proto::Condition& condition = *conditions.Add();
-    condition.set_field(field);
-    // Every string that starts with a digit, or with a minus and a digit, is in this range.
-    condition.mutable_lower()->set_cell(R"("-0")");
-    condition.mutable_lower()->set_is_inclusive(true);
-    condition.mutable_upper()->set_cell(R"(":")");
-    CO_ASSIGN_OR_RETURN(const FieldNames present_fields,
-                        co_await FindPresentFields(router.GetQueryRouter(), std::move(request),
-                                                   any_event, timeout));
-    if (present_fields.empty()) continue;
-    co_return MakeError(StatusCode::kInvalidArgument,
-                        "field {} has numbers in strings, which a sum or an average skips in "
-                        "cluster version 1; run `waybill upgrade finalize` first",
-                        QuoteText(field));
+    CO_ASSIGN_OR_RETURN(const auto cells, co_await FetchStrings(router, request, field, timeout));
+    const auto cell = std::ranges::find_if(cells, IsTextWithDigit);
+    if (cell != cells.end())
+      co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRange times,
+                                  Duration timeout) {
+  if (router.GetTopology()->HasFeature(kFieldMatchingFeature)) co_return OkStatus();
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  if (body.options.has_time_range()) times = times.Intersect(FromProto(body.options.time_range()));
+  if (times.IsEmpty()) co_return OkStatus();
+  ToProto(times, request.mutable_options()->mutable_time_range());
+  for (const proto::Condition& condition : body.filter.conditions()) {
+    if (!HasExtraNumber(condition)) *request.mutable_filter()->add_conditions() = condition;
+  }
+  for (const proto::Condition& condition : body.filter.conditions()) {
+    if (!HasExtraNumber(condition)) continue;
+    const std::string& field = condition.field();
+    CO_ASSIGN_OR_RETURN(const auto cells, co_await FetchStrings(router, request, field, timeout));
+    CO_ASSIGN_OR_RETURN(const auto cell, RowFilter::FindSkippedNumber(condition, cells));
+    if (cell) co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));
   }
   co_return OkStatus();
 }

@@ -20,6 +20,11 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration tim
 // body has a grouping.
 Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration timeout);
 
+// In cluster version 1: fails if a condition would skip a string that may match as a number, in an
+// event within times.
+Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRange times,
+                                  Duration timeout);
+
 // Before kExtraTimeFieldFeature: fails if the result would depend on the release of a replica.
 Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout);
 

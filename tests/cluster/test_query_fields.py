@@ -9,7 +9,12 @@ import pytest
 from harness.api import retry_request
 from harness.commands import BINARY_PATH
 from harness.events import format_time, make_shipment_id
-from harness.upgrades import finalize_upgrade, replace_binary, start_release_1_cluster
+from harness.upgrades import (
+    finalize_upgrade,
+    replace_binary,
+    restart_processes,
+    start_release_1_cluster,
+)
 
 
 class CustomerEvents:
@@ -204,6 +209,32 @@ def test_version_1_answers_as_release_1_or_refuses(new_cluster):
         {"group_by": ["week"]},
     ):
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
+
+
+def test_version_1_refuses_to_skip_a_number_in_a_string(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    restart_processes(new_cluster, BINARY_PATH, "node-0")
+    events = CustomerEvents(new_cluster.get_api("node-0"))
+    events.save_fields(
+        {"event_time": format_time(0), "n": 20, "price": 1, "fee": 1},
+        {"event_time": format_time(1), "n": 21, "price": "+5", "fee": "none"},
+        {"event_time": format_time(2), "n": "9", "price": "EUR 5", "status": "lost"},
+    )
+    for members in (
+        {"aggregates": ["sum:price"], "where": {"n": 21}},
+        {"aggregates": ["avg:price"], "where": {"status": "lost"}},
+        {"aggregates": ["count"], "where": {"n": {"gt": 5}}},
+        {"where": {"n": {"gt": 5}}},
+        {"where": {"n": [9, 20]}},
+        {"where": {"n": {"gt": 5}}, "order": "desc", "limit": 1},
+    ):
+        assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
+    assert events.get_rows(aggregates=["sum:fee"]) == [[1]]
+    assert events.count_matches({"n": {"gt": 10}}) == events.count_matches({"n": [9, "9", 20]}) == 2
+    # A page is checked only as far as it reaches.
+    page = events.send_query({"n": {"gt": 5}}, limit=1).parse_json()
+    response = events.send_query({"n": {"gt": 5}}, cursor=page["next_cursor"])
+    assert '"9"' in response.parse_error(400)["message"]
 
 
 def test_a_scan_keeps_its_matching_across_finalize(new_cluster):
