@@ -6,6 +6,9 @@
 namespace waybill {
 namespace {
 
+// Half of the commands' default attempt timeout. A page that fails sooner gets an error response.
+constexpr Duration kMaxSilenceDuration = 5s;
+
 // Renders the rows that follow start, if it is set, as NDJSON.
 StatusOr<std::string> RenderLines(std::string_view row_bytes,
                                   const std::optional<ExportPosition>& start) {
@@ -26,22 +29,24 @@ class ExportStream final : public BodyStream {
                std::optional<ExportPosition> start, Reservation reservation)
       : workers_(call.runtime.workers),
         router_(call.router),
+        clock_(call.runtime.clock),
+        accepts_progress_(call.request.accepts_progress),
         next_request_(std::move(request)),
         start_(std::move(start)),
         reservation_(std::move(reservation)) {}
 
-  // Fetches the page that the next ReadChunk returns.
+  // Fetches the page that the next ReadChunk returns. If the client accepts progress bytes, a slow
+  // fetch continues in the background, and the page is empty meanwhile.
   Task<Status> FetchPage() {
-    CO_ASSIGN_OR_RETURN(proto::ExportResponse page,
-                        co_await router_.ReadExportPage(std::move(*next_request_)));
-    next_request_.reset();
-    if (page.has_next()) next_request_ = std::move(*page.mutable_next());
-    // Rendering a page on the event loop would delay acknowledgements by milliseconds.
-    CO_ASSIGN_OR_RETURN(
-        lines_, co_await RunOnWorker(workers_, Lane::kCompute,
-                                     [rows = std::move(*page.mutable_rows()), start = start_] {
-                                       return RenderLines(rows, start);
-                                     }));
+    if (!fetch_result_) tasks_.Spawn(StoreFetchResult(fetch_result_.emplace()));
+    if (accepts_progress_ &&
+        !co_await fetch_result_->WaitUntil(clock_, clock_.GetTime() + kMaxSilenceDuration)) {
+      lines_.emplace();
+      co_return OkStatus();
+    }
+    StatusOr<std::string> lines = co_await fetch_result_->TakeValue();
+    fetch_result_.reset();
+    CO_ASSIGN_OR_RETURN(lines_, std::move(lines));
     co_return OkStatus();
   }
 
@@ -49,17 +54,37 @@ class ExportStream final : public BodyStream {
   bool IsPageSkippable() const { return lines_->empty() && next_request_; }
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
-    if (!lines_ && next_request_) CO_RETURN_IF_ERROR(co_await FetchPage());
+    if (!lines_ && (next_request_ || fetch_result_)) CO_RETURN_IF_ERROR(co_await FetchPage());
     co_return std::exchange(lines_, std::nullopt);
   }
 
  private:
+  Task<> StoreFetchResult(Future<StatusOr<std::string>> result) {
+    result.SetValue(co_await FetchLines());
+  }
+
+  Task<StatusOr<std::string>> FetchLines() {
+    CO_ASSIGN_OR_RETURN(proto::ExportResponse page,
+                        co_await router_.ReadExportPage(std::move(*next_request_)));
+    next_request_.reset();
+    if (page.has_next()) next_request_ = std::move(*page.mutable_next());
+    // Rendering a page on the event loop would delay acknowledgements by milliseconds.
+    co_return co_await RunOnWorker(workers_, Lane::kCompute,
+                                   [rows = std::move(*page.mutable_rows()), start = start_] {
+                                     return RenderLines(rows, start);
+                                   });
+  }
+
   WorkerPool& workers_;
   Router& router_;
+  Clock& clock_;
+  bool accepts_progress_;
   std::optional<proto::ExportRequest> next_request_;
   std::optional<ExportPosition> start_;
   std::optional<std::string> lines_;
+  std::optional<Future<StatusOr<std::string>>> fetch_result_;
   Reservation reservation_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -69,11 +69,6 @@ std::optional<ServerResponse> CheckBodyFormat(const Route& route, EndpointCall& 
   return std::nullopt;
 }
 
-HttpServerOptions AddRoutingCheck(HttpServerOptions options, const Router& router) {
-  options.should_be_avoided = [&router] { return !router.CheckRouting().ok(); };
-  return options;
-}
-
 // Ends a response body once the request's key is revoked.
 class AuthorizedStream final : public BodyStream {
  public:
@@ -104,8 +99,8 @@ Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topolog
       export_budget_(kMaxExportCount),
       parse_budget_(kMaxParseCount),
       server_(
-          runtime, [this](ServerRequest& request) { return HandleRequest(request); },
-          AddRoutingCheck(options, router), std::bind_front(&Gateway::CheckHeader, this)) {}
+          runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options,
+          std::bind_front(&Gateway::CheckHeader, this)) {}
 
 Gateway::~Gateway() = default;
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "common/bytes.h"
 #include "event/event_limits.h"
 #include "runtime/clock.h"
@@ -38,9 +36,6 @@ struct HttpServerOptions {
   size_t min_upload_bytes_per_second = 256;
   // The same, for overload_stall_timeout.
   size_t overload_min_upload_bytes_per_second = 16 * kKiB;
-  // If it is set and returns true, a 503 closes its connection. A load balancer that forwards TCP
-  // can then give the retry to another node.
-  std::function<bool()> should_be_avoided;
   bool has_tls = false;
   Network* network = nullptr;  // Null: that of the runtime.
 };

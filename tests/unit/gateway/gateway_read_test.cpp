@@ -184,6 +184,16 @@ TEST_F(GatewayTest, ExportThatFailsBeforeItsFirstLineIsAnErrorResponse) {
   EXPECT_EQ(SendGet("/v1/export", "Waybill-Progress: 1\r\n").body(), "\t\r");
 }
 
+TEST_F(GatewayTest, ExportSendsProgressBytesDuringASlowPage) {
+  ParseBody(IngestLines(MakeLines(2, 2)));
+  const std::string lines = SendGet("/v1/export").body();
+  store_.delay = 12s;
+  std::string body = SendGet("/v1/export", "Waybill-Progress: 1\r\n").body();
+  const size_t progress_count = std::erase(body, '\t');
+  EXPECT_GE(progress_count, 2 * kShardRanges.size());
+  EXPECT_EQ(body, lines + '\r');
+}
+
 TEST_F(GatewayTest, LimitsConcurrentExports) {
   ParseBody(IngestLines(MakeLine("a", 0, std::string(900 * kKiB, 'x'))));
   std::deque<RawHttpClient> stalled_clients;
