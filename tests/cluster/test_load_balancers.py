@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import http.client
+import re
 import signal
 import threading
 import urllib.parse
@@ -14,6 +15,7 @@ from harness.commands import run_waybill, run_waybill_json
 from harness.credentials import CREDENTIALS_BY_URL
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
 from harness.manual import read_code_blocks
+from harness.mock_server import format_response, serve_responses
 from harness.proxies import start_proxy
 from harness.waiting import wait_until
 
@@ -96,6 +98,21 @@ def test_restarts_behind_the_recipe_fail_no_request(new_cluster, base_port, prog
     recipe = adapt_recipe(program, new_cluster, base_port)
     with connect_through_proxy(program, recipe, new_cluster, base_port) as api:
         assert_restarts_fail_no_request(new_cluster, api)
+
+
+def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(tmp_path, base_port):
+    responses = [b"", format_response("{}")]
+
+    def handle_request(target, _body):
+        return format_response("{}") if target == "/readyz" else responses.pop(0)
+
+    with serve_responses(handle_request) as url:
+        recipe = re.sub(r" ssl .*", "", read_code_blocks("load-balancers.md", "haproxy"))
+        recipe = re.sub(r"10\.0\.\d\.2:7400", urllib.parse.urlsplit(url).netloc, recipe)
+        with start_proxy("haproxy", tmp_path, recipe.replace(":443", f"127.0.0.1:{base_port}")):
+            api = Api(f"http://127.0.0.1:{base_port}")
+            wait_until(api.is_ready, "haproxy")
+            assert api.send_request("POST", "/v1/query", "{}").status_code == 200
 
 
 def test_restarts_behind_a_default_haproxy_fail_no_request(new_cluster, base_port):
