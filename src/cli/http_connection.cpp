@@ -21,6 +21,8 @@ constexpr size_t kMaxBufferedBodyBytes = 512 * kMiB;
 constexpr size_t kMaxUnparsedBytes = 64 * kKiB;
 // The kernel reports no event when the peer acknowledges bytes.
 constexpr int kProgressChecksPerTimeout = 16;
+// An attempt may last this much longer than its timeout.
+constexpr Duration kMaxProgressCheckInterval = 1s;
 
 std::string FormatRequestHeader(const HttpRequest& request, std::string_view address,
                                 std::string_view api_key) {
@@ -115,11 +117,11 @@ Task<StatusOr<HttpResponse>> HttpConnection::RunExchange(const HttpRequest& requ
 Task<> HttpConnection::WaitForResponse(Duration timeout) {
   progress_time_ = clock_.GetTime();
   size_t undelivered_size = connection_->GetQueuedByteCount();
+  const Duration check_interval =
+      std::min(timeout / kProgressChecksPerTimeout, kMaxProgressCheckInterval);
   const auto is_finished = [this] { return !error_.ok() || parser_->is_done(); };
   while (!co_await exchange_finished_.WaitUntil(
-      clock_,
-      std::min(progress_time_ + timeout, clock_.GetTime() + timeout / kProgressChecksPerTimeout),
-      is_finished)) {
+      clock_, std::min(progress_time_ + timeout, clock_.GetTime() + check_interval), is_finished)) {
     const size_t size = connection_->GetUndeliveredByteCount();
     if (size < std::exchange(undelivered_size, size)) progress_time_ = clock_.GetTime();
     if (clock_.GetTime() < progress_time_ + timeout) continue;

@@ -100,7 +100,9 @@ Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topolog
       parse_budget_(kMaxParseCount),
       server_(
           runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options,
-          std::bind_front(&Gateway::CheckHeader, this)) {}
+          std::bind_front(&Gateway::CheckHeader, this)) {
+  server_.SetAvoidanceCheck([this] { return !router_.CheckRouting().ok(); });
+}
 
 Gateway::~Gateway() = default;
 

@@ -24,6 +24,7 @@ struct HttpServerContext {
   HttpServerOptions options;
   RequestHandler handler;
   HeaderCheck check_header;  // May be empty.
+  std::function<bool()> should_be_avoided = [] { return false; };
   Budget request_budget{options.request_budget_bytes, options.small_request_size,
                         options.small_request_allowance_bytes};
   Budget input_budget{options.input_budget_bytes};
@@ -49,6 +50,12 @@ class HttpServer {
   // request that has arrived is answered, and a connection's last response says that it closes.
   Task<> Drain();
   bool IsDraining() const { return context_.drain_start_time.has_value(); }
+
+  // While check returns true, a 503 closes its connection. A load balancer that forwards TCP can
+  // then give the retry to another node.
+  void SetAvoidanceCheck(std::function<bool()> check) {
+    context_.should_be_avoided = std::move(check);
+  }
 
   RequestMetrics& GetMetrics() { return context_.metrics; }
   const HttpServerContext& GetContext() const { return context_; }

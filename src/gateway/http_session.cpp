@@ -234,10 +234,8 @@ Task<> HttpSession::RunRequestLoop() {
     is_handler_running_ = false;
     ReleaseRequestBody();
     PaceRetry(response);
-    const auto& should_be_avoided = context_.options.should_be_avoided;
     const bool should_close =
-        context_.drain_start_time ||
-        (response.status_code == 503 && should_be_avoided && should_be_avoided());
+        context_.drain_start_time || (response.status_code == 503 && context_.should_be_avoided());
     // The server still answers the pipelined requests that it has received.
     should_keep_alive_ = parser_->ShouldKeepAlive() && (!should_close || !input_.empty());
     if (!co_await SendResponse(std::move(response))) co_return SetState(State::kClosed);

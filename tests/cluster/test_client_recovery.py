@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import json
+import socket
 import threading
 
 import pytest
@@ -81,6 +82,20 @@ def test_running_ingest_reads_a_replaced_ca_file(secured_cluster, tmp_path):
         command.process.stdin.close()
         command.wait_for_exit()
     assert "Saved 2 events" in command.read_stdout()
+
+
+def test_running_bench_reads_a_replaced_ca_file(secured_cluster, tmp_path):
+    run_waybill("certs", "create", "--node=127.0.0.1", "--ca-dir", tmp_path / "other")
+    ca_path = tmp_path / "other/ca.pem"
+    flags = "--ca-file", ca_path, "--api-key-file", secured_cluster.admin_key_path
+    load_flags = "--verify", "--duration=1", "--events-per-second=1000", "--lookups-per-second=10"
+
+    def replace_ca_file(_offset, data):
+        ca_path.write_text(secured_cluster.ca_path.read_text())
+        return data
+
+    with relay_connections(secured_cluster.get_api().url, transform_request=replace_ca_file) as url:
+        run_waybill("bench", "--endpoint", url, *flags, *load_flags)
 
 
 def test_untrusted_endpoint_does_not_end_the_retries_of_another(secured_cluster):

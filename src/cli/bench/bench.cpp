@@ -156,6 +156,7 @@ class BenchRun {
     CO_ASSIGN_OR_RETURN(const auto client,
                         HttpClient::Create(runtime, {.endpoints = options_.endpoints,
                                                      .tls = options_.tls,
+                                                     .reload_tls = options_.reload_tls,
                                                      .api_key = options_.api_key,
                                                      .total_timeout = options_.request_timeout}));
     const StatusOr<std::string> body = co_await client->FetchBody({.target = "/v1/cluster"});
@@ -330,6 +331,7 @@ class BenchRun {
     CO_ASSIGN_OR_RETURN(const auto client,
                         HttpClient::Create(runtime, {.endpoints = options_.endpoints,
                                                      .tls = options_.tls,
+                                                     .reload_tls = options_.reload_tls,
                                                      .api_key = options_.api_key,
                                                      .attempt_timeout = kExportAttemptTimeout,
                                                      .total_timeout = options_.request_timeout}));

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,7 +22,9 @@ inline constexpr double kStandardLookupsPerSecond = 30'000.0 / 48;
 struct BenchOptions {
   // Node URLs. Unless should_discover_endpoints is false, the load goes to every node that is up.
   std::vector<std::string> endpoints;
-  std::shared_ptr<TlsContext> tls;  // As in HttpClientOptions.
+  // Both are as in HttpClientOptions. Several threads call reload_tls.
+  std::shared_ptr<TlsContext> tls;
+  std::function<void()> reload_tls;
   std::string api_key;
   bool should_discover_endpoints = true;
 

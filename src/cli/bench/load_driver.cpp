@@ -137,6 +137,7 @@ Task<Status> DriveLoad(Runtime& runtime, const BenchOptions& options, Schedule s
   HttpClientOptions client_options{
       .endpoints = options.endpoints,
       .tls = options.tls,
+      .reload_tls = options.reload_tls,
       .api_key = options.api_key,
       .attempt_timeout = options.attempt_timeout,
       .total_timeout = options.request_timeout,

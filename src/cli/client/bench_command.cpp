@@ -17,6 +17,7 @@ Status RunBenchCommand(const BenchCommandOptions& options, OutputFormat format) 
   BenchOptions bench = options.bench;
   ASSIGN_OR_RETURN(bench.endpoints, ResolveEndpoints(options.connection));
   ASSIGN_OR_RETURN(bench.tls, LoadClientTls(options.connection));
+  ASSIGN_OR_RETURN(bench.reload_tls, MakeCaReloader(options.connection, bench.tls));
   ASSIGN_OR_RETURN(bench.api_key, ResolveApiKey(options.connection));
   bench.attempt_timeout = options.connection.attempt_timeout;
   bench.request_timeout = options.connection.total_timeout;

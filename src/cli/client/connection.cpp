@@ -62,6 +62,14 @@ StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& opt
   return LoadTlsContext({.ca_path = path});
 }
 
+StatusOr<std::function<void()>> MakeCaReloader(const ConnectionOptions& options,
+                                               std::shared_ptr<TlsContext> tls) {
+  ASSIGN_OR_RETURN(const std::string path, ResolveCaPath(options));
+  return [path, tls = std::move(tls)] {
+    if (tls != nullptr) ReloadCaFile(path, *tls);
+  };
+}
+
 StatusOr<std::string> ResolveApiKey(const ConnectionOptions& options) {
   if (!options.api_key.empty()) return options.api_key;
   if (!options.directory.empty()) {
@@ -79,10 +87,7 @@ StatusOr<std::unique_ptr<HttpClient>> CreateClient(Runtime& runtime,
   ASSIGN_OR_RETURN(std::vector<std::string> endpoints, ResolveEndpoints(options));
   ASSIGN_OR_RETURN(auto tls, LoadClientTls(options));
   ASSIGN_OR_RETURN(std::string api_key, ResolveApiKey(options));
-  ASSIGN_OR_RETURN(const std::string ca_path, ResolveCaPath(options));
-  auto reload_tls = [ca_path, tls] {
-    if (tls != nullptr) ReloadCaFile(ca_path, *tls);
-  };
+  ASSIGN_OR_RETURN(auto reload_tls, MakeCaReloader(options, tls));
   auto report_retry = [&clock = runtime.clock,
                        next_time = TimePoint()](const Status& cause) mutable {
     if (clock.GetTime() < next_time) return;

@@ -36,6 +36,9 @@ StatusOr<std::vector<std::string>> ResolveEndpoints(const ConnectionOptions& opt
 // Trusts options.ca_path, or else the CA of options.directory, or else WAYBILL_CA_FILE. Returns
 // null if there is none.
 StatusOr<std::shared_ptr<TlsContext>> LoadClientTls(const ConnectionOptions& options);
+// Returns HttpClientOptions::reload_tls for the result of LoadClientTls.
+StatusOr<std::function<void()>> MakeCaReloader(const ConnectionOptions& options,
+                                               std::shared_ptr<TlsContext> tls);
 
 // Uses options.api_key, or else the admin key of options.directory, or else WAYBILL_API_KEY. The
 // result is empty if there is none.

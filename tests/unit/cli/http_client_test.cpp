@@ -273,6 +273,19 @@ TEST_F(HttpClientTest, GivesUpAtTheDeadlineAndNamesTheEndpoint) {
   }
 }
 
+TEST_F(HttpClientTest, LongAttemptsLeaveTimeForAThird) {
+  client_ =
+      HttpClient::Create(
+          runtime_, {.endpoints = {"first:80"}, .attempt_timeout = 320s, .total_timeout = 650s})
+          .value();
+  first_.response = "";
+  TaskScope request;
+  std::optional<StatusOr<std::string>> body;
+  request.Spawn(World::StoreResult(client_->FetchBody({.target = "/"}), body));
+  world_.RunFor(660s);
+  EXPECT_EQ(first_.requests.size(), 3);
+}
+
 TEST_F(HttpClientTest, StreamsAChunkedBody) {
   CreateClient({"first:80"});
   first_.response = fmt::format("{}0\r\n\r\n", kChunkedPrefix);
