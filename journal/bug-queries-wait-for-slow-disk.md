@@ -20,7 +20,8 @@
   half of its time (`test_slow_reads.py`, `QuerySchedulerTest`).
 - **Cost:** A query that leaves a replica starts again on the next. If the reads of all replicas are slow,
   it loses up to about the limit, 2 s by default. After a timeout for any other cause, the gateway asks the
-  shard's other follower first for five minutes.
+  shard's other follower first for five minutes. If both have had one, the earlier comes first: a tester ended
+  the avoidance with one costly query (`TimeoutOnTheHealthyReplicaDoesNotEndTheAvoidanceOfTheSlowOne`).
 - **Test:** `LeavesTheReplicasWhoseDisksHang`, `WaitsForOneReplicaIfAllDisksAreSlow`,
   `LongQueryThatProgressesRunsOnOneReplica`, `ExportPageOvertakesAStalledReplica`,
   `TimeoutCoversTheCheckOfFieldNames`, `AvoidsAReplicaOnWhichAQueryHasTimedOut`,

@@ -17,8 +17,10 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
     }
     const TimePoint now = runtime_.clock.GetTime();
     std::erase_if(timeout_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
-    std::stable_partition(replicas.begin(), preferred_end, [this](const Recipient& replica) {
-      return !timeout_expiry_times_.contains(replica.node_id);
+    // A costly query also times out on a healthy replica, so the latest timeout counts most.
+    std::ranges::stable_sort(replicas.begin(), preferred_end, {}, [this](const Recipient& replica) {
+      const auto found = timeout_expiry_times_.find(replica.node_id);
+      return found == timeout_expiry_times_.end() ? TimePoint::min() : found->second;
     });
   } else if (!replicas.empty()) {
     // Rotating after the unreachable replicas are removed spreads their load evenly.

@@ -381,6 +381,17 @@ TEST_F(QueryRouterTest, AvoidsAReplicaOnWhichAQueryHasTimedOut) {
   EXPECT_EQ(nodes_[0].request_count, 0) << "the writer";
 }
 
+TEST_F(QueryRouterTest, TimeoutOnTheHealthyReplicaDoesNotEndTheAvoidanceOfTheSlowOne) {
+  AddFilePart(400'000);
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  nodes_[1].slice_delay = nodes_[2].slice_delay = 1200ms;
+  for (int round = 0; round < 2; ++round) ASSERT_FALSE(ComputeAggregates(request).ok());
+  nodes_[2].slice_delay = {};
+  int timeout_count = 0;
+  for (int round = 0; round < 12; ++round) timeout_count += int{!ComputeAggregates(request).ok()};
+  EXPECT_LE(timeout_count, 1);
+}
+
 TEST_F(QueryRouterTest, ReplicaWithASlowDiskAnswersOnlyIfNoOtherDoes) {
   AddFilePart(1000);
   nodes_[1].has_slow_disk = true;
