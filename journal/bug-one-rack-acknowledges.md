@@ -24,3 +24,10 @@
   (`test_writer_that_can_call_only_its_own_rack_gives_up_its_role`). A restarted rack took the others for silent
   at once (`RestartedRackWaitsForTheSlowOthers`). A leaving replica counted as the extra one, which stalled
   a drain on two racks beside a slow disk (`TwoRackTest`).
+- **Two racks:** A fourth tester closed the RPC port of the second rack's node. It was heard, so it counted, and
+  the writer role went to a node that no gateway could call. If there is no third rack, a peer that says it can
+  commit, but has been unreachable for 3 s, no longer counts until it answers. Congestion does not qualify, since
+  it fails that peer's calls too. The cost: one rack then acknowledges, as it does with three replicas on two
+  racks (`test_fourth_replica_on_two_racks_does_not_let_one_closed_port_stop_writes`).
+- **Dead racks:** Each split and restart waited the 3 s again. A successor now inherits the silence, and a
+  restarted replica hears of it from a peer that can commit (`SplitAndRestartDoNotWaitAgainForDeadRacks`).

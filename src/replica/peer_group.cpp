@@ -20,6 +20,8 @@ constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kMaxRoundTrip = 250ms;
 // One rack may acknowledge alone once the others have been silent for this long.
 constexpr Duration kRackOutageDelay = 3s;
+// A link that drops only large packets works again after each reconnection, until the next part.
+constexpr Duration kOneWayFaultMemory = 10s;
 constexpr Duration kSuspensionDuration = 500ms;
 
 }  // namespace
@@ -50,6 +52,8 @@ void PeerGroup::InheritPeers(const PeerGroup& predecessor) {
     peer->incarnation = previous.incarnation;
     peer->version = state_.GetVersion();
     peer->health = previous.health;
+    peer->is_reported_silent = predecessor.IsSilent(previous);
+    peer->one_way_fault_expiry = previous.one_way_fault_expiry;
     peer->is_caught_up = peer->can_commit = previous.is_caught_up;
     // The predecessor's last heartbeat may have been refused because of the cutover.
     peer->is_responding = context_.rpc.IsReachable(GetRecipient(*peer).address);
@@ -89,9 +93,19 @@ bool PeerGroup::ShouldSendParts(const Peer& peer) const {
              });
 }
 
-bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
+bool PeerGroup::HasExtraReplica() const {
   const size_t active_count = std::ranges::count(peers_, proto::REPLICA_STATE_ACTIVE, &Peer::state);
-  if (active_count + (state_.IsActive() ? 1 : 0) <= kReplicasPerShard) return false;
+  return active_count + (state_.IsActive() ? 1 : 0) > kReplicasPerShard;
+}
+
+// The silence of a peer without any message counts from this replica's start.
+bool PeerGroup::IsSilent(const Peer& peer) const {
+  return (peer.message_time == TimePoint::min() && peer.is_reported_silent) ||
+         std::max(peer.message_time, start_time_) <= context_.GetTime() - kRackOutageDelay;
+}
+
+bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
+  if (!HasExtraReplica()) return false;
   std::set<std::string_view> holder_racks;
   std::set<std::string_view> usable_racks;
   const auto add_replica = [&](NodeId node_id, ReplicaId replica_id, bool is_usable) {
@@ -105,16 +119,28 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
               state_.IsActive() && !context_.is_disk_failed);
   for (const Peer* peer : peers_) {
     // On a congested link calls time out, although messages keep arriving.
-    // The silence of a peer without any message counts from this replica's start.
     const bool has_message = peer->message_time != TimePoint::min();
-    const bool is_heard =
-        peer->state == proto::REPLICA_STATE_ACTIVE && (peer->is_caught_up || !has_message) &&
-        peer->health != proto::HEALTH_LEAVING &&
-        std::max(peer->message_time, start_time_) > context_.GetTime() - kRackOutageDelay;
-    add_replica(peer->node_id, peer->replica_id,
-                (IsUsable(*peer) || is_heard) && !peer->has_failed_disk);
+    const bool is_heard = peer->state == proto::REPLICA_STATE_ACTIVE &&
+                          (peer->is_caught_up || !has_message) &&
+                          peer->health != proto::HEALTH_LEAVING && !IsSilent(*peer);
+    add_replica(
+        peer->node_id, peer->replica_id,
+        (IsUsable(*peer) || (is_heard && !IsBehindOneWayFault(*peer))) && !peer->has_failed_disk);
   }
   return holder_racks.size() == 1 && usable_racks.size() > 1;
+}
+
+// With a third rack, the replicas outside this one can commit without it, and take over instead.
+bool PeerGroup::IsBehindOneWayFault(const Peer& peer) const {
+  if (context_.GetTime() >= peer.one_way_fault_expiry) return false;
+  const auto get_rack = [this](NodeId id) -> std::string_view {
+    return context_.topology->FindProcess(id)->rack();
+  };
+  return std::ranges::all_of(peers_, [&](const Peer* other) {
+    const std::string_view rack = get_rack(other->node_id);
+    return other->state != proto::REPLICA_STATE_ACTIVE || rack == get_rack(peer.node_id) ||
+           rack == get_rack(context_.node_id);
+  });
 }
 
 bool PeerGroup::NeedsAnotherRackBeside(const Peer& peer) const {
@@ -203,6 +229,12 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     if (!peer->return_time || peer->incarnation != state.incarnation()) {
       peer->return_time = context_.GetTime();
     }
+    // Congestion fails the calls of both ends, so this peer would not be able to commit either.
+    const TimePoint now = context_.GetTime();
+    if (state.can_commit() &&
+        (now >= *peer->return_time + kRackOutageDelay || now < peer->one_way_fault_expiry)) {
+      peer->one_way_fault_expiry = now + kOneWayFaultMemory;
+    }
     RequestAgreement();
   }
   peer->message_time = context_.GetTime();
@@ -220,6 +252,10 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
     peer->is_returning_writer_role = state.is_returning_writer_role();
     peer->sequence = state.sequence();
+  }
+  for (Peer* other : peers_) {
+    other->is_reported_silent |=
+        std::ranges::count(state.silent_replica_ids(), other->replica_id) > 0;
   }
   // Adopting the position of a forked log would erase this replica's evidence of the fork.
   if (state_.IsSameHistory(state.update(), state.entry_digest()))
@@ -247,6 +283,13 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_sequence(++sequence_);
   state->set_has_failed_disk(context_.is_disk_failed);
   state->set_has_hung_disk(context_.is_disk_hung);
+  state->clear_silent_replica_ids();
+  // A replica that is cut off itself is no evidence of their absence.
+  if (HasExtraReplica() && state->can_commit()) {
+    for (const Peer* peer : peers_) {
+      if (IsSilent(*peer)) state->add_silent_replica_ids(peer->replica_id);
+    }
+  }
   state->set_health(GetHealth(context_.node_id));
   state_.FillUpdate(recipient.version, state->mutable_update());
   state->set_entry_digest(state_.GetEntryDigest());

@@ -31,8 +31,12 @@ struct Peer {
   uint64_t sequence = 0;
   proto::Health health = proto::HEALTH_NORMAL;
   TimePoint message_time = TimePoint::min();  // When its last message arrived.
+  // While it has sent no message: whether another replica has already waited for it in vain.
+  bool is_reported_silent = false;
   // When its first message arrived while it counted as unreachable.
   std::optional<TimePoint> return_time;
+  // Until then, failed calls to it are attributed to a fault of that direction only.
+  TimePoint one_way_fault_expiry = TimePoint::min();
 };
 
 using PeerList = absl::InlinedVector<Peer*, 4>;
@@ -148,6 +152,11 @@ class PeerGroup {
 
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
+  bool HasExtraReplica() const;
+  // Whether peer has sent nothing for so long that its rack counts as lost.
+  bool IsSilent(const Peer& peer) const;
+  // Whether peer is in the only other rack, and has been heard but not reached for a while.
+  bool IsBehindOneWayFault(const Peer& peer) const;
   Standing ComputeStanding() const;
   bool IsReclaimingWriterRole() const;
   // Whether the peer has finished its commits and left the roles to this replica or a third one.

@@ -117,6 +117,30 @@ TEST_P(RackQuorumTest, RestartedRackWaitsForTheSlowOthers) {
   EXPECT_TRUE(world_.RunTask(WriteEvents(*replicas[0])));
 }
 
+TEST_P(RackQuorumTest, SplitAndRestartDoNotWaitAgainForDeadRacks) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  ASSERT_EQ(AddReplicaBeside(*replicas[0]), OkStatus());
+  StopLoad();
+  for (const int index : {1, 2}) StopServer(*replicas[index]);
+  RunFor(10s);
+  const auto expect_quick_write = [&] {
+    const TimePoint deadline = cluster_.GetClientClock().GetTime() + 1500ms;
+    while (!world_.RunTask(WriteEvents(*replicas[0])) &&
+           cluster_.GetClientClock().GetTime() < deadline) {
+      RunFor(50ms);
+    }
+    EXPECT_LT(cluster_.GetClientClock().GetTime(), deadline);
+  };
+  ASSERT_EQ(world_.RunTask(SplitShard(0)), OkStatus());
+  expect_quick_write();
+  for (Server* node : {replicas[0], &GetRackPeer(*replicas[0])}) {
+    StopServer(*node);
+    StartServer(*node);
+    RunFor(500ms);
+  }
+  expect_quick_write();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RackQuorumTest, testing::Range<uint64_t>(1, 4));
 
 class TwoRackTest : public OperationFixture {
