@@ -39,8 +39,8 @@ struct NodeView {
   // Set if it sends heartbeats but cannot hold a replica.
   std::string_view fault;
   bool may_be_unreachable = false;  // It is the last choice as a target.
-  // When it was last lost. The earliest is preferred as a target, so each gets its turn.
-  TimePoint loss_time = TimePoint::min();
+  // How often it was lost as the target of a move. The lowest is preferred, so each gets its turn.
+  uint32_t loss_count = 0;
   // Down and not expected back, according to the OutageMonitor.
   bool is_lost = false;
   bool is_drained = false;

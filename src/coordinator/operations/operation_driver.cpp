@@ -81,8 +81,8 @@ ClusterView OperationDriver::MakeView() const {
   for (const NodeId id : view.nodes.GetIds()) {
     const auto* heartbeat = node_tracker_.FindRecentHeartbeat(*view.nodes[id].process);
     if (heartbeat != nullptr) view.SetNodeUp(id, heartbeat->disk, heartbeat->reports);
-    const auto loss = run_.loss_times.find({id, view.nodes[id].process->incarnation()});
-    if (loss != run_.loss_times.end()) view.nodes[id].loss_time = loss->second;
+    const auto loss = run_.loss_counts.find({id, view.nodes[id].process->incarnation()});
+    if (loss != run_.loss_counts.end()) view.nodes[id].loss_count = loss->second;
   }
   return view;
 }
@@ -120,12 +120,22 @@ Task<> OperationDriver::RunLoop() {
 }
 
 void OperationDriver::RecordLostNodes() {
-  const std::vector<NodeId>& ids = run_.outage_monitor.GetLostNodeIds();
-  if (ids.empty() && !HasUnfinishedOperations()) run_.loss_times.clear();
-  for (const NodeId id : ids) {
-    const LogIndex incarnation = state_.GetTopology()->FindProcess(id)->incarnation();
-    run_.loss_times[{id, incarnation}] = runtime_.clock.GetTime();
+  const Topology& topology = *state_.GetTopology();
+  const std::vector<NodeId> previous_ids = std::exchange(run_.lost_target_ids, {});
+  bool has_lost_replica = false;
+  for (const NodeId id : run_.outage_monitor.GetLostNodeIds()) {
+    bool is_target = false;
+    for (const proto::Shard& shard : topology.GetMessage().shards()) {
+      const proto::ReplicaAssignment* const replica = FindAssignment(shard, id);
+      has_lost_replica |= replica != nullptr;
+      is_target |= replica != nullptr && replica->state() == proto::REPLICA_STATE_SEEDING;
+    }
+    if (!is_target) continue;
+    run_.lost_target_ids.push_back(id);
+    if (std::ranges::count(previous_ids, id) > 0) continue;
+    ++run_.loss_counts[{id, topology.FindProcess(id)->incarnation()}];
   }
+  if (!has_lost_replica && !HasUnfinishedOperations()) run_.loss_counts.clear();
 }
 
 std::vector<NodeId> OperationDriver::ListNodesToRebuild() {

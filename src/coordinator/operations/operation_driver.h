@@ -43,9 +43,10 @@ class OperationDriver {
   struct RunState {
     uint64_t history_id = 0;
     OutageMonitor outage_monitor;
-    // When each node and incarnation was last lost, since the last idle time. A target's evidence
-    // of failed links disappears with the rollback of its move.
-    std::map<std::pair<NodeId, LogIndex>, TimePoint> loss_times;
+    // How often each node and incarnation was lost as a target, since the last idle time. Its
+    // evidence of failed links disappears with the rollback of its move.
+    std::map<std::pair<NodeId, LogIndex>, uint32_t> loss_counts;
+    std::vector<NodeId> lost_target_ids;  // At the last observation.
     ProgressTracker progress_tracker;
     TimePoint next_observation_time = TimePoint::min();
     TimePoint next_replan_time = TimePoint::min();
