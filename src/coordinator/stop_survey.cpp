@@ -1,7 +1,10 @@
 #include "coordinator/stop_survey.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "coordinator/reconnecting_call.h"
 #include "runtime/task_group.h"
@@ -99,6 +102,7 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
   CO_RETURN_IF_ERROR(CheckStopRequest(status, request));
   std::vector<const proto::Process*> processes;
   std::vector<std::string> cached_obstacles;
+  std::vector<std::pair<std::string, std::string>> corrections;
   {
     const ClusterHealth health(status);
     cached_obstacles = ListStopObstacles(health, request);
@@ -112,11 +116,20 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
              });
     };
     if (!cached_obstacles.empty()) std::erase_if(processes, has_cut_link);
+    for (const proto::Process* process : processes) {
+      if (!has_cut_link(process)) continue;
+      corrections.emplace_back(
+          fmt::format("; {} is down", process->name()),
+          fmt::format(
+              "; {} sends heartbeats, but did not answer this check, and a link to it is down",
+              process->name()));
+    }
   }
   StatusUpdater updater(clock, rpc, status);
   co_await updater.UpdateProcesses(std::move(processes));
   // The answers give the present reasons, but never lift a refusal.
   std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);
+  for (std::string& obstacle : obstacles) absl::StrReplaceAll(corrections, &obstacle);
   co_return obstacles.empty() ? cached_obstacles : obstacles;
 }
 
