@@ -19,6 +19,7 @@ from harness.network import start_isolated_cluster
 from harness.operations import (
     add_node,
     count_replicas,
+    get_nodes,
     run_operation,
     set_settings,
 )
@@ -71,17 +72,20 @@ def test_follower_with_a_hung_merge_is_reported_and_stops_on_a_signal(
     wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
 
 
+def is_cut_etcd_link_reported(cluster, third_name):
+    problems = get_problems(cluster)
+    if "etcd_member_down" in problems:
+        # If the leadership moves to one end of the link, the other is reported as down instead.
+        return EtcdMembers(cluster).find_leader() != third_name
+    return "etcd members" in str(problems.get("link_down"))
+
+
 def wait_for_cut_etcd_link(cluster, third_name):
     # etcd notices a silent link after 5 s. An earlier report has another cause, and may end.
     time.sleep(10)
-
-    def is_reported():
-        problems = get_problems(cluster)
-        # If the leadership moves to one end of the link, the other is reported as down instead.
-        return "etcd members" in str(problems.get("link_down")) or "etcd_member_down" in problems
-
-    wait_until(is_reported, "the report of the cut link")
-    wait_until(lambda: "etcd" in get_stop_refusal(cluster, third_name), "a refusal for etcd")
+    wait_until(lambda: is_cut_etcd_link_reported(cluster, third_name), "the report of the cut link")
+    assert not cluster.get_status()["healthy"]
+    assert "etcd" in get_stop_refusal(cluster, third_name)
 
 
 def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
@@ -92,10 +96,16 @@ def test_remaining_etcd_members_must_reach_each_other(isolated_cluster):
         wait_for_cut_etcd_link(cluster, leader_name)
         with cluster.pause_processes(first_name):
             wait_until(lambda: "etcd_member_down" in get_problems(cluster), "a member that is down")
-        deadline = time.monotonic() + 4
-        while time.monotonic() < deadline:
+        min_end_time = time.monotonic() + 4
+
+        def has_member_returned():
+            # No answer before, at or after the return may approve the stop.
             get_stop_refusal(cluster, leader_name)
-        wait_for_cut_etcd_link(cluster, leader_name)
+            is_reported = is_cut_etcd_link_reported(cluster, leader_name)
+            return is_reported and time.monotonic() > min_end_time
+
+        wait_until(has_member_returned, "the return of the member")
+        assert "etcd" in get_stop_refusal(cluster, leader_name)
     wait_until_safe_to_stop(cluster, leader_name)
 
 
@@ -180,3 +190,50 @@ def test_writer_that_can_call_only_its_own_rack_gives_up_its_role(tmp_path):
         api.save_events(make_batch(1))
         with cluster.network.block_connections(["node-0", "node-3"], ["node-1", "node-2"]):
             api.save_events(make_batch(1))
+
+
+def test_fourth_replica_on_two_racks_does_not_let_one_closed_port_stop_writes(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1, "--racks=2", "--spare-nodes=2") as cluster:
+        racks = {name: node["rack"] for name, node in cluster.list_processes("node").items()}
+        names = [name for name, rack in racks.items() if rack == racks["node-0"]]
+        assert racks["node-1"] != racks["node-0"] == racks["node-2"]
+        run_operation(cluster, "replica", "add", "--shard", 1, "--node", names[-1])
+        api = cluster.get_api()
+        api.save_events(make_batch(1))
+        with cluster.network.block_connections(names, ["node-1"]):
+            api.save_events(make_batch(1))
+
+
+def test_refusal_behind_a_cut_link_does_not_call_a_running_node_down(tmp_path):
+    with (
+        start_isolated_cluster(tmp_path / "cluster", 1) as cluster,
+        cluster.network.block_connections(["node-0"], ["node-1"]),
+    ):
+        wait_until(lambda: "link_down" in get_problems(cluster), "the report of the link")
+        api, path = cluster.get_api("node-0"), "/v1/nodes/node-0/safe-to-stop"
+        wait_until(
+            lambda: b"node-1 sends heartbeats" in api.get_response(path).body, "the true cause"
+        )
+
+
+def test_past_outage_of_the_spares_does_not_put_every_replica_on_one(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards=1")
+    dead_name, *spare_names = [add_node(cluster, "rack-0") for _ in range(3)]
+    run_operation(cluster, "shard", "split", 1)
+    set_settings(cluster, rebuild_delay="3s")
+    cluster.kill_processes(dead_name)
+
+    def wait_for_state(name, expected_state, min_down_seconds=0):
+        def has_state():
+            node = get_nodes(cluster)[name]
+            is_long_enough = (node["down_seconds"] or 0) >= min_down_seconds
+            return node["state"] == expected_state and is_long_enough
+
+        wait_until(has_state, f"the state {expected_state} of {name}")
+
+    with cluster.pause_processes(spare_names[0]):
+        wait_for_state(spare_names[0], "down", 7)  # It is lost after about 5 s.
+    wait_for_state(spare_names[0], "up")
+    run_operation(cluster, "node", "drain", "node-0")
+    assert [count_replicas(cluster)[name] for name in spare_names] == [1, 1]

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "common/log.h"
+#include "manifest/proto_conversion.h"
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "storage/file_operations.h"
@@ -460,6 +462,29 @@ TEST_F(HealingTest, FullDisksRefuseInsertsButStillMerge) {
   world_.RunFor(1s);
   EXPECT_EQ(WriteRow(1, 2), OkStatus());
   EXPECT_NE(GetWriterIndex(), full_index);
+}
+
+TEST_F(HealingTest, RefusalAfterAFailedForwardDoesNotClaimThatNothingIsStored) {
+  ASSERT_EQ(WriteRow(1, 0), OkStatus());
+  const size_t writer_index = GetWriterIndex();
+  SimulatedDisk& full_disk = GetDisk(writer_index + 2);
+  full_disk.GetOptions().capacity_bytes = full_disk.GetUsedBytes() + 10 * kMiB;
+  world_.RunFor(20s);
+  GetNode(writer_index).process.GetWorkerOptions().sync_delay = {1h, 1h};
+
+  proto::WriteRequest request;
+  ToProto(HashRange{}, request.mutable_hash_range());
+  request.set_rows(MakeRow(1, 1));
+  std::optional<StatusOr<proto::WriteResponse>> response;
+  TaskScope call;
+  call.Spawn(World::StoreResult(
+      GetRouter(writer_index + 1).CallNode(kWriteMethod, GetProcess(writer_index + 1), request, 5s),
+      response));
+  world_.RunFor(50ms);
+  GetNode(writer_index).process.Crash();
+  ASSERT_TRUE(world_.RunUntil([&] { return response.has_value(); }));
+  EXPECT_THAT(std::string(GetMessage(response->status())),
+              testing::StartsWith("the previous writer may have stored the rows: too few"));
 }
 
 }  // namespace
