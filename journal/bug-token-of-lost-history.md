@@ -10,16 +10,22 @@ its events. Cluster version 1 served a restored log from one lagging replica.
 last 1,024 runs of the log, so a replica checks a token without a coordinator. In cluster version 1, each
 coordinator keeps its own confirmation, which an insert into the shard or its replicas' syncs give.
 
-**Cost.** Tokens have 48 characters. A replica that has not yet heard of a takeover, or a token from before
-those runs, skips the check. In cluster version 1, an idle shard with two absent replicas also stops serving
+**Cost.** Tokens have 48 characters. A token from before those runs, or one without a history id, skips the check. In cluster version 1, an idle shard with two absent replicas also stops serving
 when a restarted coordinator takes over.
 
-**Open.** A second tester got a 200 while the restored log was still below the token's index. An agreement of the
-replicas covers any such index, and comes first if the coordinator is slow or absent.
+A second tester got a 200 while the restored log was still below the token's index. [That has its own entry](bug-token-beyond-restored-log.md).
 
 **No fix.** A read without a token still misses such a write. Two histories leave the same disks: the
-part's commit was lost with etcd, or it never arrived. Only a sync after each commit would tell them apart,
-and it would double the syncs of a write. `recover --force` brings the events back.
+part's commit was lost with etcd, or it never arrived. A second check of that argument found three ways to act
+without telling them apart, and none is acceptable:
+
+| option | verdict |
+|---|---|
+| Two holders sync their journals before each acknowledgement. | It doubles the syncs and the latency of every write. |
+| Refuse reads while a restarted replica has an undecided part. | Every power loss under load would need `recover`. |
+| Insert the undecided parts again at each start. | It makes uncommitted parts visible, which `test_merge_of_uncommitted_part` forbids, and all replicas would have to wait for it. |
+
+`recover --force` brings the events back.
 
 **Tests.** `test_token_of_a_lost_history_is_refused_until_a_recovery`, `LogHistoryTest`,
 `test_one_replica_does_not_serve_a_restored_log_of_cluster_version_1`.

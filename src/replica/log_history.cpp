@@ -21,4 +21,23 @@ uint64_t LogHistory::FindHistoryId(LogIndex index, const proto::LogPosition& kno
   return is_known ? std::prev(next_run)->history_id() : 0;
 }
 
+LogHistory::TokenState LogHistory::ClassifyToken(const proto::LogPosition& token,
+                                                 const proto::LogPosition& known_position) const {
+  const uint64_t token_id = token.history_id();
+  if (token_id == 0 || GetEpoch(token.index()) < GetEpoch(known_position.index())) {
+    return TokenState::kValid;
+  }
+  if (const uint64_t history_id = FindHistoryId(token.index(), known_position); history_id != 0) {
+    return history_id == token_id ? TokenState::kValid : TokenState::kLost;
+  }
+  // One run never spans a restore of etcd.
+  if (token_id == known_position.history_id() || token_id == GetLastHistoryId() ||
+      (!runs_.empty() && token.index() < runs_.front().index())) {
+    return TokenState::kValid;
+  }
+  // The token's index is within or after the last run, so an earlier run has ended before it.
+  const bool has_ended = std::ranges::count(runs_, token_id, &proto::LogPosition::history_id) > 0;
+  return has_ended ? TokenState::kLost : TokenState::kUnknown;
+}
+
 }  // namespace waybill

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "common/ids.h"
@@ -22,6 +23,17 @@ class LogHistory {
   // Returns the history id of the record at index, or 0 if it is unknown. known_position is a
   // record of the same log, which may be later than the list.
   uint64_t FindHistoryId(LogIndex index, const proto::LogPosition& known_position) const;
+
+  enum class TokenState : uint8_t {
+    // The token is in this log, is from its last known run, or is too old to be checked.
+    kValid,
+    kLost,
+    // The token's run may be newer than the list, or belong to a history that the log lacks.
+    kUnknown,
+  };
+  // known_position is as in FindHistoryId, and not before this process's registration.
+  TokenState ClassifyToken(const proto::LogPosition& token,
+                           const proto::LogPosition& known_position) const;
 
  private:
   std::vector<proto::LogPosition> runs_;

@@ -1,5 +1,7 @@
 #include "replica/replica.h"
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -15,17 +17,25 @@ constexpr Duration kHandOverTimeout = 1s;
 // every slot of the RPC server.
 constexpr Duration kInsertSyncTimeout = 3s;
 
-Status CheckTokenHistory(const NodeContext& context, const ShardState& state,
-                         const proto::LogPosition& token) {
-  if (token.history_id() == 0) return OkStatus();
-  const uint64_t history_id = context.log_history.FindHistoryId(token.index(), state.GetPosition());
-  if (history_id == 0 || history_id == token.history_id()) return OkStatus();
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "the token is from a history that the log lacks: its record {:#x} has history "
-      "id {:016x}, not {:016x}; if etcd was restored from a copy, run `waybill recover "
-      "--force`",
-      token.index(), token.history_id(), history_id);
+// Returns whether the token is known to be from this log's history. Fails if it is known not to be.
+StatusOr<bool> CheckTokenHistory(const NodeContext& context, const ShardState& state,
+                                 const proto::LogPosition& token) {
+  using enum LogHistory::TokenState;
+  LogHistory::TokenState token_state =
+      context.log_history.ClassifyToken(token, state.GetPosition());
+  // The reply to another shard's commit may be the node's only news of a takeover.
+  for (const ShardState* other : context.shard_states) {
+    if (token_state != kUnknown) break;
+    if (other->IsCaughtUp()) {
+      token_state = context.log_history.ClassifyToken(token, other->GetPosition());
+    }
+  }
+  if (token_state != kLost) return token_state == kValid;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the token is from a history that the log lacks: it has no record {:#x} with "
+                   "history id {:016x}; if etcd was restored from a copy, run `waybill recover "
+                   "--force`",
+                   token.index(), token.history_id());
 }
 
 }  // namespace
@@ -100,10 +110,13 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                           "recover --force`",
                           token_index, state_.GetKnownIndex());
     }
-    CO_RETURN_IF_ERROR(CheckTokenHistory(context_, state_, options.token_position()));
+    CO_ASSIGN_OR_RETURN(const bool is_known_history,
+                        CheckTokenHistory(context_, state_, options.token_position()));
     const TimePoint now = context_.GetTime();
     const bool is_agreed = state_.GetFreshTime() >= arrival_time;
-    const bool covers_token = state_.GetKnownIndex() >= token_index || is_agreed;
+    // An agreement covers the writes of this history only.
+    const bool covers_token =
+        is_known_history && (state_.GetKnownIndex() >= token_index || is_agreed);
     const bool has_fallback = (fallback != proto::STRONG_FALLBACK_NONE && is_agreed) ||
                               (fallback == proto::STRONG_FALLBACK_TOKEN &&
                                (!session_.GetLastError().ok() || now >= deadline));
@@ -120,7 +133,7 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                           session_.GetLastError().ok() ? "no coordinator answered"
                                                        : GetMessage(session_.GetLastError()));
     }
-    if (is_fresh) {
+    if (is_fresh && is_known_history) {
       session_.RequestIndex(token_index);
     } else {
       session_.RequestCurrentTime(arrival_time);

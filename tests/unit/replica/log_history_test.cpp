@@ -35,5 +35,27 @@ TEST(LogHistoryTest, FindsOnlyTheHistoryIdsThatAreCertain) {
   EXPECT_EQ(history.FindHistoryId(30, later_position), 0xc);
 }
 
+TEST(LogHistoryTest, TokenBeyondTheKnownIndexNeedsTheLastKnownRun) {
+  using enum LogHistory::TokenState;
+  google::protobuf::RepeatedPtrField<proto::LogPosition> runs;
+  *runs.Add() = MakePosition(10, 0xa);
+  *runs.Add() = MakePosition(20, 0xb);
+  LogHistory history;
+  const proto::LogPosition position = MakePosition(30, 0xb);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(25, 0xa), position), kUnknown);
+  history.UpdateRuns(runs);
+
+  EXPECT_EQ(history.ClassifyToken(MakePosition(40, 0xb), position), kValid);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(40, 0), position), kValid);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(40, 0xa), position), kLost);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(40, 0xc), position), kUnknown);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(40, 0xc), MakePosition(35, 0xc)), kValid);
+
+  EXPECT_EQ(history.ClassifyToken(MakePosition(5, 0xc), position), kValid);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(15, 0xa), position), kValid);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(25, 0xa), position), kLost);
+  EXPECT_EQ(history.ClassifyToken(MakePosition(25, 0xa), MakePosition(35, 0xc)), kLost);
+}
+
 }  // namespace
 }  // namespace waybill
