@@ -15,7 +15,7 @@ new log is written would keep the cluster down for that time.
 **Cost.** After a power loss, a lost disk needs the flag. The command returns later: each node reads a third
 of its parts. That was not measured at full size.
 
-**Open.** A release 1 replica cannot verify its copies, and they count as intact.
+A release 1 replica [needed a second fix](bug-recover-trusts-release-1-copy.md).
 
 **No fix.** If both holders are old copies, or the other one is an absent node that joined while every
 answering replica was cut off, the answers equal those of a cluster that never had the write.

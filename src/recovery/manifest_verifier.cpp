@@ -44,7 +44,7 @@ class ManifestVerifier {
         shares[index % shares.size()].push_back(parts[index]);
       }
       for (std::vector<PartInfo>& share : shares) {
-        verifications.Spawn(VerifyParts(nodes, std::move(share)));
+        verifications.Spawn(VerifyParts(shard.id(), nodes, std::move(share)));
         std::ranges::rotate(nodes, nodes.begin() + 1);
       }
     }
@@ -83,9 +83,10 @@ class ManifestVerifier {
     co_return parts;
   }
 
-  Task<> VerifyParts(std::vector<proto::Process> nodes, std::vector<PartInfo> parts) {
+  Task<> VerifyParts(ShardId shard_id, std::vector<proto::Process> nodes,
+                     std::vector<PartInfo> parts) {
     const auto damaged_parts =
-        co_await survey_.FindDamagedParts(std::move(nodes), std::move(parts));
+        co_await survey_.FindDamagedParts(shard_id, std::move(nodes), std::move(parts));
     error_.Update(damaged_parts.status());
     if (!damaged_parts.ok()) co_return;
     for (const PartInfo& part : *damaged_parts) missing_ids_.insert(part.id);

@@ -46,6 +46,10 @@ std::vector<PartInfo> PartCensus::ListUnverifiedParts() const {
   return parts;
 }
 
+void PartCensus::DistrustFiles(const std::set<PartId>& ids) {
+  for (const PartId id : ids) file_ids_.erase(id);
+}
+
 void PartCensus::AddVerifiedCopies(const proto::VerifyCopiesResponse& copies) {
   for (const proto::PartId& id : copies.file_ids()) file_ids_.insert(FromProto(id));
   for (const proto::PartId& id : copies.other_ids()) other_ids_.insert(FromProto(id));

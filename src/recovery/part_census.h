@@ -27,6 +27,8 @@ class PartCensus {
   // The listed parts of which no intact copy is known. A part of which every one of several
   // replicas has a file counts as intact unread, so the work follows the lag, not the shard's size.
   std::vector<PartInfo> ListUnverifiedParts() const;
+  // Makes these parts unverified, whatever files the replicas have.
+  void DistrustFiles(const std::set<PartId>& ids);
   void AddVerifiedCopies(const proto::VerifyCopiesResponse& copies);
 
   PartAccount AccountForParts() const;

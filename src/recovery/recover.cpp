@@ -119,8 +119,23 @@ class Recovery {
         replica_survey_(clock_, rpc_, options_.timeout) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
+    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(options_.should_force));
+    Status status = co_await VerifyParts();
+    if (absl::IsDataLoss(status) && options_.allows_data_loss) {
+      ReportProgress("some parts have no intact copy; recovering again without them");
+      CO_ASSIGN_OR_RETURN(result, co_await RebuildLog(/*should_force=*/true));
+      status = co_await VerifyParts();
+    }
+    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
+    co_return result;
+  }
+
+ private:
+  Task<StatusOr<RecoverResult>> RebuildLog(bool should_force) {
+    current_ranges_ = {};
+    has_started_epoch_ = false;
     for (int attempt = 1;; ++attempt) {
-      CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed());
+      CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed(should_force));
       if (!log.needs_recovery()) break;
       StatusOr<proto::Topology> message = co_await PlanEpoch(log);
       if (!message.ok()) {
@@ -139,17 +154,16 @@ class Recovery {
         co_return status;
       }
     }
-    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await WaitForRestores());
+    co_return co_await WaitForRestores();
+  }
+
+  Task<Status> VerifyParts() {
     ReportProgress(
         "every shard serves again; reading one copy of each part, which `waybill verify` can do "
         "instead");
-    const Status status =
-        co_await VerifyRecoveredParts(clock_, coordinators_, replica_survey_, options_.timeout);
-    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
-    co_return result;
+    return VerifyRecoveredParts(clock_, coordinators_, replica_survey_, options_.timeout);
   }
 
- private:
   void ReportProgress(const std::string& line) const {
     if (options_.on_progress) options_.on_progress(line);
   }
@@ -163,13 +177,12 @@ class Recovery {
   }
 
   // Succeeds if the log needs a recovery, or if an earlier one is waiting for restores.
-  Task<StatusOr<proto::InspectLogResponse>> ConfirmNeed() {
+  Task<StatusOr<proto::InspectLogResponse>> ConfirmNeed(bool should_force) {
     const TimePoint deadline = clock_.GetTime() + options_.timeout + options_.grace_period;
     // Nodes can register only from the time at which a coordinator serves.
     std::optional<TimePoint> grace_end;
     while (true) {
-      CO_ASSIGN_OR_RETURN(proto::InspectLogResponse log,
-                          co_await InspectLog(options_.should_force));
+      CO_ASSIGN_OR_RETURN(proto::InspectLogResponse log, co_await InspectLog(should_force));
       if (log.needs_recovery()) co_return log;
       const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
       const TimePoint now = clock_.GetTime();

@@ -129,6 +129,7 @@ Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cu
                         co_await CallNode(kSurveyReplicaMethod, node, request));
   }
   PartCensus census(range, cutoff_us, std::move(replicas));
+  census.DistrustFiles(damaged_ids_);
   for (size_t index = 0; index < restoring_count; ++index) {
     const std::vector<PartInfo> parts = census.ListUnverifiedParts();
     auto copies = co_await VerifyCopies(nodes[index], parts);
@@ -158,13 +159,40 @@ Task<StatusOr<proto::VerifyCopiesResponse>> ReplicaSurvey::VerifyCopies(
   co_return copies;
 }
 
+Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::VerifyReplica(ShardId shard_id,
+                                                                   const proto::Process& node,
+                                                                   std::vector<PartInfo> parts) {
+  proto::VerifyRequest request;
+  request.set_shard_id(shard_id);
+  request.set_job_id(verification_job_id_);
+  proto::VerifyResponse progress;
+  while (!progress.is_finished()) {
+    CO_ASSIGN_OR_RETURN(progress, co_await CallNode(kVerifyMethod, node, request));
+  }
+  // missing_parts is only a sample, and the other errors leave parts unread.
+  if (!progress.error().empty() &&
+      (progress.missing_parts().empty() ||
+       progress.missing_part_count() > uint64_t(progress.missing_parts_size()))) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "node {} cannot verify shard {}: {}; run `waybill verify`", node.name(),
+                        shard_id, progress.error());
+  }
+  std::set<PartId> missing_ids;
+  for (const proto::PartId& id : progress.missing_parts()) missing_ids.insert(FromProto(id));
+  std::erase_if(parts, [&](const PartInfo& part) { return !missing_ids.contains(part.id); });
+  co_return parts;
+}
+
 Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
-    std::vector<proto::Process> nodes, std::vector<PartInfo> parts) {
+    ShardId shard_id, std::vector<proto::Process> nodes, std::vector<PartInfo> parts) {
   Status error;
-  bool has_release_1_node = false;
+  const proto::Process* release_1_node = nullptr;
   for (const proto::Process& node : nodes) {
     const auto copies = co_await VerifyCopies(node, parts);
-    has_release_1_node |= absl::IsUnimplemented(copies.status());
+    if (absl::IsUnimplemented(copies.status())) {
+      if (release_1_node == nullptr || node.id() < release_1_node->id()) release_1_node = &node;
+      continue;
+    }
     error.Update(copies.status());
     if (!copies.ok()) continue;
     std::set<PartId> intact_ids;
@@ -172,9 +200,12 @@ Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
     for (const proto::PartId& id : copies->other_ids()) intact_ids.insert(FromProto(id));
     std::erase_if(parts, [&](const PartInfo& part) { return intact_ids.contains(part.id); });
   }
-  // As in PresumeCopies.
-  if (has_release_1_node) parts.clear();
+  // One is enough, because it heals from the others.
+  if (release_1_node != nullptr && !parts.empty()) {
+    CO_ASSIGN_OR_RETURN(parts, co_await VerifyReplica(shard_id, *release_1_node, parts));
+  }
   if (!parts.empty()) CO_RETURN_IF_ERROR(error);
+  for (const PartInfo& part : parts) damaged_ids_.insert(part.id);
   co_return parts;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,8 +38,10 @@ class ReplicaSurvey {
   // After the restores, fails with kDataLoss if a part was damaged or removed before its turn.
   Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts
-  // without one. Fails if a node that may have one does not answer.
-  Task<StatusOr<std::vector<PartInfo>>> FindDamagedParts(std::vector<proto::Process> nodes,
+  // without one. Fails if a node that may have one does not answer. A later PlanManifests
+  // trusts no file of those parts unread.
+  Task<StatusOr<std::vector<PartInfo>>> FindDamagedParts(ShardId shard_id,
+                                                         std::vector<proto::Process> nodes,
                                                          std::vector<PartInfo> parts);
 
  private:
@@ -49,6 +52,10 @@ class ReplicaSurvey {
   // Fails with kUnimplemented if node runs release 1.
   Task<StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(const proto::Process& node,
                                                            std::vector<PartInfo> parts);
+  // For release 1, which can only verify and heal a whole replica. Returns those of parts that it
+  // then lacks.
+  Task<StatusOr<std::vector<PartInfo>>> VerifyReplica(ShardId shard_id, const proto::Process& node,
+                                                      std::vector<PartInfo> parts);
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
                                     Request request);
@@ -56,6 +63,9 @@ class ReplicaSurvey {
   Clock& clock_;
   RpcClient& rpc_;
   const Duration timeout_;
+  // Constant, so that concurrent calls for one replica share its verification.
+  const uint64_t verification_job_id_ = clock_.GetWallTimeUs() | 1;
+  std::set<PartId> damaged_ids_;
 };
 
 }  // namespace waybill
