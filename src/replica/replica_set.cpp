@@ -21,6 +21,18 @@ bool HasUndecidedParts(const ShardState* state) {
          });
 }
 
+// What an operator can change without an edit of any manifest, a shard or a key.
+std::string SerializeOperatorState(const proto::Topology& topology) {
+  proto::Topology state;
+  *state.mutable_settings() = topology.settings();
+  *state.mutable_drained_node_ids() = topology.drained_node_ids();
+  state.mutable_retention()->set_revision(topology.retention().revision());
+  for (const proto::Process& process : topology.processes()) {
+    if (process.role() == proto::ROLE_REMOVED) state.add_processes()->set_id(process.id());
+  }
+  return state.SerializeAsString();
+}
+
 }  // namespace
 
 // The session and the replicas refer to each other.
@@ -60,8 +72,16 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
                        std::vector<RecoveredJournal> journals) {
   context_ = &context;
   callbacks.on_topology = [this, set_topology = callbacks.on_topology](proto::Topology message) {
+    // The stored topology of cluster version 1 has no position, so the journals are the witnesses.
+    const bool needs_witness =
+        !context_->topology->HasFeature(kLogConfirmationFeature) &&
+        SerializeOperatorState(message) != SerializeOperatorState(context_->topology->GetMessage());
     set_topology(std::move(message));
     lifecycle_->FollowTopology();
+    if (!needs_witness) return;
+    for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
+      if (replica->IsStarted()) replica->GetState().RewriteJournal();
+    }
   };
   session_.emplace(context, coordinators, std::move(callbacks));
   lifecycle_.emplace(context, *session_, std::move(hooks));
