@@ -8,6 +8,10 @@ namespace {
 
 constexpr uint64_t kIdsPerEpoch = 1'000'000'000;
 
+uint64_t GetIdBase(LogIndex index) {
+  return (std::max<uint64_t>(GetEpoch(index), 1) - 1) * kIdsPerEpoch;
+}
+
 }  // namespace
 
 const proto::Operation* OperationTable::FindByRequestId(uint64_t request_id) const {
@@ -22,8 +26,7 @@ StatusOr<proto::Operation> OperationTable::PlanChange(proto::Operation operation
                                                       LogIndex index) const {
   if (operation.id() == 0) {
     // A recovery drops the table, and a client may still wait for an id of an earlier epoch.
-    operation.set_id(
-        std::max(last_id_, (std::max<uint64_t>(GetEpoch(index), 1) - 1) * kIdsPerEpoch) + 1);
+    operation.set_id(std::max(last_id_, GetIdBase(index)) + 1);
   } else {
     RETURN_IF_ERROR(CheckUpdate(operation));
   }
@@ -34,6 +37,16 @@ StatusOr<proto::Operation> OperationTable::PlanChange(proto::Operation operation
   if (!proto::Operation().ParseFromString(operation.SerializeAsString())) {
     return absl::InvalidArgumentError("the names and the error of an operation must be UTF-8");
   }
+  return operation;
+}
+
+proto::Operation OperationTable::MakeIdReservation(LogIndex index) {
+  proto::Operation operation;
+  operation.set_id(GetIdBase(index));
+  operation.set_version(index);
+  operation.set_state(proto::OPERATION_STATE_CANCELLED);
+  // Above kMaxFinishedSize, so that SetOperation evicts it at once and keeps only its id.
+  operation.mutable_error()->assign(kMaxFinishedSize, ' ');
   return operation;
 }
 

@@ -32,6 +32,9 @@ class OperationTable {
   // Returns operation as the record at index would store it. Fails with kFailedPrecondition if its
   // version is stale or it has finished, and with kNotFound, kInvalidArgument or kOutOfRange.
   StatusOr<proto::Operation> PlanChange(proto::Operation operation, LogIndex index) const;
+  // Returns an entry for the record at index, after which a coordinator of any release continues
+  // with the ids of that epoch. No table keeps it.
+  static proto::Operation MakeIdReservation(LogIndex index);
   // Also evicts the operations that finished first.
   void SetOperation(const proto::Operation& operation);
 

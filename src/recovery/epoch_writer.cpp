@@ -2,9 +2,13 @@
 
 #include "common/version.h"
 #include "manifest/log_record.h"
+#include "manifest/operation_table.h"
 
 namespace waybill {
 namespace {
+
+// An older coordinator counts the operations of each epoch from 1.
+constexpr Feature kEpochOperationIdsFeature{"operation ids that depend on the epoch", 3};
 
 constexpr const char* kUploadFreezeReason =
     "a recovery is running or was interrupted; nothing is deleted; if `waybill recover` has ended, "
@@ -40,7 +44,13 @@ std::string EpochWriter::MakeEntryRecord(ShardId shard_id, std::span<const Manif
   return FinishRecord(std::move(record), false);
 }
 
-std::string EpochWriter::MakeLastRecord() { return FinishRecord({}, true); }
+std::string EpochWriter::MakeLastRecord() {
+  proto::LogRecord record;
+  if (!kEpochOperationIdsFeature.IsEnabledIn(topology_.cluster_version())) {
+    *record.mutable_operation() = OperationTable::MakeIdReservation(GetNextIndex());
+  }
+  return FinishRecord(std::move(record), true);
+}
 
 LogIndex EpochWriter::GetNextIndex() const {
   return head_.index() == 0 ? topology_.version() : head_.index() + 1;

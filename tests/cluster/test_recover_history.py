@@ -6,7 +6,7 @@ import pytest
 
 from harness import disk_faults
 from harness.api import build_timeline_path
-from harness.commands import run_waybill, start_command, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_command, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, make_timeline
 from harness.health import get_problems
@@ -19,7 +19,7 @@ from harness.log_rollback import (
 from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
-from harness.upgrades import replace_binary, start_release_1_cluster
+from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
 JOURNAL_SYNC_TIMEOUT_SECONDS = 5
@@ -92,6 +92,26 @@ def test_token_of_a_lost_history_is_refused_until_a_recovery(cluster):
 
     cluster.run_command("recover", "--force")
     assert len(api.get_response(path, token=token).parse_json()["events"]) == len(events)
+
+
+def test_token_beyond_a_restored_log_is_refused_without_a_coordinator(cluster):
+    events, token = lose_write_without_a_witness(cluster)
+    api, new_events = cluster.get_api(), make_timeline(5)
+    new_token = api.save_events(new_events)["token"]
+    cluster.kill_processes(*CONTROL_NAMES[3:])
+
+    def raise_index(old_token):
+        return f"{old_token[:16]}{int(old_token[16:32], 16) + 1_000_000:016x}{old_token[32:]}"
+
+    # As if it were from a later write to another shard, of which these replicas have not heard.
+    path = build_timeline_path(new_events[0]["shipment_id"])
+    response = api.get_response(path, token=raise_index(new_token))
+    assert len(response.parse_json()["events"]) == len(new_events)
+    # As if the lost history had been longer, so that the restored log is still below the token.
+    path = build_timeline_path(events[0]["shipment_id"])
+    for consistency in ("bounded", "stale"):
+        response = api.send_request("GET", path, token=raise_index(token), consistency=consistency)
+        assert response.status_code in (400, 503)
 
 
 def test_token_stays_valid_across_restarts_of_all_processes(cluster):
@@ -168,18 +188,76 @@ def test_recover_notices_an_emptied_holder_beside_an_old_copy(cluster, tmp_path)
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
-def test_recover_fails_for_a_damaged_part_that_no_restore_reads(cluster):
-    _, paths = save_merged_part(cluster)
+def lose_etcd_and_damage_a_part(cluster, damaged_names):
+    """Stop the nodes, and return the events of the part and the path of its first copy."""
+    events, paths = save_merged_part(cluster)
     cluster.run_command("local", "stop", *NODE_NAMES)
     for name, path in zip(NODE_NAMES, paths, strict=True):
-        disk_faults.flip_bit(path, 100)
+        if name in damaged_names:
+            disk_faults.flip_bit(path, 100)
         # A restore of the merge's inputs would read the part.
         for segment_path in cluster.get_data_directory(name).glob("segments/*"):
             segment_path.write_bytes(bytes(segment_path.stat().st_size))
     erase_etcd(cluster)
+    return events, paths[0]
+
+
+def test_recover_fails_for_a_damaged_part_that_no_restore_reads(cluster):
+    _, path = lose_etcd_and_damage_a_part(cluster, NODE_NAMES)
     cluster.start_processes(*NODE_NAMES)
     result = cluster.run_command("recover", expected_exit_code=1)
-    assert paths[0].stem in result.stderr and "the log is recovered" in result.stderr
+    assert path.stem in result.stderr and "the log is recovered" in result.stderr
+
+
+@pytest.mark.parametrize("has_intact_copy", [False, True])
+def test_recover_verifies_the_copy_of_a_release_1_node(new_cluster, has_intact_copy):
+    cluster = new_cluster
+    start_release_1_cluster(cluster, "--shards", 1)
+    damaged_names = NODE_NAMES[1:] if has_intact_copy else NODE_NAMES
+    events, path = lose_etcd_and_damage_a_part(cluster, damaged_names)
+    cluster.start_processes(NODE_NAMES[0])
+    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
+    if has_intact_copy:
+        cluster.run_command("recover")
+        assert_stored_once(cluster.get_api().export_events(), events)
+    else:
+        assert path.stem in cluster.run_command("recover", expected_exit_code=1).stderr
+
+
+def test_recover_accepts_the_loss_of_a_part_that_only_its_final_read_finds(cluster):
+    lose_etcd_and_damage_a_part(cluster, NODE_NAMES)
+    cluster.start_processes(*NODE_NAMES)
+    assert "accepting a loss" in cluster.run_command("recover", "--allow-data-loss").stderr
+    cluster.wait_until_healthy()
+    new_events = make_batch(10)
+    cluster.get_api().save_events(new_events)
+    stored_ids = {event["shipment_id"] for event in cluster.get_api().export_events()}
+    assert stored_ids >= {event["shipment_id"] for event in new_events}
+
+
+def test_lost_setting_of_cluster_version_1_freezes_the_log(new_cluster):
+    cluster = new_cluster
+    start_release_1_cluster(cluster, "--shards", 1)
+    replace_binary(cluster)
+    save_etcd(cluster)
+    cluster.wait_until_healthy()
+    for _ in range(20):  # Each read appends a record, so that the copy is not the latest state.
+        cluster.get_api().get_response(build_timeline_path("absent"), consistency="strong")
+    paths = [
+        path
+        for name in NODE_NAMES
+        for pattern in ("TOPOLOGY", "manifests/*[0-9]")
+        for path in cluster.get_data_directory(name).glob(pattern)
+    ]
+    old_contents = [path.read_bytes() for path in paths]
+    cluster.run_command("settings", "set", "max_concurrent_seeds", 7)
+    for path, contents in zip(paths, old_contents, strict=True):
+        wait_until(lambda path=path, old=contents: path.read_bytes() != old, f"a new {path}")
+    restore_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    wait_for_freeze(cluster)
+    cluster.run_command("recover")
+    assert cluster.run_json_command("settings", "get")["max_concurrent_seeds"] == 7
 
 
 def test_lost_change_of_an_idle_cluster_freezes_the_log(cluster):
@@ -275,6 +353,16 @@ def test_merged_part_outlasts_a_journal_sync_that_hangs(cluster):
 
 
 def test_operation_ids_are_not_reused_after_a_recovery(cluster):
+    assert_operation_ids_are_not_reused(cluster)
+
+
+def test_older_coordinators_reuse_no_operation_id_after_a_recovery(new_cluster, old_version):
+    start_release_cluster(new_cluster, old_version, "--shards", 1)
+    assert_operation_ids_are_not_reused(new_cluster)
+    new_cluster.run_command("operations", "wait", 1_000_000_000, expected_exit_code=1)
+
+
+def assert_operation_ids_are_not_reused(cluster):
     old_id = cluster.run_json_command("shard", "split", 1, "--wait")["id"]
     erase_etcd(cluster)
     cluster.run_command("recover")
