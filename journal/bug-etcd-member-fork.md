@@ -15,8 +15,8 @@ so that their proof covers it.
 
 **Cost.** The third member copies the database. Each supervisor makes three small reads a second.
 
-**Left.** A forked member that never stopped takes part for up to a second before it notices the mark. If it
-serves a commit meanwhile, the log freezes. Closing that window would need the two members to remove the third before
+**Left.** A forked member that never stopped takes part for up to a second before it notices the mark.
+[The other two overrule its answers to commits](bug-forked-member-freezes-log.md). Closing that window would need the two members to remove the third before
 they commit, on which the launchers of older releases halt.
 
 **Operations.** The proof did not cover one that no node had heard of. The coordinator now sends the position of

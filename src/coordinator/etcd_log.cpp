@@ -1,12 +1,16 @@
 #include "coordinator/etcd_log.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <set>
 
 #include "common/bytes.h"
 #include "common/hash.h"
 #include "coordinator/etcd_maintenance.h"
 #include "part/compression.h"
 #include "proto/etcd.pb.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -170,6 +174,17 @@ StatusOr<AppendResult> InterpretFailedGuard(const etcd::TxnResponse& response, L
   return AppendResult{.is_appended = false, .head = head};
 }
 
+// Whether result says that the log has lost the record expected_head. An empty log needs no check.
+bool IsRegression(const AppendResult& result, LogHead expected_head) {
+  return !result.is_appended && result.head.index != 0 && result.head.index <= expected_head.index;
+}
+
+struct MemberAnswer {
+  std::string endpoint;
+  Status status;
+  etcd::TxnResponse response;
+};
+
 etcd::RangeRequest BuildScan(std::string_view prefix, std::string first_key) {
   etcd::RangeRequest request;
   request.set_key(std::move(first_key));
@@ -220,14 +235,37 @@ class EtcdLog::Implementation {
     const LogHead new_head{append.index, ComputeChecksum(append.record)};
     const std::string append_id = fmt::format("{:016x}", runtime_.random());
     const etcd::TxnRequest request = BuildTransaction(append, new_head, append_id);
+    // etcd may apply a chained append before its predecessor.
+    const bool is_chained = running_append_count_++ > 0;
+    const absl::Cleanup end_append = [this] { --running_append_count_; };
     etcd::TxnResponse response;
     const Status status =
         co_await client_.CallMethod(internal::kEtcdTxnMethod, request, response, append_timeout_);
     maintenance_.RecordAppendResult(status);
     CO_RETURN_IF_ERROR(status);
     maintenance_.RecordRevision(response.header().revision());
-    if (!response.succeeded()) co_return InterpretFailedGuard(response, new_head, append_id);
-    co_return AppendResult{.is_appended = true, .head = new_head};
+    const auto interpret = [&](const etcd::TxnResponse& answer) -> StatusOr<AppendResult> {
+      if (!answer.succeeded()) return InterpretFailedGuard(answer, new_head, append_id);
+      return AppendResult{.is_appended = true, .head = new_head};
+    };
+    CO_ASSIGN_OR_RETURN(const AppendResult result, interpret(response));
+    if (is_chained || !IsRegression(result, append.expected_head)) co_return result;
+
+    // A forked member applies the transaction to another state, until its supervisor stops it. Its
+    // answer would freeze the log, so a majority of the members can overrule it.
+    const std::vector<MemberAnswer> answers = co_await CallEveryMember(request);
+    std::set<uint64_t> dissenting_ids;
+    for (const MemberAnswer& answer : answers) {
+      const etcd::ResponseHeader& header = answer.response.header();
+      if (!answer.status.ok() || header.cluster_id() != response.header().cluster_id()) continue;
+      const StatusOr<AppendResult> other_result = interpret(answer.response);
+      if (!other_result.ok() || other_result->head.index <= append.expected_head.index) continue;
+      dissenting_ids.insert(header.member_id());
+      if (dissenting_ids.size() <= std::max<size_t>(answers.size() / 2, 1)) continue;
+      client_.PreferEndpoint(answer.endpoint);
+      co_return other_result;
+    }
+    co_return result;
   }
 
   Task<StatusOr<std::vector<StoredRecord>>> ReadRecords(LogIndex first_index) {
@@ -273,6 +311,21 @@ class EtcdLog::Implementation {
   bool IsAppending() const { return runtime_.clock.GetTime() < last_append_time_ + 1s; }
 
  private:
+  Task<std::vector<MemberAnswer>> CallEveryMember(const etcd::TxnRequest& request) {
+    std::vector<MemberAnswer> answers;
+    for (const std::string& endpoint : client_.ListEndpoints()) answers.push_back({endpoint});
+    TaskGroup calls;
+    for (MemberAnswer& answer : answers) calls.Spawn(CallMember(request, answer));
+    co_await calls.WaitForAll();
+    co_return answers;
+  }
+
+  Task<> CallMember(const etcd::TxnRequest& request, MemberAnswer& answer) {
+    answer.status = co_await client_.CallEndpoint(
+        answer.endpoint, internal::kEtcdTxnMethod, request, answer.response,
+        append_timeout_.GetTimeout(runtime_.clock.GetTime()));
+  }
+
   Task<> RunNextRead(PageScan& scan) {
     etcd::RangeRequest request = std::move(scan.requests.back());
     scan.requests.pop_back();
@@ -301,6 +354,7 @@ class EtcdLog::Implementation {
   AdaptiveTimeout read_timeout_{kMinTimeout, kMaxTimeout};
   AdaptiveTimeout page_timeout_{kMaxTimeout / 2, 4 * kMaxTimeout};
   internal::EtcdMaintenance maintenance_;
+  int running_append_count_ = 0;
   TimePoint last_append_time_ = TimePoint::min();
 };
 

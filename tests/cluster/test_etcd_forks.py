@@ -1,8 +1,11 @@
 """etcd members that may have forked, that cannot work, or that belong to another cluster."""
 
+import base64
 import contextlib
+import os
 import re
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -32,6 +35,17 @@ def list_member_ids(members, name):
 def read_process_field(pid, name):
     [text] = re.findall(rf"^{name}:\s(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)
     return int(text)
+
+
+@contextlib.contextmanager
+def pause_supervisor(cluster, name):
+    """name must have started etcd."""
+    pid = read_process_field(cluster.get_pids()[name], "PPid")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def wait_for_rejoin(members, name, old_id):
@@ -93,6 +107,24 @@ def test_member_whose_state_lags_at_the_same_log_index_rejoins(cluster, members,
     cluster.start_processes(*cluster.list_processes("coordinator"))
     wait_for_rejoin(members, "etcd-0", old_id)
     assert members.has_key("etcd-0", "kept") and not members.has_key("etcd-0", "branch")
+
+
+def test_commit_through_a_forked_member_does_not_freeze_the_log(cluster, members, tmp_path):
+    events = make_batch(120)
+    head_key = "waybill/v1/head"
+    old_head = base64.b64decode(members.call_method("etcd-0", "get", head_key)["kvs"][0]["value"])
+    cluster.get_api().save_events(events[:100])
+    start_forked_member(cluster, tmp_path, head_key, old_head.decode())
+    wait_until(lambda: not members.is_launcher("etcd-0"), "the start of etcd")
+    # Otherwise the supervisor would soon stop the member.
+    with pause_supervisor(cluster, "etcd-0"):
+        members.wait_for_voters()
+        members.move_leader("etcd-0")  # The appender prefers the leader.
+        cluster.start_processes("coordinator-0")
+        for event in events[100:]:
+            cluster.get_api().save_events([event])
+    cluster.bring_up()
+    assert_stored_once(cluster.get_api().export_events(), events)
 
 
 def test_status_names_the_remedy_for_the_loss_of_one_of_two_voters(cluster, members):

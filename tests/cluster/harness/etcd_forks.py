@@ -22,10 +22,10 @@ def restore_members(cluster, directory, names):
         copy_directory(directory / name, cluster.get_data_directory(name))
 
 
-def start_forked_member(cluster, directory):
+def start_forked_member(cluster, directory, key="branch", value="value"):
     """Start etcd-0 on a database from another branch, in which the same indexes changed fewer keys.
 
-    Only that branch has the key "branch". The coordinators stay stopped.
+    Only that branch has put value under key. The coordinators stay stopped.
     """
     members = EtcdMembers(cluster)
     database_path = members.get_directory("etcd-0") / "member/snap/db"
@@ -33,7 +33,7 @@ def start_forked_member(cluster, directory):
     url = members.get_url("etcd-0")
     for _ in range(40):
         call_method(url, "del", "absent")
-    members.put_key("etcd-0", "branch")  # Only a change stores the index in the database.
+    members.put_key("etcd-0", key, value)  # Only a change stores the index in the database.
     branch_index = members.get_status("etcd-0")["raftIndex"]
     cluster.run_command("local", "stop", "etcd-0")
     branch_database = database_path.read_bytes()
