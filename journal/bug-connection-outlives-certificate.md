@@ -8,8 +8,8 @@ Found by an independent model tester, by reading.
   or decrypts. A timer closes idle connections, which would otherwise fail their next call. A command
   reads its CA file again before its requests.
 - **Cost.** The last step of a CA rotation, and the expiry of a certificate that has been renewed, close the
-  older connections once, and their calls are retried. etcd's connections are not covered; the rotation
-  restarts its members.
+  older connections once, and their calls are retried. [etcd's connections](bug-etcd-connection-outlives-certificate.md)
+  need a restart.
 - **Tests.** `test_connection_ends_when_its_ca_is_removed`, `EndsOnlyWhenThePeersAuthorityIsRemoved`,
   `EndsWhenThePeersCertificateExpires`, `NewCredentialsEndOnlyTheConnectionsOfARemovedCa`,
   `ReloadsTheCaFileWhileRequestsSucceed`.

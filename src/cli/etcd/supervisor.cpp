@@ -7,7 +7,10 @@
 #include <csignal>
 #include <cstdlib>
 #include <limits>
+#include <optional>
+#include <string_view>
 
+#include "cli/etcd/credential_tracker.h"
 #include "cli/etcd/election_timeout.h"
 #include "cli/etcd/etcd_version.h"
 #include "cli/etcd/member_directory.h"
@@ -26,6 +29,7 @@ constexpr Duration kRestartTurn = 4s;
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kExclusionRetryDelay = 20ms;
 constexpr Duration kForkCheckInterval = 1s;
+constexpr Duration kCredentialCheckInterval = 1s;
 // One stale read must not replace a member.
 constexpr int kMinStaleReadCount = 2;
 
@@ -65,18 +69,21 @@ class Supervisor {
 
   Task<Status> RunEtcd(Future<bool> stop_request) {
     while (!stop_request.IsReady()) {
-      const Duration timeout = election_timeout_.GetTimeout();
+      const auto credentials = tls_ != nullptr ? tls_->GetSnapshot() : nullptr;
+      is_restarting_ = false;
       CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(launch_.initial_cluster));
       const Future<int> wait_status;
       TaskScope tasks;
       tasks.Spawn(WaitForExit(runtime_, etcd.pid, wait_status));
       tasks.Spawn(ForwardStopRequest(etcd, stop_request));
       tasks.Spawn(AdaptElectionTimeout(etcd));
+      if (tls_ != nullptr)
+        tasks.Spawn(RestartForCredentials(etcd, CredentialTracker(*credentials)));
       tasks.Spawn(ExcludeAbsentMembers());
       tasks.Spawn(StopIfExcluded(etcd));
       const Status status = ConvertWaitStatus(co_await wait_status.TakeValue());
       tasks.CancelTasks();
-      if (!is_excluded_ && election_timeout_.GetTimeout() == timeout) co_return status;
+      if (!is_excluded_ && !is_restarting_) co_return status;
       if (stop_request.IsReady()) break;
       if (is_excluded_) co_return absl::AbortedError("its log may have forked from the quorum's");
       CO_RETURN_IF_ERROR(co_await PrepareRestart());
@@ -216,10 +223,30 @@ class Supervisor {
           "and the network of the control hosts",
           {{"election_timeout_ms", election_timeout_.GetTimeout() / 1ms}});
     }
+    co_await StopForRestart(etcd, has_leader);
+  }
+
+  // etcd checks a certificate only in the handshake, so only a restart ends its connections.
+  Task<> RestartForCredentials(ProcessHandle etcd, CredentialTracker tracker) {
+    Clock& clock = runtime_.clock;
+    std::string_view cause;
+    while (true) {
+      co_await SleepFor(clock, kCredentialCheckInterval);
+      cause = tracker.FindRestartCause(*tls_->GetSnapshot(), clock.GetWallTimeUs() * 1us / 1s);
+      if (cause.empty()) continue;
+      const std::optional<EtcdMembers> voters = co_await ListVotersIfAllAreFast();
+      if (voters && IsOwnRestartTurn(*voters)) break;
+    }
+    LogInfo("restarting etcd to close its connections", {{"cause", cause}});
+    co_await StopForRestart(etcd, /*is_graceful=*/true);
+  }
+
+  Task<> StopForRestart(ProcessHandle etcd, bool is_graceful) {
+    is_restarting_ = true;
     WritePidFile(pid_path_, getpid()).IgnoreError();
-    if (has_leader) {
+    if (is_graceful) {
       etcd.SendSignal(SIGTERM).IgnoreError();  // A leader then transfers its leadership.
-      co_await SleepFor(clock, kStopTimeout);
+      co_await SleepFor(runtime_.clock, kStopTimeout);
     }
     etcd.SendSignal(SIGKILL).IgnoreError();
   }
@@ -311,6 +338,7 @@ class Supervisor {
   ElectionTimeout election_timeout_;
   uint64_t member_id_ = 0;  // 0 until the member has answered.
   bool is_excluded_ = false;
+  bool is_restarting_ = false;
   EtcdAdmin& admin_;
   EtcdAdmin check_admin_ = admin_;  // Its timeouts do not lengthen those of admin_.
 };

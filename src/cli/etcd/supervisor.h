@@ -19,10 +19,11 @@ struct EtcdLaunch {
   bool should_find_absent_ids = false;
 };
 
-// Runs etcd as a child process, and restarts it whenever its election timeout must change. Returns
-// once etcd has exited otherwise: with OK if that was a graceful stop, which stop_request asks for.
-// Fails with kAborted if it has stopped etcd because the member needs a new launch plan.
-// The connections of runtime use tls, unless that is null.
+// Runs etcd as a child process, and restarts it whenever its election timeout must change, or its
+// connections may use an invalid certificate. Returns once etcd has exited otherwise: with OK if
+// that was a graceful stop, which stop_request asks for. Fails with kAborted if it has stopped etcd
+// because the member needs a new launch plan. The connections of runtime use tls, unless that is
+// null.
 Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
                            EtcdConfig config, EtcdLaunch launch, Future<bool> stop_request);
 

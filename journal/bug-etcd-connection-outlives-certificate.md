@@ -1,0 +1,16 @@
+# A connection to etcd outlived its certificate
+
+Found by an independent model tester, by reading. A connection to a member's peer port kept working after its
+certificate had expired, or its CA had left `ca.pem`.
+
+**Cause.** etcd checks a certificate only in the handshake, and reads the CAs only at its start.
+
+**Fix.** The supervisor restarts etcd once a certificate that it has presented has expired, if it has a valid one, and
+30 s after a CA that it trusts has left the file. The members take turns, and only while all three commit within 50 ms.
+
+**Cost.** One graceful restart of each member. It waits while another member is down or slow.
+
+**Left.** The supervisor cannot see a client's certificate, so that connection lasts until the next restart. Closing it
+would need a proxy before etcd, or regular restarts. Replacing the CA, the remedy for a leaked key, does end it.
+
+**Tests.** `test_etcd_certificates.py`.
