@@ -39,6 +39,8 @@ No step counts parts, so a shard may have any number in flight.
 lost, two histories leave the same evidence: the commit never arrived, or A and B committed it, the
 writer acknowledged it and B forgot it. Under load, that is the usual result of a rack's power loss
 while A is away. Reinserting such parts would be safe, but needs reads to wait, which is `recover`.
+A record that A has long been absent does not help either: a paused or partitioned A returns without passing its
+launcher, so no log shows that it took no part in that commit.
 
 **Remaining races.** Each needs an old disk and an A that is only partitioned, and heals between the
 proof and the election. A node may then learn of a commit from A's coordinator, or A may win the

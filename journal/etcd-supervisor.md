@@ -38,6 +38,12 @@ every sync from the bootstrap on, and 14 writes in a row:
 | 350 ms | Seven refused while etcd restarted, then seven acknowledged in 1.1 to 2.5 s. |
 | 500 ms | None. With the 2.4 s the coordinator refused them; now they exceed the node's limits for a write. |
 
+A later run of 50 s each delayed the syncs of a running cluster. At 350 and 500 ms, writes failed for the first 4 to 7 s,
+while the timeouts grew, and were then acknowledged in 0.7 to 3 s. At 350 ms an election failed later, and the restart with
+a longer election timeout refused writes for 16 s. So the outage is the transition. Removing it needs long timeouts from
+the start, which would break the 500 ms bound of every failover. `test_writes_resume_while_every_etcd_sync_takes_500_ms`
+checks the steady state.
+
 ## Versions
 
 K22: the launcher parses etcd's log and snapshot, and checked no version. Debian has 3.4.23 (12), 3.5.16

@@ -5,16 +5,21 @@ import os
 import re
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.commands import BINARY_PATH, run_waybill, start_command
 from harness.etcd import call_method
+from harness.etcd_delays import (
+    delay_etcd_syncs,
+    get_parent_pid,
+    list_member_pids,
+    read_process_file,
+)
 from harness.etcd_health import is_voting_member
+from harness.events import make_batch
 from harness.recorded_load import record_load
 from harness.releases import get_release_binary
-from harness.slow_processes import delay_syncs
 from harness.waiting import wait_until
 
 LAUNCH_TIMEOUT_SECONDS = 3
@@ -22,40 +27,15 @@ SYNC_DELAY_US = 200_000
 NORMAL_ELECTION_TIMEOUT_MS = 100
 
 
-def read_process_file(pid, name):
-    with contextlib.suppress(OSError):  # The process has exited.
-        return Path(f"/proc/{pid}/{name}").read_text()
-    return ""
-
-
-def get_parent_pid(pid):
-    [text] = re.findall(r"PPid:\s(\d+)", read_process_file(pid, "status"))
-    return int(text)
-
-
-def list_member_pids(cluster):
-    return [member["pid"] for member in cluster.list_processes("etcd").values()]
-
-
 def list_election_timeouts(cluster):
     command_lines = "".join(read_process_file(pid, "cmdline") for pid in list_member_pids(cluster))
     return [int(text) for text in re.findall(r"--election-timeout=(\d+)", command_lines)]
 
 
-def delay_etcd_syncs(cluster):
-    """Delay the syncs of each etcd, and of those that its launcher starts later."""
-    pids = list_member_pids(cluster)
-    for pid in list(pids):
-        parent_pid = get_parent_pid(pid)
-        if str(cluster.directory) in read_process_file(parent_pid, "cmdline"):
-            pids.append(parent_pid)
-    return delay_syncs(pids, SYNC_DELAY_US)
-
-
 def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, members):
     with record_load(cluster) as load:
         leader_name = members.find_leader()
-        with delay_etcd_syncs(cluster):
+        with delay_etcd_syncs(cluster, SYNC_DELAY_US):
             with cluster.pause_processes(leader_name):
                 wait_until(
                     lambda: max(list_election_timeouts(cluster)) > NORMAL_ELECTION_TIMEOUT_MS,
@@ -69,6 +49,15 @@ def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, membe
             "the normal election timeout",
         )
         members.wait_for_voters()
+
+
+def test_writes_resume_while_every_etcd_sync_takes_500_ms(cluster):
+    api = cluster.get_api()
+    with delay_etcd_syncs(cluster, 500_000):
+        wait_until(
+            lambda: all(api.post_events(make_batch(1)).status_code == 200 for _ in range(3)),
+            "three acknowledgements in a row",
+        )
 
 
 def get_etcd_pid(cluster, members):

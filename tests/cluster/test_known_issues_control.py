@@ -1,17 +1,19 @@
 """Known issues of etcd and `recover`. The README describes them."""
 
 import json
+import time
 
 from harness.api import build_timeline_path
+from harness.certificates import connect_to, is_etcd_answering, issue_expiring_identity
 from harness.commands import BINARY_PATH
-from harness.disk_faults import flip_bit
+from harness.credentials import Credentials
 from harness.etcd import erase_etcd, send_request
+from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
 from harness.known_issues import mark_known_issue
 from harness.log_rollback import lose_write_without_a_witness
 from harness.single_shard import NODE_NAMES, save_merged_part
-from harness.slow_processes import delay_syncs
 from harness.upgrades import start_release_1_cluster
 from harness.waiting import wait_until
 
@@ -37,12 +39,11 @@ def test_two_members_resume_after_a_writer_crashed_during_a_commit(new_cluster):
     assert wait_until(get_outcome, "a proof or its failure") == "resumed"
 
 
-@mark_known_issue("a commit then takes longer than a write's timeout")
-def test_writes_continue_while_every_etcd_sync_takes_500_ms(cluster):
-    api = cluster.get_api()
-    with delay_syncs(
-        [member["pid"] for member in cluster.list_processes("etcd").values()], 500_000
-    ):
+@mark_known_issue("the timeouts, and etcd's election timeout, grow only after failures")
+def test_no_write_fails_when_every_etcd_sync_starts_to_take_500_ms(cluster, members):
+    api, leader_name = cluster.get_api(), members.find_leader()
+    # Slow syncs cause an election sooner or later, and the pause does so at once.
+    with delay_etcd_syncs(cluster, 500_000), cluster.pause_processes(leader_name):
         for _ in range(5):
             assert api.post_events(make_batch(1)).status_code == 200
 
@@ -91,30 +92,12 @@ def test_forked_etcd_member_answers_no_request(cluster, members, tmp_path):
     wait_until(has_stopped, "a new launch plan")
 
 
-@mark_known_issue("an agreement of the replicas covers any index beyond the one that they know")
-def test_token_beyond_a_restored_log_is_refused_without_a_coordinator(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    events, token = lose_write_without_a_witness(cluster)
-    # As if the lost history had been longer, so that the restored log is still below the token.
-    token = f"{token[:16]}{int(token[16:32], 16) + 1_000_000:016x}{token[32:]}"
-    cluster.kill_processes(*cluster.list_processes("coordinator"))
-    path = build_timeline_path(events[0]["shipment_id"])
-    assert cluster.get_api().send_request("GET", path, token=token).status_code != 200
-
-
-@mark_known_issue("release 1 cannot verify its copy, which therefore counts as intact")
-def test_recover_notices_a_damaged_part_beside_a_release_1_node(new_cluster):
-    cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
-    _, paths = save_merged_part(cluster)
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    for name, path in zip(NODE_NAMES, paths, strict=True):
-        flip_bit(path, 100)
-        # A restore of the merge's inputs would read the part.
-        for segment_path in cluster.get_data_directory(name).glob("segments/*"):
-            segment_path.write_bytes(bytes(segment_path.stat().st_size))
-    erase_etcd(cluster)
-    cluster.start_processes(NODE_NAMES[0])
-    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    cluster.run_command("recover", expected_exit_code=1)
+@mark_known_issue("only etcd sees a client's certificate, and checks it only in the handshake")
+def test_connection_of_an_etcd_client_ends_when_its_certificate_expires(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1, "--secure")
+    directory, path = new_cluster.directory / "tls", tmp_path / "expiring.pem"
+    address = new_cluster.list_processes()["etcd-0"]["http_url"].removeprefix("https://")
+    expiry_time = issue_expiring_identity(path, directory / "ca-key.pem", 15)
+    with connect_to(address, Credentials(directory / "ca.pem", path)) as stream:
+        timeout_seconds = expiry_time + 5 - time.time()
+        wait_until(lambda: not is_etcd_answering(stream), "the connection's end", timeout_seconds)
