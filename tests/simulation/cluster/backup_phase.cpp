@@ -21,6 +21,18 @@ constexpr Duration kMaxPauseDuration = 8s;
 constexpr DurationRange kFaultDuration = {200ms, 2s};
 constexpr Duration kOperationTimeout = 120s;
 
+bool HasAnyRunRelease1(const std::vector<Server*>& servers, Duration start_time) {
+  return std::ranges::any_of(
+      servers, [&](const Server* server) { return server->HasRunRelease1Since(start_time); });
+}
+
+// A release 1 coordinator lets events expire during a backup, and a release 1 node reuses or
+// publishes a damaged file. Only an upgraded process in the other role prevents that.
+bool HaveBothRolesRunRelease1(SimulatedCluster& cluster, Duration start_time) {
+  return HasAnyRunRelease1(cluster.GetCoordinators(), start_time) &&
+         HasAnyRunRelease1(cluster.GetNodes(), start_time);
+}
+
 class BackupPhase {
  public:
   explicit BackupPhase(SimulationRun& run)
@@ -28,9 +40,11 @@ class BackupPhase {
     WAYBILL_CHECK(disk_.CreateDirectories(kBackupRoot).ok());
     for (Server* node : run.cluster.GetNodes()) node->process.GetDisk().Mount(kBackupRoot, &disk_);
     run.duplicate_process.GetDisk().Mount(kBackupRoot, &disk_);
-    disk_.SetMoveObserver([&run](const std::string& /*source_path*/, const std::string& target_path,
-                                 std::string_view bytes) {
-      if (IsPartPath(target_path) && !Part::OpenFromMemory(std::string(bytes)).ok()) {
+    disk_.SetMoveObserver([&run, start_time = run.world.GetElapsedTime()](
+                              const std::string& /*source_path*/, const std::string& target_path,
+                              std::string_view bytes) {
+      if (IsPartPath(target_path) && !Part::OpenFromMemory(std::string(bytes)).ok() &&
+          !HaveBothRolesRunRelease1(run.cluster, start_time)) {
         run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published",
                                           target_path);
       }
@@ -62,7 +76,7 @@ class BackupPhase {
     for (const auto& [path, bytes] : disk_.GetDurableFiles()) {
       if (IsPartPath(path)) paths.push_back(path);
     }
-    if (paths.empty() || has_release_1_coordinators_) return;
+    if (paths.empty()) return;
     const std::string path = run_.random.DrawElement(paths);
     run_.random.DrawBool(0.2)
         ? disk_.EraseFile(path)
@@ -116,9 +130,8 @@ class BackupPhase {
     proto::OperationSpec spec;
     spec.set_kind(kind);
     spec.set_directory(kBackupPath);
-    !has_release_1_coordinators_&& run_.random.DrawBool(0.7)
-        ? run_.fault_injector.StartFaults()
-        : run_.fault_injector.StartAimedFaults();
+    run_.random.DrawBool(0.7) ? run_.fault_injector.StartFaults()
+                              : run_.fault_injector.StartAimedFaults();
     run_.workload.StartClients();
     std::optional<StatusOr<uint64_t>> id;
     TaskScope request;
@@ -127,7 +140,7 @@ class BackupPhase {
       return id.has_value() && run_.operation_checker.ListUnfinishedIds().empty();
     };
     if (kind == proto::OPERATION_KIND_BACKUP && run_.scenario.HasFaults() &&
-        !has_release_1_coordinators_ && run_.random.DrawBool(0.5)) {
+        run_.random.DrawBool(0.5)) {
       PauseCopier(has_finished);
     }
     run_.RunFor(run_.random.DrawDuration(kFaultDuration));
@@ -170,20 +183,19 @@ class BackupPhase {
     }
     const std::string& name = operation->backup().name();
     const Contents contents = ReadBackup(name);
+    const bool is_unchecked = HaveBothRolesRunRelease1(run_.cluster, start_time);
+    if (!contents.error.ok() && is_unchecked) {
+      is_latest_intact_ = false;
+      run_.world.IncrementCounter("backup.damaged_by_release_1");
+      return;
+    }
     if (!contents.error.ok()) {
       run_.verdict.ReportSafetyViolation("backup", "{} has succeeded, but {}", name,
                                          contents.error);
     }
-    // A release 1 coordinator lets events expire meanwhile, which only an upgraded node notices.
-    const auto has_run_release_1 = [&](const Server* server) {
-      return server->HasRunRelease1Since(start_time);
-    };
-    const bool may_expire =
-        std::ranges::any_of(run_.cluster.GetCoordinators(), has_run_release_1) &&
-        std::ranges::any_of(run_.cluster.GetNodes(), has_run_release_1);
     for (const ModelEvent* event : expected_events) {
       const bool may_be_omitted = run_.model.HasExpired(*event) &&
-                                  (may_expire || event->GetRow().GetTime() < start_cutoff_us_);
+                                  (is_unchecked || event->GetRow().GetTime() < start_cutoff_us_);
       if (contents.events.contains(event) || may_be_omitted) continue;
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
@@ -192,13 +204,17 @@ class BackupPhase {
   }
 
   void RunRestore() {
+    const Duration start_time = run_.world.GetElapsedTime();
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_RESTORE);
     if (operation == nullptr) return;
     const Contents contents = ReadBackup(operation->backup().name());
     const proto::BackupCounts& counts = operation->backup().counts();
     const uint64_t event_count =
         counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
-    if (event_count != contents.events.size() ||
+    // A release 1 coordinator ends a restore at the first damaged file.
+    const bool may_end_early =
+        !contents.error.ok() && HasAnyRunRelease1(run_.cluster.GetCoordinators(), start_time);
+    if ((event_count != contents.events.size() && !may_end_early) ||
         contents.error.ok() != (operation->state() == proto::OPERATION_STATE_DONE)) {
       run_.verdict.ReportSafetyViolation(
           "backup", "{} events are readable ({}), but the restore is {{{}}}",
@@ -210,11 +226,6 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
-  // Such a coordinator commits a backup whose reused files nobody has read, and while a superseded
-  // release 1 copier may still publish a damaged file.
-  const bool has_release_1_coordinators_ = std::ranges::any_of(
-      run_.cluster.GetServers(),
-      [](const Server& server) { return !server.IsNode() && server.may_run_release_1; });
   int64_t start_cutoff_us_ = kNoCutoff;  // Not below the cutoff at the last operation's start.
   bool is_latest_intact_ = false;
 };
