@@ -12,7 +12,10 @@
   `--allow-absent` follows only a refusal that names the faulty node.
 - **Review:** An independent model reviewer confirmed the checks of read outages, purges, I/O errors in the
   quarantine, damage and `--allow-data-loss` in a recovery, the batch size, durability and duplicate processes.
-  Its remaining points, on backups and torn quarantine entries, were narrowed afterwards without a second review.
+  Another independent model reviewer read the later changes. It confirmed those checks again, the expiry check of
+  backups, `--allow-absent`, the checks of `accept-loss` and of an unreadable entry's restore (changed after seeds 41,
+  77, 1428 and 2029), and the added phase without holders. A torn quarantine entry is accepted after a move by
+  release 1, and also on the current release if its disk has had any I/O error, which is wider than a failed sync.
   Backups still meet no random fault while a coordinator may roll back.
 - **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
 - **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
