@@ -16,7 +16,8 @@
   backups, `--allow-absent`, the checks of `accept-loss` and of an unreadable entry's restore (changed after seeds 41,
   77, 1428 and 2029), and the added phase without holders. A torn quarantine entry is accepted after a move by
   release 1, and also on the current release if its disk has had any I/O error, which is wider than a failed sync.
-  Backups still meet no random fault while a coordinator may roll back.
+  It also confirmed that backups now meet every fault. A damaged backup is accepted if any coordinator and any node
+  ran release 1 meanwhile, even if upgraded ones did the work; `test_mixed_release_checks.py` covers those.
 - **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
 - **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
   `before_finalize.disk.read_outage`, `before_finalize.recovery.log_rebuild_with_damage` and
