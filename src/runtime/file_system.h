@@ -52,6 +52,9 @@ class File {
   // Fills output completely. Fails with kDataLoss if the file ends first.
   virtual Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const = 0;
   virtual Status WriteAt(uint64_t offset, std::string_view bytes) = 0;
+  // Allocates the first byte_count bytes if it can, so that writes to them succeed on a full disk.
+  // The size stays.
+  virtual void ReserveSpace(uint64_t /*byte_count*/) {}
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status SyncData() = 0;
   virtual StatusOr<uint64_t> GetSize() const = 0;

@@ -119,6 +119,10 @@ class BufferedFile : public File {
 
   int GetDescriptor() const override { return descriptor_.Get(); }
 
+  void ReserveSpace(uint64_t byte_count) override {
+    std::ignore = fallocate(descriptor_.Get(), FALLOC_FL_KEEP_SIZE, 0, off_t(byte_count));
+  }
+
   Status SyncData() override {
     if (fdatasync(descriptor_.Get()) != 0) return MakeSystemError("sync", path_);
     return OkStatus();

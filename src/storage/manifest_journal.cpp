@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kFlushDelay = 200ms;
 constexpr uint64_t kMinRewriteBytes = 1 * kMiB;
 constexpr size_t kMaxPendingEditBytes = 4 * kMiB;
+// When another program fills the disk, the journal still records the parts and merges in flight.
+// `recover` would otherwise take those for undecided, or their deleted inputs for lost.
+constexpr uint64_t kMinReservedBytes = 128 * kKiB;
 
 bool IsJournalFile(const DirectoryEntry& entry) {
   return !entry.is_directory && entry.name.find_first_not_of("0123456789") == std::string::npos;
@@ -88,6 +91,7 @@ class ManifestJournal::JournalFile {
     RETURN_IF_ERROR(ReplaceFileDurably(file_system_, directory_, name_, bytes));
     ASSIGN_OR_RETURN(file_, file_system_.OpenFile(JoinPath(directory_, name_), OpenMode::kUpdate));
     synced_size_ = size_ = bytes.size();
+    RenewReserve();
     return OkStatus();
   }
 
@@ -100,6 +104,7 @@ class ManifestJournal::JournalFile {
     }
     if (!bytes.empty()) RETURN_IF_ERROR(file_->WriteAt(size_, bytes));
     size_ += bytes.size();
+    if (reserved_size_ < size_ + kMinReservedBytes) RenewReserve();
     if (should_sync && std::exchange(synced_size_, size_) != size_) {
       RETURN_IF_ERROR(MarkSyncResult(file_->SyncData()));
     }
@@ -107,6 +112,11 @@ class ManifestJournal::JournalFile {
   }
 
  private:
+  void RenewReserve() {
+    reserved_size_ = size_ + 2 * kMinReservedBytes;
+    file_->ReserveSpace(reserved_size_);
+  }
+
   FileSystem& file_system_;
   const SharedPathGuard guard_;
   const std::string directory_;
@@ -114,6 +124,7 @@ class ManifestJournal::JournalFile {
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
   uint64_t synced_size_ = 0;
+  uint64_t reserved_size_ = 0;
 };
 
 ManifestJournal::ManifestJournal(Runtime& runtime, const std::string& data_directory,

@@ -292,6 +292,22 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
     cluster.wait_until_healthy()
 
 
+def test_journal_records_edits_on_a_disk_without_a_free_block(cluster):
+    """`recover` needs the outcome of the parts and merges that were in flight when it filled."""
+    [path] = wait_until(
+        lambda: list(cluster.get_data_directory("node-2").glob("manifests/*[0-9]")), "a journal"
+    )
+    expected_size = path.stat().st_size + 3 * 4096
+
+    def has_grown():
+        fill_disk(cluster, "node-2")  # The node may have freed some space.
+        cluster.get_api().save_events(make_batch(1))
+        assert "cannot write a manifest journal" not in cluster.read_log("node-2")
+        return path.stat().st_size >= expected_size
+
+    wait_until(has_grown, "three more blocks of edits", poll_interval_seconds=0)
+
+
 def test_recover_waits_for_a_full_node_that_has_the_only_copy(cluster, tmp_path):
     cluster.get_api().save_events(make_batch(1))
     cluster.run_command("local", "stop", "node-0", "node-1")
