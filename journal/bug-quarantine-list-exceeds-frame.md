@@ -8,5 +8,8 @@
   details from its reply, which then has room for about 300,000.
 - **Second cause:** On a busy machine the test failed now and then. In the run that was examined, the node had missed a
   probe while it built a page. The gateway now repeats such a call.
-- **Cost:** The list takes up to 2 s longer while a node is down.
-- **Test:** `test_list_works_beyond_the_frame_limit`.
+- **Regression:** A second model tester found that two dead nodes then made the list time out. The nodes
+  were asked one after the other, and each retry had a reconnection window of its own. They are now asked
+  at once, and the retries of a page end 1.5 s after its first failure.
+- **Cost:** The list takes about 3 s while any nodes are down.
+- **Test:** `test_list_works_beyond_the_frame_limit`, `QuarantineListTest`.

@@ -1,6 +1,7 @@
 // The endpoints for verification and the quarantine. The gateway keeps no state for them: a job
 // lives on the nodes, and a request that repeats its id returns its progress.
 #include <algorithm>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -11,6 +12,7 @@
 #include "gateway/repair_json.h"
 #include "gateway/shard_lookup.h"
 #include "manifest/lookup_errors.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -58,26 +60,32 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   co_return MakeJsonResponse(document);
 }
 
-// An older release returns all entries at once. A node that builds a large page can miss a probe,
-// so a failed call is repeated. All nodes share retry_count, which bounds the delay by dead ones.
-Task<StatusOr<proto::ListQuarantineResponse>> FetchAllEntries(EndpointCall& call,
-                                                              proto::Process node,
-                                                              int& retry_count) {
-  constexpr int kMaxRetryCount = 10;
+// A node that builds a large page can miss a probe, so a failed call is repeated.
+Task<StatusOr<proto::ListQuarantineResponse>> FetchPage(EndpointCall& call, proto::Process node,
+                                                        proto::ListQuarantineRequest request) {
+  constexpr Duration kRetryTimeout = 1500ms;
   constexpr Duration kRetryDelay = 200ms;
-  proto::ListQuarantineResponse result;
+  Clock& clock = call.runtime.clock;
+  for (TimePoint deadline = TimePoint::max();; co_await SleepFor(clock, kRetryDelay)) {
+    auto page = co_await call.router.CallNode(kListQuarantineMethod, node, request, kCallTimeout);
+    deadline = std::min(deadline, clock.GetTime() + kRetryTimeout);
+    if (!absl::IsUnavailable(page.status()) || clock.GetTime() >= deadline) co_return page;
+  }
+}
+
+// Adds to result, or replaces it with an error. An older release returns all entries at once.
+Task<> FetchAllEntries(EndpointCall& call, proto::Process node,
+                       StatusOr<proto::ListQuarantineResponse>& result) {
   proto::ListQuarantineRequest request;
   request.set_after_id("");
   while (true) {
-    const auto page =
-        co_await call.router.CallNode(kListQuarantineMethod, node, request, kCallTimeout);
-    if (absl::IsUnavailable(page.status()) && retry_count++ < kMaxRetryCount) {
-      co_await SleepFor(call.runtime.clock, kRetryDelay);
-      continue;
+    const auto page = co_await FetchPage(call, node, request);
+    if (!page.ok()) {
+      result = page.status();
+      co_return;
     }
-    CO_RETURN_IF_ERROR(page.status());
-    result.mutable_entries()->MergeFrom(page->entries());
-    if (!page->has_more() || page->entries().empty()) co_return result;
+    result->mutable_entries()->MergeFrom(page->entries());
+    if (!page->has_more() || page->entries().empty()) co_return;
     request.set_after_id(page->entries().rbegin()->id());
   }
 }
@@ -148,18 +156,19 @@ EndpointResult ListQuarantine(EndpointCall& call) {
   const std::string* const node_name = call.parameters.FindValue("node");
   if (node_name != nullptr) CO_RETURN_IF_ERROR(FindNode(*topology, *node_name).status());
 
-  int retry_count = 0;
-  std::vector<std::pair<std::string, Task<StatusOr<proto::ListQuarantineResponse>>>> replies;
+  std::list<std::pair<std::string, StatusOr<proto::ListQuarantineResponse>>> replies;
+  TaskGroup tasks;
   for (const proto::Process& node : topology->GetMessage().processes()) {
     if (node.role() != proto::ROLE_NODE || (node_name != nullptr && node.name() != *node_name)) {
       continue;
     }
-    replies.emplace_back(node.name(), FetchAllEntries(call, node, retry_count));
+    auto& [name, response] = replies.emplace_back(node.name(), proto::ListQuarantineResponse());
+    tasks.Spawn(FetchAllEntries(call, node, response));
   }
+  co_await tasks.WaitForAll();
   Json entries = Json::array();
   Json unreachable_nodes = Json::array();
-  for (auto& [name, reply] : replies) {
-    const auto response = co_await reply;
+  for (const auto& [name, response] : replies) {
     if (!response.ok()) {
       unreachable_nodes.push_back({{"node", name}, {"error", GetMessage(response.status())}});
       continue;

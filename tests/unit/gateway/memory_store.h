@@ -31,6 +31,8 @@ class MemoryStore {
     WAYBILL_CHECK(server_.Listen("store:1").ok());
   }
 
+  RpcServer& GetServer() { return server_; }
+
   std::vector<std::string> rows;  // In row order.
   std::optional<HashRange> unavailable_range;
   Duration delay{};
