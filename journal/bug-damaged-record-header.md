@@ -7,5 +7,8 @@
 - **Fix:** A block that has the segment's random generation, or whose checksum matches with it, is a
   damaged header. Its payload is quarantined, from where it heals the shard. `accept-loss` also takes a
   `corrupt` entry of a lost part whose footer is damaged.
+- **Second fix:** Another model tester damaged the header's size or payload checksum. The entry then had the
+  rest of the segment, and healed nothing. The payload now ends with the footer of the part that it holds.
 - **Cost:** None. Damage to both the generation and another field is still skipped.
-- **Test:** `DamagedHeaderTest`, `SegmentFormatTest.FindsARecordWithAnyDamagedHeaderByte`.
+- **Test:** `DamagedHeaderTest`, `DamagedHeaderFieldTest`,
+  `SegmentFormatTest.FindsARecordWithAnyDamagedHeaderByte`.

@@ -5,6 +5,8 @@
 #include "common/bytes.h"
 #include "common/hash.h"
 #include "common/version.h"
+#include "part/part.h"
+#include "part/part_format.h"
 
 namespace waybill {
 namespace {
@@ -58,6 +60,29 @@ Status CheckFormatVersion(uint32_t format_version, uint64_t offset) {
   return MakeError(StatusCode::kUnimplemented,
                    "the header at offset {} has segment format {}; this binary reads up to {}",
                    offset, format_version, kMaxReadableFormats.segment);
+}
+
+// The offset after the first intact part footer in bytes.
+std::optional<size_t> FindFooterEnd(std::string_view bytes) {
+  constexpr std::string_view kPartMagic = "WAYBPART";
+  for (size_t offset = bytes.find(kPartMagic); offset != std::string_view::npos;
+       offset = bytes.find(kPartMagic, offset + 1)) {
+    const std::string_view part = bytes.substr(0, offset + kPartMagic.size() + sizeof(uint64_t));
+    const StatusOr<size_t> size = ParseFooterSize(part, part.size());
+    if (size.ok() && ParseFooter(part.substr(part.size() - *size), part.size(), nullptr).ok()) {
+      return part.size();
+    }
+  }
+  return std::nullopt;
+}
+
+// Omits what follows the payload, if the damaged header confirms its size or it is an intact part.
+std::string_view TrimPayload(const RecordHeader& header, std::string_view bytes) {
+  const std::string_view payload = bytes.substr(0, header.payload_size);
+  if (ComputeChecksum(payload) == header.payload_checksum) return payload;
+  const std::optional<size_t> size = FindFooterEnd(bytes);
+  const bool is_part = size && Part::OpenFromMemory(std::string(bytes.substr(0, *size))).ok();
+  return is_part ? bytes.substr(0, *size) : bytes;
 }
 
 }  // namespace
@@ -133,11 +158,8 @@ std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t g
         SegmentRecord& last = records.back();
         last.payload = last.payload.substr(0, offset - last.offset - kSegmentRecordHeaderBytes);
       }
-      std::string_view payload =
-          bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes);
-      if (ComputeChecksum(payload.substr(0, header.payload_size)) == header.payload_checksum) {
-        payload = payload.substr(0, header.payload_size);
-      }
+      const std::string_view payload = TrimPayload(
+          header, bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes));
       records.push_back({header.cluster_id, header.part_id, payload, false, offset});
     }
   };
@@ -175,11 +197,8 @@ StatusOr<std::vector<SegmentRecord>> ScanAllGenerations(std::string_view bytes) 
     while (end_offset < bytes.size() && !resembles_header(load_header(end_offset))) {
       end_offset += kDiskBlockSize;
     }
-    std::string_view payload =
-        bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes);
-    if (ComputeChecksum(payload.substr(0, header.payload_size)) == header.payload_checksum) {
-      payload = payload.substr(0, header.payload_size);
-    }
+    const std::string_view payload = TrimPayload(
+        header, bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes));
     if (record) {
       records.push_back(*record);
     } else if (payload.find_first_not_of('\0') != std::string_view::npos) {

@@ -60,7 +60,7 @@ StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes
 // bytes. Damage is skipped. Fails only with kUnimplemented, for an unknown format.
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
 // The records of generation that ScanSegment has skipped for a damaged header, none of them intact.
-// A payload ends at the next record unless its checksum confirms its size.
+// A payload ends at the next record unless its checksum or its part's footer gives its size.
 std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
                                               std::span<const SegmentRecord> scanned_records);
 // As ScanSegment, for a file that has lost its name: it returns the records of every generation.

@@ -20,5 +20,27 @@ TEST_F(DamagedHeaderTest, PartBehindADamagedRecordHeaderReachesTheQuarantine) {
   EXPECT_NE(world.RunTask(store->FindQuarantinedCopy(part->GetInfo())), nullptr);
 }
 
+TEST(DamagedHeaderFieldTest, PartIsFoundBehindADamagedSizeOrChecksum) {
+  constexpr size_t kSizeOffset = 40;
+  constexpr size_t kChecksumOffset = 48;
+  for (const auto& field_offsets : std::vector<std::vector<size_t>>{
+           {kSizeOffset}, {kChecksumOffset}, {kSizeOffset, kChecksumOffset}}) {
+    StoreFixture fixture;
+    fixture.OpenStore();
+    const PartPointer part = MakeTestPart(1);
+    ASSERT_OK(fixture.AddDurably(part));
+    ASSERT_OK(fixture.AddDurably(MakeTestPart(2)));
+    const auto [path, payload_offset] = fixture.FindRecord(part);
+    for (const size_t offset : field_offsets) {
+      fixture.disk.CorruptByte(path, payload_offset - kSegmentRecordHeaderBytes + offset);
+    }
+    fixture.RestartAfterPowerLoss();
+    fixture.store->StartMaintenance();
+    fixture.world.RunFor(1s);
+    EXPECT_NE(fixture.world.RunTask(fixture.store->FindQuarantinedCopy(part->GetInfo())), nullptr)
+        << testing::PrintToString(field_offsets);
+  }
+}
+
 }  // namespace
 }  // namespace waybill
