@@ -198,6 +198,7 @@ class PartStore {
 
   const Entry* FindReadableEntry(PartId id) const;
   bool IsExpectedFile(PartId id) const;
+  bool IsStray(const StrayFile& file) const;
   // Null if state has been removed, even if its id has been stored again.
   Entry* FindCurrentEntry(const PartState& state);
   Entry& CreateEntry(PartId id);

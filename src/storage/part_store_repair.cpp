@@ -126,8 +126,7 @@ Task<StatusOr<FileDifferences>> PartStore::CompareFiles() {
       [&file_system = runtime_.file_system, directory = files_->GetDirectory(), stray_names] {
         return DescribeStrayFiles(file_system, directory, stray_names);
       });
-  std::erase_if(differences.stray_files,
-                [this](const StrayFile& file) { return IsExpectedFile(file.part_id); });
+  std::erase_if(differences.stray_files, [this](const StrayFile& file) { return !IsStray(file); });
   co_return differences;
 }
 
@@ -143,8 +142,15 @@ bool PartStore::IsExpectedFile(PartId id) const {
          (entries_.contains(id) || files_->HasOperation(id) || files_->HasScheduledRemoval(id));
 }
 
+// The file that a relocation has replaced is stray once its inode is accessible again.
+bool PartStore::IsStray(const StrayFile& file) const {
+  return !IsExpectedFile(file.part_id) ||
+         (file.name != files_->GetFileName(file.part_id) && file.access_error.ok() &&
+          !files_->HasOperation(file.part_id));
+}
+
 void PartStore::QuarantineStrayFile(const StrayFile& file, QuarantineCause cause) {
-  if (IsExpectedFile(file.part_id)) return;
+  if (!IsStray(file)) return;
   StartMaintenance();
   files_->ScheduleQuarantine({.part_id = file.part_id,
                               .cause = std::move(cause),

@@ -89,6 +89,19 @@ def test_part_with_a_damaged_inode_gets_another_file(cluster, failing_io):
     assert_stored_once(cluster.get_api().export_events(), events)
 
 
+def test_replaced_file_is_quarantined_once_it_is_accessible(cluster, failing_io):
+    _, paths = save_merged_part(cluster)
+    failing_io.start_failures("open", "EIO", paths[0])
+    cluster.run_command("verify")
+    cluster.run_command("verify")
+    assert list_entries(cluster) == []
+
+    failing_io.stop_failures()
+    cluster.run_command("verify")
+    assert list(paths[0].parent.iterdir()) == [paths[0].with_suffix(".part.relocated")]
+    assert len(list_entries(cluster)) == 1
+
+
 def test_failed_sync_of_a_journal_ends_the_process(cluster, failing_io):
     failing_io.start_failures("sync", "EIO", f"{cluster.get_data_directory('node-0')}/manifests/*")
     save_merged_part(cluster, NODE_NAMES[1:])
