@@ -20,8 +20,6 @@ namespace {
 
 // Keeps a job far below its timeout on a slow file system, whatever the size of the backup.
 constexpr size_t kCheckedPartsPerJob = 256;
-// Between this node's wall clock and the time from which the coordinator derives the cutoff.
-constexpr int64_t kMaxClockSkewUs = 1min / 1us;
 
 // For a file that another node has written or read.
 Status AddMountHint(const Status& status) {
@@ -76,22 +74,24 @@ Task<StatusOr<proto::BackupManifest>> ReadRangeManifest(const BackupTaskContext&
 }
 
 // An older coordinator moves the cutoff during a backup, and nothing records where it was at the
-// start. So the backup must have the events that were within the retention duration then. A cutoff
-// that is ahead of its schedule is one of an earlier, shorter duration, and does not move.
+// start. So the backup must have the events that were within the retention duration then. If the
+// retention has been lengthened or turned off, that duration is unknown, and this node must have
+// seen the cutoff before the start.
 Status CheckNoEventExpired(const BackupTaskContext& context,
                            const proto::BackupManifest& manifest) {
+  if (manifest.cutoff_us() == kNoCutoff) return OkStatus();
+  ASSIGN_OR_RETURN(const int64_t name_time_us, ParseBackupTimeUs(context.name));
+  const int64_t start_time_us = name_time_us + 1ms / 1us;  // The name has whole milliseconds.
   const int64_t duration_us = context.node.topology->GetMessage().retention().duration_us();
-  if (duration_us == 0 || manifest.cutoff_us() == kNoCutoff) return OkStatus();
-  ASSIGN_OR_RETURN(const int64_t start_time_us, ParseBackupTimeUs(context.name));
   const int64_t expiry_time_us = manifest.cutoff_us() + duration_us;
-  // The name has whole milliseconds.
-  if (expiry_time_us < start_time_us + 1ms / 1us ||
-      expiry_time_us > context.node.runtime.clock.GetWallTimeUs() + kMaxClockSkewUs) {
+  const bool was_cutoff_seen_before =
+      manifest.cutoff_us() <= context.cutoff.cutoff_us && context.cutoff.time_us < start_time_us;
+  if (was_cutoff_seen_before || (duration_us != 0 && expiry_time_us < start_time_us)) {
     return OkStatus();
   }
   return MakeError(StatusCode::kFailedPrecondition,
-                   "a coordinator of an older release has let the events before {} expire while "
-                   "the backup ran; upgrade the coordinators, and repeat the backup",
+                   "a coordinator of an older release may have let the events before {} expire "
+                   "while the backup ran; upgrade the coordinators, and repeat the backup",
                    FormatTimestamp(manifest.cutoff_us()));
 }
 
@@ -210,7 +210,7 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
     co_return AddMountHint(backup.status());
   }
   const Status coverage = CheckCoverage(backup->descriptor);
-  CO_RETURN_IF_ERROR(co_await RestoreRange(context, *std::move(backup), request.start_version()));
+  CO_RETURN_IF_ERROR(co_await RestoreRange(context, *std::move(backup), request));
   // Such a coordinator ignores file_errors, and compares the restored events only with the totals,
   // which lack those of a lost manifest too.
   if (coverage.ok() || !HasRelease1Process(context, proto::ROLE_COORDINATOR)) co_return OkStatus();
@@ -256,7 +256,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
   CO_ASSIGN_OR_RETURN(BackupDirectory directory, co_await OpenDirectory(request));
   BackupTaskContext context{node_,          replicas_, topology_,
                             worker_,        options_,  std::move(directory),
-                            request.name(), response};
+                            request.name(), response,  cutoff_};
   const StagedParts staged_parts = GetStagedPartPolicy(context);
   switch (request.kind()) {
     case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:

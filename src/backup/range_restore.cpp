@@ -30,9 +30,10 @@ constexpr int kMaxFileErrorCount = 16;
 
 class RangeRestore {
  public:
-  RangeRestore(const BackupTaskContext& context, LogIndex start_version)
+  RangeRestore(const BackupTaskContext& context, const proto::BackupTaskRequest& request)
       : context_(context),
-        start_version_(start_version),
+        request_(request),
+        start_version_(request.start_version()),
         clock_(context.node.runtime.clock),
         hash_range_(FromProto(context.response.range().hash_range())),
         counts_(*context.response.mutable_counts()),
@@ -46,7 +47,7 @@ class RangeRestore {
     const bool is_foreign =
         backup.descriptor.cluster_id() != context_.node.topology->GetClusterId();
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
-    RestoreOrder order(context_, backup.descriptor, start_version_);
+    RestoreOrder order(context_, backup.descriptor, start_version_, request_.allows_reordering());
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
@@ -58,7 +59,10 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      if (is_foreign) CO_RETURN_IF_ERROR(co_await order.ImportRows(batch.rows));
+      if (is_foreign) {
+        CO_ASSIGN_OR_RETURN(const size_t omitted_count, co_await order.ImportRows(batch.rows));
+        ReportOmittedRows(omitted_count);
+      }
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
@@ -75,9 +79,21 @@ class RangeRestore {
   void ReportFileErrors(const std::vector<Status>& errors) {
     for (const Status& error : errors) {
       LogWarning("a restore cannot read a file", {{"backup", context_.name}, {"error", error}});
-      if (context_.response.file_errors_size() == kMaxFileErrorCount) continue;
+      if (context_.response.file_errors_size() >= kMaxFileErrorCount) continue;
       context_.response.add_file_errors(std::string(GetMessage(error)));
     }
+  }
+
+  void ReportOmittedRows(size_t row_count) {
+    if (row_count == 0) return;
+    // An older coordinator notices the missing rows, and adds the file errors to its message.
+    if (counts_.omitted_count() == 0 && !request_.has_allows_reordering()) {
+      context_.response.add_file_errors(
+          "some events were omitted, because they cannot keep their order among stored events "
+          "with the same shipment and time; to insert them out of order, upgrade the coordinators "
+          "and repeat the restore with --allow-reordering");
+    }
+    counts_.set_omitted_count(counts_.omitted_count() + row_count);
   }
 
   Task<Status> ListEarlierEntries() {
@@ -161,6 +177,7 @@ class RangeRestore {
   }
 
   const BackupTaskContext& context_;
+  const proto::BackupTaskRequest& request_;
   const LogIndex start_version_;
   // Those that may have rows from before the restore.
   std::vector<ManifestEntry> earlier_entries_;
@@ -178,8 +195,8 @@ class RangeRestore {
 }  // namespace
 
 Task<Status> RestoreRange(const BackupTaskContext& context, LoadedBackup backup,
-                          LogIndex start_version) {
-  co_return co_await RangeRestore(context, start_version).Run(std::move(backup));
+                          const proto::BackupTaskRequest& request) {
+  co_return co_await RangeRestore(context, request).Run(std::move(backup));
 }
 
 }  // namespace waybill

@@ -6,8 +6,8 @@
 namespace waybill {
 
 // Inserts the backup's readable rows within the task's hash range, from the task's position on, and
-// reports the files of the others. start_version is that of the request. See journal/backup.md.
+// reports the files of the others. See journal/backup.md.
 Task<Status> RestoreRange(const BackupTaskContext& context, LoadedBackup backup,
-                          LogIndex start_version);
+                          const proto::BackupTaskRequest& request);
 
 }  // namespace waybill

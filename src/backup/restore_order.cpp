@@ -70,9 +70,11 @@ class BackupTieReader {
 };
 
 RestoreOrder::RestoreOrder(const BackupTaskContext& context,
-                           const proto::BackupDescriptor& descriptor, LogIndex start_version)
+                           const proto::BackupDescriptor& descriptor, LogIndex start_version,
+                           bool allows_reordering)
     : context_(context),
       start_version_(start_version),
+      allows_reordering_(allows_reordering),
       reader_(context.worker.MakeShared<BackupTieReader>(context.directory, context.name,
                                                          descriptor)) {}
 
@@ -102,17 +104,22 @@ Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds 
   }
 }
 
-Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows) {
-  if (rows.bytes.empty()) co_return OkStatus();
+Task<StatusOr<size_t>> RestoreOrder::ImportRows(ReinsertedRows& rows) {
+  // Cluster version 1 stores no order versions.
+  if (rows.bytes.empty() || !context_.node.topology->HasFeature(kCommitOrderFeature)) {
+    co_return ImportOrderVersions({}, allows_reordering_, rows);
+  }
   RowBounds bounds;
   for (const RowView row : SplitRows(rows.bytes)) bounds.IncludeRow(row.GetHash(), row.GetTime());
   CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts, co_await PinStoredParts(bounds));
   std::vector<TieGroup> groups;
   if (!parts.empty() || std::ranges::any_of(rows.order_versions, LosesOrderInImport)) {
     auto listed = co_await RunOnWorker(
-        context_.node.runtime.workers, Lane::kBackfill, [rows, parts = std::move(parts)] {
-          return ListTieGroups(
-              rows, [&](RowView row, TieMap& ties) { return AddVisibleTies(parts, row, ties); });
+        context_.node.runtime.workers, Lane::kBackfill,
+        [rows, parts = std::move(parts), cutoff_us = context_.node.topology->GetCutoff()] {
+          return ListTieGroups(rows, cutoff_us, [&](RowView row, TieMap& ties) {
+            return AddVisibleTies(parts, row, ties);
+          });
         });
     if (!listed.ok()) {
       co_return MakeError(StatusCode::kUnavailable, "cannot read the replica: {}", listed.status());
@@ -134,8 +141,7 @@ Task<Status> RestoreOrder::ImportRows(ReinsertedRows& rows) {
     CO_ASSIGN_OR_RETURN(job_groups, co_await context_.worker.RunJob(std::move(complete_groups)));
     std::ranges::move(job_groups, std::back_inserter(completed_groups));
   }
-  ImportOrderVersions(completed_groups, rows);
-  co_return OkStatus();
+  co_return ImportOrderVersions(completed_groups, allows_reordering_, rows);
 }
 
 }  // namespace waybill

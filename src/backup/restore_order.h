@@ -16,17 +16,18 @@ class RestoreOrder {
  public:
   // start_version is a log index before the restore's first insert.
   RestoreOrder(const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
-               LogIndex start_version);
+               LogIndex start_version, bool allows_reordering);
 
   // Looks up the rows' ties in this node's replica as it is now, since clients may resend rows
-  // of the backup during the restore.
-  Task<Status> ImportRows(ReinsertedRows& rows);
+  // of the backup during the restore. The result is that of ImportOrderVersions.
+  Task<StatusOr<size_t>> ImportRows(ReinsertedRows& rows);
 
  private:
   Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(RowBounds bounds);
 
   const BackupTaskContext& context_;
   const LogIndex start_version_;
+  const bool allows_reordering_;
   const std::shared_ptr<BackupTieReader> reader_;
 };
 

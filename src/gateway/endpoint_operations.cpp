@@ -24,7 +24,7 @@ Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
     spec.add_shard_ids(*shard_id);
     return OkStatus();
   };
-  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss"},
+  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss", "allow_reordering"},
                       [&](std::string_view key, JsonValue& value) {
                         return key == "shards" ? reader.ReadElements(value, add_shard_id)
                                                : AddBooleanParameter(call, key, value);
@@ -72,6 +72,15 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   ASSIGN_OR_RETURN(*spec.mutable_directory(),
                    GetArgument(parameters, signature->name, "directory", signature->has_directory));
   if (const std::string* const name = parameters.FindValue("backup")) spec.set_backup_name(*name);
+  ASSIGN_OR_RETURN(const bool allows_reordering,
+                   parameters.GetChoice("allow_reordering", {"false", "true"}));
+  if (allows_reordering && spec.kind() != proto::OPERATION_KIND_RESTORE) {
+    return absl::InvalidArgumentError(R"(only restore takes "allow_reordering")");
+  }
+  // Cluster version 1 omits no event, and its log has no such field.
+  const SharedTopology topology = call.router.GetTopology();
+  spec.set_allows_reordering(allows_reordering &&
+                             (!topology || topology->HasFeature(kCommitOrderFeature)));
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

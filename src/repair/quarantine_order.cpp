@@ -49,7 +49,8 @@ Task<Status> QuarantineOrder::ImportRows(ClusterId source_id, ReinsertedRows& ro
     if (found != ties_by_key.end()) ties = found->second;
     return OkStatus();
   };
-  CO_ASSIGN_OR_RETURN(std::vector<TieGroup> groups, ListTieGroups(rows, add_stored_ties));
+  CO_ASSIGN_OR_RETURN(std::vector<TieGroup> groups,
+                      ListTieGroups(rows, context_.topology->GetCutoff(), add_stored_ties));
   if (!groups.empty()) {
     if (!parts_) {
       CO_ASSIGN_OR_RETURN(parts_, co_await OpenQuarantinedParts());
@@ -68,7 +69,7 @@ Task<Status> QuarantineOrder::ImportRows(ClusterId source_id, ReinsertedRows& ro
     groups = co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
                                   std::move(complete_groups));
   }
-  ImportOrderVersions(groups, rows);
+  omitted_count_ += ImportOrderVersions(groups, allows_reordering_, rows);
   co_return OkStatus();
 }
 

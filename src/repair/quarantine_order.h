@@ -15,10 +15,13 @@ namespace waybill {
 // backup.
 class QuarantineOrder {
  public:
-  QuarantineOrder(NodeContext& context, Router& router) : context_(context), router_(router) {}
+  QuarantineOrder(NodeContext& context, Router& router, bool allows_reordering)
+      : context_(context), router_(router), allows_reordering_(allows_reordering) {}
 
   // Leaves rows unchanged if it fails.
   Task<Status> ImportRows(ClusterId source_id, ReinsertedRows& rows);
+  // Of the rows that ImportRows has removed, because they would be out of order.
+  uint64_t GetOmittedCount() const { return omitted_count_; }
 
  private:
   using PartList = std::vector<std::shared_ptr<const Part>>;
@@ -27,6 +30,8 @@ class QuarantineOrder {
 
   NodeContext& context_;
   Router& router_;
+  const bool allows_reordering_;
+  uint64_t omitted_count_ = 0;
   std::optional<PartList> parts_;  // Opened on first use.
 };
 

@@ -42,7 +42,7 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
 Task<Status> ImportRowsWithRetries(Clock& clock, ClusterId source_id, const RestoreOptions& options,
                                    ReinsertedRows& rows) {
   if (!options.import_rows) {
-    ImportOrderVersions({}, rows);
+    ImportOrderVersions({}, /*allows_reordering=*/true, rows);
     co_return OkStatus();
   }
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;

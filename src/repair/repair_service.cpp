@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/reordering_error.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
 #include "repair/quarantine_order.h"
@@ -300,7 +301,7 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
   RestoreOptions options = MakeRestoreOptions(job);
-  QuarantineOrder order(*context_, router_);
+  QuarantineOrder order(*context_, router_, request.allows_reordering());
   if (request.should_insert()) {
     options.import_rows = std::bind_front(&QuarantineOrder::ImportRows, &order);
   }
@@ -314,6 +315,9 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                                             {"inserted_rows", counts.inserted_count},
                                             {"duplicate_rows", counts.duplicate_count},
                                             {"unreadable_rows", counts.unreadable_count}});
+  }
+  if (counts.io_error.ok() && order.GetOmittedCount() > 0) {
+    co_return MakeReorderingError(order.GetOmittedCount());
   }
   co_return counts.io_error;
 }

@@ -1,8 +1,13 @@
 #include "repair/tie_order.h"
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 #include <set>
+
+#include "common/hash.h"
+#include "common/log.h"
+#include "event/timestamp.h"
 
 namespace waybill {
 namespace {
@@ -10,10 +15,83 @@ namespace {
 // ImportOrderVersion does not tell this epoch from later ones.
 constexpr uint64_t kLastImportedEpoch = 15;
 
-// The version before the first used one that exceeds version.
-uint64_t FindLastFreeVersion(const std::set<uint64_t>& used_versions, uint64_t version) {
-  const auto next = used_versions.upper_bound(version);
-  return next == used_versions.end() ? UINT64_MAX : *next - 1;
+// As in a timeline: the ties of one version sort by their tie breakers.
+struct TiePosition {
+  uint64_t version = 0;
+  Fingerprint tie_breaker;
+  auto operator<=>(const TiePosition&) const = default;
+};
+
+struct SourceTie {
+  std::string_view row;
+  TiePosition source_position;
+  std::optional<TiePosition> stored_position;
+  TiePosition position;  // The result for a row that is not stored.
+  bool is_in_order = true;
+};
+
+// Follows every row.
+constexpr TiePosition kEndPosition{.version = UINT64_MAX};
+
+// The least difference of their versions with which first precedes second.
+uint64_t GetVersionStep(const TiePosition& first, const TiePosition& second) {
+  return first.tie_breaker < second.tie_breaker ? 0 : 1;
+}
+
+// The versions that lose their order start from one value, and AssignVersions separates them.
+uint64_t GetDefaultVersion(uint64_t source_version) {
+  return ImportOrderVersion(GetEpoch(source_version) >= kLastImportedEpoch
+                                ? GetFirstIndex(kLastImportedEpoch)
+                                : source_version);
+}
+
+// Gives ties ascending positions after lower. Returns whether they precede upper, as they do if
+// any versions allow that.
+bool AssignVersions(std::span<SourceTie* const> ties, std::optional<TiePosition> lower,
+                    TiePosition upper) {
+  TiePosition limit = upper;
+  for (SourceTie* tie : std::views::reverse(ties)) {
+    const uint64_t step = GetVersionStep(tie->source_position, limit);
+    limit = {limit.version - std::min(limit.version, step), tie->source_position.tie_breaker};
+    tie->position = {std::min(GetDefaultVersion(tie->source_position.version), limit.version),
+                     limit.tie_breaker};
+  }
+  for (SourceTie* tie : ties) {
+    if (lower) {
+      tie->position.version =
+          std::max(tie->position.version, lower->version + GetVersionStep(*lower, tie->position));
+    }
+    lower = tie->position;
+  }
+  return ties.back()->position < upper;
+}
+
+// Inserts ties between lower and the next of stored_positions.
+void FillGap(std::span<SourceTie* const> ties, std::optional<TiePosition> lower,
+             const std::set<TiePosition>& stored_positions) {
+  if (ties.empty()) return;
+  auto upper = lower ? stored_positions.upper_bound(*lower) : stored_positions.begin();
+  if (AssignVersions(ties, lower, *upper)) return;
+  upper = stored_positions.lower_bound({.version = (lower ? lower->version : 0) + 1});
+  AssignVersions(ties, lower, {.version = upper->version});
+  for (SourceTie* tie : ties) {
+    tie->position.version = std::min(tie->position.version, upper->version - 1);
+    tie->is_in_order = false;
+  }
+}
+
+// In the source's order.
+std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& stored_ties) {
+  std::vector<SourceTie> ties;
+  for (const auto& [row, version] : source_ties) {
+    SourceTie tie{.row = row, .source_position = {version, ComputeFingerprint(row)}};
+    if (const auto stored = stored_ties.find(row); stored != stored_ties.end()) {
+      tie.stored_position = {stored->second, tie.source_position.tie_breaker};
+    }
+    ties.push_back(tie);
+  }
+  std::ranges::sort(ties, {}, &SourceTie::source_position);
+  return ties;
 }
 
 }  // namespace
@@ -45,45 +123,44 @@ bool LosesOrderInImport(uint64_t version) {
          (version != 0 && ImportOrderVersion(version) == 0);
 }
 
-std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap& stored_ties) {
-  std::map<uint64_t, uint64_t> versions;
-  std::map<uint64_t, uint64_t> stored_versions;
-  for (const auto& [row, version] : source_ties) {
-    versions[version] = ImportOrderVersion(version);
-    if (const auto stored = stored_ties.find(row); stored != stored_ties.end()) {
-      stored_versions[version] = std::max(stored_versions[version], stored->second);
+std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
+                                                   const TieMap& stored_ties) {
+  std::set<TiePosition> stored_positions = {kEndPosition};
+  for (const auto& [row, version] : stored_ties) {
+    // The rows that another source has supplied have no order relative to this one's.
+    const bool is_imported = version != 0 && GetEpoch(version) == 0;
+    if (is_imported && !source_ties.contains(row)) continue;
+    stored_positions.insert({version, ComputeFingerprint(row)});
+  }
+  std::vector<SourceTie> ties = ListSourceTies(source_ties, stored_ties);
+  std::optional<TiePosition> lower;
+  std::vector<SourceTie*> gap_ties;
+  for (SourceTie& tie : ties) {
+    if (!tie.stored_position) {
+      gap_ties.push_back(&tie);
+    } else if (tie.stored_position > lower) {
+      FillGap(std::exchange(gap_ties, {}), lower, stored_positions);
+      lower = tie.stored_position;
     }
   }
-  // The versions that lose their order start from one value, and the last loop separates them.
-  for (auto& [version, result] : versions) {
-    if (GetEpoch(version) >= kLastImportedEpoch) {
-      result = ImportOrderVersion(GetFirstIndex(kLastImportedEpoch));
-    }
-  }
-  uint64_t max_version = UINT64_MAX;
-  for (auto& [version, result] : std::views::reverse(versions)) {
-    const auto stored = stored_versions.find(version);
-    result = stored != stored_versions.end() ? stored->second : std::min(result, max_version);
-    if (stored != stored_versions.end()) max_version = result;
-    if (max_version > 0) --max_version;
-  }
-  std::set<uint64_t> used_versions;
-  for (const auto& [row, version] : stored_ties) used_versions.insert(version);
-  uint64_t min_version = 0;
-  max_version = UINT64_MAX;
-  for (auto& [version, result] : versions) {
-    if (stored_versions.contains(version)) {
-      max_version = FindLastFreeVersion(used_versions, result);
+  FillGap(gap_ties, lower, stored_positions);
+
+  // This cluster may have stored a row's successor before its predecessor.
+  std::map<std::string_view, ImportedTie> result;
+  TiePosition upper = kEndPosition;
+  for (const SourceTie& tie : std::views::reverse(ties)) {
+    if (tie.stored_position) {
+      upper = std::min(upper, *tie.stored_position);
     } else {
-      result = std::min(std::max(result, min_version), max_version);
+      result[tie.row] = {tie.position.version, tie.is_in_order && tie.position < upper};
     }
-    min_version = result + 1;
   }
-  return versions;
+  return result;
 }
 
 StatusOr<std::vector<TieGroup>> ListTieGroups(
-    const ReinsertedRows& batch, absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties) {
+    const ReinsertedRows& batch, int64_t cutoff_us,
+    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties) {
   const std::vector<RowView> rows = SplitRows(batch.bytes);
   std::vector<TieGroup> groups;
   for (size_t index = 0; index < rows.size();) {
@@ -98,20 +175,35 @@ StatusOr<std::vector<TieGroup>> ListTieGroups(
       needs_ties |= !group.stored_ties.empty() || LosesOrderInImport(version);
     }
     group.end_index = index;
-    if (needs_ties) groups.push_back(std::move(group));
+    if (needs_ties && row.GetTime() >= cutoff_us) groups.push_back(std::move(group));
   }
   return groups;
 }
 
-void ImportOrderVersions(std::span<const TieGroup> groups, ReinsertedRows& batch) {
-  const std::vector<uint64_t> source_versions = batch.order_versions;
+size_t ImportOrderVersions(std::span<const TieGroup> groups, bool allows_reordering,
+                           ReinsertedRows& batch) {
   for (uint64_t& version : batch.order_versions) version = ImportOrderVersion(version);
+  if (groups.empty()) return 0;
+  const std::vector<RowView> rows = SplitRows(batch.bytes);
+  std::set<size_t> unordered_indexes;
   for (const TieGroup& group : groups) {
-    const auto versions = ImportTies(group.source_ties, group.stored_ties);
+    const auto ties = ImportTies(group.source_ties, group.stored_ties);
     for (size_t index = group.first_index; index < group.end_index; ++index) {
-      batch.order_versions[index] = versions.at(source_versions[index]);
+      const auto tie = ties.find(rows[index].GetBytes());
+      if (tie == ties.end()) continue;
+      batch.order_versions[index] = tie->second.order_version;
+      if (!tie->second.is_in_order) unordered_indexes.insert(index);
     }
   }
+  if (unordered_indexes.empty()) return 0;
+  const RowView first_row = rows[*unordered_indexes.begin()];
+  LogWarning("restored events cannot keep their order among equal times",
+             {{"events", unordered_indexes.size()},
+              {"first_shipment", first_row.GetShipmentId()},
+              {"first_time", FormatTimestamp(first_row.GetTime())},
+              {"outcome", allows_reordering ? "inserted" : "omitted"}});
+  if (allows_reordering) return 0;
+  return batch.KeepRows([&](size_t index, RowView) { return !unordered_indexes.contains(index); });
 }
 
 }  // namespace waybill

@@ -40,19 +40,30 @@ Status AddVisibleTies(std::span<const VisiblePart> parts, RowView row, TieMap& t
 // Whether ImportOrderVersion may give version the same result as a different one, or reverse them.
 bool LosesOrderInImport(uint64_t version);
 
-// Maps each order version of another cluster's source_ties to the one to insert its rows with. The
-// result keeps their order, also relative to those of them that are among this cluster's
-// stored_ties. As far as that allows, it is the result of ImportOrderVersion. It never passes the
-// next stored tie, so rows share a version if too few are free before that one.
-std::map<uint64_t, uint64_t> ImportTies(const TieMap& source_ties, const TieMap& stored_ties);
+struct ImportedTie {
+  uint64_t order_version = 0;
+  bool is_in_order = true;
+};
+
+// The version to insert each row of another cluster's source_ties with, unless it is among this
+// cluster's stored_ties. It keeps the source's order, also relative to the stored rows, and
+// precedes the cluster's own rows unless a stored predecessor follows them. As far as that allows,
+// it is the result of ImportOrderVersion. A row for which there is no such version is not in order,
+// and does not pass the next stored version. Storing some of the rows in order does not change the
+// result for the others. Its keys refer to source_ties.
+std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
+                                                   const TieMap& stored_ties);
 
 // The groups of another cluster's batch for which ImportOrderVersion may not suffice. Their
-// source_ties have only the rows of batch.
+// source_ties have only the rows of batch. It skips the rows before cutoff_us.
 StatusOr<std::vector<TieGroup>> ListTieGroups(
-    const ReinsertedRows& batch, absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties);
+    const ReinsertedRows& batch, int64_t cutoff_us,
+    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties);
 
 // Gives another cluster's rows, from a backup or a quarantine, their order versions in this one.
-// groups is the result of ListTieGroups, with the other ties of the source added.
-void ImportOrderVersions(std::span<const TieGroup> groups, ReinsertedRows& batch);
+// groups is the result of ListTieGroups, with the other ties of the source added. Unless
+// allows_reordering, it removes the rows that would be out of order, and returns their number.
+size_t ImportOrderVersions(std::span<const TieGroup> groups, bool allows_reordering,
+                           ReinsertedRows& batch);
 
 }  // namespace waybill

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness.backups import wait_for_progress
+from harness.backups import get_failure, wait_for_progress
 from harness.cluster import reserve_cluster
 from harness.events import make_event, make_shipment_id
 from harness.operations import (
@@ -14,6 +14,7 @@ from harness.operations import (
     submit_operation,
     wait_for_operation,
 )
+from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
 
 STATUSES = ["picked_up", "out_for_delivery", "delivered"]
@@ -23,15 +24,17 @@ TIME_INDEX = 1_000_000
 BATCHES = [
     [make_event(name, TIME_INDEX, status=status) for name in SHIPMENT_IDS] for status in STATUSES
 ]
+# Far more ties than fit between two of one batch.
+MANY_TIES = [make_event("many-ties", TIME_INDEX, status=f"step-{index}") for index in range(60)]
 
 
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
-    """Has a backup with BATCHES, among enough other events for limit_transfers."""
+    """Has a backup with BATCHES and MANY_TIES, among enough other events for limit_transfers."""
     root = tmp_path_factory.mktemp("source")
     with reserve_cluster(root / "cluster") as source:
         source.bring_up("--shards", 1)
-        for batch in BATCHES:
+        for batch in [*BATCHES, MANY_TIES]:
             source.get_api().save_events(batch)
 
         def is_merged():
@@ -74,9 +77,63 @@ def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, d
     assert_order(cluster)
 
 
-def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory):
-    cluster.get_api().save_events(BATCHES[0])
+def copy_to_quarantine(cluster, directory):
     for path in directory.glob("small/parts/*/*.part"):
         shutil.copy(path, cluster.get_data_directory("node-0") / "quarantine" / f"{path.stem}.data")
+
+
+def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory):
+    cluster.get_api().save_events(BATCHES[0])
+    copy_to_quarantine(cluster, directory)
     cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
     assert_order(cluster)
+
+
+def read_statuses(cluster, shipment_id="many-ties"):
+    events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
+    return [event["status"] for event in events]
+
+
+def assert_all_ties_are_stored(cluster):
+    statuses = read_statuses(cluster)
+    assert sorted(statuses) == sorted(event["status"] for event in MANY_TIES)
+    assert statuses[-1] == "step-59"
+
+
+def test_restore_reorders_events_only_on_request(cluster, directory):
+    cluster.get_api().save_events([MANY_TIES[0], MANY_TIES[-1]])
+    error = get_failure(cluster, "restore", directory / "small")
+    assert error.startswith("58 events were omitted") and "--allow-reordering" in error
+    assert read_statuses(cluster) == ["step-0", "step-59"]
+    assert_order(cluster)
+
+    operation = run_operation(cluster, "restore", directory / "small", "--allow-reordering")
+    assert operation["restore"]["inserted"] == 58
+    assert_all_ties_are_stored(cluster)
+
+
+def test_quarantine_restore_reorders_events_only_on_request(cluster, directory):
+    cluster.get_api().save_events([MANY_TIES[0], MANY_TIES[-1]])
+    copy_to_quarantine(cluster, directory)
+    command = ["quarantine", "restore", "--allow-foreign", "--node=node-0"]
+    result = cluster.run_command(*command, expected_exit_code=1)
+    assert "events were omitted" in result.stdout + result.stderr
+    assert read_statuses(cluster) == ["step-0", "step-59"]
+    assert_order(cluster)
+
+    cluster.run_command(*command, "--allow-reordering")
+    assert_all_ties_are_stored(cluster)
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_restore_keeps_the_order_of_an_older_release(cluster, tmp_path, release):
+    """These releases give the ties of one batch one order version."""
+    with reserve_cluster(tmp_path / "source") as source:
+        start_release_cluster(source, release, "--shards", 1)
+        source.get_api().save_events(MANY_TIES)
+        statuses = read_statuses(source)
+        run_operation(source, "backup", tmp_path / "backups")
+    events = {event["status"]: event for event in MANY_TIES}
+    cluster.get_api().save_events([events[status] for status in statuses[10::20]])
+    run_operation(cluster, "restore", tmp_path / "backups")
+    assert read_statuses(cluster) == statuses

@@ -1,12 +1,11 @@
 """Known faults of backups and restores."""
 
 import datetime
+import time
 
 from harness.backups import list_stored_parts
-from harness.cluster import reserve_cluster
 from harness.commands import run_waybill
 from harness.disk_faults import flip_bit
-from harness.events import make_event, make_shipment_id
 from harness.known_issues import mark_known_issue
 from harness.operations import (
     limit_transfers,
@@ -47,18 +46,18 @@ def test_backup_under_a_release_2_coordinator_has_expiring_events(new_cluster, t
     assert wait_for_operation(cluster, operation_id)["backup"]["events"] == 200
 
 
-@mark_known_issue("too few order versions are free between them")
-def test_restore_orders_many_events_between_two_of_one_batch(cluster, tmp_path):
-    shipment_ids = [make_shipment_id() for _ in range(20)]
-    statuses = [f"step-{index}" for index in range(12)]
-    batches = [[make_event(name, status=status) for name in shipment_ids] for status in statuses]
-    for batch in batches:
-        cluster.get_api().save_events(batch)
-    run_operation(cluster, "backup", tmp_path / "backups")
-    with reserve_cluster(tmp_path / "target") as target:
-        target.bring_up("--shards", 1)
-        target.get_api().save_events(batches[0] + batches[-1])
-        run_operation(target, "restore", tmp_path / "backups")
-        for shipment_id in shipment_ids:
-            events = target.get_api().get_timeline(shipment_id)["events"]
-            assert [event["status"] for event in events] == statuses
+@mark_known_issue("a release 2 coordinator moves the cutoff by itself")
+def test_retention_off_saves_events_under_a_release_2_coordinator(new_cluster, tmp_path):
+    cluster = new_cluster
+    start_release_cluster(cluster, 2, "--shards", 1)
+    cluster.run_command("retention", "set", "30min", "--yes")
+    events = make_aged_events(200, datetime.timedelta(seconds=1), 10_000)
+    for half in (events[::2], events[1::2]):
+        cluster.get_api().save_events(half)
+    wait_until(lambda: all(part["level"] > 0 for part in cluster.list_parts(0)), "the merge")
+    with limit_transfers(cluster):
+        submit_operation(cluster, "backup", tmp_path / "backups")
+        expiry_time = get_current_time() - datetime.timedelta(minutes=30)
+        time.sleep(5)  # Over two steps of the cutoff.
+        cluster.run_command("retention", "set", "off")
+    assert get_cutoff(cluster) <= expiry_time

@@ -48,6 +48,18 @@ def test_backup_fails_if_no_node_can_verify_what_release_1_has_reused(new_cluste
     flip_stored_bits(directory)
     assert "no upgraded node" in get_failure(new_cluster, "backup", directory)
     assert len(list(directory.glob("backups/*"))) == 1
+    flip_stored_bits(directory)
+    assert len(list_backup_names(directory)) == 1
+    run_waybill("backup", "verify", directory)
+
+
+def test_backup_fails_if_release_1_has_reused_a_file_of_an_aborted_backup(new_cluster, directory):
+    for path in [*directory.glob("backups/*"), *directory.glob("manifests/*")]:
+        path.unlink()  # Only the parts remain, as after an abort.
+    restart_processes(new_cluster, BINARY_PATH, *new_cluster.list_processes("coordinator"))
+    flip_stored_bits(directory)
+    assert "no upgraded node" in get_failure(new_cluster, "backup", directory)
+    run_operation(new_cluster, "backup", directory.with_name("empty"))
 
 
 def test_upgraded_node_verifies_the_files_that_release_1_has_reused(new_cluster, directory):
@@ -73,7 +85,10 @@ def test_upgraded_node_verifies_the_files_of_a_release_1_shard(new_cluster, tmp_
     assert "is damaged" in get_failure(cluster, "backup", directory)
 
 
-def test_backup_fails_if_an_older_coordinator_has_expired_events(new_cluster, tmp_path):
+@pytest.mark.parametrize("later_duration", [None, "off", "30d"])
+def test_backup_fails_if_an_older_coordinator_has_expired_events(
+    new_cluster, tmp_path, later_duration
+):
     cluster, directory = new_cluster, tmp_path / "backups"
     start_release_cluster(cluster, 2, "--shards", 1)
     upgrade_at_once(cluster, *NODE_NAMES)
@@ -86,12 +101,16 @@ def test_backup_fails_if_an_older_coordinator_has_expired_events(new_cluster, tm
         operation_id = submit_operation(cluster, "backup", directory)
         expiry_time = get_current_time() - datetime.timedelta(minutes=30)
         wait_until(lambda: get_cutoff(cluster) > expiry_time, "a later cutoff")
+        if later_duration:
+            cluster.run_command("retention", "set", later_duration)
         # The next attempt takes a manifest with that cutoff.
         cluster.kill_processes(*NODE_NAMES)
         cluster.run_command("local", "start", *NODE_NAMES, "--binary", BINARY_PATH)
     error = wait_for_operation(cluster, operation_id, "failed")["error"]
     assert "upgrade the coordinators" in error
     assert list_backup_names(directory) == []
+    if later_duration:
+        run_operation(cluster, "backup", directory)
 
 
 def test_older_node_cannot_forget_a_node(new_cluster):

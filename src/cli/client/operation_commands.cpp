@@ -137,6 +137,7 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
                {"dry_run", options.is_dry_run},  {"request_id", request_id}};
   // An older release, which would forget the node unchecked, refuses this member.
   if (options.kind == "forget_node") body["allow_data_loss"] = options.allows_data_loss;
+  if (options.allows_reordering) body["allow_reordering"] = true;
   const HttpRequest request = MakeJsonRequest(kOperationsTarget, body);
   const std::string retry_hint =
       options.is_dry_run

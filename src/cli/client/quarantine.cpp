@@ -37,12 +37,13 @@ Task<StatusOr<Json>> SelectEntries(HttpClient& client, const QuarantineOptions& 
 }
 
 // Adds the result of the job to entry.
-Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target, bool allows_foreign,
-                    Json& entry) {
+Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target,
+                    const QuarantineOptions& options, Json& entry) {
   const std::string entry_id = FormatCell(entry, "id");
   Json body = {
       {"node", FormatCell(entry, "node")}, {"id", entry_id}, {"job", GenerateJobId(runtime)}};
-  if (allows_foreign) body["allow_foreign"] = true;
+  if (options.allows_foreign) body["allow_foreign"] = true;
+  if (options.allows_reordering) body["allow_reordering"] = true;
   StatusOr<Json> result = co_await PollJob(
       runtime, client, std::move(target), body,
       [](const Json& progress) { return IsTrue(progress, "finished"); },
@@ -65,7 +66,7 @@ Task<StatusOr<Json>> InspectEntries(Runtime& runtime, const QuarantineOptions& o
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
   for (Json& entry : report["entries"]) {
-    co_await SalvageEntry(runtime, *client, "/v1/quarantine/inspect", false, entry);
+    co_await SalvageEntry(runtime, *client, "/v1/quarantine/inspect", options, entry);
   }
   co_return report;
 }
@@ -79,8 +80,7 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
   std::set<std::string> restored_ids;
   for (Json& entry : std::exchange(report["entries"], Json::array())) {
     if (restored_ids.contains(FormatCell(entry, "id"))) continue;
-    co_await SalvageEntry(runtime, *client, "/v1/quarantine/restore", options.allows_foreign,
-                          entry);
+    co_await SalvageEntry(runtime, *client, "/v1/quarantine/restore", options, entry);
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }

@@ -19,6 +19,10 @@ constexpr Duration kSchedulingInterval = 200ms;
 constexpr Duration kDrainTimeout = 15s;
 constexpr int kMaxFileErrorCount = 12;
 constexpr size_t kMaxFileErrorSize = 2 * kKiB;
+constexpr std::string_view kUnverifiedReuseError =
+    "a node with release 1 reuses the files of earlier backups without reading them, and no "
+    "upgraded node is running that could verify them; upgrade a node and repeat the backup, or use "
+    "an empty directory";
 
 void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileErrors& errors) {
   for (const std::string& error : report.file_errors()) {
@@ -33,12 +37,22 @@ void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileEr
 // removed, and renames it, with zeros for the earlier bytes, over the part in the finished backup.
 bool RunsRelease1(const proto::Process& process) { return IsOutdated(process, 2); }
 
-NodeSet PreferUpgradedNodes(const ClusterView& view, const NodeSet& nodes) {
+NodeSet PreferUpgradedNodes(const ClusterView& view, const NodeSet& nodes,
+                            ClusterVersion min_version) {
   NodeSet upgraded_nodes;
   for (const NodeId id : nodes) {
-    if (!RunsRelease1(*view.nodes[id].process)) upgraded_nodes.push_back(id);
+    if (!IsOutdated(*view.nodes[id].process, min_version)) upgraded_nodes.push_back(id);
   }
   return upgraded_nodes.empty() ? nodes : upgraded_nodes;
+}
+
+// Whether all replicas of some shard run release 1.
+bool HasRelease1Shard(const ClusterView& view) {
+  return std::ranges::any_of(view.shards, [&](const ShardView& shard) {
+    return std::ranges::all_of(shard.replicas, [&](const ReplicaView& replica) {
+      return RunsRelease1(*view.nodes[replica.GetNodeId()].process);
+    });
+  });
 }
 
 // Unlike the abort of a backup, this task stops the others without touching the directory.
@@ -118,7 +132,14 @@ Task<Status> BackupRanges::VerifyReusedParts(proto::BackupTaskRequest request, S
   }
   if (ranges.empty()) co_return OkStatus();
   const size_t node_count = client_.ListUpgradedNodes().size();
-  if (node_count == 0) co_return co_await CheckIsFirstBackup(std::move(request), last_error);
+  if (node_count == 0) {
+    // The reused parts are then those of this backup's earlier attempts, which verified them.
+    if (is_directory_new_) co_return OkStatus();
+    // The abort of release 1 leaves the manifests.
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "{}; remove this attempt with `waybill backup delete {} {}`",
+                        kUnverifiedReuseError, request.directory(), request.name());
+  }
   request.set_kind(proto::BACKUP_TASK_KIND_VERIFY_RANGE);
   TaskGroup tasks;
   for (size_t index = 0; index < node_count; ++index) {
@@ -137,21 +158,21 @@ Task<> BackupRanges::VerifyRanges(proto::BackupTaskRequest request, size_t node_
   }
 }
 
-// Then the reused parts are those of earlier attempts, which verified them as they wrote them.
-Task<Status> BackupRanges::CheckIsFirstBackup(proto::BackupTaskRequest request,
-                                              Status& last_error) {
-  const std::string name = std::exchange(*request.mutable_name(), "");
-  request.set_kind(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
-  const auto latest = co_await client_.RunOnAnyNode(request, last_error);
-  if (latest.ok() ? latest->name() == name
-                  : absl::StrContains(latest.status().message(), "has no complete backup")) {
-    last_error = OkStatus();
+Task<Status> BackupRanges::CheckDirectory(proto::BackupTaskRequest request) {
+  if (client_.MakeView().GetTopology().GetMessage().cluster_version() != kMinClusterVersion ||
+      !client_.ListUpgradedNodes().empty()) {
     co_return OkStatus();
   }
-  co_return MakeError(StatusCode::kFailedPrecondition,
-                      "a node with release 1 may have reused files of an earlier backup without "
-                      "reading them, and no upgraded node is running that could verify them; "
-                      "upgrade a node and repeat the backup, or use an empty directory");
+  // An older node has no task for this, but its error names the first file that is missing.
+  request.set_kind(proto::BACKUP_TASK_KIND_CHECK_LOCK);
+  Status last_error;
+  const Status status = (co_await client_.RunOnAnyNode(std::move(request), last_error)).status();
+  is_directory_new_ = absl::StrContains(status.message(), "is not a backup directory");
+  if (absl::StrContains(status.message(), "the lock file") && client_.ListUpgradedNodes().empty() &&
+      HasRelease1Shard(client_.MakeView())) {
+    co_return MakeError(StatusCode::kFailedPrecondition, "{}", kUnverifiedReuseError);
+  }
+  co_return OkStatus();
 }
 
 // Any of the nodes may have a task, but one that stays silent is more likely down. If it is paused,
@@ -191,7 +212,8 @@ void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& l
         !shard.message->restoring_replica_ids().empty()) {
       unavailable_shard_id_ = shard.GetId();
     } else if (clock_.GetTime() >= range.retry_time) {
-      range.node_id = ChooseNode(PreferUpgradedNodes(view, nodes), range);
+      // Release 2 restores equal times without regard to the stored ones.
+      range.node_id = ChooseNode(PreferUpgradedNodes(view, nodes, is_restore ? 3 : 2), range);
       if (range.node_id == 0) continue;
       tasks.Spawn(RunTask(range, *view.nodes[range.node_id].process, request, last_error));
     }

@@ -18,6 +18,9 @@ class BackupRanges {
   // If progress has no ranges, it starts from the beginning.
   BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
 
+  // Precedes the task that begins a backup, which creates the directory. Fails if release 1 would
+  // reuse its files, and no node could verify them.
+  Task<Status> CheckDirectory(proto::BackupTaskRequest request);
   // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
 
@@ -53,7 +56,6 @@ class BackupRanges {
   // Takes ranges until none is left or one has failed.
   Task<> VerifyRanges(proto::BackupTaskRequest request, size_t node_index,
                       std::vector<proto::RangeProgress>& ranges, Status& last_error);
-  Task<Status> CheckIsFirstBackup(proto::BackupTaskRequest request, Status& last_error);
   size_t CountDoneRanges() const;
 
   Clock& clock_;
@@ -65,6 +67,7 @@ class BackupRanges {
   std::set<NodeId> abandoned_node_ids_;
   // Whether an earlier appender may have left such a task on any node.
   const bool is_resumed_;
+  bool is_directory_new_ = false;  // False if that is unknown.
   ShardId unavailable_shard_id_ = 0;
   Status error_;
   Signal task_ended_;

@@ -2,6 +2,7 @@
 
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/scheduler.h"
+#include "manifest/reordering_error.h"
 
 namespace waybill {
 namespace {
@@ -109,6 +110,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
   request.set_is_expiry_held(is_expiry_held_);
+  request.set_allows_reordering(spec_.allows_reordering());
   return request;
 }
 
@@ -119,6 +121,7 @@ Task<Status> BackupRun::RunBackup() {
                     client_.MakeView().GetTopology().HasFeature(kRetentionChecksFeature);
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
     const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
+    CO_RETURN_IF_ERROR(co_await ranges_.CheckDirectory(begin_request));
     CO_RETURN_IF_ERROR((co_await client_.RunOnAnyNode(begin_request, last_error_)).status());
     CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
         MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
@@ -182,13 +185,18 @@ Status BackupRun::CheckRestoreIsComplete() const {
   const proto::BackupProgress progress = MakeCheckpoint();
   const uint64_t read_count = CountRestoredEvents(progress.counts());
   const uint64_t expected_count = progress.totals().row_count();
-  if (read_count == expected_count && progress.file_errors().empty()) return OkStatus();
+  const uint64_t omitted_count = progress.counts().omitted_count();
+  const Status order_error = omitted_count == 0 ? OkStatus() : MakeReorderingError(omitted_count);
+  if (read_count + omitted_count == expected_count && progress.file_errors().empty()) {
+    return order_error;
+  }
   std::string message = fmt::format(
       "backup {} is damaged or unreadable: {} of its {} events were restored, and `waybill backup "
       "verify` lists "
       "every such file",
       progress.name(), read_count, expected_count);
   for (const std::string& error : progress.file_errors()) message.append("; ").append(error);
+  if (!order_error.ok()) message.append("; ").append(GetMessage(order_error));
   return absl::DataLossError(message);
 }
 

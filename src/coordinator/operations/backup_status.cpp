@@ -72,6 +72,7 @@ void AddCounts(const proto::BackupCounts& counts, proto::BackupCounts& sum) {
   sum.set_inserted_count(sum.inserted_count() + counts.inserted_count());
   sum.set_duplicate_count(sum.duplicate_count() + counts.duplicate_count());
   sum.set_expired_count(sum.expired_count() + counts.expired_count());
+  sum.set_omitted_count(sum.omitted_count() + counts.omitted_count());
 }
 
 uint64_t CountRestoredEvents(const proto::BackupCounts& counts) {

@@ -3,21 +3,61 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
+#include <random>
 #include <string>
+#include <string_view>
+#include <tuple>
 #include <vector>
 
+#include "common/hash.h"
 #include "repair/reinserted_rows.h"
 
 namespace waybill {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
-// The ties that a cluster has after it has restored source_ties.
+// Bytes for each name of one letter, whose tie breakers have the alphabetical order.
+const std::string& GetRow(std::string_view name) {
+  static const std::vector<std::string> kRows = [] {
+    std::vector<std::string> rows;
+    for (char letter = 'a'; letter <= 'z'; ++letter) rows.emplace_back(1, letter);
+    std::ranges::sort(rows, {}, [](const std::string& row) { return ComputeFingerprint(row); });
+    return rows;
+  }();
+  return kRows.at(name.front() - 'a');
+}
+
+std::map<std::string, ImportedTie> ImportNamedTies(const TieMap& source_ties,
+                                                   const TieMap& stored_ties) {
+  TieMap source_rows;
+  TieMap stored_rows;
+  for (const auto& [name, version] : source_ties) source_rows[GetRow(name)] = version;
+  for (const auto& [name, version] : stored_ties) stored_rows[GetRow(name)] = version;
+  const auto ties = ImportTies(source_rows, stored_rows);
+  std::map<std::string, ImportedTie> result;
+  for (const auto& [name, version] : source_ties) {
+    if (!stored_ties.contains(name)) result[name] = ties.at(GetRow(name));
+  }
+  return result;
+}
+
+// The ties that a cluster has after it has restored all of source_ties.
 TieMap RestoreTies(const TieMap& source_ties, TieMap stored_ties = {}) {
-  const auto versions = ImportTies(source_ties, stored_ties);
-  for (const auto& [row, version] : source_ties) stored_ties.emplace(row, versions.at(version));
+  for (const auto& [name, tie] : ImportNamedTies(source_ties, stored_ties)) {
+    stored_ties.emplace(name, tie.order_version);
+  }
   return stored_ties;
+}
+
+std::vector<std::string> ListUnorderedTies(const TieMap& source_ties, const TieMap& stored_ties) {
+  std::vector<std::string> names;
+  for (const auto& [name, tie] : ImportNamedTies(source_ties, stored_ties)) {
+    if (!tie.is_in_order) names.push_back(name);
+  }
+  return names;
 }
 
 // Equal versions give the alphabetical order.
@@ -68,6 +108,75 @@ TEST(TieOrderTest, OrderSurvivesAnyNumberOfRestoresAndRecoveries) {
   for (int count = 0; count < 40; ++count) {
     ties = RestoreTies(ties);
     ASSERT_THAT(ListInOrder(ties), ElementsAre("d", "c", "b", "a")) << "restore " << count;
+  }
+}
+
+TEST(TieOrderTest, RowsOfOneSourceVersionKeepTheirOrderAroundStoredOnes) {
+  const uint64_t version = GetFirstIndex(1);
+  for (const uint64_t source_version : {uint64_t{0}, version}) {
+    TieMap source;
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) source[name] = source_version;
+    const TieMap stored = {{"b", version}, {"e", version + 1}};
+    EXPECT_THAT(ListUnorderedTies(source, stored), IsEmpty());
+    EXPECT_THAT(ListInOrder(RestoreTies(source, stored)),
+                ElementsAre("a", "b", "c", "d", "e", "f"));
+  }
+}
+
+TEST(TieOrderTest, ReportsTheRowsOfAGapThatIsTooSmall) {
+  const uint64_t version = GetFirstIndex(1);
+  const TieMap source = {{"e", 1}, {"d", 2}, {"c", 3}, {"b", 4}, {"a", 5}};
+  EXPECT_THAT(ListUnorderedTies(source, {{"e", version}, {"b", version + 3}}), IsEmpty());
+  const TieMap stored = {{"e", version}, {"b", version + 2}};
+  EXPECT_THAT(ListUnorderedTies(source, stored), ElementsAre("c", "d"));
+  EXPECT_THAT(ListInOrder(RestoreTies(source, stored)), ElementsAre("e", "c", "d", "b", "a"));
+}
+
+TEST(TieOrderTest, ReportsARowBetweenTwoThatAreStoredInReverse) {
+  const uint64_t version = GetFirstIndex(1);
+  EXPECT_THAT(ListUnorderedTies({{"a", 1}, {"b", 2}, {"c", 3}, {"d", 4}},
+                                {{"c", version}, {"a", version + 8}}),
+              ElementsAre("b"));
+}
+
+TEST(TieOrderTest, PrecedesARowOfClusterVersion1OrIsReported) {
+  const uint64_t version = GetFirstIndex(1);
+  EXPECT_THAT(ListInOrder(RestoreTies({{"a", version}}, {{"b", 0}})), ElementsAre("a", "b"));
+  EXPECT_THAT(ListUnorderedTies({{"a", version}}, {{"b", 0}}), IsEmpty());
+  EXPECT_THAT(ListUnorderedTies({{"c", version}}, {{"b", 0}}), ElementsAre("c"));
+  EXPECT_THAT(ListUnorderedTies({{"c", version}, {"b", version + 1}}, {{"b", 0}}),
+              ElementsAre("c"));
+}
+
+// A restore reaches the ties in any order, and may or may not see those that it has inserted.
+TEST(TieOrderTest, InsertedRowsChangeNoOtherResult) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    std::mt19937_64 random(seed);
+    TieMap source;
+    TieMap stored;
+    for (std::string name = "a"; name < "i"; ++name.front()) {
+      if (random() % 8 != 0) source[name] = random() % 8 == 0 ? 0 : GetFirstIndex(1) + random() % 6;
+      if (random() % 4 == 0) stored[name] = random() % 8 == 0 ? 0 : GetFirstIndex(1) + random() % 6;
+    }
+    const auto ties = ImportNamedTies(source, stored);
+    const TieMap initial_ties = stored;
+    for (const auto& [name, tie] : ties) {
+      if (tie.is_in_order && random() % 2 == 0) stored[name] = tie.order_version;
+    }
+    for (const auto& [name, tie] : ImportNamedTies(source, stored)) {
+      ASSERT_EQ(tie.is_in_order, ties.at(name).is_in_order) << "seed " << seed;
+      if (!tie.is_in_order) continue;
+      ASSERT_EQ(tie.order_version, ties.at(name).order_version) << "seed " << seed;
+      stored[name] = tie.order_version;
+    }
+    for (const auto& [name, version] : stored) {
+      for (const auto& [other_name, other_version] : stored) {
+        if (initial_ties.contains(name) || !source.contains(other_name)) continue;
+        ASSERT_EQ(std::tie(version, name) < std::tie(other_version, other_name),
+                  std::tie(source.at(name), name) < std::tie(source.at(other_name), other_name))
+            << "seed " << seed;
+      }
+    }
   }
 }
 
