@@ -9,7 +9,7 @@
   or commits fails the backup if a manifest's cutoff is later than the start less the duration, and in
   cluster version 1 its commit reads every part. An upgraded coordinator has upgraded nodes read each
   range in which a release 1 node may have reused a part; without such a node it accepts only a
-  directory's first backup. It also begins, commits and aborts on upgraded nodes, which keep a paused
+  backup that creates its directory. It also begins, commits and aborts on upgraded nodes, which keep a paused
   copier's staged part. Refusing release 1 copiers altogether would have left a half-upgraded cluster
   without any backup.
 - **Cost:** With a retention, a backup under an older coordinator fails once the cutoff takes a step,
@@ -17,7 +17,15 @@
   coordinators fails. Under an older coordinator in cluster version 1, one node reads the whole backup
   again.
 - **Test:** `test_mixed_release_checks.py`.
-- **Open:** No upgraded code runs if the coordinator, the copier and the committing node are all older,
-  and an older log records neither the cutoff at the start nor who copied a range. So a `retention set
-  off` during a backup under an older coordinator also hides what expired before it, and release 1 nodes
-  alone may reuse a file that was damaged after an aborted first backup.
+- **Two later fixes, by reading:** `retention set off` or a longer duration hid what had expired before it,
+  since the check used the current duration. A node now notes when it first saw the cutoff, and then
+  requires that to precede the backup. And a directory without a finished backup counted as new, although
+  an aborted one leaves its parts; the coordinator now asks before it begins whether the directory exists.
+  If it does, the backup fails before the copy: a model tester found that the manifests which a release 1
+  abort leaves made a later failure the directory's latest backup.
+- **Their cost:** If the retention is off or was lengthened, a node that restarts during such a backup
+  fails it. Without an upgraded node, a first backup fails if a takeover coincides with a repeated range.
+- **Open:** No upgraded code runs if the coordinator, the copier and the committing node are all older. And
+  `off` cannot save the events that an older coordinator has expired during a backup: it appends each step
+  of the cutoff without asking any other process, and the older replicas follow the log. Refusing the backup
+  would save none of them, since they expire all the same.

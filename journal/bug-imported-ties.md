@@ -12,6 +12,18 @@
 - **Cost:** A restore from another cluster probes the target's filters for every event. A foreign entry
   needs an upgraded replica of its shard.
 - **Test:** `test_imported_order.py`, `TieOrderTest.IndexesBeyondTheImportedBitsKeepTheirOrder`.
-- **Open:** Stored versions never change, and rows of one version sort by a frozen hash. So no insert can
-  put more rows in order between two stored ties than there are free versions, or any before a row of
-  cluster version 1, whose version is 0. A resend between a restore's lookup and its write is missed too.
+- **Second fix:** Another model tester restored a backup of release 1 or 2, whose ties share a version.
+  `ImportTies` now places each row, by version and tie breaker, so rows with ascending tie breakers share a
+  version.
+- **No room:** Stored versions never change, and rows of one version sort by a frozen hash. So no insert can
+  put every sequence of rows between two stored ties, or before a row of cluster version 1, whose version is
+  0. A wider stride would only move that limit. A restore now omits the rows of such a gap, inserts the rest
+  and fails; `--allow-reordering` inserts them. It omits the whole gap, so that the result does not depend on
+  which batch comes first. Failing at the first such row was rejected, since it would withhold most of a
+  backup for one event.
+- **Cost:** Such a restore used to succeed, and must now be repeated. Under an older coordinator its error
+  calls the backup damaged before it names the cause, and the flag has no effect.
+- **Test:** `TieOrderTest`, `test_restore_reorders_events_only_on_request`,
+  `test_restore_keeps_the_order_of_an_older_release`.
+- **Limit:** A resend between a restore's lookup and its write is concurrent with it, and sorts as a later
+  write.

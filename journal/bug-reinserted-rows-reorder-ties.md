@@ -16,7 +16,6 @@
   [Later fixes](bug-imported-ties.md) cover foreign quarantine entries and the ties of one batch.
 - **Test:** `RecoveredTieOrderTest`, `TieOrderTest`, `test_order_survives_a_failback`,
   `test_order_survives_a_restore_into_a_snapshot`.
-- **Open:** a fourth tester saw restored rows pass a later event of the target, so they now stop before
-  the next stored tie. If too few versions are free there, they share one and sort by hash. A stride
-  between versions would help new data only, and would soon exceed the 40 bits of an import.
+- A fourth tester saw restored rows pass a later event of the target, so they now stop before the next
+  stored tie, or are [omitted](bug-imported-ties.md).
 - A writer that was cut from its peers needed [a second turn](bug-failed-commit-restored-first.md).
