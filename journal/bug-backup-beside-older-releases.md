@@ -21,10 +21,11 @@
   since the check used the current duration. A node now notes when it first saw the cutoff, and then
   requires that to precede the backup. And a directory without a finished backup counted as new, although
   an aborted one leaves its parts; the coordinator now asks before it begins whether the directory exists.
-  If it does, the backup fails before the copy: a model tester found that the manifests which a release 1
+  If it has a finished backup, the new one fails before the copy: a model tester found that the manifests which a release 1
   abort leaves made a later failure the directory's latest backup.
 - **Their cost:** If the retention is off or was lengthened, a node that restarts during such a backup
-  fails it. Without an upgraded node, a first backup fails if a takeover coincides with a repeated range.
+  fails it. Without an upgraded node, a backup fails if it reuses a part of an aborted one. After a takeover
+  only the log's operations tell of that one, so a lost log can hide it.
 - **Open:** No upgraded code runs if the coordinator, the copier and the committing node are all older. And
   `off` cannot save the events that an older coordinator has expired during a backup: it appends each step
   of the cutoff without asking any other process, and the older replicas follow the log. Refusing the backup

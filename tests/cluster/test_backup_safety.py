@@ -132,7 +132,8 @@ def test_release_1_copier_of_a_cancelled_backup_does_not_damage_the_next(mixed_c
             operation_id = submit_operation(cluster, "backup", directory)
             name = wait_until(lambda: find_copier(cluster, directory), "a staged part")
             pause.enter_context(cluster.pause_processes(name))
-        cancel_operation(cluster, operation_id)
+            # Before another replica can finish a part, which no node could verify.
+            cancel_operation(cluster, operation_id)
         operation_id = submit_operation(cluster, "backup", directory)
         time.sleep(2)  # For a copy, which must not happen.
     wait_for_operation(cluster, operation_id)

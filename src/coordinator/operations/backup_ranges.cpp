@@ -134,7 +134,7 @@ Task<Status> BackupRanges::VerifyReusedParts(proto::BackupTaskRequest request, S
   const size_t node_count = client_.ListUpgradedNodes().size();
   if (node_count == 0) {
     // The reused parts are then those of this backup's earlier attempts, which verified them.
-    if (is_directory_new_) co_return OkStatus();
+    if (co_await IsFirstBackup(request)) co_return OkStatus();
     // The abort of release 1 leaves the manifests.
     co_return MakeError(StatusCode::kFailedPrecondition,
                         "{}; remove this attempt with `waybill backup delete {} {}`",
@@ -163,16 +163,34 @@ Task<Status> BackupRanges::CheckDirectory(proto::BackupTaskRequest request) {
       !client_.ListUpgradedNodes().empty()) {
     co_return OkStatus();
   }
-  // An older node has no task for this, but its error names the first file that is missing.
-  request.set_kind(proto::BACKUP_TASK_KIND_CHECK_LOCK);
-  Status last_error;
-  const Status status = (co_await client_.RunOnAnyNode(std::move(request), last_error)).status();
-  is_directory_new_ = absl::StrContains(status.message(), "is not a backup directory");
-  if (absl::StrContains(status.message(), "the lock file") && client_.ListUpgradedNodes().empty() &&
+  const StatusOr<std::string> latest_name = co_await FindLatestBackup(std::move(request));
+  // An older node has no task for this, but its error names the missing identity file.
+  is_directory_new_ =
+      absl::StrContains(latest_name.status().message(), "is not a backup directory");
+  if (latest_name.ok() && client_.ListUpgradedNodes().empty() &&
       HasRelease1Shard(client_.MakeView())) {
     co_return MakeError(StatusCode::kFailedPrecondition, "{}", kUnverifiedReuseError);
   }
   co_return OkStatus();
+}
+
+Task<StatusOr<std::string>> BackupRanges::FindLatestBackup(proto::BackupTaskRequest request) {
+  request.clear_name();
+  request.set_kind(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
+  Status last_error;
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await client_.RunOnAnyNode(std::move(request), last_error));
+  co_return response.name();
+}
+
+// After a takeover, only the log tells whether an aborted backup has left parts.
+Task<bool> BackupRanges::IsFirstBackup(proto::BackupTaskRequest request) {
+  if (!is_resumed_) co_return is_directory_new_;
+  if (!ListAbortedBackups(client_.MakeView()).empty()) co_return false;
+  const StatusOr<std::string> latest_name = co_await FindLatestBackup(request);
+  co_return latest_name.ok()
+      ? *latest_name == request.name()
+      : absl::StrContains(latest_name.status().message(), "has no complete backup");
 }
 
 // Any of the nodes may have a task, but one that stays silent is more likely down. If it is paused,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "coordinator/operations/backup_task_client.h"
@@ -19,7 +20,7 @@ class BackupRanges {
   BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
 
   // Precedes the task that begins a backup, which creates the directory. Fails if release 1 would
-  // reuse its files, and no node could verify them.
+  // reuse the files of a finished backup, and no node could verify them.
   Task<Status> CheckDirectory(proto::BackupTaskRequest request);
   // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
@@ -56,6 +57,9 @@ class BackupRanges {
   // Takes ranges until none is left or one has failed.
   Task<> VerifyRanges(proto::BackupTaskRequest request, size_t node_index,
                       std::vector<proto::RangeProgress>& ranges, Status& last_error);
+  Task<StatusOr<std::string>> FindLatestBackup(proto::BackupTaskRequest request);
+  // Whether the directory had no parts when this backup began.
+  Task<bool> IsFirstBackup(proto::BackupTaskRequest request);
   size_t CountDoneRanges() const;
 
   Clock& clock_;
