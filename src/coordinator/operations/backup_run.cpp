@@ -186,7 +186,7 @@ Status BackupRun::CheckRestoreIsComplete() const {
   const uint64_t read_count = CountRestoredEvents(progress.counts());
   const uint64_t expected_count = progress.totals().row_count();
   const uint64_t omitted_count = progress.counts().omitted_count();
-  const Status order_error = omitted_count == 0 ? OkStatus() : MakeReorderingError(omitted_count);
+  Status order_error = omitted_count == 0 ? OkStatus() : MakeReorderingError(omitted_count);
   if (read_count + omitted_count == expected_count && progress.file_errors().empty()) {
     return order_error;
   }
