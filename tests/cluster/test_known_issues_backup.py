@@ -4,8 +4,10 @@ import datetime
 import time
 
 from harness.backups import list_stored_parts
+from harness.cluster import reserve_cluster
 from harness.commands import run_waybill
 from harness.disk_faults import flip_bit
+from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.operations import (
     limit_transfers,
@@ -61,3 +63,20 @@ def test_retention_off_saves_events_under_a_release_2_coordinator(new_cluster, t
         time.sleep(5)  # Over two steps of the cutoff.
         cluster.run_command("retention", "set", "off")
     assert get_cutoff(cluster) <= expiry_time
+
+
+@mark_known_issue("release 2 does not look up the stored ties")
+def test_restore_by_release_2_nodes_keeps_the_order_of_equal_times(new_cluster, tmp_path):
+    statuses = ["picked_up", "delivered"]
+    events = [make_event("ties", status=status) for status in statuses]
+    with reserve_cluster(tmp_path / "source") as source:
+        start_release_cluster(source, 2, "--shards", 1)
+        for event in events:
+            source.get_api().save_events([event])
+        run_operation(source, "backup", tmp_path / "backups")
+    start_release_cluster(new_cluster, 2, "--shards", 1)
+    api = new_cluster.get_api()
+    api.save_events(events[:1])
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    timeline = api.get_timeline("ties", consistency="strong")["events"]
+    assert [event["status"] for event in timeline] == statuses
