@@ -18,6 +18,9 @@
   had timed out on it. A slice's duration cannot tell it from a costly query, but the time inside the read
   calls can. A replica now gives a query up once reads of 10 ms or more have taken a third of the limit and
   half of its time (`test_slow_reads.py`, `QuerySchedulerTest`).
+- **Regression of that:** With one hung disk and 12 ms reads on the others, the repeat without any limit could go to
+  the hung one. Slow reads now have their own error, and the first repeat lifts only that rule
+  (`ReturnsFromSlowReadsToAWorkingReplicaAndNotToAHungOne`).
 - **Cost:** A query that leaves a replica starts again on the next. If the reads of all replicas are slow,
   it loses up to about the limit, 2 s by default. After a timeout for any other cause, the gateway asks the
   shard's other follower first for five minutes. If both have had one, the earlier comes first: a tester ended

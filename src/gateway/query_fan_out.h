@@ -111,6 +111,7 @@ class QueryRouter::FanOut {
     if (call.has_stall_timeout && has_stall_timeouts_) {
       const Duration stall_timeout = std::clamp(timeout_ / 8, kMinStallTimeout, kMaxStallTimeout);
       request.mutable_control()->set_stall_timeout_ms(uint32_t(stall_timeout / 1ms));
+      request.mutable_control()->set_should_leave_slow_reads(should_leave_slow_reads_);
     }
     if (call.previous_version) {
       RequirePreviousVersion(*call.previous_version, *request.mutable_options());
@@ -130,11 +131,17 @@ class QueryRouter::FanOut {
     const auto pending_call = pending_calls_.insert(
         pending_calls_.end(),
         {router_.runtime_.random(), call.hash_range, !pending_calls_.empty()});
+    const bool may_leave_slow_reads = should_leave_slow_reads_;
     StatusOr<Response> response = co_await CallShard(call, pending_call->id);
     const bool has_overlapped = pending_call->has_overlapped;
     pending_calls_.erase(pending_call);
     call_finished_.NotifyAll();
     if (IsMisrouted(response.status())) co_return AddCalls(call);
+    if (IsSlowReadError(response.status()) && may_leave_slow_reads) {
+      // No replica is fast, but one works. The stall timeout stays, since another may hang.
+      should_leave_slow_reads_ = false;
+      co_return AddCalls(call);
+    }
     if (IsStallError(response.status()) && std::exchange(call.has_stall_timeout, false)) {
       // All disks may be slow, and each later call would then stall on every replica first.
       has_stall_timeouts_ = false;
@@ -185,6 +192,7 @@ class QueryRouter::FanOut {
   size_t reply_byte_count_ = 0;
   size_t result_byte_count_ = 0;
   bool has_stall_timeouts_ = true;
+  bool should_leave_slow_reads_ = true;
   Status error_;
   Signal call_finished_;
   TaskScope calls_;

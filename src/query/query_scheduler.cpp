@@ -14,6 +14,7 @@ namespace waybill {
 namespace {
 
 constexpr std::string_view kStallMessage = "the node's queries are waiting for its disk";
+constexpr std::string_view kSlowReadMessage = "the reads of the node's disk are slow";
 
 uint64_t GetClientQueryId(const proto::QueryControl& control) {
   return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
@@ -25,6 +26,10 @@ Status MakeStallError() { return absl::ResourceExhaustedError(std::string(kStall
 
 bool IsStallError(const Status& status) {
   return absl::IsResourceExhausted(status) && GetMessage(status).ends_with(kStallMessage);
+}
+
+bool IsSlowReadError(const Status& status) {
+  return absl::IsResourceExhausted(status) && GetMessage(status).ends_with(kSlowReadMessage);
 }
 
 struct QueryScheduler::Slice {
@@ -78,7 +83,8 @@ QueryScheduler::Slot::Slot(QueryScheduler& scheduler, const proto::QueryControl&
       client_query_id_(GetClientQueryId(control)),
       deadline_(scheduler.runtime_.clock.GetTime() +
                 std::min(std::chrono::milliseconds(control.timeout_ms()), kMaxQueryTimeout)),
-      stall_timeout_(std::chrono::milliseconds(control.stall_timeout_ms())) {
+      stall_timeout_(std::chrono::milliseconds(control.stall_timeout_ms())),
+      should_leave_slow_reads_(control.should_leave_slow_reads()) {
   scheduler_.slots_.push_back(this);
 }
 
@@ -110,7 +116,7 @@ Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecuti
 
 // If the reads of every replica are slow, their attempts take about one stall timeout in all.
 bool QueryScheduler::Slot::IsLimitedBySlowReads() const {
-  return stall_timeout_ > 0s && slow_read_time_ >= stall_timeout_ / int{kReplicasPerShard} &&
+  return should_leave_slow_reads_ && slow_read_time_ >= stall_timeout_ / int{kReplicasPerShard} &&
          2 * slow_read_time_ >= run_time_;
 }
 
@@ -121,7 +127,7 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
     if (!has_more) co_return OkStatus();
     if (IsLimitedBySlowReads()) {
       ++scheduler_.expired_count_;
-      co_return MakeStallError();
+      co_return absl::ResourceExhaustedError(std::string(kSlowReadMessage));
     }
     if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
       ++scheduler_.memory_refusal_count_;

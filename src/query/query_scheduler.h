@@ -16,6 +16,8 @@ Status MakeQueryMemoryError();
 // The kResourceExhausted of a replica that leaves a query with a stall timeout to another one.
 Status MakeStallError();
 bool IsStallError(const Status& status);
+// Whether the replica has left the query for slow reads, although it was making progress.
+bool IsSlowReadError(const Status& status);
 // For a client whose query has exceeded its timeout.
 Status MakeQueryTimeoutError(Duration timeout);
 
@@ -46,6 +48,7 @@ class QueryScheduler {
     uint64_t client_query_id_;
     TimePoint deadline_;
     Duration stall_timeout_;
+    bool should_leave_slow_reads_;
     Duration run_time_{};        // Of its slices.
     Duration slow_read_time_{};  // Within run_time_.
     Reservation memory_;

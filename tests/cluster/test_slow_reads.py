@@ -1,5 +1,6 @@
 """A query leaves a replica whose reads are slow, although its syncs are not."""
 
+import contextlib
 import json
 import subprocess
 from pathlib import Path
@@ -9,20 +10,45 @@ from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
 
 
-def test_first_query_on_a_slow_disk_is_answered(new_cluster):
-    new_cluster.bring_up("--shards=1")
-    for _ in range(4):
-        save_bulk_events(new_cluster)
-    writer_name, follower_name, _ = list_replicas_writer_first(new_cluster, 0)
-    api, pid = new_cluster.get_api(writer_name), new_cluster.get_pids()[follower_name]
-    query = json.dumps({"aggregates": ["count"], "where": {"description": "a"}, "timeout_ms": 8000})
-    headers = {"Content-Type": "application/json"}
+@contextlib.contextmanager
+def delay_reads(cluster, name, delay_ms):
+    pid = cluster.get_pids()[name]
     command_line = ["strace", "-fqq", "-o/dev/null", "--trace=preadv2", f"--attach={pid}"]
-    with subprocess.Popen([*command_line, "--inject=preadv2:delay_exit=200000"]) as tracer:
+    with subprocess.Popen([*command_line, f"--inject=preadv2:delay_exit={delay_ms}000"]) as tracer:
         try:
             status_path = Path(f"/proc/{pid}/status")
             wait_until(lambda: "TracerPid:\t0\n" not in status_path.read_text(), "the tracer")
-            for _ in range(16):
-                api.send_request("POST", "/v1/query", query, headers).parse_json()
+            yield
         finally:
             tracer.terminate()
+
+
+def start_with_bulk_events(cluster):
+    """Return the names of the writer and the followers."""
+    cluster.bring_up("--shards=1")
+    for _ in range(4):
+        save_bulk_events(cluster)
+    return list_replicas_writer_first(cluster, 0)
+
+
+def run_queries(api, query_count, timeout_ms):
+    query = {"aggregates": ["count"], "where": {"description": "a"}, "timeout_ms": timeout_ms}
+    headers = {"Content-Type": "application/json"}
+    for _ in range(query_count):
+        api.send_request("POST", "/v1/query", json.dumps(query), headers).parse_json()
+
+
+def test_first_query_on_a_slow_disk_is_answered(new_cluster):
+    writer_name, follower_name, _ = start_with_bulk_events(new_cluster)
+    with delay_reads(new_cluster, follower_name, 200):
+        run_queries(new_cluster.get_api(writer_name), 16, 8000)
+
+
+def test_query_does_not_return_from_slow_reads_to_a_hung_disk(new_cluster):
+    writer_name, hung_name, slow_name = start_with_bulk_events(new_cluster)
+    with (
+        delay_reads(new_cluster, writer_name, 12),
+        delay_reads(new_cluster, slow_name, 12),
+        delay_reads(new_cluster, hung_name, 600_000),
+    ):
+        run_queries(new_cluster.get_api(writer_name), 8, 30_000)

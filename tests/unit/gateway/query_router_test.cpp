@@ -35,11 +35,15 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   size_t slice_count = 0;
   Duration slice_delay{};
   bool has_slow_disk = false;
+  bool has_slow_reads = false;  // Fails the next request as the scheduler would.
   Status freshness_status;
 
  private:
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions&) override {
     ++request_count;
+    if (std::exchange(has_slow_reads, false)) {
+      co_return absl::ResourceExhaustedError("the reads of the node's disk are slow");
+    }
     CO_RETURN_IF_ERROR(freshness_status);
     co_return FindShardForRange(*topology_, hash_range).status();
   }
@@ -390,6 +394,16 @@ TEST_F(QueryRouterTest, TimeoutOnTheHealthyReplicaDoesNotEndTheAvoidanceOfTheSlo
   int timeout_count = 0;
   for (int round = 0; round < 12; ++round) timeout_count += int{!ComputeAggregates(request).ok()};
   EXPECT_LE(timeout_count, 1);
+}
+
+TEST_F(QueryRouterTest, ReturnsFromSlowReadsToAWorkingReplicaAndNotToAHungOne) {
+  AddFilePart(1000);
+  nodes_[1].slice_delay = 1h;
+  const auto request = MakeAggregateRequest({"status"}, {"count"});
+  for (int round = 0; round < 12; ++round) {
+    nodes_[0].has_slow_reads = nodes_[2].has_slow_reads = true;
+    EXPECT_EQ(ComputeAggregates(request).status(), OkStatus());
+  }
 }
 
 TEST_F(QueryRouterTest, ReplicaWithASlowDiskAnswersOnlyIfNoOtherDoes) {

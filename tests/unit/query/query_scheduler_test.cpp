@@ -36,13 +36,14 @@ Status RunReads(int read_count, Duration read_latency, uint32_t stall_timeout_ms
   proto::QueryControl control;
   control.set_timeout_ms(30'000);
   control.set_stall_timeout_ms(stall_timeout_ms);
+  control.set_should_leave_slow_reads(stall_timeout_ms > 0);
   const auto slot = scheduler.AdmitQuery(control).value();
   return world.RunTask(
       slot->RunQuery(std::make_shared<ReadingExecution>(read_count, read_latency)));
 }
 
 TEST(QuerySchedulerTest, GivesUpAQueryOnlyAfterManySlowReads) {
-  EXPECT_TRUE(IsStallError(RunReads(100, 50ms, 2000)));
+  EXPECT_TRUE(IsSlowReadError(RunReads(100, 50ms, 2000)));
   EXPECT_EQ(RunReads(10, 50ms, 2000), OkStatus());
   EXPECT_EQ(RunReads(1000, 5ms, 2000), OkStatus());
   EXPECT_EQ(RunReads(100, 50ms, 0), OkStatus()) << "no other replica can answer";
