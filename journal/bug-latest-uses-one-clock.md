@@ -15,3 +15,8 @@
   The coordinator then sends its own clock if half of the reporting nodes, the registering one included,
   agree within a minute. Otherwise `latest` without `to` gets a 503. A median of the few was rejected: most of
   them may be the wrong minority. The cost is that refusal, also if only the coordinator's clock is wrong.
+- **Regression of that:** With two reports, one from the coordinator's own wrong host, a node with a right clock
+  adopted the wrong one. So it did with two wrong clocks among three reports of five nodes. A median is now sent
+  only if the absent clocks could not move it by over a minute, and a provisional time needs more than half of the
+  reports. A running node keeps its last median, and a new run refuses
+  (`test_absent_nodes_do_not_let_a_minority_of_clocks_decide`).

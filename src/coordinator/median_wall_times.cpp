@@ -34,8 +34,14 @@ std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const T
   std::vector<int64_t> times = ListReportedTimes(tracker, topology, clock);
   const size_t node_count =
       std::ranges::count_if(topology.GetMessage().processes(), IsRegisteredNode);
-  if (2 * times.size() <= node_count) return std::nullopt;
+  const size_t majority_size = node_count / 2 + 1;
+  if (times.size() < majority_size) return std::nullopt;
   std::ranges::sort(times);
+  // The median of all nodes is within these bounds, whatever the absent clocks show. The
+  // coordinator cannot choose between distant ones, since it may share the host of a wrong clock.
+  const int64_t lower_us = times[times.size() - majority_size];
+  const int64_t upper_us = times[majority_size - 1];
+  if (upper_us - lower_us > kMaxClockDifference / 1us) return std::nullopt;
   return std::clamp(clock.GetWallTimeUs(), times[(times.size() - 1) / 2], times[times.size() / 2]);
 }
 
@@ -46,7 +52,7 @@ std::optional<int64_t> ComputeProvisionalWallTime(const NodeTracker& tracker,
   const size_t agreeing_count = std::ranges::count_if(times, [own_time_us](int64_t time_us) {
     return std::abs(time_us - own_time_us) <= kMaxClockDifference / 1us;
   });
-  if (agreeing_count == 0 || 2 * agreeing_count < times.size()) return std::nullopt;
+  if (2 * agreeing_count <= times.size()) return std::nullopt;
   return own_time_us;
 }
 

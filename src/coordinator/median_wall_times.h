@@ -7,12 +7,12 @@
 
 namespace waybill {
 
-// For SyncResponse::median_wall_time_us. Returns nothing unless most registered nodes have
-// reported.
+// For SyncResponse::median_wall_time_us. Returns nothing unless the reports determine the median of
+// all registered nodes to within a minute.
 std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
                                              const Clock& clock);
-// For SyncResponse::provisional_wall_time_us. Returns nothing unless at least one reporting node,
-// and at least half of them, agree with clock.
+// For SyncResponse::provisional_wall_time_us. Returns nothing unless most reporting nodes
+// agree with clock.
 std::optional<int64_t> ComputeProvisionalWallTime(const NodeTracker& tracker,
                                                   const Topology& topology, const Clock& clock);
 

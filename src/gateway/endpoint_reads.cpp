@@ -126,9 +126,8 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
     const ClusterClock& clock = call.router.GetClusterClock();
     if (clock.HasConflict()) {
       co_return absl::UnavailableError(
-          R"(the default "to" needs the current time, but at most half of the nodes have reported )"
-          R"(their clocks, and most of those differ from the coordinator's; set "to", correct the )"
-          "clocks, or start the nodes that are down");
+          R"(the default "to" needs the current time, but the clocks of the running nodes and the )"
+          R"(coordinator disagree; set "to", correct the clocks, or start the nodes that are down)");
     }
     const int64_t to_us = clock.GetWallTimeUs() + kLatestHorizon.count();
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());

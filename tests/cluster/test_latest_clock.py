@@ -4,6 +4,8 @@ import datetime
 import json
 import time
 
+import pytest
+
 from harness.commands import BINARY_PATH
 from harness.events import TIME_FORMAT
 from harness.waiting import wait_until
@@ -101,3 +103,23 @@ def test_latest_is_refused_while_most_of_the_few_known_clocks_are_wrong(new_clus
 
     wait_until(is_refused, "a refusal that names the clocks")
     assert api.get_latest(["A"], to="2200-01-01T00:00:00Z")["A"]
+
+
+@pytest.mark.parametrize(
+    ("spare_count", "wrong_names"),
+    [(0, ["node-0", "coordinator-0", "coordinator-1", "coordinator-2"]), (2, ["node-0", "node-3"])],
+    ids=["tie beside wrong coordinators", "majority of the reports"],
+)
+def test_absent_nodes_do_not_let_a_minority_of_clocks_decide(new_cluster, spare_count, wrong_names):
+    cluster = new_cluster
+    cluster.bring_up("--shards=1", f"--spare-nodes={spare_count}")
+    now = datetime.datetime.now(datetime.UTC)
+    times = [(now + datetime.timedelta(days=count)).strftime(TIME_FORMAT) for count in (0, 200)]
+    api = cluster.get_api("node-1")
+    api.save_events([{"shipment_id": "A", "event_time": text} for text in times])
+    restart_with_wrong_clocks(cluster, *wrong_names)
+    cluster.kill_processes(*set(cluster.list_processes("node")) - {"node-1", *wrong_names})
+    wait_until(lambda: cluster.get_replica_state("node-2") == "down", "the absence of node-2")
+    deadline = time.monotonic() + 2  # Several heartbeats.
+    while time.monotonic() < deadline:
+        assert api.get_latest(["A"])["A"]["event_time"][:10] == times[0][:10]
