@@ -11,16 +11,29 @@ namespace {
 
 constexpr Feature kAbandonedMoveFeature{"recording an abandoned move", 3};
 
+// Whether step has given a node of move a new replica, which is no surplus.
+bool IsNewReplica(const proto::OperationStep& step, const proto::AbandonedMove& move,
+                  const ShardView& shard) {
+  const auto& range = shard.message->hash_range();
+  return step.is_done() &&
+         (step.target_node_id() == move.source_node_id() ||
+          step.target_node_id() == move.target_node_id()) &&
+         step.hash() >= std::min(range.first(), move.first_hash()) &&
+         step.hash() <= std::max(range.last(), move.last_hash());
+}
+
 // Whether a later operation has chosen the shard's replicas, or has tried to remove the surplus.
 bool IsSuperseded(const ClusterView& view, const proto::AbandonedMove& move,
                   const ShardView& shard) {
   return std::ranges::any_of(view.operations, [&](const auto& entry) {
     const proto::Operation& operation = entry.second;
     const proto::OperationSpec& spec = operation.spec();
-    if (operation.version() <= move.version() ||
-        (spec.kind() != proto::OPERATION_KIND_ADD_REPLICA &&
-         spec.kind() != proto::OPERATION_KIND_REMOVE_REPLICA)) {
-      return false;
+    if (operation.version() <= move.version()) return false;
+    if (spec.kind() != proto::OPERATION_KIND_ADD_REPLICA &&
+        spec.kind() != proto::OPERATION_KIND_REMOVE_REPLICA) {
+      return std::ranges::any_of(operation.steps(), [&](const proto::OperationStep& step) {
+        return IsNewReplica(step, move, shard);
+      });
     }
     // It may have applied to a predecessor of the shard.
     return spec.shard_ids(0) == shard.GetId() || view.FindShard(spec.shard_ids(0)) == nullptr;

@@ -76,5 +76,23 @@ TEST_F(AbandonedMoveTest, WaitsForTheEndOfMaintenanceMode) {
   }
 }
 
+TEST(SettledMoveTest, KeepsAReplicaThatLaterMovesBackToTheSource) {
+  OperationModel model(1, 3, 4);
+  model.RunOperation(MakeSpec(OPERATION_KIND_ADD_REPLICA, {1}, 7));
+  model.down_ids = {2, 7};
+  ASSERT_TRUE(model.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4)).ok());
+  model.RunUntilIdle();
+  model.down_ids = model.lost_ids = {1, 2, 7};
+  model.CancelOperation(2);
+  model.RunUntilIdle();
+  ASSERT_EQ(model.GetOperation(2).abandoned_moves_size(), 1);
+  model.down_ids = model.lost_ids = {1};
+  model.RunOperation(MakeSpec(OPERATION_KIND_REBUILD_NODE, {}, 1));
+  model.down_ids = model.lost_ids = {};
+  model.RunOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 7, 1));
+  ASSERT_THAT(model.ListNodes(1), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(ListSurplusRemovals(model.MakeView()), IsEmpty());
+}
+
 }  // namespace
 }  // namespace waybill
