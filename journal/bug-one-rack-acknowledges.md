@@ -29,5 +29,8 @@
   commit, but has been unreachable for 3 s, no longer counts until it answers. Congestion does not qualify, since
   it fails that peer's calls too. The cost: one rack then acknowledges, as it does with three replicas on two
   racks (`test_fourth_replica_on_two_racks_does_not_let_one_closed_port_stop_writes`).
+  A fifth tester delayed that node, or also cut it off from the coordinators, so that it could not commit. If it is
+  the only replica of its rack, that condition is dropped
+  (`SlowOnlyReplicaOfARackDoesNotStopWritesBesideAFourthReplica`).
 - **Dead racks:** Each split and restart waited the 3 s again. A successor now inherits the silence, and a
   restarted replica hears of it from a peer that can commit (`SplitAndRestartDoNotWaitAgainForDeadRacks`).

@@ -130,6 +130,14 @@ bool PeerGroup::NeedsAnotherRack(std::span<const proto::Holder> holders) const {
   return holder_racks.size() == 1 && usable_racks.size() > 1;
 }
 
+bool PeerGroup::IsAloneInRack(const Peer& peer) const {
+  const std::string& rack = context_.topology->FindProcess(peer.node_id)->rack();
+  return std::ranges::none_of(peers_, [&](const Peer* other) {
+    return other != &peer && other->state == proto::REPLICA_STATE_ACTIVE &&
+           context_.topology->FindProcess(other->node_id)->rack() == rack;
+  });
+}
+
 // With a third rack, the replicas outside this one can commit without it, and take over instead.
 bool PeerGroup::IsBehindOneWayFault(const Peer& peer) const {
   if (context_.GetTime() >= peer.one_way_fault_expiry) return false;
@@ -230,8 +238,9 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
       peer->return_time = context_.GetTime();
     }
     // Congestion fails the calls of both ends, so this peer would not be able to commit either.
+    // If it is alone in its rack, though, one faulty machine would stop all writes.
     const TimePoint now = context_.GetTime();
-    if (state.can_commit() &&
+    if ((state.can_commit() || IsAloneInRack(*peer)) &&
         (now >= *peer->return_time + kRackOutageDelay || now < peer->one_way_fault_expiry)) {
       peer->one_way_fault_expiry = now + kOneWayFaultMemory;
     }

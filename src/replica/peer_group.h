@@ -153,6 +153,8 @@ class PeerGroup {
   static proto::Holder MakeHolder(ReplicaId replica_id, LogIndex incarnation);
   LogIndex GetHighestIncarnation(const Peer& peer) const;
   bool HasExtraReplica() const;
+  // Whether no other active peer is in the rack of peer.
+  bool IsAloneInRack(const Peer& peer) const;
   // Whether peer has sent nothing for so long that its rack counts as lost.
   bool IsSilent(const Peer& peer) const;
   // Whether peer is in the only other rack, and has been heard but not reached for a while.

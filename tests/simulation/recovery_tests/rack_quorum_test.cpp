@@ -188,6 +188,29 @@ TEST_P(TwoRackTest, DrainDoesNotMakeWritesWaitForTheOnlyReplicaOfARack) {
   EXPECT_EQ(ListReplicas(0).size(), 3);
 }
 
+TEST_P(TwoRackTest, SlowOnlyReplicaOfARackDoesNotStopWritesBesideAFourthReplica) {
+  const std::vector<Server*> replicas = ListReplicas(0);
+  const auto count_in_rack = [&](const Server* node) {
+    return std::ranges::count(replicas, node->rack, &Server::rack);
+  };
+  Server& single_node = **std::ranges::min_element(replicas, {}, count_in_rack);
+  const auto spare = std::ranges::find_if(cluster_.GetNodes(), [&](const Server* node) {
+    return node->rack != single_node.rack && std::ranges::count(replicas, node) == 0;
+  });
+  proto::OperationSpec spec;
+  spec.set_kind(proto::OPERATION_KIND_ADD_REPLICA);
+  spec.add_shard_ids(topology_.shards(0).id());
+  spec.set_node_name((*spare)->GetName());
+  ASSERT_EQ(world_.RunTask(RunOperation(spec)), OkStatus());
+  StopLoad();
+  single_node.process.SetSlowness({.send_delay = 1200ms});
+  RunFor(20s);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_TRUE(world_.RunTask(WriteEvents(**spare)));
+    RunFor(1s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRackTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
