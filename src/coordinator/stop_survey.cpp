@@ -117,12 +117,13 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
     };
     if (!cached_obstacles.empty()) std::erase_if(processes, has_cut_link);
     for (const proto::Process* process : processes) {
-      if (!has_cut_link(process)) continue;
-      corrections.emplace_back(
-          fmt::format("; {} is down", process->name()),
-          fmt::format(
-              "; {} sends heartbeats, but did not answer this check, and a link to it is down",
-              process->name()));
+      if (process->role() != proto::ROLE_NODE) continue;
+      const std::string_view text =
+          has_cut_link(process)
+              ? "sends heartbeats, but did not answer this check, and a link to it is down"
+              : "is down or stopping, or cannot be reached from here";
+      corrections.emplace_back(fmt::format("; {} is down", process->name()),
+                               fmt::format("; {} {}", process->name(), text));
     }
   }
   StatusUpdater updater(clock, rpc, status);

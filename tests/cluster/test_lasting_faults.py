@@ -216,6 +216,16 @@ def test_refusal_behind_a_cut_link_does_not_call_a_running_node_down(tmp_path):
         )
 
 
+def test_refusal_through_a_spare_names_a_cut_link_as_a_possible_cause(tmp_path):
+    with (
+        start_isolated_cluster(tmp_path / "cluster", 1, "--spare-nodes=1") as cluster,
+        cluster.network.block_connections(["node-3"], ["node-1"]),
+    ):
+        api, path = cluster.get_api("node-3"), "/v1/nodes/node-0/safe-to-stop"
+        text = b"node-1 is down or stopping, or cannot be reached from here"
+        wait_until(lambda: text in api.get_response(path).body, "both possible causes")
+
+
 def test_past_outage_of_the_spares_does_not_put_every_replica_on_one(new_cluster):
     cluster = new_cluster
     cluster.bring_up("--shards=1")
