@@ -22,3 +22,6 @@ Found by an independent model tester.
   nothing about its file. So a sum that refuses it also refuses every correct amount with three decimals, in new data too,
   since merges mix old and new rows and row identity is frozen
   (`test_grouped_digits_that_release_2_stored_are_not_summed_as_a_fraction`, expected to fail).
+- **Its regression.** A tester's lookup of an id among 100,000 others was refused for too many strings. With so many, a list of
+  values now checks only their own spelling, so it misses `7.0` for 7
+  (`test_version_1_finds_an_id_among_more_strings_than_a_query_has_groups`).

@@ -90,7 +90,6 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
     CO_ASSIGN_OR_RETURN(const auto time_zone, call.parameters.GetTimeZone());
-    CO_RETURN_IF_ERROR(co_await CheckSummedStrings(call.router, body, timeout));
     if (time_zone) {
       *request.mutable_grouping()->mutable_cluster_offsets() =
           co_await call.router.GetZoneVerifier().FetchClusterOffsets(*time_zone);
@@ -100,6 +99,7 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     if (MayLackValues(response.body) ||
         !call.router.GetTopology()->HasFeature(kFieldMatchingFeature)) {
       CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
+      CO_RETURN_IF_ERROR(co_await CheckSummedStrings(call.router, body, timeout));
       CO_RETURN_IF_ERROR(co_await CheckComparedStrings(call.router, body, TimeRange(), timeout));
       if (MayLackValues(response.body)) {
         CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));

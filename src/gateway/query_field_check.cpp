@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -175,37 +176,51 @@ Status MakeSkippedTextError(const std::string& field, std::string_view descripti
                    QuoteText(field), description);
 }
 
-// Returns the cells of the distinct strings that field has in the events that request selects. It
-// uses only a range and a grouping, which a replica of release 1 evaluates too.
-Task<StatusOr<std::vector<std::string>>> FetchStrings(Router& router,
-                                                      proto::AggregateRequest request,
-                                                      const std::string& field, Duration timeout) {
+// Selects the strings of field, or only those that start like a number.
+proto::Condition MakeStringCondition(const std::string& field, bool is_numeric) {
+  proto::Condition condition;
+  condition.set_field(field);
+  condition.mutable_lower()->set_cell(is_numeric ? R"("+")" : R"("")");
+  if (is_numeric) condition.mutable_upper()->set_cell(R"(":")");
+  return condition;
+}
+
+// Selects the strings that spell the numbers of list as it does.
+proto::Condition MakeSpellingCondition(const proto::Condition& list) {
+  proto::Condition condition;
+  condition.set_field(list.field());
+  for (const std::string& cell : list.cells()) {
+    if (GetJsonType(cell) == JsonType::kNumber) condition.add_cells('"' + cell + '"');
+  }
+  return condition;
+}
+
+// Returns the cells of the distinct strings that request and strings select, or nothing if they are
+// too many. It uses only what a replica of release 1 evaluates too.
+Task<StatusOr<std::optional<std::vector<std::string>>>> FetchStrings(
+    Router& router, proto::AggregateRequest request, proto::Condition strings, Duration timeout) {
+  const std::string field = strings.field();
+  // A key with the name of a time bucket is not the field, so any such string is too many.
+  const bool is_grouped = !TimeBuckets::IsUnitName(field, proto::FIELD_MATCHING_LITERAL);
+  if (!is_grouped && IsRange(strings)) strings = MakeStringCondition(field, /*is_numeric=*/true);
   auto& conditions = *request.mutable_filter()->mutable_conditions();
   if (size_t(conditions.size()) == kMaxConditionCount) conditions.RemoveLast();
-  proto::Condition& condition = *conditions.Add();
-  condition.set_field(field);
-  condition.mutable_lower()->set_cell(R"("")");
-  proto::Grouping& grouping = *request.mutable_grouping();
-  // With the name of a time bucket, the key would not be the field.
-  const bool is_grouped = !TimeBuckets::IsUnitName(field, proto::FIELD_MATCHING_LITERAL);
-  if (is_grouped) grouping.add_keys(field);
-  for (const auto function : {proto::AGGREGATE_FUNCTION_MIN, proto::AGGREGATE_FUNCTION_MAX}) {
-    proto::Aggregate& aggregate = *grouping.add_aggregates();
-    aggregate.set_function(function);
-    aggregate.set_field(field);
-    if (is_grouped) break;
-  }
-  StatusOr<std::string> json =
+  *conditions.Add() = strings;
+  if (is_grouped) request.mutable_grouping()->add_keys(field);
+  proto::Aggregate& aggregate = *request.mutable_grouping()->add_aggregates();
+  aggregate.set_function(proto::AGGREGATE_FUNCTION_MIN);
+  aggregate.set_field(field);
+  const StatusOr<std::string> json =
       co_await router.GetQueryRouter().ComputeAggregates(std::move(request), timeout);
-  if (absl::IsOutOfRange(json.status())) co_return MakeSkippedTextError(field, "many strings");
+  if (absl::IsOutOfRange(json.status())) co_return std::nullopt;
   CO_RETURN_IF_ERROR(json.status());
   std::vector<std::string> cells;
-  for (const nlohmann::json result = nlohmann::json::parse(*json);
-       const auto& row : result.at("rows")) {
-    for (const nlohmann::json& value : row) {
-      if (value.is_string()) cells.push_back(value.dump());
-    }
+  const nlohmann::json result = nlohmann::json::parse(*json);
+  for (const nlohmann::json& row : result.at("rows")) {
+    if (const auto& value = row.at("min:" + field); value.is_string())
+      cells.push_back(value.dump());
   }
+  if (!is_grouped && IsRange(strings) && !cells.empty()) co_return std::nullopt;
   co_return cells;
 }
 
@@ -257,10 +272,14 @@ Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration 
   *request.mutable_options() = body.options;
   *request.mutable_filter() = body.filter;
   for (const std::string& field : fields) {
-    CO_ASSIGN_OR_RETURN(const auto cells, co_await FetchStrings(router, request, field, timeout));
-    const auto cell = std::ranges::find_if(cells, IsTextWithDigit);
-    if (cell != cells.end())
+    CO_ASSIGN_OR_RETURN(
+        const auto cells,
+        co_await FetchStrings(router, request, MakeStringCondition(field, /*is_numeric=*/false),
+                              timeout));
+    if (!cells) co_return MakeSkippedTextError(field, "strings");
+    if (const auto cell = std::ranges::find_if(*cells, IsTextWithDigit); cell != cells->end()) {
       co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));
+    }
   }
   co_return OkStatus();
 }
@@ -279,8 +298,16 @@ Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRan
   for (const proto::Condition& condition : body.filter.conditions()) {
     if (!HasExtraNumber(condition)) continue;
     const std::string& field = condition.field();
-    CO_ASSIGN_OR_RETURN(const auto cells, co_await FetchStrings(router, request, field, timeout));
-    CO_ASSIGN_OR_RETURN(const auto cell, RowFilter::FindSkippedNumber(condition, cells));
+    CO_ASSIGN_OR_RETURN(
+        auto cells, co_await FetchStrings(
+                        router, request, MakeStringCondition(field, /*is_numeric=*/true), timeout));
+    // So many strings are ids, which a lookup spells as they are stored.
+    if (!cells && !IsRange(condition)) {
+      CO_ASSIGN_OR_RETURN(
+          cells, co_await FetchStrings(router, request, MakeSpellingCondition(condition), timeout));
+    }
+    if (!cells) co_return MakeSkippedTextError(field, "strings");
+    CO_ASSIGN_OR_RETURN(const auto cell, RowFilter::FindSkippedNumber(condition, *cells));
     if (cell) co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));
   }
   co_return OkStatus();
