@@ -58,9 +58,12 @@ const NodeTracker::Heartbeat* NodeTracker::FindRecentHeartbeat(
   return &found->second;
 }
 
+bool NodeTracker::HasHeartbeatTimeoutElapsed(TimePoint run_start_time) const {
+  return clock_.GetTime() > run_start_time + kHeartbeatTimeout;
+}
+
 bool NodeTracker::IsKnownDown(const proto::Process& process, TimePoint run_start_time) const {
-  return FindRecentHeartbeat(process) == nullptr &&
-         clock_.GetTime() > run_start_time + kHeartbeatTimeout;
+  return FindRecentHeartbeat(process) == nullptr && HasHeartbeatTimeoutElapsed(run_start_time);
 }
 
 bool NodeTracker::AreAllNodesUp(const Topology& topology) const {

@@ -34,6 +34,8 @@ class NodeTracker {
 
   // Null unless the current incarnation has sent a recent heartbeat.
   const Heartbeat* FindRecentHeartbeat(const proto::Process& process) const;
+  // Whether the appender that began at run_start_time has run for longer than the timeout.
+  bool HasHeartbeatTimeoutElapsed(TimePoint run_start_time) const;
   // Whether the appender that began at run_start_time has had no heartbeat for the whole timeout.
   bool IsKnownDown(const proto::Process& process, TimePoint run_start_time) const;
   // Returns once every running node has reported to the appender that began at run_start_time.

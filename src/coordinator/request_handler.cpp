@@ -219,9 +219,12 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
       node_tracker_.MakeStatus(state_, follower_.GetRunStartTime());
   traffic_tracker_.FillClusterStatus(request.history_seconds(), response);
   add_host_status_(response);
-  for (const proto::Shard& shard : response.topology().shards()) {
-    if (follower_.GetConfirmation().IsConfirmed(shard.id())) continue;
-    response.add_unconfirmed_shard_ids(shard.id());
+  // Before the timeout a silent replica may only be busy, and the remedies can lose data.
+  if (node_tracker_.HasHeartbeatTimeoutElapsed(follower_.GetRunStartTime())) {
+    for (const proto::Shard& shard : response.topology().shards()) {
+      if (follower_.GetConfirmation().IsConfirmed(shard.id())) continue;
+      response.add_unconfirmed_shard_ids(shard.id());
+    }
   }
   operation_driver_.FillClusterStatus(response);
   FillHeader(response.mutable_header());

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -171,3 +172,20 @@ def test_checks_pass_beside_release_1(new_cluster, upgraded_role):
     wait_until(lambda: is_safe(old_api, "/v1/nodes/node-2/safe-to-stop"), "a safe node")
     cluster.run_command("local", "stop", "etcd-2")
     assert not is_safe(new_api, "/v1/safe-to-stop", racks="rack-1")
+
+
+def test_shard_is_not_unconfirmed_before_the_heartbeat_timeout(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards=1")
+    api, coordinator_names = cluster.get_api(), list(cluster.list_processes("coordinator"))
+
+    def find_unconfirmed_status():
+        status = api.get_response("/v1/cluster").parse_json()
+        return "shard_unconfirmed" in [problem["kind"] for problem in status["problems"]] and status
+
+    with cluster.pause_processes("node-1", "node-2"), ThreadPoolExecutor() as executor:
+        cluster.kill_processes(*coordinator_names)
+        first_status = executor.submit(wait_until, find_unconfirmed_status, "the problem")
+        cluster.start_processes(*coordinator_names)
+        down_nodes = [node for node in first_status.result()["nodes"] if node["state"] == "down"]
+    assert min(node["down_seconds"] or 0 for node in down_nodes) >= 2
