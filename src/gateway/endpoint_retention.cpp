@@ -10,8 +10,9 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// With kStalenessBound, it stays below the time after which the CLI repeats a request.
+// The sum of these three stays below the time after which the CLI repeats a request.
 constexpr Duration kExpiryTimeout = 6s;
+constexpr Duration kReplicaSyncTimeout = 2s;
 constexpr Duration kStalenessBound = 1s;
 
 StatusOr<proto::UpdateRetentionRequest> ReadUpdateRequest(EndpointCall& call) {
@@ -85,19 +86,41 @@ Task<StatusOr<proto::UpdateRetentionResponse>> CheckAndSendUpdate(
   co_return co_await SendUpdate(call, request);
 }
 
+// Replicas that reach no coordinator serve bounded reads once all of them agree. A strong read
+// gives one replica of each shard cutoff_us, which prevents an agreement on an earlier cutoff.
+Task<Status> SyncReplicaCutoffs(EndpointCall& call, int64_t cutoff_us) {
+  proto::AggregateRequest request;
+  request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
+  // An expired time selects no part.
+  ToProto(TimeRange{cutoff_us - 1, cutoff_us - 1}, request.mutable_options()->mutable_time_range());
+  request.mutable_grouping()->add_aggregates()->set_function(proto::AGGREGATE_FUNCTION_COUNT);
+  const auto result =
+      co_await call.router.GetQueryRouter().ComputeAggregates(request, kReplicaSyncTimeout);
+  if (result.ok()) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable,
+                      "the change is in effect, but reads may return expired events until every "
+                      "shard has confirmed it; repeat the request: {}",
+                      result.status());
+}
+
 // Returns when bounded reads omit the events below the new cutoff, or after a timeout. Updates
 // response.cutoff_us, from which the client can tell the two apart.
-Task<> WaitForExpiry(EndpointCall& call, proto::UpdateRetentionResponse& response) {
+Task<Status> WaitForExpiry(EndpointCall& call, bool may_delete_events,
+                           proto::UpdateRetentionResponse& response) {
   Clock& clock = call.runtime.clock;
   const int64_t cutoff_us = ReadCutoff(response.retention());
-  if (response.cutoff_us() >= cutoff_us) co_return;
+  if (response.cutoff_us() >= cutoff_us && !may_delete_events) co_return OkStatus();
   const TimePoint deadline = clock.GetTime() + kExpiryTimeout;
   while (response.cutoff_us() < cutoff_us && clock.GetTime() < deadline) {
     co_await SleepFor(clock, kPollInterval);
     const auto current = co_await call.router.CallCoordinator(kUpdateRetentionMethod, {});
     if (current.ok()) response.set_cutoff_us(std::min(current->cutoff_us(), cutoff_us));
   }
+  if (may_delete_events && response.cutoff_us() >= cutoff_us) {
+    CO_RETURN_IF_ERROR(co_await SyncReplicaCutoffs(call, cutoff_us));
+  }
   co_await SleepFor(clock, kStalenessBound);
+  co_return OkStatus();
 }
 
 }  // namespace
@@ -113,7 +136,11 @@ EndpointResult UpdateRetention(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await GetExpectedRevision(call));
   request.set_expected_revision(revision);
   CO_ASSIGN_OR_RETURN(auto response, co_await CheckAndSendUpdate(call, request));
-  if (response.is_applied()) co_await WaitForExpiry(call, response);
+  if (response.is_applied()) {
+    // The plan cannot decide this, since that of a repeated request counts no event.
+    const bool may_delete_events = request.is_confirmed() && request.duration_us() != 0;
+    CO_RETURN_IF_ERROR(co_await WaitForExpiry(call, may_delete_events, response));
+  }
   auto document = RenderRetention(response.retention(), response.cutoff_us());
   document["plan"] = RenderRetentionPlan(response.plan());
   if (response.is_applied() || request.is_dry_run()) co_return MakeJsonResponse(document);

@@ -9,6 +9,7 @@ from harness import disk_faults
 from harness.commands import BINARY_PATH, run_on_terminal, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, sort_events
+from harness.network import start_isolated_cluster
 from harness.operations import run_operation
 from harness.retention import (
     DAY,
@@ -254,3 +255,25 @@ def test_wrong_clocks_expire_nothing(cluster):
         "100 of 100" in cluster.run_command("retention", "set", "1h", expected_exit_code=1).stderr
     )
     assert_stored_once(cluster.get_api().export_events(), events)
+
+
+def send_confirmed_duration(api, duration):
+    body = json.dumps({"duration": duration, "confirm": True, "revision": 0})
+    return api.send_request("POST", RETENTION_PATH, body, {"Content-Type": "application/json"})
+
+
+def test_set_does_not_succeed_while_a_shard_serves_expired_events(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 2, "--spare-nodes=1") as cluster:
+        names, api = cluster.list_replica_nodes(0), cluster.get_api("node-6")
+        api.save_events(make_aged_events(100, 2 * DAY))
+        with cluster.network.block_connections(names, list(cluster.list_processes("coordinator"))):
+
+            def is_refused():
+                error = send_confirmed_duration(api, "1d").parse_error(503)
+                return "reads may return expired events" in error["message"]
+
+            wait_until(is_refused, "the refusal")
+            wait_until(is_refused, "the refusal of a repeated request")
+        wait_until(lambda: send_confirmed_duration(api, "1d").status_code == 200, "the success")
+        response = api.run_query("/v1/query", {"aggregates": ["count"]})
+        assert response.parse_json()["rows"] == [{"count": 0}]
