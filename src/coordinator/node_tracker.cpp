@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/retention_checks.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -94,17 +95,9 @@ std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology
 }
 
 size_t NodeTracker::GetMajoritySize(const Topology& topology) const {
-  const proto::Topology& message = topology.GetMessage();
-  const auto is_counted = [&](const proto::Process& process) {
-    const auto is_hosted = [&](const proto::Shard& shard) {
-      return FindAssignment(shard, process.id()) != nullptr;
-    };
-    return process.role() == proto::ROLE_NODE &&
-           (std::ranges::count(message.drained_node_ids(), process.id()) == 0 ||
-            FindRecentHeartbeat(process) != nullptr ||
-            std::ranges::any_of(message.shards(), is_hosted));
-  };
-  return std::ranges::count_if(message.processes(), is_counted) / 2 + 1;
+  return ComputeMajoritySize(topology, [this](const proto::Process& process) {
+    return FindRecentHeartbeat(process) != nullptr;
+  });
 }
 
 // The heartbeats' ages are not added: they only make the estimate earlier, by at most 2 s.
@@ -117,12 +110,7 @@ StatusOr<int64_t> NodeTracker::EstimateWallTimeUs(const Topology& topology) cons
     }
   }
   const size_t majority_size = GetMajoritySize(topology);
-  if (times.size() < majority_size) {
-    return MakeError(StatusCode::kResourceExhausted,
-                     "the current time needs the clocks of {} nodes, and {} have reported; start "
-                     "the nodes that are down, or forget them",
-                     majority_size, times.size());
-  }
+  if (times.size() < majority_size) return MakeMissingClocksError(majority_size, times.size());
   std::ranges::sort(times, std::greater());
   return std::max<int64_t>(std::min(times[majority_size - 1], clock_.GetWallTimeUs()), 0);
 }

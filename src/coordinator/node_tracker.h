@@ -61,7 +61,6 @@ class NodeTracker {
 
   // Whether every node that has ever registered is up.
   bool AreAllNodesUp(const Topology& topology) const;
-  // More than half of the nodes, apart from those that are drained, empty and down.
   size_t GetMajoritySize(const Topology& topology) const;
 
   Clock& clock_;

@@ -2,6 +2,8 @@
 // appending coordinator may run an older release.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "manifest/topology.h"
@@ -11,6 +13,12 @@ namespace waybill {
 
 // Empty if plan deletes no event at once.
 std::string MakeDeletionWarning(const proto::RetentionPlan& plan);
+
+// More than half of the nodes, apart from those that are drained, empty and down.
+size_t ComputeMajoritySize(const Topology& topology,
+                           absl::FunctionRef<bool(const proto::Process&)> is_up);
+// The kResourceExhausted for report_count < majority_size.
+Status MakeMissingClocksError(size_t majority_size, size_t report_count);
 
 // Fails with kResourceExhausted if plan raises the cutoff during a recovery. Its counts then lack
 // the events that await their reinsertion.

@@ -1,7 +1,9 @@
 // The endpoints that show and change the retention.
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "coordinator/retention_checks.h"
+#include "event/timestamp.h"
 #include "gateway/read_request.h"
 #include "gateway/retention_json.h"
 #include "manifest/proto_conversion.h"
@@ -14,6 +16,7 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kExpiryTimeout = 6s;
 constexpr Duration kReplicaSyncTimeout = 2s;
 constexpr Duration kStalenessBound = 1s;
+constexpr Duration kMaxClockDifference = 1min;
 
 StatusOr<proto::UpdateRetentionRequest> ReadUpdateRequest(EndpointCall& call) {
   RETURN_IF_ERROR(ReadBodyParameters(call, {"confirm", "dry_run"}));
@@ -54,10 +57,41 @@ Task<StatusOr<proto::UpdateRetentionResponse>> SendUpdate(EndpointCall& call,
   co_return response;
 }
 
+// An older coordinator takes the time from the running nodes, which may be a minority.
+Status CheckMajorityIsUp(const Topology& topology, const proto::ClusterStatusResponse& cluster) {
+  std::set<NodeId> up_ids;
+  for (const proto::NodeStatus& node : cluster.nodes()) {
+    if (node.is_up()) up_ids.insert(node.node_id());
+  }
+  const size_t majority_size = ComputeMajoritySize(
+      topology, [&](const proto::Process& process) { return up_ids.contains(process.id()); });
+  if (up_ids.size() >= majority_size) return OkStatus();
+  return absl::UnavailableError(MakeMissingClocksError(majority_size, up_ids.size()).message());
+}
+
+// Most of the running nodes may still be a minority with fast clocks.
+Status CheckPlannedCutoff(const Topology& topology, const proto::Retention& planned,
+                          int64_t now_us) {
+  const int64_t expected_cutoff_us = now_us - planned.duration_us();
+  if (ReadCutoff(planned) <=
+      std::max(topology.GetCutoff(), expected_cutoff_us + kMaxClockDifference / 1us)) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kUnavailable,
+      "the coordinator would expire the events before {}, but this node's time gives {}; "
+      "nothing was changed; correct the clocks",
+      FormatTimestamp(planned.cutoff_us()), FormatTimestamp(expected_cutoff_us));
+}
+
 Task<Status> CheckPlan(EndpointCall& call, const proto::RetentionPlan& plan) {
   CO_ASSIGN_OR_RETURN(const auto cluster,
                       co_await call.router.CallCoordinator(kClusterStatusMethod, {}));
-  const Status status = CheckCountsAreComplete(Topology(cluster.topology()), plan);
+  const Topology topology(cluster.topology());
+  CO_RETURN_IF_ERROR(CheckMajorityIsUp(topology, cluster));
+  CO_RETURN_IF_ERROR(CheckPlannedCutoff(topology, plan.retention(),
+                                        call.router.GetClusterClock().GetWallTimeUs()));
+  const Status status = CheckCountsAreComplete(topology, plan);
   if (!status.ok()) co_return absl::UnavailableError(status.message());
   for (const proto::OperationStatus& entry : cluster.operations()) {
     CO_RETURN_IF_ERROR(CheckBackupConflict(plan, entry.operation()));
