@@ -15,3 +15,5 @@
 - **Follow-up:** A second tester found that a sum over numeric strings was still null in version 1, and
   that before version 3 a condition on `Event_Time` depended on the replica's release. Both now get a 400;
   the latter costs a count before the query.
+- **Open:** A release 1 replica cannot match another letter case. The gateway would have to fetch every selected
+  event, or refuse every empty result, which release 1's clients rely on.

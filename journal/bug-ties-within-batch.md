@@ -11,3 +11,5 @@
 - **Cost:** A shard's versions may run ahead of the log's index. A batch of over 1 MiB is sorted once on
   the gateway. [Larger ties and concurrent batches](bug-ties-across-requests.md) had a later fix.
 - **Test:** `test_ties_within_a_batch_keep_its_order`.
+- **Stored ties:** They keep their order, which breaks no promise. Release 1 promised only a fixed order, release 2 an
+  arbitrary one within a batch, and an upgrade must keep both. Neither stored the order of arrival.

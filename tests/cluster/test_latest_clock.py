@@ -6,18 +6,9 @@ import time
 
 import pytest
 
-from harness.commands import BINARY_PATH
+from harness.clocks import WRONG_CLOCK_PATH, restart_with_wrong_clocks
 from harness.events import TIME_FORMAT
 from harness.waiting import wait_until
-
-# It puts a process 400 days ahead.
-WRONG_CLOCK_PATH = BINARY_PATH.with_name("libwaybill_wrong_clock.so")
-
-
-def restart_with_wrong_clocks(cluster, *names):
-    cluster.kill_processes(*names)
-    cluster.run_command("local", "start", *names, environment={"LD_PRELOAD": WRONG_CLOCK_PATH})
-    cluster.wait_until_healthy()
 
 
 def wait_for_latest_status(cluster, expected_status):
