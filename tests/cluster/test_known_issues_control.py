@@ -7,6 +7,7 @@ from harness.api import build_timeline_path
 from harness.certificates import connect_to, is_etcd_answering, issue_expiring_identity
 from harness.commands import BINARY_PATH
 from harness.credentials import Credentials
+from harness.disk_faults import copy_directory, flip_bit
 from harness.etcd import erase_etcd, send_request
 from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
@@ -14,7 +15,7 @@ from harness.events import make_batch
 from harness.known_issues import mark_known_issue
 from harness.log_rollback import lose_write_without_a_witness
 from harness.single_shard import NODE_NAMES, save_merged_part
-from harness.upgrades import start_release_1_cluster
+from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
 
@@ -101,3 +102,68 @@ def test_connection_of_an_etcd_client_ends_when_its_certificate_expires(new_clus
     with connect_to(address, Credentials(directory / "ca.pem", path)) as stream:
         timeout_seconds = expiry_time + 5 - time.time()
         wait_until(lambda: not is_etcd_answering(stream), "the connection's end", timeout_seconds)
+
+
+@mark_known_issue("older releases refuse a token with a history id")
+def test_token_of_a_lost_write_is_refused_in_cluster_version_2(new_cluster):
+    cluster = new_cluster
+    start_release_cluster(cluster, 2, "--shards", 1)
+    replace_binary(cluster)
+    events, token = lose_write_without_a_witness(cluster)
+    api, path = cluster.get_api(), build_timeline_path(events[0]["shipment_id"])
+    wait_until(lambda: api.save_events(make_batch(1))["token"] > token, "a later log index")
+    response = api.send_request("GET", path, token=token)
+    assert response.status_code != 200 or len(response.parse_json()["events"]) == len(events)
+
+
+@mark_known_issue("the disks equal those of a cluster that never had the write")
+def test_recover_notices_that_both_holders_are_old_copies(new_cluster, tmp_path):
+    cluster, holder_names = new_cluster, NODE_NAMES[:2]
+    cluster.bring_up("--shards", 1)
+    cluster.get_api().save_events(make_batch(1))
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in holder_names:
+        copy_directory(cluster.get_data_directory(name), tmp_path / name)
+    cluster.start_processes(*holder_names)
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    cluster.get_api().save_events(make_batch(1))
+    cluster.kill_processes(*holder_names)
+    for name in holder_names:
+        copy_directory(tmp_path / name, cluster.get_data_directory(name))
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.run_command("recover", expected_exit_code=1)
+
+
+@mark_known_issue("the nodes keep the position of an operation only in memory")
+def test_two_members_do_not_resume_without_an_acknowledged_operation(cluster, members):
+    old_directory = members.save_directory("etcd-1")
+    cluster.kill_processes("etcd-2")
+    operation_id = cluster.run_json_command("rebalance", "--wait")["id"]
+    cluster.kill_processes(*cluster.get_pids())
+    members.replace_directory("etcd-1", old_directory)
+    cluster.start_processes(*cluster.list_processes().keys() - {"etcd-0"})
+
+    def get_outcome():
+        if "has seen records" in members.read_last_run_log("etcd-1"):
+            return "no proof"
+        return cluster.get_api().is_ready() and "resumed"
+
+    if wait_until(get_outcome, "a proof or its failure") == "resumed":
+        cluster.run_command("operations", "wait", operation_id)
+
+
+@mark_known_issue("release 1 cannot verify a part in a segment, which therefore counts as intact")
+def test_recover_notices_a_damaged_unmerged_part_beside_a_release_1_node(new_cluster):
+    cluster, events = new_cluster, make_batch(100)
+    start_release_1_cluster(cluster, "--shards", 1)
+    cluster.get_api().save_events(events)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for path in cluster.directory.glob("*/data/segments/*"):
+        if any(path.read_bytes()[4096:8192]):
+            flip_bit(path, 4096 + 300)  # In the payload of the first record.
+    erase_etcd(cluster)
+    cluster.start_processes(NODE_NAMES[0])
+    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
+    if cluster.run_command("recover", expected_exit_code=None).returncode == 0:
+        assert cluster.get_api().count_events() == len(events)
