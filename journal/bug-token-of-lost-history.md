@@ -27,5 +27,9 @@ without telling them apart, and none is acceptable:
 
 `recover --force` brings the events back.
 
+**No fix before cluster version 3.** Until the finalize any node may return to release 1 or 2, which refuse a token that
+is more than the cluster id and an index of the log. The restored log issues the lost write's token again for another
+write, so no node can refuse the one and serve the other. A longer token would get a 400 after every rollback of a node.
+
 **Tests.** `test_token_of_a_lost_history_is_refused_until_a_recovery`, `LogHistoryTest`,
 `test_one_replica_does_not_serve_a_restored_log_of_cluster_version_1`.

@@ -1,6 +1,7 @@
 #include "coordinator/recovery_handler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/version.h"
 
@@ -22,6 +23,19 @@ Status CheckRecoveryRecord(const proto::LogRecord& record, size_t byte_count, Lo
                    "record {} has {} bytes, but must have at most {}, and must follow record {} or "
                    "start a later epoch",
                    record.index(), byte_count, LogAppend::kMaxByteCount, head.index);
+}
+
+void AddLastInserts(const ClusterState& state, proto::InspectLogResponse& response) {
+  for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
+    const auto entries =
+        std::views::values(state.FindShard(shard.id())->GetManifest().GetEntries());
+    // A restoring shard has acknowledged no write in its epoch.
+    if (entries.empty() || !shard.restoring_replica_ids().empty()) continue;
+    const auto get_last_version = [](const ManifestEntry& entry) {
+      return entry.insert_versions.last;
+    };
+    ToProto(*std::ranges::max_element(entries, {}, get_last_version), response.add_last_inserts());
+  }
 }
 
 }  // namespace
@@ -134,7 +148,9 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   response.mutable_head()->set_index(tail.head.index);
   response.mutable_head()->set_record_checksum(tail.head.record_checksum);
   response.set_needs_recovery(tail.NeedsRecovery());
-  if (topology != nullptr) *response.mutable_topology() = topology->GetMessage();
+  if (topology == nullptr) co_return response;
+  *response.mutable_topology() = topology->GetMessage();
+  if (tail.NeedsRecovery()) AddLastInserts(follower_.GetState(), response);
   co_return response;
 }
 

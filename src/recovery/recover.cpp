@@ -18,6 +18,7 @@ namespace waybill {
 namespace {
 
 constexpr int kMaxAttempts = 3;
+constexpr Duration kInspectionTimeout = 5s;
 constexpr size_t kCoordinatorCount = 3;
 constexpr size_t kMaxDescribedReplicaCount = 6;
 constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
@@ -263,6 +264,24 @@ class Recovery {
                        count < plan_.losses.size() ? "; ..." : "");
   }
 
+  // The coordinator that answered with log may have restarted, while another still has its state.
+  Task<std::vector<ManifestEntry>> ListLastInserts(const proto::InspectLogResponse& log,
+                                                   ClusterId cluster_id) {
+    std::vector<ManifestEntry> entries;
+    const auto add_entries = [&](const proto::InspectLogResponse& response) {
+      if (response.topology().cluster_id() != cluster_id) return;
+      for (const auto& entry : response.last_inserts()) entries.push_back(FromProto(entry));
+    };
+    add_entries(log);
+    for (const std::string& address : options_.coordinator_addresses) {
+      if (address == log.header().rpc_address()) continue;
+      const auto response = co_await rpc_.Call(kInspectLogMethod, {address},
+                                               proto::InspectLogRequest(), kInspectionTimeout);
+      if (response.ok()) add_entries(*response);
+    }
+    co_return entries;
+  }
+
   Task<StatusOr<proto::Topology>> SurveyReplicas(const proto::InspectLogResponse& log,
                                                  Duration grace_period) {
     CO_ASSIGN_OR_RETURN(const ClusterSurvey survey, co_await Survey(log, true, grace_period));
@@ -273,7 +292,10 @@ class Recovery {
     }
     const Topology topology(survey.MakeRecoveredTopology(epoch));
     ReportProgress("verifying the parts that only some replicas have");
-    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, survey));
+    const std::vector<ManifestEntry> last_inserts =
+        co_await ListLastInserts(log, topology.GetClusterId());
+    CO_ASSIGN_OR_RETURN(plan_,
+                        co_await replica_survey_.PlanManifests(topology, survey, last_inserts));
     co_return topology.GetMessage();
   }
 
@@ -330,8 +352,8 @@ class Recovery {
         obstacle = status->freeze_reason() + status->coordinator_error();
       } else if (!HasRestoringReplicas(status->topology())) {
         const int64_t cutoff_us = Topology(status->topology()).GetCutoff();
-        CO_RETURN_IF_ERROR(
-            co_await replica_survey_.CheckReinsertedParts(std::move(plan_), cutoff_us));
+        CO_RETURN_IF_ERROR(co_await replica_survey_.CheckReinsertedParts(
+            std::move(plan_), cutoff_us, options_.allows_data_loss));
         co_return MakeResult(*status);
       } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
         progress = obstacle;

@@ -34,6 +34,24 @@ proto::VerifyCopiesResponse PresumeCopies(const proto::SurveyReplicaResponse& re
   return copies;
 }
 
+void EraseIntactParts(const proto::VerifyCopiesResponse& copies, std::vector<PartInfo>& parts) {
+  std::set<PartId> intact_ids;
+  for (const proto::PartId& id : copies.file_ids()) intact_ids.insert(FromProto(id));
+  for (const proto::PartId& id : copies.other_ids()) intact_ids.insert(FromProto(id));
+  std::erase_if(parts, [&](const PartInfo& part) { return intact_ids.contains(part.id); });
+}
+
+LogIndex FindHighestJournalVersion(const PartCensus& census, HashRange range) {
+  LogIndex version = 0;
+  for (const proto::SurveyReplicaResponse& replica : census.GetReplicas()) {
+    for (const proto::SurveyedJournal& journal : replica.journals()) {
+      if (!FromProto(journal.hash_range()).Overlaps(range)) continue;
+      version = std::max(version, journal.manifest().version());
+    }
+  }
+  return version;
+}
+
 Task<> StoreCensus(Task<StatusOr<PartCensus>> census, Future<StatusOr<PartCensus>> result) {
   result.SetValue(co_await std::move(census));
 }
@@ -79,8 +97,9 @@ Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> metho
   co_return response;
 }
 
-Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topology,
-                                                          const ClusterSurvey& survey) {
+Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
+    const Topology& topology, const ClusterSurvey& survey,
+    const std::vector<ManifestEntry>& last_inserts) {
   ManifestPlan plan;
   // Concurrently, because a census may read all parts of a shard while every node is fenced.
   std::map<ShardId, Future<StatusOr<PartCensus>>> censuses;
@@ -107,6 +126,16 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(const Topology& topolo
     std::ranges::copy(survey.ListWitnesses(range), std::back_inserter(census_nodes));
     DescribeLosses(topology, shard, census_nodes, census, account, plan.losses);
     parts = std::move(account.needed_parts);
+    // ClusterSurvey::CheckAbsentReplicas has decided on a shard with an absent or emptied replica.
+    if (nodes.size() < size_t(shard.replicas_size())) continue;
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<PartInfo> missing_parts,
+        co_await FindMissingInserts(range, topology.GetCutoff(), nodes, census, last_inserts));
+    if (missing_parts.empty()) continue;
+    plan.losses.push_back(fmt::format(
+        "shard {}: a coordinator has seen the commit of part {}, but no replica has a journal "
+        "entry or an intact copy of it, so the data directories of its holders may be old copies",
+        shard.id(), missing_parts.front().id));
   }
   plan.manifests = selector.MakeManifests(topology);
   for (const auto& [shard_id, entries] : plan.manifests) {
@@ -139,6 +168,26 @@ Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cu
     census.AddVerifiedCopies(*copies);
   }
   co_return census;
+}
+
+Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindMissingInserts(
+    HashRange range, int64_t cutoff_us, const std::vector<proto::Process>& nodes,
+    const PartCensus& census, const std::vector<ManifestEntry>& last_inserts) {
+  std::vector<PartInfo> parts;
+  for (const ManifestEntry& entry : last_inserts) {
+    if (entry.visible_range.Overlaps(range) && !entry.part.IsExpired(cutoff_us) &&
+        entry.insert_versions.last > FindHighestJournalVersion(census, entry.visible_range)) {
+      parts.push_back(entry.part);
+    }
+  }
+  // A power loss can erase the journal entry of an insert, but not its holders' copies.
+  for (const proto::Process& node : nodes) {
+    const auto copies = co_await VerifyCopies(node, parts);
+    if (absl::IsUnimplemented(copies.status())) co_return std::vector<PartInfo>();
+    CO_RETURN_IF_ERROR(copies.status());
+    EraseIntactParts(*copies, parts);
+  }
+  co_return parts;
 }
 
 Task<StatusOr<proto::VerifyCopiesResponse>> ReplicaSurvey::VerifyCopies(
@@ -194,11 +243,7 @@ Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
       continue;
     }
     error.Update(copies.status());
-    if (!copies.ok()) continue;
-    std::set<PartId> intact_ids;
-    for (const proto::PartId& id : copies->file_ids()) intact_ids.insert(FromProto(id));
-    for (const proto::PartId& id : copies->other_ids()) intact_ids.insert(FromProto(id));
-    std::erase_if(parts, [&](const PartInfo& part) { return intact_ids.contains(part.id); });
+    if (copies.ok()) EraseIntactParts(*copies, parts);
   }
   // One is enough, because it heals from the others.
   if (release_1_node != nullptr && !parts.empty()) {
@@ -209,20 +254,55 @@ Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
   co_return parts;
 }
 
-Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us) {
+Task<Status> ReplicaSurvey::InspectQuarantine(const proto::Process& node,
+                                              std::map<PartId, PartInfo>& parts,
+                                              std::set<PartId>& damaged_ids) {
+  CO_ASSIGN_OR_RETURN(const auto list, co_await CallNode(kListQuarantineMethod, node,
+                                                         proto::ListQuarantineRequest()));
+  for (const proto::ListedQuarantineEntry& entry : list.entries()) {
+    const auto part = parts.find(FromProto(entry.record().part_id()));
+    if (part == parts.end()) continue;
+    proto::SalvageRequest request;
+    request.set_job_id(verification_job_id_);
+    request.set_entry_id(entry.id());
+    proto::SalvageResponse progress;
+    while (!progress.is_finished()) {
+      CO_ASSIGN_OR_RETURN(progress, co_await CallNode(kSalvageMethod, node, request));
+    }
+    if (progress.inserted_count() == part->second.row_count) {
+      parts.erase(part);
+    } else {
+      damaged_ids.insert(part->first);
+    }
+  }
+  co_return OkStatus();
+}
+
+Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us,
+                                                 bool allows_data_loss) {
   for (auto& [shard_id, reinserted] : plan.reinserted_parts) {
     std::map<PartId, PartInfo>& parts = reinserted.parts;
     std::erase_if(parts, [&](const auto& part) { return part.second.IsExpired(cutoff_us); });
+    std::vector<proto::Process> release_1_nodes;
     for (const proto::Process& node : reinserted.nodes) {
       const auto infos = std::views::values(parts);
       const auto copies = co_await VerifyCopies(node, {infos.begin(), infos.end()});
       if (absl::IsUnimplemented(copies.status())) {
-        parts.clear();
-        break;
+        release_1_nodes.push_back(node);
+        continue;
       }
       CO_RETURN_IF_ERROR(copies.status());
       for (const proto::PartId& id : copies->file_ids()) parts.erase(FromProto(id));
       for (const proto::PartId& id : copies->other_ids()) parts.erase(FromProto(id));
+    }
+    std::set<PartId> damaged_ids;
+    for (const proto::Process& node : release_1_nodes) {
+      if (parts.empty() || allows_data_loss) break;
+      CO_RETURN_IF_ERROR(co_await InspectQuarantine(node, parts, damaged_ids));
+    }
+    // After a power loss, the journal of release 1 may list parts that it has merged and deleted.
+    if (!release_1_nodes.empty()) {
+      std::erase_if(parts, [&](const auto& part) { return !damaged_ids.contains(part.first); });
     }
     if (parts.empty()) continue;
     co_return MakeError(StatusCode::kDataLoss,

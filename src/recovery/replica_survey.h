@@ -33,10 +33,12 @@ class ReplicaSurvey {
       : clock_(clock), rpc_(rpc), timeout_(timeout) {}
 
   // topology is that of the new epoch. Its restoring replicas and the witnesses of survey must all
-  // answer.
-  Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology, const ClusterSurvey& survey);
+  // answer. last_inserts are those of the coordinators' InspectLogResponses.
+  Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology, const ClusterSurvey& survey,
+                                             const std::vector<ManifestEntry>& last_inserts);
   // After the restores, fails with kDataLoss if a part was damaged or removed before its turn.
-  Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us);
+  // The census has not read the copies of release 1, whose damage allows_data_loss accepts.
+  Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us, bool allows_data_loss);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts
   // without one. Fails if a node that may have one does not answer. A later PlanManifests
   // trusts no file of those parts unread.
@@ -49,6 +51,11 @@ class ReplicaSurvey {
   Task<StatusOr<PartCensus>> TakeCensus(HashRange range, int64_t cutoff_us,
                                         std::vector<proto::Process> nodes,
                                         std::vector<proto::Process> witnesses);
+  // Returns the parts of last_inserts within range that are later than every journal of census, and
+  // of which none of nodes has an intact copy.
+  Task<StatusOr<std::vector<PartInfo>>> FindMissingInserts(
+      HashRange range, int64_t cutoff_us, const std::vector<proto::Process>& nodes,
+      const PartCensus& census, const std::vector<ManifestEntry>& last_inserts);
   // Fails with kUnimplemented if node runs release 1.
   Task<StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(const proto::Process& node,
                                                            std::vector<PartInfo> parts);
@@ -56,6 +63,10 @@ class ReplicaSurvey {
   // then lacks.
   Task<StatusOr<std::vector<PartInfo>>> VerifyReplica(ShardId shard_id, const proto::Process& node,
                                                       std::vector<PartInfo> parts);
+  // For release 1, which can read a part outside its manifest only from its quarantine. Erases the
+  // intact ones from parts, and adds those with a damaged entry to damaged_ids.
+  Task<Status> InspectQuarantine(const proto::Process& node, std::map<PartId, PartInfo>& parts,
+                                 std::set<PartId>& damaged_ids);
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
                                     Request request);

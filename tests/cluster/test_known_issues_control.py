@@ -7,13 +7,12 @@ from harness.api import build_timeline_path
 from harness.certificates import connect_to, is_etcd_answering, issue_expiring_identity
 from harness.commands import BINARY_PATH
 from harness.credentials import Credentials
-from harness.disk_faults import copy_directory, flip_bit
 from harness.etcd import erase_etcd, send_request
 from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
 from harness.known_issues import mark_known_issue
-from harness.log_rollback import lose_write_without_a_witness
+from harness.log_rollback import CONTROL_NAMES, lose_write_without_a_witness, roll_back_both_holders
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
@@ -117,22 +116,14 @@ def test_token_of_a_lost_write_is_refused_in_cluster_version_2(new_cluster):
 
 
 @mark_known_issue("the disks equal those of a cluster that never had the write")
-def test_recover_notices_that_both_holders_are_old_copies(new_cluster, tmp_path):
-    cluster, holder_names = new_cluster, NODE_NAMES[:2]
+def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_cluster, tmp_path):
+    cluster = new_cluster
     cluster.bring_up("--shards", 1)
-    cluster.get_api().save_events(make_batch(1))
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    for name in holder_names:
-        copy_directory(cluster.get_data_directory(name), tmp_path / name)
-    cluster.start_processes(*holder_names)
-    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
-    cluster.get_api().save_events(make_batch(1))
-    cluster.kill_processes(*holder_names)
-    for name in holder_names:
-        copy_directory(tmp_path / name, cluster.get_data_directory(name))
+    roll_back_both_holders(cluster, tmp_path)
+    cluster.kill_processes(*CONTROL_NAMES)
     erase_etcd(cluster)
-    cluster.start_processes(*NODE_NAMES)
-    cluster.run_command("recover", expected_exit_code=1)
+    cluster.start_processes(*CONTROL_NAMES[3:], *NODE_NAMES)
+    assert cluster.run_command("recover", expected_exit_code=None).returncode == 1
 
 
 @mark_known_issue("the nodes keep the position of an operation only in memory")
@@ -151,19 +142,3 @@ def test_two_members_do_not_resume_without_an_acknowledged_operation(cluster, me
 
     if wait_until(get_outcome, "a proof or its failure") == "resumed":
         cluster.run_command("operations", "wait", operation_id)
-
-
-@mark_known_issue("release 1 cannot verify a part in a segment, which therefore counts as intact")
-def test_recover_notices_a_damaged_unmerged_part_beside_a_release_1_node(new_cluster):
-    cluster, events = new_cluster, make_batch(100)
-    start_release_1_cluster(cluster, "--shards", 1)
-    cluster.get_api().save_events(events)
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    for path in cluster.directory.glob("*/data/segments/*"):
-        if any(path.read_bytes()[4096:8192]):
-            flip_bit(path, 4096 + 300)  # In the payload of the first record.
-    erase_etcd(cluster)
-    cluster.start_processes(NODE_NAMES[0])
-    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    if cluster.run_command("recover", expected_exit_code=None).returncode == 0:
-        assert cluster.get_api().count_events() == len(events)

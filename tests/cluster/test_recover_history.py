@@ -14,6 +14,7 @@ from harness.log_rollback import (
     CONTROL_NAMES,
     lose_write_without_a_witness,
     restore_etcd,
+    roll_back_both_holders,
     save_etcd,
 )
 from harness.releases import get_release_binary
@@ -222,6 +223,47 @@ def test_recover_verifies_the_copy_of_a_release_1_node(new_cluster, has_intact_c
         assert_stored_once(cluster.get_api().export_events(), events)
     else:
         assert path.stem in cluster.run_command("recover", expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("has_intact_copy", [False, True])
+def test_recover_verifies_an_unmerged_part_of_a_release_1_node(new_cluster, has_intact_copy):
+    cluster, events = new_cluster, make_batch(100)
+    start_release_1_cluster(cluster, "--shards", 1)
+    cluster.get_api().save_events(events)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES[1:] if has_intact_copy else NODE_NAMES:
+        for path in cluster.get_data_directory(name).glob("segments/*"):
+            if any(path.read_bytes()[4096:8192]):
+                disk_faults.flip_bit(path, 4096 + 300)  # In the payload of the first record.
+    erase_etcd(cluster)
+    cluster.start_processes(NODE_NAMES[0])
+    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
+    result = cluster.run_command("recover", expected_exit_code=0 if has_intact_copy else None)
+    # A merge before the stop leaves an intact file, whatever the segments hold.
+    if result.returncode == 0:
+        assert_stored_once(cluster.get_api().export_events(), events)
+    else:
+        assert "may lack events" in result.stderr
+
+
+def test_recover_notices_that_both_holders_are_old_copies(cluster, tmp_path):
+    roll_back_both_holders(cluster, tmp_path)
+    erase_etcd(cluster)
+    cluster.kill_processes("coordinator-0")  # `recover` asks it first, and it loses its state.
+    cluster.start_processes("coordinator-0", *NODE_NAMES)
+    assert "old copies" in cluster.run_command("recover", expected_exit_code=1).stderr
+    assert "accepting a loss" in cluster.run_command("recover", "--allow-data-loss").stderr
+    cluster.wait_until_healthy()
+    assert cluster.get_api().count_events() == 1
+
+
+def test_recover_restores_an_insert_that_no_journal_lists(cluster, tmp_path):
+    roll_back_both_holders(cluster, tmp_path, "manifests")
+    erase_etcd(cluster)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.run_command("recover")
+    cluster.wait_until_healthy()
+    assert cluster.get_api().count_events() == 2
 
 
 def test_recover_accepts_the_loss_of_a_part_that_only_its_final_read_finds(cluster):

@@ -2,7 +2,7 @@
 
 from harness import disk_faults
 from harness.etcd import erase_etcd
-from harness.events import make_timeline
+from harness.events import make_batch, make_timeline
 from harness.single_shard import NODE_NAMES
 from harness.waiting import wait_until
 
@@ -60,3 +60,22 @@ def lose_write_without_a_witness(cluster):
         path.write_bytes(contents)
     cluster.bring_up()
     return events, token
+
+
+def roll_back_both_holders(cluster, copy_directory, subdirectory=""):
+    """Save a second event on node-0 and node-1 only, and roll back subdirectory on both.
+
+    The cluster has one shard. Its nodes are stopped afterwards.
+    """
+    holder_names = NODE_NAMES[:2]
+    paths = {name: cluster.get_data_directory(name) / subdirectory for name in holder_names}
+    cluster.get_api().save_events(make_batch(1))
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name, path in paths.items():
+        disk_faults.copy_directory(path, copy_directory / name)
+    cluster.start_processes(*holder_names)
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    cluster.get_api().save_events(make_batch(1))
+    cluster.kill_processes(*holder_names)
+    for name, path in paths.items():
+        disk_faults.copy_directory(copy_directory / name, path)

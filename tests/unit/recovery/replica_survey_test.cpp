@@ -49,7 +49,7 @@ TEST(ReplicaSurveyTest, SurveysTheShardsConcurrently) {
   ReplicaSurvey survey(runtime.clock, rpc, 10s);
   const Topology topology(message);
   const ClusterSurvey cluster_survey;
-  EXPECT_EQ(world.RunTask(survey.PlanManifests(topology, cluster_survey)).status(), OkStatus());
+  EXPECT_EQ(world.RunTask(survey.PlanManifests(topology, cluster_survey, {})).status(), OkStatus());
   EXPECT_EQ(node.max_request_count, kShardCount);
 }
 
