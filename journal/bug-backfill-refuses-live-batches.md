@@ -8,3 +8,6 @@ Found by an independent model tester.
 - **Fix.** A batch is a backfill only if over a quarter of its rows are also over a minute old.
 - **Cost.** A resent batch of recent events shares the live queue.
 - **Test.** `RecentRowsAreNoBackfillHoweverManyAreCandidates`.
+- **Partly late batches.** A later tester's backfill refused 6% of the live batches that had a third of late events, since
+  the writer judged by a quarter of the events and the gateway by the first eight. The gateway now sends its verdict, and
+  such batches have their own queue (`BackfillDoesNotRefuseALiveBatchWithManyLateRows`).

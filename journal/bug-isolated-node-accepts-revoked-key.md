@@ -10,7 +10,12 @@ Found by an independent model tester, by reading.
   is missing from a full relayed list.
 - **Cost.** With keys, an isolated node loses its `stale` reads and its administrative routes, also if it is
   the last one that runs.
-- **What remains, and why.** The status and the metrics must work without a coordinator, so they still accept
-  the stored keys. All replicas of a shard that are cut off together see exactly what they see when every other
-  process is down, in which case their reads must continue.
+- **No rule can do more.** Take a set of nodes N and two histories. In the first, every other process loses its
+  power. In the second, the network cuts N off at that moment, and the other side revokes a key. N receives the same
+  bytes in both, for any length of time, so any rule answers the key alike in both. In the first, the manual promises
+  reads if N has all replicas of a shard, and the status and the metrics in any case. So they work in the second.
+  A refused connection would tell the histories apart, but a host without power sends none. Only the other side can act:
+  `keys revoke` exits with 1 and names N, so a revocation that succeeds is in force everywhere.
 - **Tests.** `test_isolated_node_stops_accepting_a_revoked_key`, `NoticesMoreRevocationsThanAnAnswerLists`.
+  Expected to fail: `test_replicas_that_are_cut_off_together_refuse_a_revoked_key`,
+  `test_isolated_node_refuses_its_metrics_to_a_revoked_key`.

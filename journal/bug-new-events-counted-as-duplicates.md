@@ -8,8 +8,7 @@ Found by an independent model tester.
   holders keep those receipts for 15 s. A request that finds only duplicates asks for its receipt in the
   confirmation that it needs anyway, whose quorum includes a holder. Counting every duplicate that is newer than
   the request was rejected: two clients with the same events would both count them.
-- **Cost.** About 14 bytes per request in each replicated part, and no further message. Receipts are in memory, so an
-  older release, or a restart of both holders between two attempts, still gives the old count.
+- **Cost.** About 14 bytes per request in each replicated part, and no further message.
 - **Splits and shard merges.** A new shard inherits the receipts of its predecessors. A receipt cannot be divided
   between two halves, so if they report duplicates, the gateway repeats one shipment's rows with the original id and
   moves the receipt's count from `duplicates` to `inserted`. That costs one small request.
@@ -17,5 +16,11 @@ Found by an independent model tester.
   (`SplitAndMergeKeepOneCopyOfEachReceipt`).
 - **One commit group.** A later tester found that a repetition could join its first attempt's group, and so find no
   stored row. Every request that inserts nothing now looks for its receipt.
-- **Still open.** A seeded replica gets no earlier receipts, and a split's receipt is not fetched if one half fails.
-- **Test.** `WriteCountTest`, `RepeatedWriteCountTest`.
+- **Missing receipts.** A move, a restart or a pause of over 15 s leaves a quorum without the receipt,
+  and a receipt cannot be divided if one half of a split fails. Copying receipts to a seed would cover only the move.
+  Instead the writer names the runs that can be holders. If a write is repeated after a lost reply or a timeout, finds only
+  duplicates, and those runs are not the ones of its first attempt, its events are `unsaved` in a 503, which claims no count.
+  That costs a retry, also for a real resend. Refusing after any failed attempt failed a resend during a move without a
+  fault (simulator seed 175). Counts beside an older release, and those of a restore, which repeats its rows itself, stay inexact.
+- **Test.** `WriteCountTest`, `RepeatedWriteCountTest`, `UncertainCountTest`,
+  `test_new_events_are_not_duplicates_after_their_shard_has_moved`.

@@ -10,3 +10,8 @@ Found by an independent model tester, by reading.
 - **Cost.** In that phase, a node's first use of a zone needs most of those nodes. A node of an older release
   still counts as agreeing: it cannot vote either, and refusing would stop local times during an upgrade.
 - **Tests.** `test_nodes_vote_for_coordinators_of_release_1`, `test_voting_nodes_outlast_the_outage_of_one_shard`.
+- **Second tester.** With two shards, the outage of one took half of the votes, and stopped local times on the other.
+  Letting half suffice would let two halves accept different offsets. An event has one shard, so now that shard's
+  replicas vote, and the events of a shard without a majority are `unsaved`. The first shards still decide for time
+  buckets. In that phase each node asks every other once for a zone
+  (`test_local_times_are_saved_while_half_of_the_voting_nodes_are_down`).

@@ -1,4 +1,4 @@
-# A local time is stored twice across a `tzdata` update (open)
+# A local time was stored twice across a `tzdata` update
 
 Found by an independent model tester.
 
@@ -9,7 +9,15 @@ Found by an independent model tester.
   event at `23:30Z` in the second, so no function of the stored rows answers both.
 - **Pinning** a zone's rules at its first use stores every later event of the changed period an hour off, and
   drops the new event of the second history.
-- **Refusing** the changed times is possible, but was not built. It needs a replicated record of each zone's
-  rules and of the times accepted under them, written before the acknowledgement and kept through `recover` and
-  restores. Releases 1 and 2 have left no such record. A record on each node would miss a resend to another node.
-- **Test.** `test_local_time_is_stored_once_across_a_tzdata_update`, which is expected to fail.
+- **Refusing every changed time** would end a zone's local times for good once it abolishes summer time.
+- **Fix.** From cluster version 3, the topology records the times that were converted with each offset. A node extends
+  the record before it writes, and an event whose local time was recorded with another offset is invalid. The record is a
+  set, so `recover` and a restore merge it by union. It has hours, and whole years for times before yesterday: with
+  years alone, one estimated arrival would block months of a live feed after a change.
+- **Cost.** One log record for each zone and hour of a live feed, for which that batch waits. After a late update, new events
+  of the recorded times are refused too, those of a live feed for up to an hour. Beyond 2,048 periods the most distant
+  ones are dropped, since a refusal would let one bad file stop every feed. Changes of rules after 2200 are not noticed.
+- **Still open.** Cluster versions 1 and 2 have left no record, and the proof above shows that the rows cannot replace
+  it. Nor has a backup whose descriptor is lost. Assuming that every zone was in use would refuse times that were never sent.
+- **Tests.** `test_local_time_is_stored_once_across_a_tzdata_update`, `test_restored_local_time_is_stored_once`,
+  `UsedOffsetsTest`. Expected to fail: `test_local_time_of_an_older_version_is_stored_once_across_a_tzdata_update`.

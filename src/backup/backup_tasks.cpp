@@ -9,6 +9,7 @@
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
+#include "backup/offset_import.h"
 #include "backup/part_upload.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
@@ -160,6 +161,10 @@ Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& 
   *descriptor.mutable_manifests() = request.manifests();
   CO_RETURN_IF_ERROR(CheckCoverage(descriptor));
   CO_ASSIGN_OR_RETURN(*descriptor.mutable_totals(), co_await CheckFiles(context, request));
+  if (const proto::Topology& topology = context.node.topology->GetMessage();
+      topology.has_used_offsets()) {
+    *descriptor.mutable_used_offsets() = topology.used_offsets();
+  }
   descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
   co_return descriptor;
 }
@@ -210,6 +215,7 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
     co_return AddMountHint(backup.status());
   }
   const Status coverage = CheckCoverage(backup->descriptor);
+  CO_RETURN_IF_ERROR(co_await ImportUsedOffsets(context.node, backup->descriptor.used_offsets()));
   CO_RETURN_IF_ERROR(co_await RestoreRange(context, *std::move(backup), request));
   // Such a coordinator ignores file_errors, and compares the restored events only with the totals,
   // which lack those of a lost manifest too.

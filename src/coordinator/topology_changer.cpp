@@ -111,6 +111,18 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
   co_return *decision;
 }
 
+Task<Status> TopologyChanger::AddUsedOffsets(const proto::UsedOffsetsChange& change) {
+  CO_RETURN_IF_ERROR(CheckIsAppender());
+  Decision<bool> decision;
+  const auto add_change = [&](RecordBuilder& builder) {
+    decision = builder.AddUsedOffsets(change);
+    return decision.has_value();
+  };
+  const Status status = co_await appender_.SubmitCommand(Urgency::kPriority, add_change);
+  if (status.code() == StatusCode::kAborted) co_return absl::UnavailableError(status.message());
+  co_return status.ok() ? decision->status() : status;
+}
+
 Status TopologyChanger::CheckIsAppender() const {
   if (appender_.IsActive()) return OkStatus();
   return absl::UnavailableError("this coordinator is not the appender");

@@ -19,6 +19,8 @@ class TopologyChanger {
   // kUnavailable unless this coordinator is the appender. After any error the command may have
   // taken effect, through an attempt whose reply was lost.
   Task<StatusOr<uint64_t>> SubmitCommand(proto::TopologyCommand command);
+  // The same for RecordBuilder::AddUsedOffsets.
+  Task<Status> AddUsedOffsets(const proto::UsedOffsetsChange& change);
 
  private:
   Status CheckIsAppender() const;

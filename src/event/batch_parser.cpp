@@ -50,7 +50,8 @@ BatchParser::BatchParser(std::string_view body, const BatchOptions& options)
       unread_body_(body),
       options_(options),
       reader_(options.format, options.encoding, kMaxZstdWindowSize),
-      event_parser_(options.time_zone, options.cutoff_us, options.should_check_ids) {}
+      event_parser_(options.time_zone, options.cutoff_us, options.should_check_ids,
+                    options.changed_times) {}
 
 BatchParser::~BatchParser() { FreeBuffer(batch_.rows); }
 

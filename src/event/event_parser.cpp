@@ -234,6 +234,15 @@ Status EventParser::ReadLiteralCell(const CsvColumn& column, std::string_view ce
 
 Status EventParser::SetEventTime(std::string_view text) {
   ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_, &local_times_));
+  const auto has_time = [this](TimeRange range) { return range.Contains(fields_.time_us); };
+  // Only a local time fails to parse without a zone.
+  if (std::ranges::any_of(changed_times_, has_time) && !ParseTimestamp(text).ok()) [[unlikely]] {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} had another UTC offset in timezone {} before a tzdata update, so the "
+        "event may be stored already with another time; append the offset that applies",
+        QuoteText(text), time_zone_->name());
+  }
   has_time_ = true;
   return OkStatus();
 }

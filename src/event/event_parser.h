@@ -5,6 +5,8 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "common/range.h"
 #include "event/csv_header.h"
@@ -56,10 +58,15 @@ Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& sh
 class EventParser {
  public:
   // time_zone applies to times without an offset. An event below cutoff_us is invalid, and
-  // with should_check_ids so is one that fails CheckIdSpelling.
+  // with should_check_ids so is one that fails CheckIdSpelling. So is a local time that
+  // time_zone converts to one of changed_times.
   explicit EventParser(std::optional<absl::TimeZone> time_zone = std::nullopt,
-                       int64_t cutoff_us = kNoCutoff, bool should_check_ids = false)
-      : time_zone_(time_zone), cutoff_us_(cutoff_us), should_check_ids_(should_check_ids) {}
+                       int64_t cutoff_us = kNoCutoff, bool should_check_ids = false,
+                       std::vector<TimeRange> changed_times = {})
+      : time_zone_(time_zone),
+        changed_times_(std::move(changed_times)),
+        cutoff_us_(cutoff_us),
+        should_check_ids_(should_check_ids) {}
   EventParser(const EventParser&) = delete;
   EventParser& operator=(const EventParser&) = delete;
 
@@ -95,6 +102,7 @@ class EventParser {
   Status AttributeError(std::string_view key, const Status& status);
 
   std::optional<absl::TimeZone> time_zone_;
+  std::vector<TimeRange> changed_times_;
   int64_t cutoff_us_;
   bool should_check_ids_;
   JsonReader reader_;

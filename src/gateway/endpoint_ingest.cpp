@@ -153,7 +153,11 @@ void CountEvents(const ParsedBatch& batch, const WriteResult& result, RequestMet
 Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(call).status(); }
 
 EndpointResult IngestEvents(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(const BatchOptions options, GetBatchOptions(call));
+  CO_ASSIGN_OR_RETURN(BatchOptions options, GetBatchOptions(call));
+  OffsetRecorder& offset_recorder = call.router.GetOffsetRecorder();
+  if (options.time_zone) {
+    options.changed_times = co_await offset_recorder.FetchChangedTimes(*options.time_zone);
+  }
   CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
@@ -163,12 +167,21 @@ EndpointResult IngestEvents(EndpointCall& call) {
     CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kMarkedCsvFeature));
   }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
+  WriteExclusion exclusion;
   if (options.time_zone && !batch->local_times.IsEmpty()) {
-    CO_RETURN_IF_ERROR(co_await call.router.GetZoneVerifier().CheckLocalTimes(*options.time_zone,
-                                                                              batch->local_times));
+    CO_ASSIGN_OR_RETURN(exclusion.hash_ranges,
+                        co_await call.router.GetZoneVerifier().ListUnconfirmedRanges(
+                            *options.time_zone, batch->local_times));
+    if (!exclusion.hash_ranges.empty()) {
+      exclusion.error = MakeUnconfirmedZoneError(options.time_zone->name());
+    }
+    CO_RETURN_IF_ERROR(co_await offset_recorder.RecordTimes(*options.time_zone, batch->local_times,
+                                                            options.changed_times));
   }
   WriteResult result;
-  if (batch->row_count > 0) result = co_await call.router.WriteRows(std::move(batch->rows));
+  if (batch->row_count > 0) {
+    result = co_await call.router.WriteRows(std::move(batch->rows), {}, std::move(exclusion));
+  }
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);
   ServerResponse response = MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));

@@ -63,6 +63,7 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       reader_(runtime, rpc, topology),
       queries_(runtime, rpc, topology_, reader_, writer_),
       zone_verifier_(runtime, rpc, topology_),
+      offset_recorder_(runtime.clock, coordinators, topology, zone_verifier_),
       latest_budget_(kMaxLatestResponseBytes, kSmallLatestResponseBytes,
                      kSmallLatestAllowanceBytes) {}
 
@@ -74,8 +75,9 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
   if (!topology.shards().empty()) stored_topology_ = std::make_shared<const Topology>(topology);
 }
 
-Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions));
+Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
+                                    WriteExclusion exclusion) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(exclusion));
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

@@ -5,6 +5,7 @@
 
 #include "coordinator/coordinator_client.h"
 #include "coordinator/reconnecting_call.h"
+#include "gateway/offset_recorder.h"
 #include "gateway/query_router.h"
 #include "gateway/router_writes.h"
 #include "gateway/routing_replica_reader.h"
@@ -31,7 +32,8 @@ class Router {
   void SetStoredTopology(const proto::Topology& topology);
 
   // rows is a concatenation of well-formed rows, for any shards.
-  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {});
+  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
+                              WriteExclusion exclusion = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
@@ -41,6 +43,7 @@ class Router {
   const ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
   QueryRouter& GetQueryRouter() { return queries_; }
   ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
+  OffsetRecorder& GetOffsetRecorder() { return offset_recorder_; }
   // request.hash_range may span shards, and covers all of them if it is absent. Follow
   // ExportResponse::next until it is absent.
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request);
@@ -112,6 +115,7 @@ class Router {
   ReplicaReader reader_;
   QueryRouter queries_;
   ZoneVerifier zone_verifier_;
+  OffsetRecorder offset_recorder_;
   Budget latest_budget_;  // For the rows of the latest requests that still wait for a reply.
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/late_events.h"
 #include "event/expiry.h"
+#include "manifest/holder_digest.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -13,6 +14,8 @@ namespace {
 
 // A replica answers or refuses a write within about two seconds, or 3.5 if its part is in flight.
 constexpr Duration kCallTimeout = 5s;
+// A write that a replica fails sooner was refused, and did not time out in its commit.
+constexpr Duration kMinCommitTimeout = 1500ms;
 // No new round of attempts starts this long after the shard last saved a piece of the batch.
 constexpr Duration kRetryWindow = 800ms;
 // After a misrouted error the other replicas would mostly give the same one, so the new topology is
@@ -56,6 +59,27 @@ WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
   WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
   std::iota(result.unsaved_indexes.begin(), result.unsaved_indexes.end(), 0);
   return result;
+}
+
+void AddToken(LogIndex index, uint64_t history_id, WriteResult& result) {
+  if (index <= result.token_index) return;
+  result.token_index = index;
+  result.token_history_id = history_id;
+}
+
+// An error that a retry cannot fix must reach the client.
+void AddError(const Status& error, WriteResult& result) {
+  if (!error.ok() && (result.error.ok() || !IsRetryable(error))) result.error = error;
+}
+
+void AddResult(const WriteResult& source, WriteResult& result) {
+  result.inserted_count += source.inserted_count;
+  result.duplicate_count += source.duplicate_count;
+  result.has_client_writes |= source.has_client_writes;
+  AddToken(source.token_index, source.token_history_id, result);
+  AddError(source.error, result);
+  result.unsaved_indexes.insert(result.unsaved_indexes.end(), source.unsaved_indexes.begin(),
+                                source.unsaved_indexes.end());
 }
 
 Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::string rows,
@@ -102,6 +126,7 @@ struct WriteRouter::ShardWrite {
   HashRange hash_range;
   std::span<const PartitionedBatch::Piece> unsent_pieces;
   TimePoint last_progress_time;
+  bool is_live = false;
   bool has_failed = false;
   bool may_have_saved_rows = false;
   size_t call_count = 0;  // In flight.
@@ -139,7 +164,8 @@ int64_t WriteRouter::GetClusterTimeUs() const {
                                    : runtime_.clock.GetWallTimeUs();
 }
 
-Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions) {
+Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
+                                         WriteExclusion exclusion) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
@@ -151,7 +177,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   if (!topology->HasFeature(kCommitOrderFeature)) order_versions.clear();
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
                                       topology);
-  if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
+  if (const Status status = AdmitBatch(*topology, exclusion, batch); !status.ok()) {
     WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
     result.was_refused = true;
     co_return result;
@@ -227,7 +253,8 @@ Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index, 
 
 // All shards or none: the client would send the whole batch again, and waste the others' work.
 // A shard with an outage fails alone, so that the others keep serving.
-Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
+Status WriteRouter::AdmitBatch(const Topology& topology, const WriteExclusion& exclusion,
+                               BatchWrite& batch) {
   const auto& shards = topology.GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
   const bool should_check_capacity = HasCongestedShard();
@@ -244,7 +271,13 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
       batch.result.error.Update(status);
     }
     shard.hash_range = FromProto(shards[index].hash_range());
+    if (std::ranges::any_of(exclusion.hash_ranges,
+                            [&](HashRange range) { return range.Overlaps(shard.hash_range); })) {
+      shard.has_failed = true;
+      batch.result.error.Update(exclusion.error);
+    }
     shard.unsent_pieces = batch.rows->GetPieces(index);
+    shard.is_live = !is_late;
     shard.last_progress_time = now;
     shard.lease.emplace(GetRoute(shards[index].id()).GetWindow(is_late), byte_count, shards.size());
     congestion_end_time_ =
@@ -259,65 +292,102 @@ Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
       if (shard.has_failed) {
         batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
       } else {
-        uint64_t duplicate_count = 0;
-        co_await WritePiece(batch, shard, {piece, shard.hash_range}, duplicate_count);
+        co_await WritePiece(*batch.rows, shard, {piece, shard.hash_range}, batch.result);
       }
       shard.lease->ReleaseBytes(piece.byte_count);
     }
   }
 }
 
-Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows,
-                               uint64_t& duplicate_count) {
-  WriteResult& result = batch.result;
-  const uint64_t write_id = runtime_.random() | 1;
-  const auto response = co_await SendRows(*batch.rows, rows, shard, write_id);
+Task<> WriteRouter::WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
+                               WriteResult& result) {
+  WriteAttempts attempts{.write_id = runtime_.random() | 1,
+                         .first_topology = topology_.GetTopology(),
+                         .start_time = runtime_.clock.GetTime()};
+  const auto response = co_await SendRows(batch, rows, shard, attempts);
+  Status status = response.status();
   if (response.ok()) {
-    result.inserted_count += response->inserted_count();
-    result.duplicate_count += response->duplicate_count();
-    duplicate_count += response->duplicate_count();
-    result.has_client_writes |= response->has_client_writes();
-    if (response->version() > result.token_index) result.token_history_id = response->history_id();
-    result.token_index = std::max(result.token_index, response->version());
-  } else if (IsMisrouted(response.status())) {
-    uint64_t split_duplicate_count = 0;
-    TaskGroup writes;
-    for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
-      if (!batch.rows->HasRows(rows.piece, range)) continue;
-      writes.Spawn(WritePiece(batch, shard, {rows.piece, range}, split_duplicate_count));
+    status = CheckCounts(*response, attempts, rows.hash_range.first);
+    if (status.ok()) {
+      result.inserted_count += response->inserted_count();
+      result.duplicate_count += response->duplicate_count();
+      result.has_client_writes |= response->has_client_writes();
+      AddToken(response->version(), response->history_id(), result);
     }
-    co_await writes.WaitForAll();
-    // An attempt may have committed in the shard that was split.
-    if (split_duplicate_count > 0 && !shard.has_failed) {
-      const uint64_t inserted_count = std::min(
-          split_duplicate_count, co_await FetchInsertedCount(*batch.rows, rows, shard, write_id));
-      result.inserted_count += inserted_count;
-      result.duplicate_count -= inserted_count;
-      duplicate_count += split_duplicate_count - inserted_count;
-    } else {
-      duplicate_count += split_duplicate_count;
-    }
-  } else {
-    shard.has_failed = true;
-    // An error that a retry cannot fix must reach the client.
-    if (result.error.ok() || !IsRetryable(response.status())) result.error = response.status();
-    batch.rows->AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
+  } else if (IsMisrouted(status)) {
+    status = co_await WriteSplitPiece(batch, shard, rows, attempts, result);
   }
+  if (status.ok()) co_return;
+  shard.has_failed = true;
+  AddError(status, result);
+  batch.AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
+}
+
+Task<Status> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard,
+                                          PieceRows rows, WriteAttempts& attempts,
+                                          WriteResult& result) {
+  WriteResult split_result;
+  TaskGroup writes;
+  for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
+    if (!batch.HasRows(rows.piece, range)) continue;
+    writes.Spawn(WritePiece(batch, shard, {rows.piece, range}, split_result));
+  }
+  co_await writes.WaitForAll();
+  // An attempt may have committed in the shard that was split, and so left only duplicates.
+  if (attempts.has_failure && split_result.inserted_count == 0 &&
+      split_result.duplicate_count > 0) {
+    // Its receipt does not say how many of the inserted rows are in each successor.
+    const StatusOr<uint64_t> inserted_count =
+        split_result.error.ok() ? co_await FetchInsertedCount(batch, rows, shard, attempts)
+                                : StatusOr<uint64_t>(split_result.error);
+    if (!inserted_count.ok() && attempts.has_unknown_outcome) co_return inserted_count.status();
+    split_result.inserted_count =
+        std::min(inserted_count.value_or(0), split_result.duplicate_count);
+    split_result.duplicate_count -= split_result.inserted_count;
+  }
+  AddResult(split_result, result);
+  co_return OkStatus();
 }
 
 // Repeats the rows of one hash, which no further split can divide.
-Task<uint64_t> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
-                                               ShardWrite& shard, uint64_t write_id) {
+Task<StatusOr<uint64_t>> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch,
+                                                         PieceRows rows, ShardWrite& shard,
+                                                         WriteAttempts& attempts) {
   std::vector<uint32_t> indexes;
   batch.AppendRowIndexes(rows.piece, rows.hash_range, indexes);
   const uint64_t hash = batch.GetRows()[indexes.front()].GetHash();
-  const auto response = co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, write_id);
-  co_return response.ok() ? response->earlier_inserted_count() : 0;
+  CO_ASSIGN_OR_RETURN(const proto::WriteResponse response,
+                      co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts));
+  CO_RETURN_IF_ERROR(CheckCounts(response, attempts, hash));
+  co_return response.earlier_inserted_count();
+}
+
+Status WriteRouter::CheckCounts(const proto::WriteResponse& response, const WriteAttempts& attempts,
+                                uint64_t hash) const {
+  // An attempt that commits leaves no row for a later one. A restore would only repeat the rows.
+  if (!(attempts.has_unknown_outcome || response.was_repeated()) || response.inserted_count() > 0 ||
+      request_.is_restore() || request_.is_background()) {
+    return OkStatus();
+  }
+  const Topology& topology = *attempts.first_topology;
+  const proto::Shard& shard = GetShardForHash(topology, hash);
+  const uint64_t first_digest = ComputeHolderDigest(topology, shard);
+  // Beside an older release, a refusal would fail resends at each step of a rolling upgrade.
+  if (first_digest == 0 || response.holder_digest() == 0) return OkStatus();
+  if (runtime_.clock.GetTime() - attempts.start_time < kReceiptLifetime &&
+      response.holder_digest() == first_digest) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kUnavailable,
+      "shard {}: a write was repeated, and the replicas cannot tell whether its events "
+      "were new",
+      shard.id());
 }
 
 Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
                                                            PieceRows rows, ShardWrite& shard,
-                                                           uint64_t write_id) {
+                                                           WriteAttempts& attempts) {
   Clock& clock = runtime_.clock;
   Status last_error;
   for (Backoff backoff = kRoundBackoff;;) {
@@ -328,7 +398,8 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
     for (const Recipient recipient : replicas) {
       batch.FillRequest(rows.piece, rows.hash_range, request_);
       request_.set_is_first_attempt(last_error.ok());
-      request_.set_write_id(write_id);
+      request_.set_write_id(attempts.write_id);
+      request_.set_is_live(shard.is_live);
       const size_t byte_count = request_.rows().size();
       const TimePoint send_time = clock.GetTime();
       const uint64_t saved_piece_count = shard.saved_piece_count;
@@ -351,6 +422,9 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
         co_return response;
       }
       last_error = response.status();
+      attempts.has_failure = true;
+      attempts.has_unknown_outcome |=
+          !rpc_.IsReachable(recipient.address) || clock.GetTime() - send_time >= kMinCommitTimeout;
       if (IsRequestError(last_error)) co_return last_error;
       if (IsOutdatedCutoffError(last_error)) {
         topology_.RequestRefresh(*topology);

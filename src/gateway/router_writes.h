@@ -25,6 +25,12 @@ struct WriteResult {
   uint64_t token_history_id = 0;   // Of the record at token_index, or 0.
 };
 
+// The shards that overlap hash_ranges get no rows. Theirs are unsaved, with error.
+struct WriteExclusion {
+  std::vector<HashRange> hash_ranges;
+  Status error;
+};
+
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one
 // that fails or is slow does not delay the rows of another.
 class WriteRouter {
@@ -39,7 +45,8 @@ class WriteRouter {
               const ClusterClock* cluster_clock = nullptr);
 
   // order_versions is as in proto::WriteRequest.
-  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {});
+  Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
+                              WriteExclusion exclusion = {});
   // Whether WriteRows may refuse a batch now.
   bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count
@@ -61,6 +68,15 @@ class WriteRouter {
     HashRange hash_range;
   };
 
+  // The attempts to write the rows of one PieceRows.
+  struct WriteAttempts {
+    uint64_t write_id = 0;
+    SharedTopology first_topology;
+    TimePoint start_time;
+    bool has_failure = false;
+    bool has_unknown_outcome = false;  // An attempt got no reply, or timed out.
+  };
+
   struct ShardRoute {
     NodeId writer = 0;  // 0: its first replica, which is its predecessor's writer.
     TimePoint send_time = TimePoint::min();  // Of the request whose response named it.
@@ -76,20 +92,26 @@ class WriteRouter {
   int64_t GetClusterTimeUs() const;
   Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
                        bool is_late) const;
-  Status AdmitBatch(const Topology& topology, BatchWrite& batch);
+  Status AdmitBatch(const Topology& topology, const WriteExclusion& exclusion, BatchWrite& batch);
   Task<> LingerIfBusy();
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);
-  // Adds the outcome of each of the rows to the batch's result, and those of them that it counts as
-  // duplicates to duplicate_count too.
-  Task<> WritePiece(BatchWrite& batch, ShardWrite& shard, PieceRows rows,
-                    uint64_t& duplicate_count);
-  // How many of the rows, which are all stored, the attempts with write_id have inserted.
-  Task<uint64_t> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
-                                    ShardWrite& shard, uint64_t write_id);
+  // Adds the outcome of each of the rows to result.
+  Task<> WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
+                    WriteResult& result);
+  // The same for rows that span the shards of a split, after attempts at their predecessor. If it
+  // fails, result is unchanged.
+  Task<Status> WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
+                               WriteAttempts& attempts, WriteResult& result);
+  // How many of the rows, which are all stored, attempts have inserted.
+  Task<StatusOr<uint64_t>> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
+                                              ShardWrite& shard, WriteAttempts& attempts);
   // Fails with a misrouted error only if the rows' range spans shards of the current topology.
   Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
-                                                ShardWrite& shard, uint64_t write_id);
+                                                ShardWrite& shard, WriteAttempts& attempts);
+  // Fails if the duplicates of response may be rows that an earlier attempt has inserted.
+  Status CheckCounts(const proto::WriteResponse& response, const WriteAttempts& attempts,
+                     uint64_t hash) const;
 
   // The last known writer and the other active replicas, then the leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;

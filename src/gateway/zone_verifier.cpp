@@ -8,23 +8,25 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kVoteTimeout = 2s;
-constexpr Duration kVoteRetryDelay = 250ms;
 constexpr ClusterVersion kFirstVotingRelease = 2;
 constexpr int kVotingShardCount = 3;
 
+bool CanCoordinatorsVote(const Topology& topology) {
+  return std::ranges::none_of(topology.GetMessage().processes(), [](const proto::Process& process) {
+    return process.role() == proto::ROLE_COORDINATOR &&
+           process.max_cluster_version() < kFirstVotingRelease;
+  });
+}
+
 // The coordinators, unless one is of release 1 and cannot vote. Then the nodes of the first shards
-// do, of which neither one rack nor one shard of several has a majority.
+// decide the offsets of time buckets, and ShardZoneVotes checks local times.
 std::vector<const proto::Process*> ListVoters(const Topology& topology) {
   std::vector<const proto::Process*> voters;
-  bool can_coordinators_vote = true;
   for (const proto::Process& process : topology.GetMessage().processes()) {
-    if (process.role() != proto::ROLE_COORDINATOR) continue;
-    voters.push_back(&process);
-    can_coordinators_vote &= process.max_cluster_version() >= kFirstVotingRelease;
+    if (process.role() == proto::ROLE_COORDINATOR) voters.push_back(&process);
   }
   const auto& shards = topology.GetMessage().shards();
-  if (can_coordinators_vote || shards.empty()) return voters;
+  if (CanCoordinatorsVote(topology) || shards.empty()) return voters;
   voters.clear();
   for (int index = 0; index < std::min(shards.size(), kVotingShardCount); ++index) {
     for (const proto::ReplicaAssignment& replica : shards[index].replicas()) {
@@ -41,18 +43,39 @@ bool ZoneVerifier::Zone::HasPendingVote() const {
 }
 
 Task<Status> ZoneVerifier::CheckLocalTimes(absl::TimeZone time_zone, const TimeCover& times) {
+  co_return (co_await ListUnconfirmedRanges(time_zone, times)).status();
+}
+
+Task<StatusOr<std::vector<HashRange>>> ZoneVerifier::ListUnconfirmedRanges(absl::TimeZone time_zone,
+                                                                           const TimeCover& times) {
   const Zone& zone = RefreshZone(time_zone);
+  if (time_zone != absl::UTCTimeZone() && !CanCoordinatorsVote(*topology_)) {
+    ShardZoneVotes& votes =
+        shard_votes_
+            .try_emplace(zone.name, runtime_, rpc_, topology_, zone.name, zone.local_offsets)
+            .first->second;
+    co_return co_await votes.ListUnconfirmedRanges(times);
+  }
   while (true) {
     Status status = CheckUndisputed(zone.name, zone.disputed_times, times);
-    if (status.ok() || !zone.HasPendingVote()) co_return status;
+    if (status.ok()) co_return std::vector<HashRange>();
+    if (!zone.HasPendingVote()) co_return status;
     co_await vote_finished_.Wait();
   }
 }
 
 Task<proto::ZoneOffsets> ZoneVerifier::FetchClusterOffsets(absl::TimeZone time_zone) {
+  co_return (co_await WaitForVotes(time_zone))->cluster_offsets;
+}
+
+Task<std::vector<TimeRange>> ZoneVerifier::FetchDisputedTimes(absl::TimeZone time_zone) {
+  co_return (co_await WaitForVotes(time_zone))->disputed_times;
+}
+
+Task<const ZoneVerifier::Zone*> ZoneVerifier::WaitForVotes(absl::TimeZone time_zone) {
   const Zone& zone = RefreshZone(time_zone);
   while (!zone.disputed_times.empty() && zone.HasPendingVote()) co_await vote_finished_.Wait();
-  co_return zone.cluster_offsets;
+  co_return &zone;
 }
 
 const ZoneVerifier::Zone& ZoneVerifier::RefreshZone(absl::TimeZone time_zone) {
@@ -90,14 +113,14 @@ Task<> ZoneVerifier::FetchVote(Zone& zone, proto::Process coordinator) {
   zone.votes.at(incarnation).is_pending = true;
   proto::ZoneOffsetsRequest request;
   request.set_time_zone(zone.name);
-  StatusOr<proto::ZoneOffsets> offsets =
-      co_await rpc_.Call(kZoneOffsetsMethod, {coordinator.rpc_address()}, request, kVoteTimeout);
+  StatusOr<proto::ZoneOffsets> offsets = co_await rpc_.Call(
+      kZoneOffsetsMethod, {coordinator.rpc_address()}, request, kZoneVoteTimeout);
   // A process of an older release cannot compare, which must not stop writes during an upgrade.
   if (absl::IsUnimplemented(offsets.status())) offsets = zone.local_offsets;
   vote_finished_.NotifyAll();
   const auto vote = zone.votes.find(incarnation);
   if (vote == zone.votes.end()) co_return;
-  vote->second = {.retry_time = runtime_.clock.GetTime() + kVoteRetryDelay};
+  vote->second = {.retry_time = runtime_.clock.GetTime() + kZoneVoteRetryDelay};
   if (!offsets.ok()) co_return;
   if (!ListDisputedTimes(zone.local_offsets, *offsets).empty()) {
     LogWarning("a coordinator has other tzdata than this node",

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/shard_zone_votes.h"
 #include "manifest/topology.h"
 #include "manifest/zone_offsets.h"
 #include "rpc/rpc_client.h"
@@ -23,7 +24,15 @@ class ZoneVerifier {
 
   // Fails unless this node has the cluster's offsets at times, which it resolved in time_zone.
   Task<Status> CheckLocalTimes(absl::TimeZone time_zone, const TimeCover& times);
+  // The same, but it also returns the hash ranges to which events with times must not be written.
+  Task<StatusOr<std::vector<HashRange>>> ListUnconfirmedRanges(absl::TimeZone time_zone,
+                                                               const TimeCover& times);
   Task<proto::ZoneOffsets> FetchClusterOffsets(absl::TimeZone time_zone);
+  const proto::ZoneOffsets& GetLocalOffsets(absl::TimeZone time_zone) {
+    return RefreshZone(time_zone).local_offsets;
+  }
+  // The times for which CheckLocalTimes fails.
+  Task<std::vector<TimeRange>> FetchDisputedTimes(absl::TimeZone time_zone);
 
  private:
   using Incarnation = std::pair<NodeId, LogIndex>;
@@ -45,6 +54,7 @@ class ZoneVerifier {
   };
 
   const Zone& RefreshZone(absl::TimeZone time_zone);
+  Task<const Zone*> WaitForVotes(absl::TimeZone time_zone);
   void RequestMissingVotes(Zone& zone);
   Task<> FetchVote(Zone& zone, proto::Process coordinator);
   static void CountVotes(Zone& zone);
@@ -53,6 +63,7 @@ class ZoneVerifier {
   RpcClient& rpc_;
   const SharedTopology& topology_;
   std::map<std::string, Zone> zones_;  // At most those of the tzdata package.
+  std::map<std::string, ShardZoneVotes> shard_votes_;
   Signal vote_finished_;
   TaskScope tasks_;
 };

@@ -7,6 +7,7 @@
 #include "manifest/registration.h"
 #include "manifest/topology_effects.h"
 #include "manifest/topology_rules.h"
+#include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
@@ -134,6 +135,21 @@ Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyComman
   }
   if (command.has_operation()) *record_->mutable_operation() = operation;
   return operation.id();
+}
+
+Decision<bool> RecordBuilder::AddUsedOffsets(const proto::UsedOffsetsChange& change) {
+  RETURN_IF_ERROR(state_.GetTopology()->CheckFeature(kUsedOffsetsFeature));
+  const proto::UsedOffsets& logged = state_.GetTopology()->GetMessage().used_offsets();
+  if (ContainsUsedOffsets(logged, change.added())) return false;
+  if (record_->has_topology() || record_->has_operation() || !record_->processes().empty()) {
+    return std::nullopt;
+  }
+  proto::UsedOffsets used = ApplyUsedOffsetsChange(logged, change);
+  if (ContainsUsedOffsets(logged, used)) return false;
+  used.set_version(index_);
+  if (!ReserveBytes(used.ByteSizeLong())) return std::nullopt;
+  *record_->mutable_topology()->mutable_used_offsets() = std::move(used);
+  return true;
 }
 
 void RecordBuilder::AddCutover(const proto::TopologyEffect& effect) {

@@ -51,6 +51,9 @@ class RecordBuilder {
   // do. A record takes one such command. If that changes the topology, the record has no
   // registration and no commit to a changed shard, so each rule sees the state that it applies to.
   Decision<uint64_t> AddTopologyCommand(const proto::TopologyCommand& command);
+  // The value is false if the topology has the change already. Otherwise it takes the place of a
+  // topology command.
+  Decision<bool> AddUsedOffsets(const proto::UsedOffsetsChange& change);
   // Raises shards to cutoff_us, but not above the topology's cutoff. It stops when the record has
   // enough entries to scan, and skips the shards that the record already changes.
   void AddExpiries(int64_t cutoff_us);

@@ -17,6 +17,9 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
   if (topology.has_retention()) *delta.mutable_retention() = topology.retention();
   *delta.mutable_drained_node_ids() = topology.drained_node_ids();
   if (topology.api_keys().version() > base_version) *delta.mutable_api_keys() = topology.api_keys();
+  if (topology.used_offsets().version() > base_version) {
+    *delta.mutable_used_offsets() = topology.used_offsets();
+  }
   for (const proto::Process& process : topology.processes()) {
     if (process.incarnation() > base_version) *delta.add_processes() = process;
   }
@@ -30,6 +33,9 @@ proto::Topology ApplyTopologyDelta(const proto::Topology& base, proto::Topology 
   proto::Topology topology = std::move(delta);
   if (!topology.has_api_keys() && base.has_api_keys())
     *topology.mutable_api_keys() = base.api_keys();
+  if (!topology.has_used_offsets() && base.has_used_offsets()) {
+    *topology.mutable_used_offsets() = base.used_offsets();
+  }
   const auto changed_processes = std::exchange(*topology.mutable_processes(), base.processes());
   for (const proto::Process& process : changed_processes) SetProcess(process, topology);
   const auto changed_shards = std::exchange(*topology.mutable_shards(), base.shards());

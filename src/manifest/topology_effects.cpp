@@ -83,6 +83,7 @@ Status ApplyTopologyEffect(const proto::TopologyEffect& effect, LogIndex record_
   }
   if (effect.has_settings()) *topology.mutable_settings() = effect.settings();
   if (effect.has_api_keys()) *topology.mutable_api_keys() = effect.api_keys();
+  if (effect.has_used_offsets()) *topology.mutable_used_offsets() = effect.used_offsets();
   if (effect.has_retention()) *topology.mutable_retention() = effect.retention();
   if (effect.drained_node_id() != 0) topology.add_drained_node_ids(effect.drained_node_id());
   EraseValue(*topology.mutable_drained_node_ids(), effect.undrained_node_id());

@@ -9,6 +9,7 @@
 #include "manifest/log_record.h"
 #include "manifest/registration.h"
 #include "manifest/retention.h"
+#include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
@@ -124,6 +125,9 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   // Any witness of a finalize counts: some node may already hold the new formats.
   topology_.set_cluster_version(std::max(topology_.cluster_version(), other.cluster_version()));
   if (other.has_api_keys()) MergeKeySets(other.api_keys(), *topology_.mutable_api_keys());
+  if (other.has_used_offsets()) {
+    MergeUsedOffsets(other.used_offsets(), *topology_.mutable_used_offsets());
+  }
   if (other.has_retention()) MergeRetention(other.retention(), *topology_.mutable_retention());
   return OkStatus();
 }
@@ -318,6 +322,7 @@ proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
   topology.set_version(GetFirstIndex(epoch));
   topology.clear_position();
   if (topology.has_api_keys()) topology.mutable_api_keys()->set_version(topology.version());
+  if (topology.has_used_offsets()) topology.mutable_used_offsets()->set_version(topology.version());
   for (proto::Process& process : *topology.mutable_processes()) {
     process.clear_incarnation();
     process.clear_registration_nonce();

@@ -46,7 +46,7 @@ DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state,
     : context_(context), state_(state), session_(session), peers_(peers), reconciler_(reconciler) {}
 
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
-                                          LogIndex& checked_version) {
+                                          LogIndex& checked_version, bool is_live) {
   const size_t max_job_count = checked_version == 0 ? kMaxJobs : kMaxJobsForRecheck;
   const TimePoint slot_deadline = context_.GetTime() + kJobSlotTimeout;
   while (true) {
@@ -54,7 +54,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                         co_await WaitForCandidates(*batch, checked_version));
     const LogIndex version = state_.GetVersion();
     const bool is_backfill = IsBackfill(*batch, candidates, session_.GetClusterTimeUs());
-    JobQueue& queue = is_backfill ? backfill_jobs_ : live_jobs_;
+    JobQueue& queue = !is_backfill ? live_jobs_ : is_live ? partly_late_jobs_ : backfill_jobs_;
     std::vector<VisiblePart>& parts = candidates.parts;
     if (!is_backfill) CheckCachedParts(*batch, parts);
     if (!parts.empty() && queue.job_count >= max_job_count) {

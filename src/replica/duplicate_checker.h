@@ -16,15 +16,17 @@ class DuplicateChecker {
 
   // Waits for the disk and for missing parts, so it runs outside the commit chain. If either wait
   // stalls, it marks the replica as degraded, so that another one becomes the writer. After an
-  // error, a worker may still be changing batch.
-  Task<Status> CheckBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version);
+  // error, a worker may still be changing batch. is_live is as in proto::WriteRequest.
+  Task<Status> CheckBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
+                          bool is_live = false);
 
   // Checks against what has committed since. Returns false if that would have to wait.
   bool RecheckBatch(RowBatch& batch, LogIndex& checked_version);
 
-  // The size of the batches in the backfill queue, which has its own limit.
+  // The size of the batches in the backfill lane's queues, which have their own limits.
   size_t GetBackfillByteCount() const {
-    return backfill_jobs_.waiting_byte_count + backfill_jobs_.running_byte_count;
+    return backfill_jobs_.waiting_byte_count + backfill_jobs_.running_byte_count +
+           partly_late_jobs_.waiting_byte_count + partly_late_jobs_.running_byte_count;
   }
 
  private:
@@ -59,6 +61,8 @@ class DuplicateChecker {
   // Checks of a few late events, and checks that may read the disk for much of their batch.
   JobQueue live_jobs_{Lane::kDuplicateCheck};
   JobQueue backfill_jobs_{Lane::kBackfill};
+  // Live batches that are as costly as a backfill. They neither wait for one nor delay live_jobs_.
+  JobQueue partly_late_jobs_{Lane::kBackfill};
   TaskScope tasks_;
 };
 

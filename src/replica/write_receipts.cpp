@@ -4,13 +4,9 @@
 #include <iterator>
 #include <utility>
 
+#include "manifest/holder_digest.h"
+
 namespace waybill {
-namespace {
-
-// A gateway starts no attempt later than about 6 s after the first, and each has a timeout of 5 s.
-constexpr Duration kReceiptLifetime = 15s;
-
-}  // namespace
 
 void WriteReceipts::AddPart(PartId id, std::vector<Receipt> receipts) {
   if (receipts.empty() || std::ranges::count(pending_parts_, id, &PartReceipts::id) > 0) return;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "event/expiry.h"
+#include "manifest/holder_digest.h"
 #include "manifest/retention.h"
 
 namespace waybill {
@@ -50,6 +51,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
     writer = peers_.ChooseWriter();
   }
   bool was_forwarded = false;
+  bool has_lost_reply = false;
   // A gateway takes an unchanged refusal as proof that no row was stored.
   const auto annotate_error = [&was_forwarded](const Status& error) {
     return was_forwarded && absl::IsResourceExhausted(error)
@@ -66,11 +68,13 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
                           state_.GetShardId());
     }
     request.set_hop_count(request.hop_count() + 1);
+    const std::string address(peers_.GetRecipient(*peer).address);
     auto response = co_await context_.rpc.Call(kWriteMethod, peers_.GetRecipient(*peer), request,
                                                kForwardTimeout);
     writer = peers_.ChooseWriter();
     if (response.ok() || writer != context_.node_id) co_return response;
     was_forwarded = true;
+    has_lost_reply = !context_.rpc.IsReachable(address);
   }
   CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
   const size_t byte_count = request.rows().size();
@@ -92,6 +96,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   admitted_bytes_ -= byte_count;
   large_request_bytes_ -= large_byte_count;
   if (!response.ok()) co_return annotate_error(response.status());
+  response->set_was_repeated(has_lost_reply);
   co_return response;
 }
 
@@ -142,7 +147,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   std::optional<TimePoint> deadline;
   StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
   while (IsWouldBlock(inserted_count.status())) {
-    CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version));
+    CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version, request.is_live()));
     // Counted from here, so that a long first check is not wasted.
     if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
     inserted_count = batch->GetRows().empty()
@@ -173,6 +178,10 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
   response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
   response.set_earlier_inserted_count(earlier_count);
+  if (const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
+      shard != nullptr && response.inserted_count() == 0) {
+    response.set_holder_digest(ComputeHolderDigest(*context_.topology, *shard));
+  }
   response.set_version(state_.GetVersion());
   if (context_.topology->HasFeature(kTokenHistoryFeature)) {
     response.set_history_id(

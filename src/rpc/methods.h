@@ -48,6 +48,8 @@ inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionRes
 inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossResponse> kAcceptLossMethod{445};
 inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
 inline constexpr Method<proto::ZoneOffsetsRequest, proto::ZoneOffsets> kZoneOffsetsMethod{427};
+inline constexpr Method<proto::AddUsedOffsetsRequest, proto::AddUsedOffsetsResponse>
+    kAddUsedOffsetsMethod{428};
 inline constexpr Method<proto::StandbyHeartbeatRequest, proto::StandbyHeartbeatResponse>
     kStandbyHeartbeatMethod{430};
 inline constexpr Method<proto::ControlHostRequest, proto::ControlHostReport> kControlHostMethod{

@@ -1,5 +1,6 @@
 """Hosts with different tzdata resolve a local time alike, or refuse it."""
 
+import concurrent.futures
 import json
 import os
 import shutil
@@ -7,7 +8,9 @@ import unittest.mock
 
 import pytest
 
-from harness import upgrades
+from harness import disk_faults, upgrades
+from harness.api import retry_request
+from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id
 from harness.waiting import wait_until
@@ -15,6 +18,7 @@ from harness.waiting import wait_until
 ZONE = "Europe/Berlin"
 WINTER_TIME = "2026-01-15T00:30:00"
 SUMMER_TIME = "2026-07-15T00:30:00"
+FUTURE_SUMMER_TIME = "2099-07-15T00:30:00"
 
 
 @pytest.fixture
@@ -112,12 +116,89 @@ def test_new_rules_apply_with_a_majority_of_the_coordinators(cluster, update_tzd
     update_tzdata(second)
     cluster.run_command("local", "stop", third)
     wait_until(
-        lambda: post_local_time(updated_api, SUMMER_TIME).status_code == 200, "the new rules"
+        lambda: post_local_time(updated_api, FUTURE_SUMMER_TIME).status_code == 200, "the new rules"
     )
+    assert "tzdata update" in post_local_time(updated_api, SUMMER_TIME).body.decode()
     wait_until(
         lambda: b"tzdata" in post_local_time(api, SUMMER_TIME).body, "the old rules' refusal"
     )
     api.save_events([make_event("a") | {"event_time": WINTER_TIME}], timezone=ZONE)
+
+
+def save_local_times(api):
+    for time in WINTER_TIME, SUMMER_TIME, FUTURE_SUMMER_TIME:
+        assert post_local_time(api, time).parse_json()["inserted"] == 1
+
+
+def assert_resends_store_nothing(api):
+    """For the events of save_local_times, once ZONE has no summer time."""
+
+    def post_event(time, **parameters):
+        event = make_event("a") | {"event_time": time}
+        return retry_request(lambda: api.post_events([event], timezone=ZONE, **parameters))
+
+    for time in SUMMER_TIME, FUTURE_SUMMER_TIME:
+        assert "tzdata update" in post_event(time).parse_error(400)["message"]
+        [rejection] = post_event(time, on_invalid="report").parse_json()["rejected"]
+        assert rejection["field"] == "event_time"
+        post_event(f"{time}+02:00").parse_json()
+    post_event(WINTER_TIME).parse_json()
+    assert api.count_events() == 3
+    for time in f"{SUMMER_TIME}+01:00", "2099-07-15T02:30:00":
+        post_event(time).parse_json()
+    assert api.count_events() == 5
+
+
+@pytest.fixture
+def updated_environment(tmp_path):
+    """Has rules in which ZONE has no summer time."""
+    zone_path = tmp_path / "zoneinfo" / ZONE
+    zone_path.parent.mkdir(parents=True)
+    shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
+    return {"TZDIR": str(tmp_path / "zoneinfo")}
+
+
+@pytest.mark.parametrize("should_lose_etcd", [False, True])
+def test_local_time_is_stored_once_across_a_tzdata_update(
+    new_cluster, updated_environment, should_lose_etcd
+):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    save_local_times(cluster.get_api("node-1"))
+    cluster.run_command("local", "down")
+    if should_lose_etcd:
+        for name in cluster.list_processes("etcd"):
+            disk_faults.wipe_directory(cluster.get_data_directory(name))
+    with unittest.mock.patch.dict(os.environ, updated_environment):
+        cluster.start_processes(*cluster.list_processes())
+    if should_lose_etcd:
+        cluster.run_command("recover")
+    cluster.wait_until_healthy()
+    assert_resends_store_nothing(cluster.get_api("node-0"))
+
+
+def test_restored_local_time_is_stored_once(new_cluster, updated_environment, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    save_local_times(new_cluster.get_api())
+    new_cluster.run_command("backup", tmp_path / "backups", "--wait")
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 1, environment=updated_environment)
+        target.run_command("restore", tmp_path / "backups", "--wait")
+        assert_resends_store_nothing(target.get_api())
+
+
+def test_concurrent_batches_each_record_their_local_times(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+
+    def save_year(year):
+        times = [f"{year}-{month:02}-15T12:00:00" for month in range(1, 13)]
+        api.save_events([make_event("a") | {"event_time": time} for time in times], timezone=ZONE)
+
+    years = range(2050, 2250)  # They need more periods than the record keeps.
+    with concurrent.futures.ThreadPoolExecutor(32) as executor:
+        list(executor.map(save_year, years))
+    assert api.count_events() == 12 * len(years)
 
 
 def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
@@ -149,6 +230,24 @@ def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
         return json.loads(api.post_events(events, timezone=ZONE).body).get("inserted")
 
     wait_until(insert_new_events, "a write of local times to the other shard")
+
+
+def test_local_times_are_saved_while_half_of_the_voting_nodes_are_down(new_cluster):
+    cluster = new_cluster
+    upgrades.start_release_1_cluster(cluster, "--shards", 2)
+    stopped_names, name = cluster.list_replica_nodes(0), cluster.list_replica_nodes(1)[0]
+    upgrades.restart_processes(cluster, BINARY_PATH, name)
+    cluster.kill_processes(*stopped_names)
+    api = cluster.get_api(name)
+    events = [make_event(f"S{index}") | {"event_time": SUMMER_TIME} for index in range(40)]
+
+    def post_events():
+        return json.loads(api.post_events(events, timezone=ZONE).body)
+
+    wait_until(lambda: 0 < len(post_events().get("unsaved", [])) < 40, "a write to the other shard")
+    cluster.start_processes(*stopped_names)
+    api.save_events(events, timezone=ZONE)
+    assert api.count_events() == len(events)
 
 
 def test_utc_needs_no_zone_file(new_cluster, tmp_path):

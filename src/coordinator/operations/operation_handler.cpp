@@ -66,6 +66,7 @@ void OperationHandler::AddMethods(RpcServer& server) {
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
   add_method(kFinalizeUpgradeMethod, &OperationHandler::FinalizeUpgrade);
   add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
+  add_method(kAddUsedOffsetsMethod, &OperationHandler::AddUsedOffsets);
   add_method(kUpdateRetentionMethod, &OperationHandler::UpdateRetention);
   add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
 }
@@ -149,6 +150,14 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
   const std::vector<std::string> names = co_await WaitForPropagation(
       response.keys().version(), request.has_change() ? kKeyPropagationTimeout : 0s);
   response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
+  co_return response;
+}
+
+Task<StatusOr<proto::AddUsedOffsetsResponse>> OperationHandler::AddUsedOffsets(
+    const proto::AddUsedOffsetsRequest& request) {
+  CO_RETURN_IF_ERROR(co_await topology_changer_.AddUsedOffsets(request.change()));
+  proto::AddUsedOffsetsResponse response;
+  response.set_topology_version(state_.GetTopology()->GetVersion());
   co_return response;
 }
 

@@ -36,6 +36,8 @@ class OperationHandler {
   Task<StatusOr<proto::UpdateSettingsResponse>> UpdateSettings(
       const proto::UpdateSettingsRequest& request);
   Task<StatusOr<proto::UpdateKeysResponse>> UpdateKeys(const proto::UpdateKeysRequest& request);
+  Task<StatusOr<proto::AddUsedOffsetsResponse>> AddUsedOffsets(
+      const proto::AddUsedOffsetsRequest& request);
   Task<StatusOr<proto::FinalizeUpgradeResponse>> FinalizeUpgrade(
       const proto::FinalizeUpgradeRequest& request);
   // Returns the names of the nodes that have not reported topology_version within timeout.

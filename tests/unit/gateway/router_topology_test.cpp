@@ -6,6 +6,7 @@
 #include <set>
 
 #include "gateway/router.h"
+#include "manifest/holder_digest.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
 #include "support/event_count.h"
@@ -90,6 +91,8 @@ class FakeNode {
       }
     }
     response.set_writer_node_id(node_id_);
+    response.set_holder_digest(
+        ComputeHolderDigest(*topology, GetShardForHash(*topology, request.hash_range().first())));
   }
 
   std::string FindRow(std::string_view shipment_id) const {
@@ -149,6 +152,7 @@ class RouterTopologyTest : public testing::Test {
       nodes_.emplace_back(world_.AddProcess(fmt::format("node{}", id)), id, rows_);
       proto::Process& process = *message_.add_processes();
       process.set_id(id);
+      process.set_max_cluster_version(kMaxClusterVersion);
       process.set_rpc_address(fmt::format("node{}:1", id));
     }
     ReplaceShards({{}});
@@ -255,6 +259,53 @@ TEST_F(RouterTopologyTest, WriteReachesBothSuccessorsConcurrentlyAfterOneRefusal
   EXPECT_EQ(rows_, CollectRows(MakeRows(100)));
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(3, 0, 0, 0, 0, 0));
   EXPECT_EQ(topology_request_count_, 1);
+}
+
+// To the router, the stored rows may be those of its own first attempt.
+class UncertainCountTest : public RouterTopologyTest {
+ protected:
+  UncertainCountTest() { ExpectInserted(MakeRows(100)); }
+
+  void DelayFirstFailure() { nodes_[0].delay = 2s; }
+
+  void ExpectDuplicateCount(size_t expected_count) {
+    const WriteResult result = world_.RunTask(router_.WriteRows(MakeRows(100)));
+    EXPECT_EQ(result.duplicate_count, expected_count);
+    EXPECT_EQ(result.unsaved_indexes.size(), 100 - expected_count);
+    EXPECT_EQ(IsRetryable(result.error), expected_count < 100);
+  }
+};
+
+TEST_F(UncertainCountTest, SameHoldersConfirmDuplicates) {
+  nodes_[0].Crash();
+  SplitShard();
+  ExpectDuplicateCount(100);
+}
+
+TEST_F(UncertainCountTest, MovedShardClaimsNoDuplicateOfARepeatedWrite) {
+  DelayFirstFailure();
+  ReplaceShards({{.node_ids = {4, 5, 6}}});
+  ExpectDuplicateCount(0);
+  ExpectDuplicateCount(100);
+}
+
+TEST_F(UncertainCountTest, PromptRefusalByAMovedShardLeavesNoDoubt) {
+  ReplaceShards({{.node_ids = {4, 5, 6}}});
+  ExpectDuplicateCount(100);
+}
+
+TEST_F(UncertainCountTest, RestartedHolderClaimsNoDuplicateOfARepeatedWrite) {
+  nodes_[0].Crash();
+  message_.mutable_processes(1)->set_incarnation(7);
+  UpdateNodes();
+  ExpectDuplicateCount(0);
+}
+
+TEST_F(UncertainCountTest, FailedHalfOfASplitLeavesTheOtherUnconfirmed) {
+  nodes_[0].Crash();
+  SplitShard();
+  for (FakeNode& node : nodes_) node.failing_range = kUpperHalf;
+  ExpectDuplicateCount(0);
 }
 
 TEST_F(RouterTopologyTest, SuccessorWithoutRowsGetsNoWrite) {

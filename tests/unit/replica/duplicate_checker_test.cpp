@@ -71,10 +71,10 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     job_lanes_.clear();
   }
 
-  Check& StartCheck(int first_number, int row_count) {
+  Check& StartCheck(int first_number, int row_count, bool is_live = false) {
     Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count, start_us_));
-    tasks_.Spawn(
-        World::StoreResult(checker_.CheckBatch(check.batch, check.checked_version), check.result));
+    tasks_.Spawn(World::StoreResult(
+        checker_.CheckBatch(check.batch, check.checked_version, is_live), check.result));
     world_.RunFor(5ms);
     return check;
   }
@@ -146,6 +146,14 @@ TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
     EXPECT_THAT(checks_[index].batch->GetRows(), IsEmpty());
   }
   EXPECT_EQ(checker_.GetBackfillByteCount(), 0);
+}
+
+TEST_F(DuplicateCheckerTest, BackfillDoesNotRefuseALiveBatchWithManyLateRows) {
+  for (int count = 0; count < 10; ++count) StartCheck(0, 103);
+  const Check& live_check = StartCheck(0, 103, /*is_live=*/true);
+  EXPECT_THAT(job_lanes_, SizeIs(3));
+  ReleaseBackfillJobs();
+  EXPECT_EQ(live_check.result, OkStatus());
 }
 
 class RecentDuplicateCheckerTest : public DuplicateCheckerTest {
