@@ -20,4 +20,5 @@ Found by an independent model tester.
 - **Still open.** Cluster versions 1 and 2 have left no record, and the proof above shows that the rows cannot replace
   it. Nor has a backup whose descriptor is lost. Assuming that every zone was in use would refuse times that were never sent.
 - **Tests.** `test_local_time_is_stored_once_across_a_tzdata_update`, `test_restored_local_time_is_stored_once`,
+  `test_concurrent_batches_each_record_their_local_times`,
   `UsedOffsetsTest`. Expected to fail: `test_local_time_of_an_older_version_is_stored_once_across_a_tzdata_update`.
