@@ -151,13 +151,21 @@ bool IsRemovable(const ClusterView& view, const ShardView& shard, const NodeSet&
          view.nodes.KeepsRackSpread(nodes, node_id, successor_id, shard.ListAssignedNodes());
 }
 
+// Whether replica holds the manifest or can fetch the rest, even if it is leaving.
+bool CanHoldManifest(const ClusterView& view, const ReplicaView& replica) {
+  return replica.IsCaughtUp() && (!view.nodes[replica.GetNodeId()].is_disk_full ||
+                                  replica.report->missing_part_count() == 0);
+}
+
 // Whether a rollback would leave the shard worse off than completing the move.
 bool IsTargetBetter(const ClusterView& view, const ShardView& shard, const ReplicaView& source,
                     const ReplicaView& target) {
   const NodeSet nodes = ReplaceNode(ReplaceNode(ListStayingNodes(shard), 0, source.GetNodeId()), 0,
                                     target.GetNodeId());
   return target.IsCaughtUp() && IsRemovable(view, shard, nodes, source.GetNodeId()) &&
-         (!source.IsCaughtUp() || !IsRemovable(view, shard, nodes, target.GetNodeId()));
+         (!source.IsCaughtUp() ||
+          (CanHoldManifest(view, target) && !CanHoldManifest(view, source)) ||
+          !IsRemovable(view, shard, nodes, target.GetNodeId()));
 }
 
 // Whether the rollback of a move from a lost node would wait for that node, or for another lost
@@ -197,6 +205,12 @@ bool IsMoveFeasible(const ClusterView& view, const proto::OperationStep& step) {
     if (target == nullptr && !node.HasSpaceFor(shard.totals.byte_count)) return false;
     if ((target == nullptr || target->IsSeeding()) &&
         (!node.AcceptsReplicas() || node.is_disk_full)) {
+      return false;
+    }
+    // A promoted target that has filled up is given up, unless the source is no better.
+    const ReplicaView* source = shard.FindReplica(source_id);
+    if (target != nullptr && target->IsCaughtUp() && !CanHoldManifest(view, *target) &&
+        (source == nullptr || CanHoldManifest(view, *source))) {
       return false;
     }
   }

@@ -443,5 +443,40 @@ TEST(SchedulerTest, FinishesRandomOperationsUnderFaults) {
   }
 }
 
+// Operation 1 moves a replica from node 1 to node 4, and has promoted the target.
+class PromotedMoveTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    model_.down_ids = {2};
+    ASSERT_TRUE(
+        model_.SubmitOperation(MakeSpec(proto::OPERATION_KIND_REPLACE_NODE, {}, 1, 4)).ok());
+    model_.RunUntilIdle();
+    ASSERT_EQ(model_.CountReplicas(proto::REPLICA_STATE_ACTIVE), 4);
+    model_.down_ids.clear();
+  }
+
+  void FillDisk(NodeId node_id) {
+    model_.disks[node_id].set_is_full(true);
+    model_.incomplete_ids.insert(node_id);
+  }
+
+  OperationModel model_{1, 3, 1};
+};
+
+TEST_F(PromotedMoveTest, CancellationCompletesAMoveFromAFullDisk) {
+  FillDisk(1);
+  model_.CancelOperation(1);
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_CANCELLED);
+  EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(2, 3, 4));
+}
+
+TEST_F(PromotedMoveTest, UndoesAMoveWhoseTargetFillsUp) {
+  FillDisk(4);
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_FAILED);
+  EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(1, 2, 3));
+}
+
 }  // namespace
 }  // namespace waybill
