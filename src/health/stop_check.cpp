@@ -73,6 +73,8 @@ std::string DescribeState(HealthState state) {
 std::string FindReplicaDefect(const ReplicaHealth& replica) {
   if (replica.state != HealthState::kReady) return DescribeState(replica.state);
   if (replica.report->missing_part_count() > 0) return "lacks parts";
+  // Each merge needs both remaining replicas, and a full merge backlog stops the writes.
+  if (replica.report->has_stalled_merge()) return "has a stalled merge";
   return replica.CanHoldNewParts() ? "" : "has a full disk";
 }
 

@@ -138,6 +138,13 @@ TEST_F(ClusterHealthTest, StopsANodeOnlyBesideTwoCompleteReplicas) {
   EXPECT_THAT(ListObstacles({.names = {"node-3"}}), IsEmpty());
 }
 
+TEST_F(ClusterHealthTest, StopDoesNotCountOnAReplicaWithAStalledMerge) {
+  GetNode(2).mutable_reports(0)->set_has_stalled_merge(true);
+  EXPECT_THAT(ListObstacles({.names = {"node-1"}}),
+              ElementsAre(HasSubstr("node-2 has a stalled merge")));
+  EXPECT_THAT(ListObstacles({.names = {"node-2"}}), IsEmpty());
+}
+
 TEST_F(ClusterHealthTest, ControlHostIncludesItsEtcdMemberEvenIfItIsUnnamed) {
   status_.mutable_etcd_members(0)->set_is_up(false);
   for (const bool has_names : {true, false}) {
