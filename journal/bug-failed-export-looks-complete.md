@@ -23,3 +23,8 @@ Found by an independent model tester.
   where the proxy speaks HTTP/1.1 to the node (`test_export_that_breaks_at_a_line_end_shows_over_http_1_0`, expected to fail).
 - **Third tester.** A second node restart during a long scan without a match ended the command at once. Such a scan now
   restarts the timeout, at most five times for one line (`RepeatsALongScanWithoutAMatchABoundedNumberOfTimes`).
+- **Empty bodies.** A fourth tester's proxy passed on a header without a body, which is also an older release's empty
+  export. The node now echoes `Waybill-Progress`, which makes the end byte required, and an empty body needs NDJSON's
+  `Content-Type` (`test_export_resumes_after_a_proxy_has_passed_on_only_the_header`, `test_export_refuses_an_empty_response_of_a_proxy`).
+- **Stalled pages.** The tabs that a node sends every 5 s during one slow page counted as a scan, so the command outlasted
+  its timeout several times over. A lone tab after such a silence now counts toward the timeout (`FailsWhenOnePageOutlastsTheTimeout`).

@@ -24,3 +24,7 @@ Found by an independent model tester.
   fault (simulator seed 175). Counts beside an older release, and those of a restore, which repeats its rows itself, stay inexact.
 - **Test.** `WriteCountTest`, `RepeatedWriteCountTest`, `UncertainCountTest`,
   `test_new_events_are_not_duplicates_after_their_shard_has_moved`.
+- **Proxies.** The manual's HAProxy repeated a write whose reply was lost, so its client saw only duplicates. It now repeats
+  no batch that it has sent (`test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops`). nginx has no health checks, and
+  needs the repetition to hide restarts. Exact counts there need an id from the client that the receipts keep, which was not
+  built (`test_write_that_nginx_repeats_counts_as_inserted`, expected to fail).

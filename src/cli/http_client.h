@@ -28,6 +28,8 @@ struct HttpRequest {
   // error that it returns ends the call. Once it has been called the request is not retried, so a
   // broken or stalled stream fails the call with a retryable error.
   std::function<Status(std::string_view)> on_body;
+  // Called with the name and the value of each header field of a 200 response.
+  std::function<void(std::string_view, std::string_view)> on_header;
   // Called with the result of each attempt.
   std::function<void(const StatusOr<HttpResponse>&)> on_attempt;
   bool accepts_progress = false;  // As in ServerRequest.
@@ -72,6 +74,8 @@ class HttpClient {
 
   // Fails if an endpoint is neither a loopback address nor reached through TLS.
   Status CheckKeyTransport() const;
+
+  Duration GetAttemptTimeout() const { return options_.attempt_timeout; }
 
   // Retries on the next endpoint after a connection error, a timeout, a 408, 429, 502, 503 or 504,
   // so request must be idempotent. Returns the response of the last attempt, whatever its status

@@ -77,7 +77,10 @@ class HttpConnection::ResponseParser : public http::basic_parser<false> {
     return on_body_impl(bytes, error);
   }
   void on_request_impl(http::verb, string_view, string_view, int, error_code&) override {}
-  void on_field_impl(http::field, string_view, string_view, error_code&) override {}
+  void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
+    if (response.status_code != 200 || !request_.on_header) return;
+    request_.on_header({name.data(), name.size()}, {value.data(), value.size()});
+  }
   void on_header_impl(error_code&) override {}
   void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
   void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}

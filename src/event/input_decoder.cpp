@@ -58,10 +58,14 @@ bool InputDecoder::IsPlainText(std::string_view bytes) {
   return FindSignature(bytes).prefix.empty();
 }
 
+ContentEncoding InputDecoder::DetectEncoding(std::string_view first_bytes) {
+  return FindSignature(first_bytes).encoding;
+}
+
 StatusOr<bool> InputDecoder::DecodeChunk(std::string_view& input, bool is_last, std::string& text) {
   if (!encoding_) {
     if (input.size() < kSignatureSize && !is_last) return false;
-    encoding_ = FindSignature(input).encoding;
+    encoding_ = DetectEncoding(input);
   }
   if (encoding_ != ContentEncoding::kIdentity && !decompressor_) {
     decompressor_ = Decompressor::Create(*encoding_, max_window_size_);

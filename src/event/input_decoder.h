@@ -24,6 +24,7 @@ class InputDecoder {
 
   // Whether bytes, as a whole uncompressed input, need no conversion.
   static bool IsPlainText(std::string_view bytes);
+  static ContentEncoding DetectEncoding(std::string_view first_bytes);
 
   // Consumes a prefix of input, and appends to text, also before an error. is_last says that no
   // bytes follow input. Returns false if it can do nothing until input is longer.

@@ -6,9 +6,6 @@
 namespace waybill {
 namespace {
 
-// Half of the commands' default attempt timeout. A page that fails sooner gets an error response.
-constexpr Duration kMaxSilenceDuration = 5s;
-
 // Renders the rows that follow start, if it is set, as NDJSON.
 StatusOr<std::string> RenderLines(std::string_view row_bytes,
                                   const std::optional<ExportPosition>& start) {
@@ -114,7 +111,11 @@ EndpointResult ExportEvents(EndpointCall& call) {
   do {
     CO_RETURN_IF_ERROR(co_await stream->FetchPage());
   } while (needs_first_line && stream->IsPageSkippable());
-  co_return ServerResponse{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
+  ServerResponse response{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
+  // It announces the end byte, in case the body breaks off before its first byte.
+  if (call.request.accepts_progress)
+    response.extra_headers = fmt::format("{}: 1\r\n", kProgressHeaderName);
+  co_return response;
 }
 
 }  // namespace waybill

@@ -28,6 +28,9 @@ inline constexpr std::string_view kCommandUserAgent = "waybill";
 inline constexpr std::string_view kProgressHeaderName = "Waybill-Progress";
 inline constexpr char kProgressByte = '\t';  // The JSON that a node writes has neither.
 inline constexpr char kEndByte = '\r';
+// The interval of kProgressByte during one slow page: half of the commands' default attempt
+// timeout. A page that fails sooner gets an error response.
+inline constexpr std::chrono::seconds kMaxSilenceDuration{5};
 
 // A connection reuses one, so that its strings are allocated once. A missing header is empty, and
 // the values of a repeated header are joined by commas.

@@ -9,6 +9,7 @@ import pytest
 from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
 from harness.mock_server import format_response, serve_responses
+from harness.relay import relay_connections
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 UNAVAILABLE_RESPONSE = format_response(
@@ -69,6 +70,39 @@ def test_export_fails_if_it_makes_no_progress():
         result = run_waybill("export", "--endpoint", url, "--timeout=0.3", expected_exit_code=1)
     assert result.stdout == ""
     assert "the export failed after 0 events" in result.stderr
+
+
+def test_export_refuses_an_empty_response_of_a_proxy():
+    with serve_responses(lambda _target, _body: format_response("")) as url:
+        result = run_waybill("export", "--endpoint", url, "--timeout=0.3", expected_exit_code=1)
+    assert "its body is incomplete" in result.stderr
+
+
+def test_export_accepts_the_empty_result_of_an_older_release():
+    response = b"HTTP/1.1 200 OK\r\nContent-Type: application/x-ndjson\r\nContent-Length: 0\r\n\r\n"
+    with serve_responses(lambda _target, _body: response) as url:
+        assert run_waybill("export", "--endpoint", url).stdout == ""
+
+
+def test_export_resumes_after_a_proxy_has_passed_on_only_the_header(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    events = make_batch(1)
+    api.save_events(events)
+
+    def remove_body(offset, data):
+        return b"" if offset else data.partition(b"\r\n\r\n")[0] + b"\r\n\r\n0\r\n\r\n"
+
+    with relay_connections(api.url, transform_reply=remove_body) as url:
+        result = run_waybill("export", "--consistency=strong", "--endpoint", url)
+    assert events[0]["shipment_id"] in result.stdout
+
+
+def test_query_refuses_fields_that_its_groups_lack(shared_cluster):
+    arguments = "query", "--group-by=status", "--csv", "--fields"
+    result = shared_cluster.run_command(*arguments, "status,sum:weight_kg", expected_exit_code=1)
+    assert 'no column "sum:weight_kg"' in result.stderr
+    assert shared_cluster.run_command(*arguments, "count,Status").stdout.startswith("count,Status")
 
 
 def test_export_reports_a_full_output_device():

@@ -24,7 +24,7 @@ def format_error_page(status_code):
 @pytest.mark.parametrize("arguments", [["ingest", "-"], ["get", "s"], ["query"], ["export"]])
 def test_commands_retry_the_errors_of_a_proxy(arguments):
     responses = [*map(format_error_page, (408, 502, 503)), format_response("<html>", 504)]
-    responses.append(format_response("") if arguments == ["export"] else SUCCESS_RESPONSE)
+    responses.append(format_response("\t\r") if arguments == ["export"] else SUCCESS_RESPONSE)
     with serve_responses(lambda _target, _body: responses.pop(0)) as url:
         run_waybill(*arguments, "--endpoint", url, input_text=encode_ndjson(make_batch(1)))
     assert responses == []

@@ -211,6 +211,21 @@ def test_command_saves_the_events_before_a_truncation(shared_cluster, api, tmp_p
     assert api.get_timeline(events[0]["shipment_id"])["events"] == events
 
 
+@pytest.mark.parametrize(("encoding", "checksum_offset"), [("gzip", -8), ("zstd", -4)])
+def test_command_saves_nothing_of_a_file_that_fails_its_checksum(
+    shared_cluster, api, tmp_path, encoding, checksum_offset
+):
+    events = make_timeline(5000)
+    data = bytearray(compress_bytes(encode_ndjson(events).encode(), encoding))
+    data[checksum_offset] ^= 1
+    path = tmp_path / "events"
+    path.write_bytes(data)
+    result = shared_cluster.run_command("ingest", path, "--json", expected_exit_code=1)
+    assert f"invalid {encoding} data" in result.stderr
+    assert json.loads(result.stdout)["saved_before"] == {"file": str(path), "line": 1}
+    assert api.get_timeline(events[0]["shipment_id"])["events"] == []
+
+
 def test_command_reads_a_closed_standard_input_as_empty(api, tmp_path):
     command_line = ["sh", "-c", 'exec "$0" ingest - --endpoint "$1" <&-', BINARY_PATH, api.url]
     with start_command(tmp_path / "ingest", command_line) as command:

@@ -1,17 +1,22 @@
 """Open bugs in the input formats, access control and the write path. The README lists them."""
 
 import contextlib
+import gzip
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
 import unittest.mock
 
+import pytest
+
 from harness.api import Api, build_timeline_path, retry_request
-from harness.commands import run_waybill
+from harness.commands import BINARY_PATH, run_waybill
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
+from harness.manual import read_code_blocks
 from harness.network import start_isolated_cluster
 from harness.proxies import start_proxy
 from harness.relay import relay_connections
@@ -90,6 +95,42 @@ def test_release_2_node_counts_a_repeated_write_as_inserted(tmp_path):
         ):
             counts = json.loads(api.post_events([make_event("b")]).body)
     assert counts.get("duplicates", 0) == 0, counts
+
+
+@mark_known_issue("the checksum follows the events, and a truncated file has none")
+@pytest.mark.parametrize("source", ["pipe", "truncated_file"])
+def test_unverifiable_compressed_input_stores_no_altered_event(new_cluster, tmp_path, source):
+    new_cluster.bring_up("--shards", 1)
+    api, text = new_cluster.get_api(), json.dumps(make_event("a") | {"city": "Bonn"}) + "\n"
+    data = gzip.compress(text.encode() * 20_000, compresslevel=0).replace(b"Bonn", b"Conn", 1)
+    path = tmp_path / "events.gz"
+    path.write_bytes(data[:-8])
+    arguments = [BINARY_PATH, "ingest", "-" if source == "pipe" else path, "--endpoint", api.url]
+    subprocess.run(arguments, input=data, timeout=60)
+    assert "Conn" not in [event["city"] for event in api.export_events()]
+
+
+@mark_known_issue("a pipe's events are sent before its later rows arrive")
+def test_grouped_digits_from_a_pipe_are_not_stored_as_a_fraction(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    text = 'shipment_id,event_time,weight_kg\na,1772716680000,1.250\nb,1772716680000,"12,5"\n'
+    new_cluster.run_command("ingest", "-", "--batch-size=1", input_text=text, expected_exit_code=1)
+    assert 1.25 not in [event["weight_kg"] for event in new_cluster.get_api().export_events()]
+
+
+@mark_known_issue("a node cannot tell a proxy's repetition from a client's resend")
+def test_write_that_nginx_repeats_counts_as_inserted(new_cluster, tmp_path, base_port):
+    new_cluster.bring_up("--shards", 1)
+    with relay_connections(new_cluster.get_api().url, transform_reply=lambda *_: b"") as url:
+        recipe = re.sub(r".*ssl_.*", "", read_code_blocks("load-balancers.md", "nginx"))
+        recipe = re.sub(r"10\.0\.\d\.2:7400", url.removeprefix("http://"), recipe)
+        recipe = recipe.replace("443 ssl", f"127.0.0.1:{base_port}").replace("https:", "http:")
+        recipe = recipe.replace("location /", "location /readyz { return 200; } location /")
+        with start_proxy("nginx", tmp_path, recipe):
+            api = Api(f"http://127.0.0.1:{base_port}")
+            wait_until(api.is_ready, "nginx")
+            response = api.post_events([make_event("a")])
+    assert b'"duplicates":1' not in response.body
 
 
 @mark_known_issue("release 1 reads the marker as an ordinary column")

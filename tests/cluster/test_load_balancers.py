@@ -100,7 +100,11 @@ def test_restarts_behind_the_recipe_fail_no_request(new_cluster, base_port, prog
         assert_restarts_fail_no_request(new_cluster, api)
 
 
-def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(tmp_path, base_port):
+@pytest.mark.parametrize(("path", "expected_status"), [("/v1/query", 200), ("/v1/events?a=b", 502)])
+def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
+    tmp_path, base_port, path, expected_status
+):
+    """A repeated write would count its own events as duplicates."""
     responses = [b"", format_response("{}")]
 
     def handle_request(target, _body):
@@ -112,7 +116,7 @@ def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(tmp_path, bas
         with start_proxy("haproxy", tmp_path, recipe.replace(":443", f"127.0.0.1:{base_port}")):
             api = Api(f"http://127.0.0.1:{base_port}")
             wait_until(api.is_ready, "haproxy")
-            assert api.send_request("POST", "/v1/query", "{}").status_code == 200
+            assert api.send_request("POST", path, "{}").status_code == expected_status
 
 
 def test_restarts_behind_a_default_haproxy_fail_no_request(new_cluster, base_port):

@@ -146,6 +146,13 @@ def test_invalid_config_file(tmp_path, line, expected_text):
     assert expected_text in run_waybill("node", "--config", path, expected_exit_code=2).stderr
 
 
+def test_unreadable_config_file_is_no_usage_error(tmp_path):
+    # Offset 0 of the process's own memory is not mapped, so the read fails with EIO.
+    result = run_waybill("node", "--config", "/proc/self/mem", expected_exit_code=1)
+    assert "Input/output error" in result.stderr
+    run_waybill("node", "--config", tmp_path / "absent.toml", expected_exit_code=2)
+
+
 def test_init_times_out_without_a_coordinator(addresses):
     flags = (f"--coordinators={next(addresses)}", "--shards=1", "--nodes=a:1,b:2,c:3")
     result = run_waybill("init", *flags, "--timeout=0.2", expected_exit_code=1)

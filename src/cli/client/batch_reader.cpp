@@ -16,8 +16,6 @@ using std::chrono::steady_clock;
 
 constexpr size_t kReadSize = InputDecoder::kChunkSize;
 constexpr std::chrono::milliseconds kMaxBatchDelay(200);
-// What the zstd command decompresses by default.
-constexpr size_t kMaxFileWindowSize = 128 * kMiB;
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
 // A node selects the encoding by the first bytes of a body, which an invalid line must not supply.

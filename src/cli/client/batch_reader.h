@@ -46,6 +46,8 @@ struct InputBatch {
 class BatchReader {
  public:
   static constexpr size_t kTargetBatchBytes = 2 * kMiB;
+  // What the zstd command decompresses by default.
+  static constexpr size_t kMaxFileWindowSize = 128 * kMiB;
 
   // name appears in errors. format is as in RecordReader.
   BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,

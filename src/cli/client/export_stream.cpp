@@ -1,6 +1,7 @@
 #include "cli/client/export_stream.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <optional>
 
 #include "event/event_limits.h"
@@ -14,15 +15,34 @@ constexpr std::string_view kExportPath = "/v1/export";
 constexpr Duration kResumeDelay = 100ms;
 // A scan without a match starts again at the last line, so a permanent fault may end each one.
 constexpr int kMaxRepeatedScanCount = 5;
+// A progress byte after this long a silence shows only that the node still waits for a page.
+constexpr Duration kMinStallDuration = kMaxSilenceDuration - 500ms;
 
 // Passes on the complete lines of a stream, and remembers the last one.
 class LineSplitter {
  public:
-  explicit LineSplitter(std::function<Status(std::string_view)> on_lines)
-      : on_lines_(std::move(on_lines)) {}
+  LineSplitter(const Clock& clock, Duration stall_timeout,
+               std::function<Status(std::string_view)> on_lines)
+      : clock_(clock), stall_timeout_(stall_timeout), on_lines_(std::move(on_lines)) {}
+
+  void AddHeader(std::string_view name, std::string_view value) {
+    needs_end_byte_ |= boost::iequals(name, kProgressHeaderName);
+    is_ndjson_ |= boost::iequals(name, "Content-Type") && value.starts_with(kNdjsonMediaType);
+  }
 
   Status AddBytes(std::string_view bytes) {
     if (bytes.empty()) return OkStatus();
+    const TimePoint now = clock_.GetTime();
+    const TimePoint previous_time = std::exchange(receive_time_, now);
+    if (has_started_ && bytes.size() == 1 && bytes[0] == kProgressByte &&
+        now - previous_time >= kMinStallDuration) {
+      // The measured time could include that of a blocked on_lines_.
+      stall_duration_ += kMaxSilenceDuration;
+      if (!HasStalled()) return OkStatus();
+      return MakeError(StatusCode::kDeadlineExceeded, "the node has read no page for {} s",
+                       stall_duration_ / 1s);
+    }
+    if (has_started_ || bytes.size() > 1) stall_duration_ = 0s;
     // An older release sends neither byte.
     if (!std::exchange(has_started_, true)) needs_end_byte_ = bytes.starts_with(kProgressByte);
     if (bytes.ends_with(kEndByte)) {
@@ -39,12 +59,13 @@ class LineSplitter {
 
   // Discards an incomplete line, and returns whether the stream was complete.
   bool FinishStream() {
-    const bool is_complete = pending_.empty() && !needs_end_byte_;
+    const bool is_complete = pending_.empty() && !needs_end_byte_ && (has_started_ || is_ndjson_);
     pending_.clear();
-    has_started_ = needs_end_byte_ = false;
+    has_started_ = needs_end_byte_ = is_ndjson_ = false;
     return is_complete;
   }
 
+  bool HasStalled() const { return stall_duration_ >= stall_timeout_; }
   uint64_t GetLineCount() const { return line_count_; }
   uint64_t GetProgressByteCount() const { return progress_byte_count_; }
   const std::string& GetLastLine() const { return last_line_; }
@@ -68,13 +89,18 @@ class LineSplitter {
     return OkStatus();
   }
 
+  const Clock& clock_;
+  Duration stall_timeout_;
   std::function<Status(std::string_view)> on_lines_;
+  TimePoint receive_time_;
+  Duration stall_duration_{};  // Since the last progress, over all streams.
   std::string pending_;
   std::string last_line_;
   uint64_t line_count_ = 0;
   uint64_t progress_byte_count_ = 0;
   bool has_started_ = false;
   bool needs_end_byte_ = false;
+  bool is_ndjson_ = false;
 };
 
 Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineSplitter& splitter) {
@@ -86,6 +112,7 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
       .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), read),
                                    {{"cursor", cursor}}),
       .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); },
+      .on_header = std::bind_front(&LineSplitter::AddHeader, &splitter),
       .accepts_progress = true};
   const Status status = (co_await client.FetchBody(std::move(request))).status();
   if (!splitter.FinishStream() && status.ok()) {
@@ -98,7 +125,8 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
 }  // namespace
 
 Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions options) {
-  LineSplitter splitter(std::move(options.on_lines));
+  LineSplitter splitter(clock, std::max(options.progress_timeout, client.GetAttemptTimeout()),
+                        std::move(options.on_lines));
   // The first failure since the last line, or since a long scan without a match.
   std::optional<TimePoint> failure_time;
   int repeated_scan_count = 0;
@@ -118,7 +146,8 @@ Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions 
     } else if (was_long_scan && ++repeated_scan_count <= kMaxRepeatedScanCount) {
       failure_time = now;
     }
-    if (!IsRetryable(status) || now - *failure_time >= options.progress_timeout) {
+    if (!IsRetryable(status) || splitter.HasStalled() ||
+        now - *failure_time >= options.progress_timeout) {
       co_return AddContext(
           status, fmt::format("the export failed after {} events", splitter.GetLineCount()));
     }

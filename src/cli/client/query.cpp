@@ -1,5 +1,8 @@
 #include "cli/client/query.h"
 
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "cli/client/where_flag.h"
 #include "cli/run_task.h"
 #include "event/json_text.h"
@@ -30,12 +33,29 @@ StatusOr<HttpRequest> MakeRequest(const QueryOptions& options) {
                           FormatJsonStrings(options.aggregates))};
 }
 
+// Each of fields must be one of columns or a path within it. Any other would be printed as absent.
+Status CheckGroupFields(const std::vector<std::string>& fields,
+                        const std::vector<std::string>& columns) {
+  for (const std::string& field : fields) {
+    const auto contains_field = [&](const std::string& column) {
+      return boost::istarts_with(field + '.', column + '.') ||
+             boost::istarts_with(field, column + '[');
+    };
+    if (std::ranges::any_of(columns, contains_field)) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--fields: the result has no column {}; add it to --group-by or --aggregates",
+                     QuoteText(field));
+  }
+  return OkStatus();
+}
+
 Task<Status> PrintGroups(HttpClient& client, const HttpRequest& request,
                          const QueryOptions& options, OutputFormat format) {
-  CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
   std::vector<std::string> columns = options.group_keys;
   columns.insert(columns.end(), options.aggregates.begin(), options.aggregates.end());
   if (options.aggregates.empty()) columns.emplace_back("count");
+  CO_RETURN_IF_ERROR(CheckGroupFields(options.output.fields, columns));
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await client.FetchBody(request));
   auto printer = RecordPrinter::ForGroups(format, options.output, std::move(columns));
   CO_RETURN_IF_ERROR(printer.PrintPage(request.target, body).status());
   printer.FinishOutput();

@@ -18,6 +18,10 @@ constexpr int kUsageExitCode = 2;
 
 void ApplyConfigFile(CLI::App& command, const std::string& path) {
   const StatusOr<std::vector<ConfigEntry>> entries = ReadConfigFile(path);
+  // A failed read may succeed later, and a supervisor does not restart after a usage error.
+  if (absl::IsInternal(entries.status())) {
+    throw CLI::FileError(std::string(GetMessage(entries.status())));
+  }
   if (!entries.ok()) throw CLI::ConfigError(std::string(GetMessage(entries.status())));
   for (const ConfigEntry& entry : *entries) {
     const std::string location = fmt::format("{}:{}", path, entry.line_number);
@@ -124,6 +128,9 @@ int CommandSet::Run(int argument_count, const char* const* arguments) {
   const Command* command = nullptr;
   try {
     command = &ParseArguments(argument_count, arguments);
+  } catch (const CLI::FileError& error) {
+    PrintError(absl::InternalError(error.what()));
+    return EXIT_FAILURE;
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return root_.exit(error);  // --help or --version.
     PrintError(MakeError(StatusCode::kInvalidArgument, "{}; see --help", error.what()));

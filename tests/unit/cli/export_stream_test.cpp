@@ -51,6 +51,22 @@ class TextStream final : public BodyStream {
   size_t offset_ = 0;
 };
 
+// As a node that waits for one page.
+class StalledStream final : public BodyStream {
+ public:
+  explicit StalledStream(Clock& clock) : clock_(clock), end_time_(clock.GetTime() + 30s) {}
+
+  Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    co_await SleepFor(clock_, kMaxSilenceDuration);
+    if (clock_.GetTime() >= end_time_) co_return absl::UnavailableError("no page");
+    co_return std::string();
+  }
+
+ private:
+  Clock& clock_;
+  TimePoint end_time_;
+};
+
 class ExportStreamTest : public testing::Test {
  protected:
   ExportStreamTest() { WAYBILL_CHECK(server_.Listen("node:80").ok()); }
@@ -139,6 +155,13 @@ TEST_F(ExportStreamTest, RepeatsALongScanWithoutAMatchABoundedNumberOfTimes) {
   empty_chunk_count_ = 300;
   EXPECT_TRUE(IsRetryable(RunExport()));
   EXPECT_EQ(resume_count_, 6);
+}
+
+TEST_F(ExportStreamTest, FailsWhenOnePageOutlastsTheTimeout) {
+  max_body_size_ = SIZE_MAX;
+  first_response_ = ServerResponse{.stream = std::make_unique<StalledStream>(node_.clock)};
+  EXPECT_THAT(std::string(GetMessage(RunExport())), testing::HasSubstr("no page for 10 s"));
+  EXPECT_EQ(resume_count_, 0);
 }
 
 TEST_F(ExportStreamTest, OutlastsScansThatAreLongerThanTheTimeout) {

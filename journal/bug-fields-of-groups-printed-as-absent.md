@@ -1,0 +1,8 @@
+# `query --fields` printed an uncomputed aggregate as absent
+
+Found by reading, after an independent model tester's report of mishandled flags.
+
+- **Symptom.** `--group-by status --fields status,sum:weight_kg` printed empty sums, and exited with 0.
+- **Cause.** A column that the result lacks looked like a null.
+- **Fix.** The command refuses a field that is neither a column of the result nor a path within one.
+- **Test.** `test_query_refuses_fields_that_its_groups_lack`.
