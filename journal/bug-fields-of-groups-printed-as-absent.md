@@ -6,3 +6,6 @@ Found by reading, after an independent model tester's report of mishandled flags
 - **Cause.** A column that the result lacks looked like a null.
 - **Fix.** The command refuses a field that is neither a column of the result nor a path within one.
 - **Test.** `test_query_refuses_fields_that_its_groups_lack`.
+- **Empty values.** `--from ''` and `--to ''` were ignored, `--fields ''` printed an empty column, and `--where 'dock>'` matched no
+  number. Each is now refused (`test_reads_refuse_empty_bounds_and_fields`). An empty `--token` or `--cursor` still means none,
+  as in a script's first iteration.

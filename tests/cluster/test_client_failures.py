@@ -105,6 +105,14 @@ def test_query_refuses_fields_that_its_groups_lack(shared_cluster):
     assert shared_cluster.run_command(*arguments, "count,Status").stdout.startswith("count,Status")
 
 
+def test_reads_refuse_empty_bounds_and_fields(shared_cluster):
+    for arguments in ("query", "--from"), ("export", "--to"), ("query", "--fields"):
+        result = shared_cluster.run_command(*arguments, "", expected_exit_code=2)
+        assert "the value is empty" in result.stderr
+    result = shared_cluster.run_command("query", "--where", "dock>", expected_exit_code=1)
+    assert "the bound is empty" in result.stderr
+
+
 def test_export_reports_a_full_output_device():
     response = format_response(encode_ndjson(make_batch(1)))
     with serve_responses(lambda _target, _body: response) as url, open("/dev/full", "w") as output:

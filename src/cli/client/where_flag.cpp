@@ -112,6 +112,9 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
     for (const std::string& value : SplitValues(operand)) {
       AddValue(field.kind, TrimSpaces(value), condition.values);
     }
+  } else if (operand.empty()) {
+    return absl::InvalidArgumentError(
+        "the bound is empty; to compare with an empty string, pass the condition as JSON");
   } else if (field.kind == FieldKind::kExtra && IsMisspelledNumber(operand)) {
     return absl::InvalidArgumentError(
         "write a numeric bound as 0.5 or 1250; to compare strings, pass the condition as JSON");

@@ -19,9 +19,15 @@ constexpr int64_t kMaxConnectionCount = 100'000;
 constexpr int64_t kMaxRate = 1'000'000'000;
 constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 
+// An unset shell variable must not remove a bound or a column.
+std::string CheckNotEmpty(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
 void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
-  command.add_option("--from", parameters.from, "Earliest event_time, inclusive");
-  command.add_option("--to", parameters.to, "Latest event_time, exclusive");
+  command.add_option("--from", parameters.from, "Earliest event_time, inclusive")
+      ->check(CheckNotEmpty);
+  command.add_option("--to", parameters.to, "Latest event_time, exclusive")->check(CheckNotEmpty);
   command.add_option("--timezone", parameters.timezone,
                      "IANA zone for times without an offset, and for time buckets");
   command.add_option("--token", parameters.token, "Write token that the read must cover");
@@ -106,6 +112,7 @@ void AddIngestCommand(CommandSet& commands) {
 void AddRecordFlags(CLI::App& command, RecordOptions& options) {
   command.add_flag("--csv", options.is_csv, "Print the result as CSV")->excludes("--json");
   AddListFlag(command, "--fields", options.fields, "Columns of the table or the CSV")
+      ->check(CheckNotEmpty)
       ->excludes("--json");
 }
 
