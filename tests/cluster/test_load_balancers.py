@@ -6,6 +6,7 @@ import http.client
 import re
 import signal
 import threading
+import time
 import urllib.parse
 
 import pytest
@@ -110,13 +111,18 @@ def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
     def handle_request(target, _body):
         return format_response("{}") if target == "/readyz" else responses.pop(0)
 
+    def generate_late_body():
+        time.sleep(0.2)  # HAProxy repeats only a request that was whole when it was first sent.
+        yield b"{}"
+
     with serve_responses(handle_request) as url:
         recipe = re.sub(r" ssl .*", "", read_code_blocks("load-balancers.md", "haproxy"))
         recipe = re.sub(r"10\.0\.\d\.2:7400", urllib.parse.urlsplit(url).netloc, recipe)
         with start_proxy("haproxy", tmp_path, recipe.replace(":443", f"127.0.0.1:{base_port}")):
             api = Api(f"http://127.0.0.1:{base_port}")
             wait_until(api.is_ready, "haproxy")
-            assert api.send_request("POST", path, "{}").status_code == expected_status
+            response = api.send_request("POST", path, generate_late_body(), {"Content-Length": "2"})
+            assert response.status_code == expected_status
 
 
 def test_restarts_behind_a_default_haproxy_fail_no_request(new_cluster, base_port):
