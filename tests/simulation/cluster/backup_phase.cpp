@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <set>
 
 #include "backup/backup_catalog.h"
@@ -21,17 +22,24 @@ constexpr Duration kMaxPauseDuration = 8s;
 constexpr DurationRange kFaultDuration = {200ms, 2s};
 constexpr Duration kOperationTimeout = 120s;
 
-bool HasAnyRunRelease1(const std::vector<Server*>& servers, Duration start_time) {
-  return std::ranges::any_of(
-      servers, [&](const Server* server) { return server->HasRunRelease1Since(start_time); });
+bool HasCoordinatorRunRelease1(SimulatedCluster& cluster, Duration start_time) {
+  return std::ranges::any_of(cluster.GetCoordinators(), [&](const Server* coordinator) {
+    return coordinator->HasRunRelease1Since(start_time);
+  });
 }
 
-// A release 1 coordinator lets events expire during a backup, and a release 1 node reuses or
-// publishes a damaged file. Only an upgraded process in the other role prevents that.
-bool HaveBothRolesRunRelease1(SimulatedCluster& cluster, Duration start_time) {
-  return HasAnyRunRelease1(cluster.GetCoordinators(), start_time) &&
-         HasAnyRunRelease1(cluster.GetNodes(), start_time);
+bool IsCallerRelease1Node(SimulationRun& run) {
+  const EventOwner* const owner = run.world.GetRunningOwner();
+  return owner != nullptr && std::ranges::any_of(run.cluster.GetNodes(), [&](const Server* node) {
+           return node->runs_release_1 && node->GetName() == owner->name;
+         });
 }
+
+// What release 1 nodes have published since the start of the latest backup.
+struct Release1Publications {
+  bool has_descriptor = false;
+  bool has_damaged_part = false;
+};
 
 class BackupPhase {
  public:
@@ -40,14 +48,20 @@ class BackupPhase {
     WAYBILL_CHECK(disk_.CreateDirectories(kBackupRoot).ok());
     for (Server* node : run.cluster.GetNodes()) node->process.GetDisk().Mount(kBackupRoot, &disk_);
     run.duplicate_process.GetDisk().Mount(kBackupRoot, &disk_);
-    disk_.SetMoveObserver([&run, start_time = run.world.GetElapsedTime()](
+    // The observer outlives the phase, because a superseded copier may still publish.
+    disk_.SetMoveObserver([&run, publications = release_1_publications_,
+                           start_time = run.world.GetElapsedTime()](
                               const std::string& /*source_path*/, const std::string& target_path,
                               std::string_view bytes) {
-      if (IsPartPath(target_path) && !Part::OpenFromMemory(std::string(bytes)).ok() &&
-          !HaveBothRolesRunRelease1(run.cluster, start_time)) {
-        run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published",
-                                          target_path);
+      if (IsDescriptorPath(target_path) && IsCallerRelease1Node(run)) {
+        publications->has_descriptor = true;
       }
+      if (!IsPartPath(target_path) || Part::OpenFromMemory(std::string(bytes)).ok()) return;
+      if (IsCallerRelease1Node(run) && HasCoordinatorRunRelease1(run.cluster, start_time)) {
+        publications->has_damaged_part = true;
+        return;
+      }
+      run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published", target_path);
     });
   }
 
@@ -69,6 +83,10 @@ class BackupPhase {
 
   static bool IsPartPath(const std::string& path) {
     return path.starts_with(std::string(kBackupPath) + "/parts/");
+  }
+
+  static bool IsDescriptorPath(const std::string& path) {
+    return path.starts_with(JoinPath(kBackupPath, BackupDirectory::kDescriptorsName) + "/");
   }
 
   void DamagePartFile() {
@@ -174,6 +192,7 @@ class BackupPhase {
       if (!event.acknowledgements.empty()) expected_events.push_back(&event);
     }
     const Duration start_time = run_.world.GetElapsedTime();
+    *release_1_publications_ = {};
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_BACKUP);
     if (operation == nullptr || operation->state() != proto::OPERATION_STATE_DONE) return;
     if (run_.random.DrawBool(0.3)) {
@@ -183,8 +202,11 @@ class BackupPhase {
     }
     const std::string& name = operation->backup().name();
     const Contents contents = ReadBackup(name);
-    const bool is_unchecked = HaveBothRolesRunRelease1(run_.cluster, start_time);
-    if (!contents.error.ok() && is_unchecked) {
+    // Under a release 1 coordinator, only an upgraded node's commit notices a damaged file or an
+    // expiry.
+    const bool is_unchecked = release_1_publications_->has_descriptor &&
+                              HasCoordinatorRunRelease1(run_.cluster, start_time);
+    if (!contents.error.ok() && (is_unchecked || release_1_publications_->has_damaged_part)) {
       is_latest_intact_ = false;
       run_.world.IncrementCounter("backup.damaged_by_release_1");
       return;
@@ -213,7 +235,7 @@ class BackupPhase {
         counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
     // A release 1 coordinator ends a restore at the first damaged file.
     const bool may_end_early =
-        !contents.error.ok() && HasAnyRunRelease1(run_.cluster.GetCoordinators(), start_time);
+        !contents.error.ok() && HasCoordinatorRunRelease1(run_.cluster, start_time);
     if ((event_count != contents.events.size() && !may_end_early) ||
         contents.error.ok() != (operation->state() == proto::OPERATION_STATE_DONE)) {
       run_.verdict.ReportSafetyViolation(
@@ -226,6 +248,8 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
+  std::shared_ptr<Release1Publications> release_1_publications_ =
+      std::make_shared<Release1Publications>();
   int64_t start_cutoff_us_ = kNoCutoff;  // Not below the cutoff at the last operation's start.
   bool is_latest_intact_ = false;
 };

@@ -113,10 +113,8 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
           "quarantine", "{} calls entry {} corrupt because of an I/O error", node.GetName(), *id);
     }
     const PartId part_id = FromProto(record->part_id());
-    // The current release syncs a file before it moves it, unless the disk fails.
     const SimulatedDisk& disk = node.process.GetDisk();
-    const bool may_be_unsynced =
-        disk.GetIoErrorCount() > 0 || release_1_moves_.contains({node.GetName(), path});
+    const bool may_be_unsynced = unsynced_moves_.contains({node.GetName(), path});
     entries[std::string(*id)] = {
         .bytes = std::string(bytes),
         .cached_bytes = std::string(may_be_unsynced ? disk.GetCachedContents(path) : bytes),
@@ -168,8 +166,11 @@ void QuarantineChecker::HandleMove(const Server& node, const std::string& source
   if (node.runs_release_1 && target_path.ends_with(kRecordSuffix)) {
     release_1_records_.emplace(bytes);
   }
-  if (node.runs_release_1 && ParseEntryId(target_path))
-    release_1_moves_.emplace(node.GetName(), target_path);
+  // The current release syncs a file before it moves it, unless that call fails.
+  if (ParseEntryId(target_path) &&
+      (node.runs_release_1 || node.process.GetDisk().HasHadIoError(source_path))) {
+    unsynced_moves_.emplace(node.GetName(), target_path);
+  }
   if (IsSegmentPath(source_path) && IsSegmentPath(target_path)) {
     world_.IncrementCounter("recovery.segment_recycling");
   }

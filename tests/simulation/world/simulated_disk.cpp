@@ -433,6 +433,7 @@ Status SimulatedDisk::BeginMutation(const std::string& path) {
   RETURN_IF_ERROR(BeginAccess(path));
   if (const auto error = injected_errors_.extract(mutation_count_++)) {
     ++io_error_count_;
+    io_error_paths_.insert(path);
     return AddContext(error.mapped(), path);
   }
   return WaitForDevice(path);
@@ -442,6 +443,7 @@ Status SimulatedDisk::WaitForDevice(const std::string& path) {
   if (scheduler_.GetRunningOwner() == &owner_ && !owner_.is_running_job) ++event_loop_wait_count_;
   if (!scheduler_.GetRandom().DrawBool(options_.io_error_probability)) return OkStatus();
   ++io_error_count_;
+  io_error_paths_.insert(path);
   return MakeError(StatusCode::kInternal, "{}: {}", path, kIoErrorMessage);
 }
 

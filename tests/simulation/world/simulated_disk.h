@@ -67,6 +67,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t GetMutationCount() const { return mutation_count_; }
   uint64_t GetSyncCount() const { return sync_count_; }
   uint64_t GetIoErrorCount() const { return io_error_count_; }
+  bool HasHadIoError(const std::string& path) const { return io_error_paths_.contains(path); }
   uint64_t GetRestoreCount() const { return restore_count_; }
   uint64_t GetUsedBytes() const;
   // The blocking reads and mutations that the process's events made outside a job.
@@ -155,6 +156,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t sync_count_ = 0;
   uint64_t restore_count_ = 0;
   uint64_t io_error_count_ = 0;
+  std::set<std::string> io_error_paths_;
   uint64_t event_loop_wait_count_ = 0;
   std::map<uint64_t, Status> injected_errors_;  // By mutation index.
   uint64_t hook_mutation_index_ = 0;
