@@ -222,6 +222,7 @@ class BackupPhase {
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
     is_latest_intact_ = true;
+    latest_event_count_ = contents.events.size();
     run_.world.IncrementCounter("backup.checked");
   }
 
@@ -233,11 +234,17 @@ class BackupPhase {
     const proto::BackupCounts& counts = operation->backup().counts();
     const uint64_t event_count =
         counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
-    // A release 1 coordinator ends a restore at the first damaged file.
-    const bool may_end_early =
-        !contents.error.ok() && HasCoordinatorRunRelease1(run_.cluster, start_time);
-    if ((event_count != contents.events.size() && !may_end_early) ||
-        contents.error.ok() != (operation->state() == proto::OPERATION_STATE_DONE)) {
+    // A release 1 coordinator ends a restore at the first damaged file, and does not notice one of
+    // which every event is readable.
+    const bool has_release_1_coordinator = HasCoordinatorRunRelease1(run_.cluster, start_time);
+    const bool may_end_early = !contents.error.ok() && has_release_1_coordinator;
+    const bool may_ignore_damage = has_release_1_coordinator &&
+                                   event_count == latest_event_count_ &&
+                                   event_count == contents.events.size();
+    const bool is_state_valid = operation->state() == proto::OPERATION_STATE_DONE
+                                    ? contents.error.ok() || may_ignore_damage
+                                    : !contents.error.ok();
+    if ((event_count != contents.events.size() && !may_end_early) || !is_state_valid) {
       run_.verdict.ReportSafetyViolation(
           "backup", "{} events are readable ({}), but the restore is {{{}}}",
           contents.events.size(), contents.error, operation->ShortDebugString());
@@ -252,6 +259,7 @@ class BackupPhase {
       std::make_shared<Release1Publications>();
   int64_t start_cutoff_us_ = kNoCutoff;  // Not below the cutoff at the last operation's start.
   bool is_latest_intact_ = false;
+  size_t latest_event_count_ = 0;  // Of the latest backup, before any damage.
 };
 
 }  // namespace
