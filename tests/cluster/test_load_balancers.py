@@ -117,8 +117,9 @@ def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
 
     with serve_responses(handle_request) as url:
         recipe = re.sub(r" ssl .*", "", read_code_blocks("load-balancers.md", "haproxy"))
+        recipe = recipe.replace("bind :443", f"bind 127.0.0.1:{base_port}")
         recipe = re.sub(r"10\.0\.\d\.2:7400", urllib.parse.urlsplit(url).netloc, recipe)
-        with start_proxy("haproxy", tmp_path, recipe.replace(":443", f"127.0.0.1:{base_port}")):
+        with start_proxy("haproxy", tmp_path, recipe):
             api = Api(f"http://127.0.0.1:{base_port}")
             wait_until(api.is_ready, "haproxy")
             response = api.send_request("POST", path, generate_late_body(), {"Content-Length": "2"})
