@@ -44,8 +44,6 @@ class RangeRestore {
 
   Task<Status> Run(LoadedBackup backup) {
     ReportFileErrors(backup.file_errors);
-    const bool is_foreign =
-        backup.descriptor.cluster_id() != context_.node.topology->GetClusterId();
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
     RestoreOrder order(context_, backup.descriptor, start_version_, request_.allows_reordering());
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
@@ -59,10 +57,8 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      if (is_foreign) {
-        CO_ASSIGN_OR_RETURN(const size_t omitted_count, co_await order.ImportRows(batch.rows));
-        ReportOmittedRows(omitted_count);
-      }
+      CO_ASSIGN_OR_RETURN(const size_t omitted_count, co_await order.ImportRows(batch.rows));
+      ReportOmittedRows(omitted_count);
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));

@@ -4,10 +4,11 @@
 #include <iterator>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
-#include "repair/tie_order.h"
+#include "replica/row_batch.h"
 
 namespace waybill {
 namespace {
@@ -18,6 +19,30 @@ constexpr size_t kMaxOpenPartCount = 256;
 constexpr size_t kMaxOpenFileCount = 16;
 // Keeps a job far below its timeout on a slow file system.
 constexpr size_t kGroupsPerJob = 64;
+
+bool HasRowWithin(std::span<const RowView> rows, const ManifestEntry& entry) {
+  return std::ranges::any_of(rows, [&](RowView row) {
+    return entry.visible_range.Contains(row.GetHash()) &&
+           entry.part.time_range.Contains(row.GetTime());
+  });
+}
+
+// A lookup of ties decodes a block for each row. The writer's duplicate check is far cheaper, and
+// leaves few rows if the cluster has most of the backup.
+StatusOr<std::vector<TieGroup>> ListGroupsOfMissingRows(const ReinsertedRows& rows,
+                                                        std::span<const VisiblePart> parts,
+                                                        int64_t cutoff_us, RowOrigin origin) {
+  ASSIGN_OR_RETURN(const auto missing_rows, RowBatch::Parse(rows.bytes, HashRange()));
+  for (const VisiblePart& part : parts) {
+    RETURN_IF_ERROR(missing_rows->RemoveStoredRows(*part.part, ReadMode::kBlocking));
+  }
+  std::set<std::pair<std::string_view, int64_t>> missing_keys;
+  for (const RowView row : missing_rows->GetRows()) missing_keys.insert(GetTieKey(row));
+  const auto add_stored_ties = [&](RowView row, TieMap& ties) {
+    return missing_keys.contains(GetTieKey(row)) ? AddVisibleTies(parts, row, ties) : OkStatus();
+  };
+  return ListTieGroups(rows, cutoff_us, add_stored_ties, origin);
+}
 
 }  // namespace
 
@@ -34,10 +59,7 @@ class BackupTieReader {
     const RowView row(ties.begin()->first.data());
     RETURN_IF_ERROR(LoadEntries(row.GetHash()));
     for (const ManifestEntry& entry : entries_) {
-      if (!entry.visible_range.Contains(row.GetHash()) ||
-          !entry.part.time_range.Contains(row.GetTime())) {
-        continue;
-      }
+      if (!HasRowWithin({&row, 1}, entry)) continue;
       if (parts_.size() > kMaxOpenPartCount) parts_.clear();
       std::shared_ptr<const Part>& part = parts_[entry.part.id];
       if (!part) part = directory_.OpenPart(entry.part, cache_);
@@ -75,11 +97,16 @@ RestoreOrder::RestoreOrder(const BackupTaskContext& context,
     : context_(context),
       start_version_(start_version),
       allows_reordering_(allows_reordering),
+      origin_(descriptor.cluster_id() == context.node.topology->GetClusterId()
+                  ? RowOrigin::kThisCluster
+                  : RowOrigin::kOtherCluster),
       reader_(context.worker.MakeShared<BackupTieReader>(context.directory, context.name,
                                                          descriptor)) {}
 
 // A part is missing for a moment if this replica was slow to fetch it.
-Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds bounds) {
+Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(std::vector<RowView> rows) {
+  RowBounds bounds;
+  for (const RowView row : rows) bounds.IncludeRow(row.GetHash(), row.GetTime());
   Clock& clock = context_.node.runtime.clock;
   for (const TimePoint deadline = clock.GetTime() + kMissingPartTimeout;;) {
     CO_ASSIGN_OR_RETURN(const ShardState* const state, context_.FindState(bounds.hash_range, 0));
@@ -91,7 +118,8 @@ Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds 
         parts.push_back(part->Pin());
       } else if (!part->merge_inputs.empty()) {
         for (const LivePart& input : part->merge_inputs) parts.push_back(input.Pin());
-      } else if (part->entry.insert_versions.first <= start_version_) {
+      } else if (part->entry.insert_versions.first <= start_version_ &&
+                 HasRowWithin(rows, part->entry)) {
         missing_id = part->entry.part.id;
       }
     }
@@ -107,20 +135,16 @@ Task<StatusOr<std::vector<VisiblePart>>> RestoreOrder::PinStoredParts(RowBounds 
 Task<StatusOr<size_t>> RestoreOrder::ImportRows(ReinsertedRows& rows) {
   // Cluster version 1 stores no order versions.
   if (rows.bytes.empty() || !context_.node.topology->HasFeature(kCommitOrderFeature)) {
-    co_return ImportOrderVersions({}, allows_reordering_, rows);
+    co_return ImportOrderVersions({}, allows_reordering_, rows, origin_);
   }
-  RowBounds bounds;
-  for (const RowView row : SplitRows(rows.bytes)) bounds.IncludeRow(row.GetHash(), row.GetTime());
-  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts, co_await PinStoredParts(bounds));
+  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
+                      co_await PinStoredParts(SplitRows(rows.bytes)));
   std::vector<TieGroup> groups;
   if (!parts.empty() || std::ranges::any_of(rows.order_versions, LosesOrderInImport)) {
     auto listed = co_await RunOnWorker(
         context_.node.runtime.workers, Lane::kBackfill,
-        [rows, parts = std::move(parts), cutoff_us = context_.node.topology->GetCutoff()] {
-          return ListTieGroups(rows, cutoff_us, [&](RowView row, TieMap& ties) {
-            return AddVisibleTies(parts, row, ties);
-          });
-        });
+        [rows, parts = std::move(parts), cutoff_us = context_.node.topology->GetCutoff(),
+         origin = origin_] { return ListGroupsOfMissingRows(rows, parts, cutoff_us, origin); });
     if (!listed.ok()) {
       co_return MakeError(StatusCode::kUnavailable, "cannot read the replica: {}", listed.status());
     }
@@ -141,7 +165,7 @@ Task<StatusOr<size_t>> RestoreOrder::ImportRows(ReinsertedRows& rows) {
     CO_ASSIGN_OR_RETURN(job_groups, co_await context_.worker.RunJob(std::move(complete_groups)));
     std::ranges::move(job_groups, std::back_inserter(completed_groups));
   }
-  co_return ImportOrderVersions(completed_groups, allows_reordering_, rows);
+  co_return ImportOrderVersions(completed_groups, allows_reordering_, rows, origin_);
 }
 
 }  // namespace waybill

@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "backup/task_context.h"
-#include "repair/reinserted_rows.h"
+#include "repair/tie_order.h"
 
 namespace waybill {
 
 class BackupTieReader;
 
-// Gives the rows of another cluster's backup their order versions in this one. See
+// Gives the rows of a backup their order versions in this cluster. See
 // journal/commit-order.md.
 class RestoreOrder {
  public:
@@ -23,11 +23,12 @@ class RestoreOrder {
   Task<StatusOr<size_t>> ImportRows(ReinsertedRows& rows);
 
  private:
-  Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(RowBounds bounds);
+  Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(std::vector<RowView> rows);
 
   const BackupTaskContext& context_;
   const LogIndex start_version_;
   const bool allows_reordering_;
+  const RowOrigin origin_;
   const std::shared_ptr<BackupTieReader> reader_;
 };
 

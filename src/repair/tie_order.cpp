@@ -25,6 +25,7 @@ struct TiePosition {
 struct SourceTie {
   std::string_view row;
   TiePosition source_position;
+  uint64_t default_version = 0;  // The result if no stored row constrains it.
   std::optional<TiePosition> stored_position;
   TiePosition position;  // The result for a row that is not stored.
   bool is_in_order = true;
@@ -39,7 +40,8 @@ uint64_t GetVersionStep(const TiePosition& first, const TiePosition& second) {
 }
 
 // The versions that lose their order start from one value, and AssignVersions separates them.
-uint64_t GetDefaultVersion(uint64_t source_version) {
+uint64_t GetDefaultVersion(uint64_t source_version, RowOrigin origin) {
+  if (origin == RowOrigin::kThisCluster) return source_version;
   return ImportOrderVersion(GetEpoch(source_version) >= kLastImportedEpoch
                                 ? GetFirstIndex(kLastImportedEpoch)
                                 : source_version);
@@ -53,8 +55,7 @@ bool AssignVersions(std::span<SourceTie* const> ties, std::optional<TiePosition>
   for (SourceTie* tie : std::views::reverse(ties)) {
     const uint64_t step = GetVersionStep(tie->source_position, limit);
     limit = {limit.version - std::min(limit.version, step), tie->source_position.tie_breaker};
-    tie->position = {std::min(GetDefaultVersion(tie->source_position.version), limit.version),
-                     limit.tie_breaker};
+    tie->position = {std::min(tie->default_version, limit.version), limit.tie_breaker};
   }
   for (SourceTie* tie : ties) {
     if (lower) {
@@ -81,10 +82,13 @@ void FillGap(std::span<SourceTie* const> ties, std::optional<TiePosition> lower,
 }
 
 // In the source's order.
-std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& stored_ties) {
+std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& stored_ties,
+                                      RowOrigin origin) {
   std::vector<SourceTie> ties;
   for (const auto& [row, version] : source_ties) {
-    SourceTie tie{.row = row, .source_position = {version, ComputeFingerprint(row)}};
+    SourceTie tie{.row = row,
+                  .source_position = {version, ComputeFingerprint(row)},
+                  .default_version = GetDefaultVersion(version, origin)};
     if (const auto stored = stored_ties.find(row); stored != stored_ties.end()) {
       tie.stored_position = {stored->second, tie.source_position.tie_breaker};
     }
@@ -124,15 +128,19 @@ bool LosesOrderInImport(uint64_t version) {
 }
 
 std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
-                                                   const TieMap& stored_ties) {
+                                                   const TieMap& stored_ties, RowOrigin origin) {
+  std::vector<SourceTie> ties = ListSourceTies(source_ties, stored_ties, origin);
+  if (ties.empty()) return {};
   std::set<TiePosition> stored_positions = {kEndPosition};
   for (const auto& [row, version] : stored_ties) {
-    // The rows that another source has supplied have no order relative to this one's.
-    const bool is_imported = version != 0 && GetEpoch(version) == 0;
-    if (is_imported && !source_ties.contains(row)) continue;
+    // The rows that another source has supplied have no order relative to this one's. Among
+    // this cluster's rows, the versions already tell which were written later.
+    const bool follows_source = origin == RowOrigin::kThisCluster
+                                    ? version > ties.back().source_position.version
+                                    : !IsImportedVersion(version);
+    if (!follows_source && !source_ties.contains(row)) continue;
     stored_positions.insert({version, ComputeFingerprint(row)});
   }
-  std::vector<SourceTie> ties = ListSourceTies(source_ties, stored_ties);
   std::optional<TiePosition> lower;
   std::vector<SourceTie*> gap_ties;
   for (SourceTie& tie : ties) {
@@ -160,7 +168,7 @@ std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
 
 StatusOr<std::vector<TieGroup>> ListTieGroups(
     const ReinsertedRows& batch, int64_t cutoff_us,
-    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties) {
+    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties, RowOrigin origin) {
   const std::vector<RowView> rows = SplitRows(batch.bytes);
   std::vector<TieGroup> groups;
   for (size_t index = 0; index < rows.size();) {
@@ -172,7 +180,8 @@ StatusOr<std::vector<TieGroup>> ListTieGroups(
       const uint64_t version = batch.order_versions[index];
       group.source_ties.emplace(rows[index].GetBytes(), version);
       if (group.stored_ties.contains(rows[index].GetBytes())) continue;
-      needs_ties |= !group.stored_ties.empty() || LosesOrderInImport(version);
+      needs_ties |= !group.stored_ties.empty() ||
+                    (origin == RowOrigin::kOtherCluster && LosesOrderInImport(version));
     }
     group.end_index = index;
     if (needs_ties && row.GetTime() >= cutoff_us) groups.push_back(std::move(group));
@@ -181,13 +190,15 @@ StatusOr<std::vector<TieGroup>> ListTieGroups(
 }
 
 size_t ImportOrderVersions(std::span<const TieGroup> groups, bool allows_reordering,
-                           ReinsertedRows& batch) {
-  for (uint64_t& version : batch.order_versions) version = ImportOrderVersion(version);
+                           ReinsertedRows& batch, RowOrigin origin) {
+  if (origin == RowOrigin::kOtherCluster) {
+    for (uint64_t& version : batch.order_versions) version = ImportOrderVersion(version);
+  }
   if (groups.empty()) return 0;
   const std::vector<RowView> rows = SplitRows(batch.bytes);
   std::set<size_t> unordered_indexes;
   for (const TieGroup& group : groups) {
-    const auto ties = ImportTies(group.source_ties, group.stored_ties);
+    const auto ties = ImportTies(group.source_ties, group.stored_ties, origin);
     for (size_t index = group.first_index; index < group.end_index; ++index) {
       const auto tie = ties.find(rows[index].GetBytes());
       if (tie == ties.end()) continue;

@@ -20,6 +20,9 @@ namespace waybill {
 // The order version of each tie, by the bytes of its row.
 using TieMap = std::map<std::string, uint64_t, std::less<>>;
 
+// The cluster that assigned the order versions of reinserted rows.
+enum class RowOrigin : uint8_t { kOtherCluster, kThisCluster };
+
 // Consecutive rows of a batch that are ties.
 struct TieGroup {
   size_t first_index = 0;
@@ -37,6 +40,10 @@ inline std::pair<std::string_view, int64_t> GetTieKey(RowView row) {
 Status AddTies(const Part& part, RowView row, TieMap& ties);
 Status AddVisibleTies(std::span<const VisiblePart> parts, RowView row, TieMap& ties);
 
+constexpr bool IsImportedVersion(uint64_t version) {
+  return version != 0 && GetEpoch(version) == 0;
+}
+
 // Whether ImportOrderVersion may give version the same result as a different one, or reverse them.
 bool LosesOrderInImport(uint64_t version);
 
@@ -51,19 +58,23 @@ struct ImportedTie {
 // it is the result of ImportOrderVersion. A row for which there is no such version is not in order,
 // and does not pass the next stored version. Storing some of the rows in order does not change the
 // result for the others. Its keys refer to source_ties.
+// A row of kThisCluster keeps its version, unless one of source_ties is stored with a different
+// one, as after a loss and a resend.
 std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
-                                                   const TieMap& stored_ties);
+                                                   const TieMap& stored_ties,
+                                                   RowOrigin origin = RowOrigin::kOtherCluster);
 
-// The groups of another cluster's batch for which ImportOrderVersion may not suffice. Their
+// The groups of batch whose versions may depend on their other ties. Their
 // source_ties have only the rows of batch. It skips the rows before cutoff_us.
 StatusOr<std::vector<TieGroup>> ListTieGroups(
     const ReinsertedRows& batch, int64_t cutoff_us,
-    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties);
+    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties,
+    RowOrigin origin = RowOrigin::kOtherCluster);
 
-// Gives another cluster's rows, from a backup or a quarantine, their order versions in this one.
+// Gives the rows of a backup or a quarantine their order versions in this cluster.
 // groups is the result of ListTieGroups, with the other ties of the source added. Unless
 // allows_reordering, it removes the rows that would be out of order, and returns their number.
 size_t ImportOrderVersions(std::span<const TieGroup> groups, bool allows_reordering,
-                           ReinsertedRows& batch);
+                           ReinsertedRows& batch, RowOrigin origin = RowOrigin::kOtherCluster);
 
 }  // namespace waybill

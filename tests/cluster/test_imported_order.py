@@ -1,4 +1,4 @@
-"""Another cluster's events keep their order around those of them that the cluster has."""
+"""Restored events keep their order around those of them that the cluster has."""
 
 import shutil
 
@@ -6,6 +6,7 @@ import pytest
 
 from harness.backups import get_failure, wait_for_progress
 from harness.cluster import reserve_cluster
+from harness.disk_faults import copy_directory
 from harness.events import make_event, make_shipment_id
 from harness.operations import (
     limit_transfers,
@@ -74,6 +75,25 @@ def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, d
         wait_for_progress(cluster, operation_id)
         assert cluster.get_api().save_events(BATCHES[0])["duplicates"] == 0
     wait_for_operation(cluster, operation_id)
+    assert_order(cluster)
+
+
+@pytest.mark.parametrize("resent_indexes", [[0], [1], [0, 2]], ids=str)
+def test_restore_of_own_backup_orders_events_around_resent_ones(cluster, tmp_path, resent_indexes):
+    cluster.run_command("local", "down")
+    copy_directory(cluster.directory, tmp_path / "snapshot")
+    cluster.bring_up()
+    for batch in BATCHES:
+        cluster.get_api().save_events(batch)
+    run_operation(cluster, "backup", tmp_path / "backups")
+    cluster.run_command("local", "down")
+    copy_directory(tmp_path / "snapshot", cluster.directory)
+    cluster.bring_up()
+    cluster.run_command("recover", "--force")
+    cluster.wait_until_healthy()
+    resent_events = [event for index in resent_indexes for event in BATCHES[index]]
+    assert cluster.get_api().save_events(resent_events)["duplicates"] == 0
+    run_operation(cluster, "restore", tmp_path / "backups")
     assert_order(cluster)
 
 
