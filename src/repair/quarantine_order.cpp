@@ -6,11 +6,20 @@
 
 #include "repair/row_search.h"
 #include "repair/tie_order.h"
+#include "storage/quarantine_contents.h"
 
 namespace waybill {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 16;
+
+void AddForeignParts(QuarantinedSegment segment, ClusterId cluster_id,
+                     std::vector<std::shared_ptr<const Part>>& parts) {
+  for (QuarantinedRecord& record : segment.records) {
+    auto part = Part::OpenFromMemory(std::move(record.payload));
+    if (part.ok() && (*part)->GetClusterId() != cluster_id) parts.push_back(*std::move(part));
+  }
+}
 
 }  // namespace
 
@@ -18,11 +27,17 @@ Task<StatusOr<QuarantineOrder::PartList>> QuarantineOrder::OpenQuarantinedParts(
   CO_ASSIGN_OR_RETURN(auto entries, co_await context_.store.ListQuarantineEntries());
   co_return co_await RunOnWorker(
       context_.runtime.workers, Lane::kBackground,
-      [&file_system = context_.runtime.file_system, entries = std::move(entries)] {
+      [&file_system = context_.runtime.file_system, entries = std::move(entries),
+       cluster_id = context_.topology->GetClusterId()] {
         const auto cache =
             std::make_shared<PartCache>(PartCacheLimits{.open_file_count = kMaxOpenFileCount});
         PartList parts;
         for (const QuarantineEntry& entry : entries) {
+          if (auto segment = ReadQuarantinedSegment(file_system, entry);
+              segment.ok() && segment->is_segment) {
+            AddForeignParts(*std::move(segment), cluster_id, parts);
+            continue;
+          }
           const auto description = Part::DescribeFile(file_system, entry.path);
           if (!description.ok()) continue;
           parts.push_back(Part::OpenFromFile(file_system, cache, entry.path,

@@ -6,7 +6,7 @@ import pytest
 
 from harness.backups import get_failure, wait_for_progress
 from harness.cluster import reserve_cluster
-from harness.disk_faults import copy_directory
+from harness.disk_faults import copy_directory, list_segment_files
 from harness.events import make_event, make_shipment_id
 from harness.operations import (
     limit_transfers,
@@ -105,6 +105,23 @@ def copy_to_quarantine(cluster, directory):
 def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory):
     cluster.get_api().save_events(BATCHES[0])
     copy_to_quarantine(cluster, directory)
+    cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
+    assert_order(cluster)
+
+
+def test_quarantine_restore_orders_the_events_of_a_segment(cluster, tmp_path):
+    cluster.get_api().save_events(BATCHES[0])
+    quarantine_directory = cluster.get_data_directory("node-0") / "quarantine"
+    with reserve_cluster(tmp_path / "source") as source:
+        source.bring_up("--shards", 1)
+        for batch in BATCHES:
+            source.get_api().save_events(batch)
+        node_names = source.list_processes("node")
+        source.kill_processes(*node_names)
+        for name in node_names:
+            for path in list_segment_files(source.get_data_directory(name)):
+                if b"WAYBPART" in path.read_bytes():
+                    shutil.copy(path, quarantine_directory / f"{name}-{path.stem}.data")
     cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
     assert_order(cluster)
 
