@@ -14,10 +14,14 @@
   quarantine, damage and `--allow-data-loss` in a recovery, the batch size, durability and duplicate processes.
   Another independent model reviewer read the later changes. It confirmed those checks again, the expiry check of
   backups, `--allow-absent`, the checks of `accept-loss` and of an unreadable entry's restore (changed after seeds 41,
-  77, 1428 and 2029), and the added phase without holders. A torn quarantine entry is accepted after a move by
-  release 1, and also on the current release if its disk has had any I/O error, which is wider than a failed sync.
-  It also confirmed that backups now meet every fault. A damaged backup is accepted if any coordinator and any node
-  ran release 1 meanwhile, even if upgraded ones did the work; `test_mixed_release_checks.py` covers those.
+  77, 1428 and 2029), and the added phase without holders. It also confirmed that backups now meet every fault.
+  Later an independent model reviewer read 2a2b69b and d055428, and confirmed 2a2b69b. A torn quarantine entry is
+  accepted after a move by release 1, or after any I/O error on that file's path, which is still wider than a failed
+  sync. A damaged backup is accepted only if a release 1 node committed it or published a damaged file, and a
+  coordinator ran release 1. For the published file, that now counts from the phase's start, not the backup's.
+  It confirmed d055428 only in part. The change hides no omission: a restore may succeed beside a damaged file only
+  if it counts every event of the intact backup. But the exemption holds if any coordinator ran release 1 during the
+  restore, even if an upgraded one finished it, which is wider than the process that runs the older release.
 - **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
 - **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
   `before_finalize.disk.read_outage`, `before_finalize.recovery.log_rebuild_with_damage` and
