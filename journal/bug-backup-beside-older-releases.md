@@ -25,7 +25,8 @@
   abort leaves made a later failure the directory's latest backup.
 - **Their cost:** If the retention is off or was lengthened, a node that restarts during such a backup
   fails it. Without an upgraded node, a backup fails if it reuses a part of an aborted one. After a takeover
-  only the log's operations tell of that one, so a lost log can hide it.
+  only the log's operations tell of that one, so a lost log can hide it. Each aborted backup in the log counts,
+  of any directory: a model tester showed that a success in another directory had hidden one, and a damaged part was reused.
 - **Open:** No upgraded code runs if the coordinator, the copier and the committing node are all older. And
   `off` cannot save the events that an older coordinator has expired during a backup: it appends each step
   of the cutoff without asking any other process, and the older replicas follow the log. Refusing the backup

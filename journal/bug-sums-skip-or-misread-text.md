@@ -22,6 +22,7 @@ Found by an independent model tester.
   nothing about its file. So a sum that refuses it also refuses every correct amount with three decimals, in new data too,
   since merges mix old and new rows and row identity is frozen
   (`test_grouped_digits_that_release_2_stored_are_not_summed_as_a_fraction`, expected to fail).
-- **Its regression.** A tester's lookup of an id among 100,000 others was refused for too many strings. With so many, a list of
-  values now checks only their own spelling, so it misses `7.0` for 7
-  (`test_version_1_finds_an_id_among_more_strings_than_a_query_has_groups`).
+- **Its regression.** A tester's lookup of an id among 100,000 others was refused for too many strings. Only strings that
+  start like a number count now. Checking only a number's own spelling beyond that limit was undone: another tester
+  showed that `12.5` then missed `12.50` with a 200. So a number among more than 100,000 numeric strings is refused until the finalize
+  (`test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups`, expected to fail).

@@ -185,16 +185,6 @@ proto::Condition MakeStringCondition(const std::string& field, bool is_numeric) 
   return condition;
 }
 
-// Selects the strings that spell the numbers of list as it does.
-proto::Condition MakeSpellingCondition(const proto::Condition& list) {
-  proto::Condition condition;
-  condition.set_field(list.field());
-  for (const std::string& cell : list.cells()) {
-    if (GetJsonType(cell) == JsonType::kNumber) condition.add_cells('"' + cell + '"');
-  }
-  return condition;
-}
-
 // Returns the cells of the distinct strings that request and strings select, or nothing if they are
 // too many. It uses only what a replica of release 1 evaluates too.
 Task<StatusOr<std::optional<std::vector<std::string>>>> FetchStrings(
@@ -299,13 +289,9 @@ Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRan
     if (!HasExtraNumber(condition)) continue;
     const std::string& field = condition.field();
     CO_ASSIGN_OR_RETURN(
-        auto cells, co_await FetchStrings(
-                        router, request, MakeStringCondition(field, /*is_numeric=*/true), timeout));
-    // So many strings are ids, which a lookup spells as they are stored.
-    if (!cells && !IsRange(condition)) {
-      CO_ASSIGN_OR_RETURN(
-          cells, co_await FetchStrings(router, request, MakeSpellingCondition(condition), timeout));
-    }
+        const auto cells,
+        co_await FetchStrings(router, request, MakeStringCondition(field, /*is_numeric=*/true),
+                              timeout));
     if (!cells) co_return MakeSkippedTextError(field, "strings");
     CO_ASSIGN_OR_RETURN(const auto cell, RowFilter::FindSkippedNumber(condition, *cells));
     if (cell) co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));

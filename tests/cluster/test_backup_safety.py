@@ -141,6 +141,25 @@ def test_release_1_copier_of_a_cancelled_backup_does_not_damage_the_next(mixed_c
     run_waybill("backup", "verify", directory)
 
 
+def test_backup_after_an_unthrottled_cancellation_is_intact_or_refused(mixed_cluster, tmp_path):
+    cluster, directory = mixed_cluster, tmp_path / "backups"
+    with contextlib.ExitStack() as pause:
+        with limit_transfers(cluster):
+            operation_id = submit_operation(cluster, "backup", directory)
+            name = wait_until(lambda: find_copier(cluster, directory), "a staged part")
+            pause.enter_context(cluster.pause_processes(name))
+        cancel_operation(cluster, operation_id)
+        operation_id = submit_operation(cluster, "backup", directory)
+        time.sleep(2)  # For a copy, which must not happen.
+    cluster.run_command("operations", "wait", operation_id, expected_exit_code=None)
+    wait_until(lambda: not find_copier(cluster, directory), "the end of the cancelled task")
+    operation = get_operation(cluster, operation_id)
+    if operation["state"] == "done":
+        run_waybill("backup", "verify", directory)
+    else:
+        assert "empty directory" in operation["error"]
+
+
 def test_takeover_does_not_fail_a_backup_beside_a_dead_release_1_node(mixed_cluster, tmp_path):
     cluster, directory = mixed_cluster, tmp_path / "backups"
     cluster.kill_processes("node-2")

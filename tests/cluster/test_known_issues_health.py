@@ -88,3 +88,21 @@ def test_status_names_a_node_that_cannot_reach_another_shard(tmp_path):
 
         with cluster.network.partition_two_way([gateway_name], cluster.list_replica_nodes(0)):
             write_until(cluster.get_api(gateway_name), is_link_reported, "the problem")
+
+
+@mark_known_issue("one timely probe clears the disk error")
+def test_stop_does_not_count_on_a_disk_that_hangs_repeatedly(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+
+    def has_disk_error():
+        return any(node["disk_error"] for node in new_cluster.get_status()["nodes"])
+
+    for _ in range(2):
+        wait_until(lambda: not has_disk_error(), "a timely probe")
+        failing_io.start_hanging("sync", "*/node-2/data/*")
+        wait_until(has_disk_error, "the disk error")
+        failing_io.stop_failures()
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        assert not is_safe_to_stop(api, "node-1")
+        time.sleep(0.2)

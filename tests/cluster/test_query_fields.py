@@ -237,15 +237,17 @@ def test_version_1_refuses_to_skip_a_number_in_a_string(new_cluster):
     assert '"9"' in response.parse_error(400)["message"]
 
 
-def test_version_1_finds_an_id_among_more_strings_than_a_query_has_groups(new_cluster):
+def test_version_1_skips_no_number_among_more_strings_than_a_query_has_groups(new_cluster):
     start_release_1_cluster(new_cluster, "--shards", 1)
     restart_processes(new_cluster, BINARY_PATH, "node-0")
     events = CustomerEvents(new_cluster.get_api("node-0"))
     for first_id in range(0, 110_000, 10_000):
         events.save_fields(*({"order": str(first_id + index)} for index in range(10_000)))
     events.save_fields(*({"order": 7, "hour": value} for value in (1, "-", "5", "n/a")))
-    assert events.count_matches({"order": [9, "9"]}) == 1
-    for members in {"where": {"order": 7}}, {"aggregates": ["sum:hour"]}:
+    events.save_fields({"order": 12.5}, {"order": "12.50"})
+    assert events.count_matches({"order": "9"}) == 1
+    filters = [{"where": {"order": number}} for number in (7, 12.5)]
+    for members in *filters, {"aggregates": ["sum:hour"]}:
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
 
 

@@ -81,6 +81,15 @@ std::vector<uint64_t> ListAbortedBackups(const ClusterView& view) {
   return request_ids;
 }
 
+// Of any directory, since two paths can name the same one.
+bool HasAbortedBackup(const ClusterView& view) {
+  return std::ranges::any_of(view.operations, [](const auto& entry) {
+    const proto::Operation& operation = entry.second;
+    return operation.spec().kind() == proto::OPERATION_KIND_BACKUP && HasFinished(operation) &&
+           operation.state() != proto::OPERATION_STATE_DONE;
+  });
+}
+
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
@@ -186,7 +195,7 @@ Task<StatusOr<std::string>> BackupRanges::FindLatestBackup(proto::BackupTaskRequ
 // After a takeover, only the log tells whether an aborted backup has left parts.
 Task<bool> BackupRanges::IsFirstBackup(proto::BackupTaskRequest request) {
   if (!is_resumed_) co_return is_directory_new_;
-  if (!ListAbortedBackups(client_.MakeView()).empty()) co_return false;
+  if (HasAbortedBackup(client_.MakeView())) co_return false;
   const StatusOr<std::string> latest_name = co_await FindLatestBackup(request);
   co_return latest_name.ok()
       ? *latest_name == request.name()
