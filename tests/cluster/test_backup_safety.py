@@ -190,3 +190,32 @@ def test_backup_waits_for_a_paused_release_1_copier(mixed_cluster, tmp_path):
     wait_for_operation(cluster, operation_id)
     wait_until(lambda: not find_copier(cluster, directory), "the end of the superseded task")
     run_waybill("backup", "verify", directory)
+
+
+def test_backup_to_another_directory_does_not_hide_an_aborted_one(new_cluster, tmp_path):
+    cluster, directory = new_cluster, tmp_path / "backups"
+    start_release_1_cluster(cluster, "--shards", 1)
+    for age in (1, 3, 5, 7):
+        save_merged_events(cluster, make_aged_events(200, age * DAY, 4096))
+    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"))
+
+    def list_part_files():
+        return list(directory.glob("parts/**/*.part"))
+
+    def has_progressed():
+        has_failed = get_operation(cluster, operation_id)["state"] == "failed"
+        return has_failed or len(list_part_files()) > len(part_files)
+
+    with limit_transfers(cluster, "300KiB/s"):
+        operation_id = submit_operation(cluster, "backup", directory)
+        wait_until(list_part_files, "a finished part")
+        cancel_operation(cluster, operation_id)
+    run_operation(cluster, "backup", tmp_path / "other")
+    part_files = list_part_files()
+    part_files[0].write_bytes(bytes(part_files[0].stat().st_size))
+    with limit_transfers(cluster, "200KiB/s"):
+        operation_id = submit_operation(cluster, "backup", directory)
+        wait_until(has_progressed, "another finished part")
+        coordinators = cluster.get_status()["coordinators"]
+        cluster.kill_processes(*(row["name"] for row in coordinators if row["active"]))
+    assert "empty directory" in wait_for_operation(cluster, operation_id, "failed")["error"]
