@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // The timeout is counted in intervals, so that a pause of this process uses up only one.
 constexpr int kTimeoutIntervalCount = 5;
-// After two hangs within kRecurrenceWindow, only successes for kProbationTime restore the trust.
-constexpr Duration kRecurrenceWindow = 60s;
-constexpr Duration kProbationTime = 30s;
 
 struct ProbeFile {
   std::unique_ptr<File> writer;
@@ -69,22 +66,7 @@ Task<> DiskProbe::ReportTimeout(std::string path) {
                       kTimeoutIntervalCount * kProbeInterval / 1s));
 }
 
-Status DiskProbe::CheckReliability() const {
-  if (!last_result_.ok() || !has_hung_again_ ||
-      runtime_.clock.GetTime() >= recovery_time_ + kProbationTime) {
-    return last_result_;
-  }
-  return MakeError(StatusCode::kUnavailable,
-                   "its test write and read has hung repeatedly, and has worked for less than {} s",
-                   kProbationTime / 1s);
-}
-
 void DiskProbe::SetResult(Status result) {
-  const TimePoint now = runtime_.clock.GetTime();
-  const bool was_hung = absl::IsDeadlineExceeded(last_result_);
-  const bool is_hung = absl::IsDeadlineExceeded(result);
-  if (is_hung && !was_hung) has_hung_again_ = now < recovery_time_ + kRecurrenceWindow;
-  if (was_hung && !is_hung) recovery_time_ = now;
   if (last_result_.ok() && !result.ok()) LogWarning("the disk probe failed", {{"error", result}});
   if (!last_result_.ok() && result.ok()) LogInfo("the disk probe succeeds again");
   last_result_ = std::move(result);

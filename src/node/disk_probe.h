@@ -14,8 +14,6 @@ class DiskProbe {
 
   // Why the disk cannot store a part, or OK.
   const Status& GetLastResult() const { return last_result_; }
-  // The same, but a disk that hangs repeatedly must first work for some time.
-  Status CheckReliability() const;
 
  private:
   Task<> RunProbes(std::string path);
@@ -24,8 +22,6 @@ class DiskProbe {
 
   Runtime& runtime_;
   Status last_result_;
-  TimePoint recovery_time_ = TimePoint::min();  // From the last hang.
-  bool has_hung_again_ = false;                 // Soon after the hang before that.
   TaskScope tasks_;
 };
 

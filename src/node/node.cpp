@@ -294,9 +294,9 @@ class Node::Implementation {
     link_monitor_->FillReport(health);
     context_->slowness->FillReport(health);
     if (!heartbeat.disk().is_full()) {
-      health.mutable_disk_error()->assign(GetMessage(disk_probe_->CheckReliability()));
+      health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
     }
-    context_->is_disk_failed = !heartbeat.disk().is_full() && !disk_probe_->GetLastResult().ok();
+    context_->is_disk_failed = !health.disk_error().empty();
     context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetLastResult());
     if (!replicas_.GetCoordinatorError().ok()) {
       heartbeat.set_rpc_address(options_.rpc_advertised_address);
