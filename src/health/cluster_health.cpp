@@ -20,6 +20,19 @@ const proto::ReplicaReport& FindReport(const proto::NodeStatus& node, const prot
   return report == node.reports().end() ? proto::ReplicaReport::default_instance() : *report;
 }
 
+// The log index at which the replica's node started or the replica became active, if that is later.
+uint64_t GetJoinIndex(const ReplicaHealth& replica) {
+  return std::max<uint64_t>(replica.node->process->incarnation(),
+                            replica.assignment->state_version());
+}
+
+// A promoted replica's seeding ends with a short catch-up, which is no failure.
+HealthState GetJoiningState(const ReplicaHealth& replica, bool has_current_topology) {
+  const bool is_promoted = has_current_topology && replica.assignment->state_version() >
+                                                       replica.node->process->incarnation();
+  return is_promoted ? HealthState::kSeeding : HealthState::kCatchingUp;
+}
+
 HealthState ComputeReplicaState(const ReplicaHealth& replica, bool has_current_topology) {
   const NodeHealth& node = *replica.node;
   if (node.state != HealthState::kUp) return node.state;
@@ -27,10 +40,7 @@ HealthState ComputeReplicaState(const ReplicaHealth& replica, bool has_current_t
   if (replica.assignment->state() == proto::REPLICA_STATE_SEEDING) return HealthState::kSeeding;
   if (!IsActive(*replica.assignment)) return HealthState::kLeaving;
   if (replica.report->is_caught_up()) return HealthState::kReady;
-  // A promoted replica's seeding ends with a short catch-up, which is no failure.
-  const bool is_promoted =
-      has_current_topology && replica.assignment->state_version() > node.process->incarnation();
-  return is_promoted ? HealthState::kSeeding : HealthState::kCatchingUp;
+  return GetJoiningState(replica, has_current_topology);
 }
 
 }  // namespace
@@ -127,17 +137,24 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
     replica.state = ComputeReplicaState(replica, status_.coordinator_error().empty());
     health.replicas.push_back(replica);
   }
-  // Of two nodes that have yet to confirm their link, the one that started later is not ready.
-  for (ReplicaHealth& replica : health.replicas) {
-    const proto::Process& process = *replica.node->process;
-    const auto is_unconfirmed = [&](const ReplicaHealth& peer) {
-      return peer.node->state == HealthState::kUp && IsActive(*peer.assignment) &&
-             peer.node->process->incarnation() <= process.incarnation() && &peer != &replica &&
-             links_.GetMutualState(process, *peer.node->process) == LinkState::kUnconfirmed;
+  // A replica is not ready until it has confirmed its links with the ready ones that joined
+  // earlier.
+  std::vector<ReplicaHealth*> replicas;
+  replicas.reserve(health.replicas.size());
+  for (ReplicaHealth& replica : health.replicas) replicas.push_back(&replica);
+  std::ranges::sort(replicas, {}, [](const ReplicaHealth* replica) {
+    return std::pair(GetJoinIndex(*replica), replica->node->process->incarnation());
+  });
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    ReplicaHealth& replica = *replicas[index];
+    const auto is_unconfirmed = [&](const ReplicaHealth* peer) {
+      return peer->state == HealthState::kReady &&
+             links_.GetMutualState(*replica.node->process, *peer->node->process) ==
+                 LinkState::kUnconfirmed;
     };
     if (replica.state == HealthState::kReady &&
-        std::ranges::any_of(health.replicas, is_unconfirmed)) {
-      replica.state = HealthState::kCatchingUp;
+        std::ranges::any_of(std::span(replicas).first(index), is_unconfirmed)) {
+      replica.state = GetJoiningState(replica, status_.coordinator_error().empty());
     }
   }
   const bool has_stalled_merge = std::ranges::any_of(

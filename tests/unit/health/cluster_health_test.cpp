@@ -121,6 +121,19 @@ TEST_F(ClusterHealthTest, PromotedReplicaIsSeedingUntilItHasCaughtUp) {
   EXPECT_THAT(ListSummaries(), ElementsAre("changing: 1 replica is seeding"));
 }
 
+TEST_F(ClusterHealthTest, PromotedReplicaIsSeedingUntilItsPeersHaveReachedIt) {
+  GetAssignment(1).set_state_version(9);
+  GetLink(3, 1).Clear();
+  EXPECT_THAT(ListSummaries(), ElementsAre("changing: 1 replica is seeding"));
+  EXPECT_THAT(ListObstacles({.names = {"node-2"}}), ElementsAre(HasSubstr("node-1 is seeding")));
+}
+
+TEST_F(ClusterHealthTest, PromotedReplicaIsReadyBesideARestartedPeer) {
+  status_.mutable_topology()->mutable_processes(2)->set_incarnation(8);
+  GetAssignment(1).set_state_version(9);
+  EXPECT_THAT(ListSummaries(), ElementsAre("degraded: 1 replica is catching up"));
+}
+
 TEST_F(ClusterHealthTest, CoordinatorIsUnknownAfterATakeover) {
   status_.add_coordinators()->set_coordinator_id(5);
   status_.mutable_coordinators(0)->set_is_unknown(true);
