@@ -151,10 +151,20 @@ bool IsRemovable(const ClusterView& view, const ShardView& shard, const NodeSet&
          view.nodes.KeepsRackSpread(nodes, node_id, successor_id, shard.ListAssignedNodes());
 }
 
+// Whether replica has no space for parts that it lacks. After a restart it cannot even catch up.
+bool IsBlockedByFullDisk(const ClusterView& view, const ReplicaView& replica) {
+  return view.nodes[replica.GetNodeId()].is_disk_full && replica.report != nullptr &&
+         replica.report->missing_part_count() > 0;
+}
+
 // Whether replica holds the manifest or can fetch the rest, even if it is leaving.
 bool CanHoldManifest(const ClusterView& view, const ReplicaView& replica) {
-  return replica.IsCaughtUp() && (!view.nodes[replica.GetNodeId()].is_disk_full ||
-                                  replica.report->missing_part_count() == 0);
+  return replica.IsCaughtUp() && !IsBlockedByFullDisk(view, replica);
+}
+
+// Whether a move would wait for target, while the evacuation of target waits for that move.
+bool IsAwaitingEvacuation(const ClusterView& view, const ReplicaView& target) {
+  return IsBlockedByFullDisk(view, target) && view.nodes[target.GetNodeId()].is_drained;
 }
 
 // Whether a rollback would leave the shard worse off than completing the move.
@@ -168,16 +178,26 @@ bool IsTargetBetter(const ClusterView& view, const ShardView& shard, const Repli
           !IsRemovable(view, shard, nodes, target.GetNodeId()));
 }
 
-// Whether the rollback of a move from a lost node would wait for that node, or for another lost
-// one, whose rebuild may in turn wait for this operation to end.
+// Whether the rollback of a move from a lost or full node would wait for that node, or for another
+// such node, whose evacuation may in turn wait for this operation to end.
 bool IsRollbackBlocked(const ClusterView& view, const ShardView& shard,
                        const proto::OperationStep& step, const ReplicaView& removed) {
   const NodeId source_id = step.source_node_id();
-  if (!view.nodes[source_id].is_lost) return false;
+  const ReplicaView* source = shard.FindReplica(source_id);
+  const ReplicaView* target = shard.FindReplica(step.target_node_id());
+  if (source != nullptr && target != nullptr && !CanHoldManifest(view, *source) &&
+      IsAwaitingEvacuation(view, *target)) {
+    return true;
+  }
+  const auto is_lost_or_full = [&](NodeId id) {
+    const ReplicaView* replica = shard.FindReplica(id);
+    return view.nodes[id].is_lost || (replica != nullptr && IsBlockedByFullDisk(view, *replica));
+  };
+  if (!is_lost_or_full(source_id)) return false;
   return (removed.GetNodeId() != source_id && removed.IsCaughtUp()) ||
          std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
            const NodeId id = replica.GetNodeId();
-           return id != source_id && view.nodes[id].is_lost &&
+           return id != source_id && is_lost_or_full(id) &&
                   (replica.IsActive() || &replica == &removed);
          });
 }
@@ -207,10 +227,11 @@ bool IsMoveFeasible(const ClusterView& view, const proto::OperationStep& step) {
         (!node.AcceptsReplicas() || node.is_disk_full)) {
       return false;
     }
-    // A promoted target that has filled up is given up, unless the source is no better.
+    // A promoted target that has filled up is given up for a better source, or to be evacuated.
     const ReplicaView* source = shard.FindReplica(source_id);
-    if (target != nullptr && target->IsCaughtUp() && !CanHoldManifest(view, *target) &&
-        (source == nullptr || CanHoldManifest(view, *source))) {
+    if (target != nullptr && IsBlockedByFullDisk(view, *target) &&
+        (source == nullptr || CanHoldManifest(view, *source) ||
+         IsAwaitingEvacuation(view, *target))) {
       return false;
     }
   }

@@ -94,8 +94,10 @@ std::vector<const LayoutShard*> ListShardsByWeight(const Layout& layout, NodeId 
 StatusOr<StepList> PlanReplacement(Layout& layout, NodeId source, NodeId target) {
   StepList steps;
   for (const LayoutShard* shard : ListShardsByWeight(layout, source)) {
-    // A recovery leaves both replicas if it interrupts a replacement.
-    const bool is_copied = ContainsNode(shard->nodes, target) &&
+    // A recovery or a blocked rollback leaves both replicas. That of target may be moving on.
+    const bool is_target_evacuated =
+        layout.GetNodes()[target].is_drained && ContainsNode(shard->assigned_nodes, target);
+    const bool is_copied = (ContainsNode(shard->nodes, target) || is_target_evacuated) &&
                            CheckRemoval(layout.GetNodes(), *shard, shard->nodes, source).ok();
     if (!is_copied) RETURN_IF_ERROR(CheckMove(layout, *shard, source, target));
     layout.ApplyStep(steps.emplace_back(MakeMoveStep(*shard, source, is_copied ? 0 : target)));

@@ -460,7 +460,14 @@ class PromotedMoveTest : public testing::Test {
     model_.incomplete_ids.insert(node_id);
   }
 
-  OperationModel model_{1, 3, 1};
+  void CheckReplacementOfTarget() {
+    model_.RunUntilIdle();
+    model_.RunOperation(MakeSpec(proto::OPERATION_KIND_REPLACE_NODE, {}, 4, 7));
+    EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_DONE);
+    EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(2, 3, 7));
+  }
+
+  OperationModel model_{1, 3, 4};
 };
 
 TEST_F(PromotedMoveTest, CancellationCompletesAMoveFromAFullDisk) {
@@ -476,6 +483,51 @@ TEST_F(PromotedMoveTest, UndoesAMoveWhoseTargetFillsUp) {
   model_.RunUntilIdle();
   EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_FAILED);
   EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(PromotedMoveTest, UndoesAMoveWhoseFullTargetRestarts) {
+  FillDisk(4);
+  model_.catching_up_replicas = {{1, 4}};
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_FAILED);
+  EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(PromotedMoveTest, ReplacesTheFullTargetOfASourceThatIsDown) {
+  model_.down_ids = {1};
+  FillDisk(4);
+  CheckReplacementOfTarget();
+}
+
+TEST_F(PromotedMoveTest, ReplacesTheFullAndRestartedTargetOfALostSource) {
+  model_.down_ids = model_.lost_ids = {1};
+  FillDisk(4);
+  model_.catching_up_replicas = {{1, 4}};
+  CheckReplacementOfTarget();
+}
+
+TEST_F(PromotedMoveTest, ReplacesTheFullTargetOfAFullSource) {
+  FillDisk(1);
+  FillDisk(4);
+  CheckReplacementOfTarget();
+}
+
+TEST_F(PromotedMoveTest, CancellationEndsBetweenTwoFullDisks) {
+  FillDisk(1);
+  FillDisk(4);
+  model_.CancelOperation(1);
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_CANCELLED);
+  EXPECT_EQ(model_.CountReplicas(proto::REPLICA_STATE_ACTIVE), 4);
+}
+
+TEST_F(PromotedMoveTest, RebuildsTheLostTargetOfAFullSource) {
+  FillDisk(1);
+  model_.down_ids = model_.lost_ids = {4};
+  model_.RunUntilIdle();
+  ASSERT_TRUE(model_.SubmitOperation(MakeSpec(proto::OPERATION_KIND_REBUILD_NODE, {}, 4)).ok());
+  model_.RunUntilIdle();
+  EXPECT_THAT(model_.ListNodes(1), testing::ElementsAre(2, 3, 7));
 }
 
 }  // namespace
