@@ -5,8 +5,10 @@ import datetime
 import pytest
 
 from harness.backups import get_failure, list_backup_names, list_stored_parts
+from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_waybill
-from harness.disk_faults import flip_bit
+from harness.disk_faults import flip_bit, list_segment_files
+from harness.events import make_batch
 from harness.operations import (
     add_node_beside,
     forget_node,
@@ -17,7 +19,7 @@ from harness.operations import (
     wait_for_operation,
 )
 from harness.retention import get_current_time, get_cutoff, make_aged_events
-from harness.single_shard import NODE_NAMES, save_merged_part
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
 from harness.upgrades import restart_processes, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
@@ -127,3 +129,35 @@ def test_older_node_cannot_forget_a_node(new_cluster):
     assert "older release" in api.run_query("/v1/operations", request).parse_error(400)["message"]
     restart_processes(cluster, BINARY_PATH, *NODE_NAMES)
     forget_node(cluster, spare_name)
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_purge_keeps_the_only_copy_on_an_older_node(new_cluster, tmp_path, release):
+    """The entries are segments with a damaged file header, whose rows neither release looks up."""
+    cluster = new_cluster
+    with reserve_cluster(tmp_path / "source") as source:
+        start_release_cluster(source, release, "--shards", 1)
+        source.kill_processes("node-2")
+        source.get_api().save_events(make_batch(10))
+        source.kill_processes("node-0")
+        segments = [p.read_bytes() for p in list_segment_files(source.get_data_directory("node-0"))]
+    start_release_cluster(cluster, release, "--shards", 1)
+    upgrade_at_once(cluster, "node-1")
+    for index, contents in enumerate(segments):
+        path = cluster.get_data_directory("node-0") / "parts" / f"segment-{index}"
+        path.write_bytes(b"\0" + contents[1:])
+    cluster.run_command("verify", expected_exit_code=None)
+    wait_until(lambda: len(list_entries(cluster)) == len(segments), "the quarantine entries")
+    entries = list_entries(cluster)
+    assert entries
+
+    request = {"node": "node-0", "all": True}
+    response = cluster.get_api("node-1").run_query("/v1/quarantine/purge", request)
+    assert list_entries(cluster) == entries
+    assert "older release" in response.parse_error(400)["message"]
+    for name in ("node-0", "node-1"):
+        arguments = ("quarantine", "purge", "--all", "--endpoint", cluster.get_api(name).url)
+        assert "older release" in run_waybill(*arguments, expected_exit_code=1).stderr
+    assert list_entries(cluster) == entries
+    run_waybill(*arguments, "--allow-data-loss")
+    assert list_entries(cluster) == []
