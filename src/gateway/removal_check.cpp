@@ -55,7 +55,8 @@ Task<Status> CheckShardIsComplete(Router& router, const Topology& topology,
                       shard.id());
 }
 
-// For a node that cannot look at its own disk.
+}  // namespace
+
 Task<Status> CheckClusterIsComplete(Router& router, const Topology& topology,
                                     const proto::ClusterStatusResponse& status) {
   // Nothing records whether a node has finished inserting the events of earlier epochs.
@@ -67,8 +68,6 @@ Task<Status> CheckClusterIsComplete(Router& router, const Topology& topology,
   }
   co_return OkStatus();
 }
-
-}  // namespace
 
 Task<Status> PrepareNodeRemoval(Router& router, std::string node_name, bool allows_data_loss) {
   CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status,

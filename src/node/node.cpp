@@ -14,6 +14,7 @@
 #include "node/log_witness.h"
 #include "node/missing_data.h"
 #include "node/node_metrics.h"
+#include "node/segment_skip.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
@@ -244,10 +245,18 @@ class Node::Implementation {
         }));
     CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage(), guard));
     const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };
-    CO_ASSIGN_OR_RETURN(
-        store_,
-        co_await PartStore::Open(runtime_, options_.data_directory, topology.GetClusterId(),
-                                 topology.GetFormats(), options_.store, report_fatal_error, guard));
+    const auto open_store = [&] {
+      return PartStore::Open(runtime_, options_.data_directory, topology.GetClusterId(),
+                             topology.GetFormats(), options_.store, report_fatal_error, guard);
+    };
+    auto store = co_await open_store();
+    if (!store.ok()) {
+      CO_ASSIGN_OR_RETURN(const bool has_skipped_segments,
+                          co_await SkipDamagedSegments(runtime_, router_, options_.data_directory,
+                                                       node_id_, incarnation_));
+      if (has_skipped_segments) store = co_await open_store();
+    }
+    CO_ASSIGN_OR_RETURN(store_, std::move(store));
     if (has_run_before_)
       WarnAboutMissingData(options_.data_directory, has_lost_files, recovered.journals, *store_);
     context_.emplace(NodeContext{runtime_, rpc_, *store_, topology_, options_.replica,

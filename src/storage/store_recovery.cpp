@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/log.h"
+#include "storage/damaged_segments.h"
 #include "storage/layout.h"
 #include "storage/segment_format.h"
 
@@ -92,6 +93,16 @@ class StoreScanner {
   Status ScanSegments() {
     ASSIGN_OR_RETURN(const auto entries, file_system_.ListDirectoryWithErrors(segments_directory_));
     for (const DirectoryEntry& entry : entries) {
+      if (const auto name = RemoveSuffix(entry.name, kSkipMarkerSuffix);
+          name && ParseSegmentFileName(*name)) {
+        RETURN_IF_ERROR(RemoveUnusedMarker(entries, *name));
+        continue;
+      }
+      if (IsSkippedSegment(file_system_, segments_directory_, entries, entry.name)) {
+        LogWarning("skipping a segment with a damaged inode; repair the file system",
+                   {{"path", JoinPath(segments_directory_, entry.name)}});
+        continue;
+      }
       // It may have acknowledged records, and cannot be moved to the quarantine either.
       if (!entry.status.ok()) {
         return replaces_unreadable_files_ ? entry.status
@@ -112,6 +123,12 @@ class StoreScanner {
   std::string GetFileName(PartId id) const {
     return store_.relocated_ids.contains(id) ? FormatRelocatedPartFileName(id)
                                              : FormatPartFileName(id);
+  }
+
+  Status RemoveUnusedMarker(const std::vector<DirectoryEntry>& entries, std::string_view name) {
+    if (IsSkippedSegment(file_system_, segments_directory_, entries, name)) return OkStatus();
+    return RemoveFileIfPresent(file_system_,
+                               JoinPath(segments_directory_, name).append(kSkipMarkerSuffix));
   }
 
   void RejectUnknownEntry(const std::string& directory, const DirectoryEntry& entry) {
@@ -320,7 +337,7 @@ StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
     for (const DirectoryEntry& entry : entries) {
       if (const auto id = ParseAnyPartFileName(entry.name)) ids.insert(*id);
       const auto generation = ParseSegmentFileName(entry.name);
-      if (!generation) continue;
+      if (!generation || IsSkippedSegment(file_system, directory, entries, entry.name)) continue;
       ASSIGN_OR_RETURN(const std::string bytes,
                        ReadSegmentFile(file_system, JoinPath(directory, entry.name)));
       ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
