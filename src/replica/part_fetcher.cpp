@@ -32,6 +32,14 @@ Task<> StoreChunk(Task<StatusOr<std::string>> request, PendingChunk chunk) {
   chunk.bytes.SetValue(co_await request);
 }
 
+// status is the result of a local step of a download, which may also have rejected the donor's
+// bytes.
+Status GetWriteError(const Status& status) {
+  return IsFileAccessError(status) || absl::IsResourceExhausted(status)
+             ? absl::InternalError(status.message())
+             : OkStatus();
+}
+
 // Each byte of the result has the value that most copies have there. They have one size.
 std::string SelectMajorityBytes(const std::vector<std::string>& copies) {
   std::string result = copies.front();
@@ -105,8 +113,9 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
         transfer.is_resumable);
   }
   const Status status = co_await DownloadFromPeers(transfer);
-  if (status.ok() || (co_await context_.store.FindQuarantinedCopy(info) &&
-                      (co_await DownloadPart(nullptr, transfer)).ok())) {
+  if (status.ok() ||
+      (transfer.write_error.ok() && co_await context_.store.FindQuarantinedCopy(info) &&
+       (co_await DownloadPart(nullptr, transfer)).ok())) {
     co_return OkStatus();
   }
   if (absl::IsNotFound(status) && co_await CombineDamagedCopies(transfer)) co_return OkStatus();
@@ -163,6 +172,7 @@ Task<Status> PartFetcher::DownloadFromPeers(Transfer& transfer) {
     CO_RETURN_IF_ERROR(CheckStillNeeded(id));
     error = co_await DownloadPart(peer, transfer);
     if (error.ok()) co_return error;
+    CO_RETURN_IF_ERROR(transfer.write_error);
     if (error.code() == StatusCode::kDataLoss) co_await ReportCorruptCopy(*peer, id);
     if (error.code() == StatusCode::kNotFound || error.code() == StatusCode::kDataLoss) {
       // That a seeding peer lacks the part says nothing about the shard.
@@ -206,7 +216,7 @@ Task<Status> PartFetcher::DownloadToMemory(Peer* donor, const Transfer& transfer
   co_return context_.store.AddPart(std::move(part)).status();
 }
 
-Task<Status> PartFetcher::DownloadToFile(Peer* donor, const Transfer& transfer) {
+Task<Status> PartFetcher::DownloadToFile(Peer* donor, Transfer& transfer) {
   const PartInfo& info = transfer.entry.part;
   transfer.download->DiscardUnverifiedBytes();
   if (!transfer.download->IsOpen()) {
@@ -221,10 +231,12 @@ Task<Status> PartFetcher::DownloadToFile(Peer* donor, const Transfer& transfer) 
   CO_RETURN_IF_ERROR(co_await RunDownloadJob(
       transfer, [](StagedDownload& download) { return download.Finish(); }));
   context_.transfers->ForgetPartialFile(info.id);
-  co_return co_await context_.store.PublishParts({info});
+  const Status status = co_await context_.store.PublishParts({info});
+  transfer.write_error.Update(GetWriteError(status));
+  co_return status;
 }
 
-Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, const Transfer& transfer) {
+Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, Transfer& transfer) {
   const uint64_t part_size = transfer.entry.part.byte_count;
   const size_t max_window_size = transfer.is_bulk ? kMaxBulkChunksInFlight : 1;
   size_t window_size = std::min<size_t>(2, max_window_size);
@@ -253,10 +265,11 @@ Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, const Transfer& tra
 }
 
 template <typename Work>
-Task<Status> PartFetcher::RunDownloadJob(const Transfer& transfer, Work work) {
+Task<Status> PartFetcher::RunDownloadJob(Transfer& transfer, Work work) {
   const Status status = co_await RunOnWorker(
       context_.runtime.workers, transfer.is_bulk ? Lane::kTransfer : Lane::kBackground,
       [download = transfer.download, work = std::move(work)] { return work(*download); });
+  transfer.write_error.Update(GetWriteError(status));
   if (transfer.is_resumable) {
     context_.transfers->SetPartialFile(transfer.entry.part.id,
                                        transfer.download->GetReceivedSize());

@@ -25,8 +25,9 @@ class PartFetcher {
   // part's creator first if it is not committed, then the other peers, then the local quarantine,
   // then a combination of the damaged copies.
   // Concurrent calls for one part share a transfer, which ends early if the part is retired. Fails
-  // with kNotFound if a peer answered, and none that answered has an intact copy, and with
-  // kResourceExhausted if the part does not fit on the disk.
+  // with kNotFound if a peer answered, and none that answered has an intact copy, with
+  // kResourceExhausted if the part does not fit on the disk, and with kInternal if writing its file
+  // has failed.
   Task<Status> FetchPart(ManifestEntry entry, TransferClass transfer_class);
 
   PartDonor& GetDonor() { return donor_; }
@@ -40,6 +41,7 @@ class PartFetcher {
     std::shared_ptr<StagedDownload> download;
     bool is_resumable = false;
     bool is_combining = false;  // Each request goes to every replica, whatever the donor.
+    Status write_error;         // Of the local file system, so that no other donor would help.
     std::optional<Status> result;
     Signal finished;
   };
@@ -54,11 +56,11 @@ class PartFetcher {
   // A null donor is the local quarantine.
   Task<Status> DownloadPart(Peer* donor, Transfer& transfer);
   Task<Status> DownloadToMemory(Peer* donor, const Transfer& transfer);
-  Task<Status> DownloadToFile(Peer* donor, const Transfer& transfer);
-  Task<Status> AppendRemainingChunks(Peer* donor, const Transfer& transfer);
+  Task<Status> DownloadToFile(Peer* donor, Transfer& transfer);
+  Task<Status> AppendRemainingChunks(Peer* donor, Transfer& transfer);
   // work is callable with the transfer's StagedDownload, and returns a Status.
   template <typename Work>
-  Task<Status> RunDownloadJob(const Transfer& transfer, Work work);
+  Task<Status> RunDownloadJob(Transfer& transfer, Work work);
 
   uint64_t GetChunkSize(const Transfer& transfer, uint64_t offset) const;
   Task<StatusOr<std::string>> RequestChunk(Peer* donor, const Transfer& transfer, uint64_t offset);

@@ -1,9 +1,11 @@
 #include "replica/reconciler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/log.h"
 #include "replica/reconciliation_plan.h"
+#include "runtime/backoff.h"
 
 namespace waybill {
 namespace {
@@ -21,6 +23,8 @@ constexpr Duration kMaxSyncLag = 200ms;
 constexpr Duration kJournalSyncTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLongRetryDelay = 500ms;
+// For a part whose file cannot be written. Each attempt may download all of it.
+constexpr Backoff kWriteErrorBackoff{1s, 16s};
 // A bulk transfer weighs its size, within these limits: from 4 to 16 run at a time.
 constexpr uint64_t kMinBulkWeight = 512 * kKiB;
 constexpr uint64_t kMaxBulkWeight = 2 * kMiB;
@@ -163,7 +167,25 @@ Task<> Reconciler::FetchPart(ManifestEntry entry, TransferClass transfer_class, 
   const PartInfo& info = entry.part;
   busy_parts_.insert(info.id);
   load += weight;
-  const Status status = co_await fetcher_.FetchPart(entry, transfer_class);
+  Status status = co_await fetcher_.FetchPart(entry, transfer_class);
+  // A transfer that waits for its retry stays in load, which bounds the traffic of a large backlog.
+  // Small ones do not, because they would block the insert parts, which need no file.
+  if (&load == &small_transfer_count_) load -= std::exchange(weight, 0);
+  const auto is_obsolete = [&] {
+    const LivePart* part = state_.GetIndex().FindPart(info.id);
+    return state_.IsRetired() || part == nullptr || part->stored;
+  };
+  for (Backoff backoff = kWriteErrorBackoff; absl::IsInternal(status);) {
+    LogWarning("cannot store a fetched part",
+               {{"shard", state_.GetShardId()}, {"part", info.id}, {"error", status}});
+    state_.GetChangeSignal().NotifyAll();
+    const TimePoint retry_time = context_.GetTime() + backoff.GetNextDelay();
+    while (context_.GetTime() < retry_time && !is_obsolete()) {
+      co_await SleepFor(context_.runtime.clock, kLongRetryDelay);
+    }
+    if (is_obsolete()) break;
+    status = co_await fetcher_.FetchPart(entry, transfer_class);
+  }
   load -= weight;
   if (!status.ok()) {
     LogDebug("cannot fetch a part",
