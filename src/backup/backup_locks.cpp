@@ -16,6 +16,9 @@ namespace {
 constexpr std::string_view kLocksName = BackupDirectory::kLocksName;
 constexpr std::string_view kStagingName = BackupDirectory::kStagingName;
 constexpr std::string_view kBackupLockSuffix = "-backup";
+// Replaces a backup's lock until its manifests are known to be published or are removed. Older
+// releases take it for no lock, and remove it with the backup's other files.
+constexpr std::string_view kReleaseMarkerSuffix = "-0000000000000000-released";
 constexpr std::string_view kDeletionLockSuffix = "-deletion";
 constexpr std::string_view kStagedRecordName = "record";
 constexpr std::string_view kRemovedFileName = "removed";
@@ -64,28 +67,47 @@ Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirecto
   return files.empty() ? OkStatus() : file_system.SyncDirectory(directory.GetPath(subdirectory));
 }
 
+std::string GetReleaseMarkerPath(const BackupDirectory& directory, std::string_view name) {
+  return directory.GetPath(kLocksName, fmt::format("{}{}", name, kReleaseMarkerSuffix));
+}
+
+// With its manifests, an unpublished backup would look like one whose descriptor is lost.
+Status FinishRelease(const BackupDirectory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
+  if (std::ranges::count(published_names, name) == 0) {
+    RETURN_IF_ERROR(
+        RemoveFiles(directory, BackupDirectory::kManifestsName, [&](std::string_view file_name) {
+          return BackupDirectory::GetManifestOwner(file_name) == name;
+        }));
+  }
+  return RemoveFileIfPresent(directory.GetFileSystem(), GetReleaseMarkerPath(directory, name));
+}
+
 // Removes the selected locks and then the selected staged files, the order on which
-// PublishStagedFile depends. A backup that loses its lock unpublished also loses its manifests,
-// with which it would look like one whose descriptor is lost.
+// PublishStagedFile depends. names are backups whose locks an older release may have removed.
 Status ReleaseLocks(const BackupDirectory& directory, StagedParts staged_parts,
+                    std::set<std::string> names,
                     absl::FunctionRef<bool(std::string_view)> is_selected) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
-  ASSIGN_OR_RETURN(const auto manifests, directory.ListFiles(BackupDirectory::kManifestsName));
-  RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, is_selected));
+  ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kLocksName));
+  for (const DirectoryEntry& file : files) {
+    const std::string name(GetOwnerName(file.name));
+    if (name.empty() || !is_selected(file.name)) continue;
+    if (file.name.ends_with(kReleaseMarkerSuffix)) names.insert(name);
+    if (!IsLockName(file.name)) continue;
+    names.insert(name);
+    const Status status = directory.GetFileSystem().RenameFile(
+        directory.GetPath(kLocksName, file.name), GetReleaseMarkerPath(directory, name));
+    // A full file system must not keep the lock, which would block `backup prune`.
+    if (!absl::IsNotFound(status) && !absl::IsResourceExhausted(status)) RETURN_IF_ERROR(status);
+  }
+  RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, [&](std::string_view file_name) {
+    return is_selected(file_name) && !file_name.ends_with(kReleaseMarkerSuffix);
+  }));
   RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [&](std::string_view file_name) {
     return is_selected(file_name) &&
            (staged_parts == StagedParts::kRemove || file_name.ends_with(kStagedRecordName));
   }));
-  for (const std::string& lock_name : lock_names) {
-    const std::string name(GetOwnerName(lock_name));
-    if (!is_selected(lock_name) || !absl::IsNotFound(directory.ReadDescriptor(name).status())) {
-      continue;
-    }
-    for (const DirectoryEntry& file : manifests) {
-      if (BackupDirectory::GetManifestOwner(file.name) != name) continue;
-      RETURN_IF_ERROR(RemoveEntry(directory, BackupDirectory::kManifestsName, file));
-    }
-  }
+  for (const std::string& name : names) RETURN_IF_ERROR(FinishRelease(directory, name));
   return OkStatus();
 }
 
@@ -137,7 +159,7 @@ StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
 Status BeginBackup(const BackupDirectory& directory, const std::string& name,
                    StagedParts staged_parts) {
   RETURN_IF_ERROR(CheckIsLatest(directory, name));
-  RETURN_IF_ERROR(ReleaseLocks(directory, staged_parts, [&](std::string_view file_name) {
+  RETURN_IF_ERROR(ReleaseLocks(directory, staged_parts, {}, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) < name;
   }));
   FileSystem& file_system = directory.GetFileSystem();
@@ -166,6 +188,10 @@ Status CheckBackupLock(const BackupDirectory& directory, std::string_view name) 
 
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name) {
   Status status = CheckBackupLock(directory, name);
+  if (absl::IsNotFound(status)) {
+    const std::string marker_path = GetReleaseMarkerPath(directory, name);
+    status = directory.GetFileSystem().OpenFile(marker_path, OpenMode::kRead).status();
+  }
   if (!status.ok() && !absl::IsNotFound(status)) return status;
   return status.ok();
 }
@@ -200,18 +226,26 @@ StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string
 
 Status PublishDescriptor(const BackupDirectory& directory, const std::string& name,
                          std::string_view bytes, uint64_t nonce) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> earlier_names, directory.ListBackups());
   Status status = PublishRecord(directory, name, directory.GetDescriptorPath(name), bytes, nonce);
   // An earlier or concurrent attempt may have published the backup, and removed the lock.
   if (!status.ok() && !directory.ReadDescriptor(name).ok()) return status;
-  return directory.GetFileSystem().SyncDirectory(
-      directory.GetPath(BackupDirectory::kDescriptorsName));
+  FileSystem& file_system = directory.GetFileSystem();
+  status = file_system.SyncDirectory(directory.GetPath(BackupDirectory::kDescriptorsName));
+  // The backup fails, so it must not stay listed, unless another attempt may have reported it.
+  if (!status.ok() && std::ranges::count(earlier_names, name) == 0 &&
+      CheckBackupLock(directory, name).ok()) {
+    file_system.RemoveFile(directory.GetDescriptorPath(name)).IgnoreError();
+  }
+  return status;
 }
 
 Status EndBackup(const BackupDirectory& directory, std::string_view name,
                  StagedParts staged_parts) {
-  return ReleaseLocks(directory, staged_parts, [&](std::string_view file_name) {
-    return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
-  });
+  return ReleaseLocks(directory, staged_parts, {std::string(name)},
+                      [&](std::string_view file_name) {
+                        return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
+                      });
 }
 
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {
@@ -226,9 +260,11 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   }
   RETURN_IF_ERROR(status);
   if (should_break_locks) {
-    RETURN_IF_ERROR(ReleaseLocks(directory, StagedParts::kRemove, [&](std::string_view file_name) {
-      return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
-    }));
+    RETURN_IF_ERROR(
+        ReleaseLocks(directory, StagedParts::kRemove, {}, [&](std::string_view file_name) {
+          return file_name != lock_name &&
+                 (IsLockName(file_name) || !GetOwnerName(file_name).empty());
+        }));
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));
   RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [](std::string_view file_name) {

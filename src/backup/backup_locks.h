@@ -16,6 +16,7 @@ enum class StagedParts : uint8_t { kRemove, kKeep };
 Status BeginBackup(const BackupDirectory& directory, const std::string& name,
                    StagedParts staged_parts = StagedParts::kRemove);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
+// Also true while the release of the lock is unfinished.
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name);
 // Renames a file from staging/, unless the backup has lost its lock. Whoever removes the lock then
 // removes the staged files, so a caller that is paused at any point publishes nothing afterwards.

@@ -13,6 +13,7 @@
 #include "backup/part_upload.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
+#include "common/log.h"
 #include "event/timestamp.h"
 #include "manifest/upgrade_rules.h"
 
@@ -178,7 +179,14 @@ Task<Status> CommitBackup(const BackupTaskContext& context,
        staged_parts = GetStagedPartPolicy(context), nonce = context.node.runtime.random()](
           const BackupDirectory& directory, const std::string& name) {
         RETURN_IF_ERROR(PublishDescriptor(directory, name, bytes, nonce));
-        return EndBackup(directory, name, staged_parts);
+        // The backup is complete and listed, and the next one repeats this step.
+        if (const Status status = EndBackup(directory, name, staged_parts); !status.ok()) {
+          LogWarning("cannot remove the lock or the staged files of a finished backup",
+                     {{"backup", name}, {"error", status}});
+        }
+        // A concurrent attempt whose sync has failed removes the descriptor.
+        const Status status = directory.ReadDescriptor(name).status();
+        return absl::IsNotFound(status) ? status : OkStatus();
       };
   co_return AddMountHint(co_await RunOnDirectory(context, commit));
 }
@@ -188,9 +196,13 @@ Task<Status> AbortBackup(const BackupTaskContext& context) {
   const auto abort = [staged_parts = GetStagedPartPolicy(context)](
                          const BackupDirectory& directory,
                          const std::string& name) -> StatusOr<std::optional<proto::BackupTotals>> {
-    RETURN_IF_ERROR(EndBackup(directory, name, staged_parts));
+    const Status release_status = EndBackup(directory, name, staged_parts);
     const auto descriptor = directory.ReadDescriptor(name);
-    if (!descriptor.ok()) return std::nullopt;
+    if (absl::IsNotFound(descriptor.status())) {
+      RETURN_IF_ERROR(release_status);
+      return std::nullopt;
+    }
+    RETURN_IF_ERROR(descriptor.status());
     RETURN_IF_ERROR(directory.GetFileSystem().SyncDirectory(
         directory.GetPath(BackupDirectory::kDescriptorsName)));
     return descriptor->totals();

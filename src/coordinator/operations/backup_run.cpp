@@ -3,6 +3,7 @@
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/scheduler.h"
 #include "manifest/reordering_error.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kCheckTimeout = 10s;
 // A task that is not reached ends with its lease, and the next backup removes the lock.
 constexpr Duration kAbortTimeout = 3s;
+// Bounded, because no other backup can start meanwhile, and a directory may never answer.
+constexpr Duration kCommitAbortTimeout = 30s;
 constexpr Duration kCheckpointInterval = 2s;
 
 }  // namespace
@@ -47,13 +50,20 @@ std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& opera
   }
   if (is_cancelling) {
     if (!result_) return std::nullopt;
-    // The cancellation came after the descriptor, so the directory lists the backup.
-    if (IsBackup() && progress_.has_totals() && operation.error().empty()) {
-      return MakeFinishedOperation(operation, proto::OPERATION_STATE_DONE);
+    proto::Operation finished = MakeFinishedOperation(
+        operation, operation.error().empty() ? proto::OPERATION_STATE_CANCELLED
+                                             : proto::OPERATION_STATE_FAILED);
+    if (IsBackup() && progress_.has_totals()) {
+      // The cancellation or the error came after the descriptor, so the directory lists the backup.
+      finished.set_state(proto::OPERATION_STATE_DONE);
+      finished.clear_error();
+    } else if (!result_->ok()) {
+      finished.set_error(
+          fmt::format("{}{}backup {} may be complete all the same; check `waybill backup list`: {}",
+                      operation.error(), operation.error().empty() ? "" : "; ", progress_.name(),
+                      FormatError(*result_)));
     }
-    return MakeFinishedOperation(operation, operation.error().empty()
-                                                ? proto::OPERATION_STATE_CANCELLED
-                                                : proto::OPERATION_STATE_FAILED);
+    return finished;
   }
   if (result_ && result_->ok())
     return MakeFinishedOperation(operation, proto::OPERATION_STATE_DONE);
@@ -201,12 +211,28 @@ Status BackupRun::CheckRestoreIsComplete() const {
 }
 
 Task<Status> BackupRun::AbortTasks() {
-  const auto keep_totals = [this](const proto::BackupTaskResponse& response) {
-    if (response.has_totals()) *progress_.mutable_totals() = response.totals();
+  const auto request = MakeRequest(IsBackup() ? proto::BACKUP_TASK_KIND_ABORT_BACKUP
+                                              : proto::BACKUP_TASK_KIND_ABORT_RESTORE);
+  // In an earlier phase, a descriptor with this name is that of another backup.
+  const bool is_committing = progress_.phase() == proto::BACKUP_PHASE_COMMITTING;
+  const auto keep_totals = [this, is_committing](const proto::BackupTaskResponse& response) {
+    if (is_committing && response.has_totals()) *progress_.mutable_totals() = response.totals();
   };
-  return client_.RunOnAllNodes(MakeRequest(IsBackup() ? proto::BACKUP_TASK_KIND_ABORT_BACKUP
-                                                      : proto::BACKUP_TASK_KIND_ABORT_RESTORE),
-                               kAbortTimeout, keep_totals);
+  (co_await client_.RunOnAllNodes(request, kAbortTimeout, keep_totals)).IgnoreError();
+  if (!is_committing || progress_.has_totals()) co_return OkStatus();
+  Status result = MakeError(StatusCode::kUnavailable, "no node has read the directory within {} s",
+                            kCommitAbortTimeout / 1s);
+  TaskGroup tasks;
+  tasks.Spawn(ConfirmAbort(result));
+  co_await tasks.WaitForAll(clock_, clock_.GetTime() + kCommitAbortTimeout);
+  co_return result;
+}
+
+Task<> BackupRun::ConfirmAbort(Status& result) {
+  const auto response =
+      co_await client_.RunOnAnyNode(MakeRequest(proto::BACKUP_TASK_KIND_ABORT_BACKUP), last_error_);
+  if (response.ok() && response->has_totals()) *progress_.mutable_totals() = response->totals();
+  result = response.status();
 }
 
 }  // namespace waybill

@@ -30,7 +30,9 @@ class BackupRun {
   Task<StatusOr<proto::BackupTaskResponse>> FindBackup();
   Task<Status> RunRestore();
   Status CheckRestoreIsComplete() const;
+  // Fails if it stays unknown whether the backup has published its descriptor.
   Task<Status> AbortTasks();
+  Task<> ConfirmAbort(Status& result);
 
   Clock& clock_;
   const proto::OperationSpec spec_;

@@ -58,6 +58,27 @@ TEST_F(BackupDirectoryTest, TellsALostDescriptorFromAnAbortedBackup) {
   EXPECT_EQ(FindBackup(directory_, "").value(), kSecondName);
 }
 
+TEST_F(BackupDirectoryTest, AbortThatFailsAtAnyStepLeavesNoListedBackup) {
+  WriteBackup(kFirstName, {});
+  bool has_failed = true;
+  for (uint64_t step = 0; has_failed; ++step) {
+    ASSERT_EQ(BeginBackup(directory_, kSecondName), OkStatus());
+    WriteManifests(kSecondName, {});
+    disk_.FailMutation(step, absl::InternalError("failure of the file server"));
+    has_failed = !EndBackup(directory_, kSecondName).ok();
+    EXPECT_EQ(FindBackup(directory_, "").value(), kFirstName) << "step " << step;
+  }
+}
+
+TEST_F(BackupDirectoryTest, AbortRemovesTheManifestsAfterRelease1HasRemovedTheLock) {
+  WriteBackup(kFirstName, {});
+  ASSERT_EQ(BeginBackup(directory_, kSecondName), OkStatus());
+  WriteManifests(kSecondName, {});
+  disk_.EraseFile(directory_.GetPath(BackupDirectory::kLocksName, ListLocks(directory_)->front()));
+  ASSERT_EQ(EndBackup(directory_, kSecondName), OkStatus());
+  EXPECT_EQ(FindBackup(directory_, "").value(), kFirstName);
+}
+
 TEST_F(BackupDirectoryTest, PublishedBackupSurvivesAPowerLoss) {
   ASSERT_EQ(BeginBackup(directory_, kFirstName), OkStatus());
   const auto descriptor = WriteManifests(kFirstName, {StorePart(MakeRows("a", 100))});
