@@ -13,16 +13,20 @@ A second model tester found two faults in the first fix. Such a part still count
 `safe-to-stop` approved an outage; it is now reported as missing. A skipped segment was never read again,
 and `accept-loss` wrote off its events; a segment without attributes fails the start, as before.
 
-That stays open. Starting without the segment would make every reader of the node's evidence (`recover`,
-`accept-loss`, `node forget`) take its records for absent, and a node that stays down loses nothing.
+Starting without the segment makes every reader of the node's evidence (`recover`, `accept-loss`,
+`node forget`) take its records for absent. That is harmless once another replica of each shard holds every
+row from before the node's registration, so the node now waits up to 20 s for that, and otherwise fails. A
+marker file records the outcome, or each later start would depend on the peers again. A segment may also have
+rows of a released replica, an accepted loss or an earlier epoch, so the check of `node forget` must pass too.
 
 A third model tester found that the old file of a relocated part stayed once it was accessible again, since
 stray files were recognized by part id. It is now quarantined at that time, like any file that was unreadable
 for 5 s.
 
-**Cost.** An older release quarantines a relocated file, and fetches the part again.
+**Cost.** An older release quarantines a relocated file, and fetches the part again. It does not start
+with a damaged segment. `recover` counts a replica with one as not intact.
 
 **Test.** `test_part_with_a_damaged_inode_gets_another_file`,
-`test_replaced_file_is_quarantined_once_it_is_accessible`,
+`test_replaced_file_is_quarantined_once_it_is_accessible`, `test_damaged_segment.py`,
 `test_file_without_attributes_does_not_prevent_a_start`,
 `ListsAnEntryWithoutAttributesOnlyOnRequest`.
