@@ -195,7 +195,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   CO_ASSIGN_OR_RETURN(auto forwarded,
                       co_await dispatcher_.DispatchRequest(kSyncMethod, request, urgency, command));
   if (forwarded) co_return *std::move(forwarded);
-  if (const proto::Process* sender = FindSender(request.sender())) {
+  // A request for one shard says nothing about the positions of the sender's other replicas.
+  const bool has_all_cursors =
+      is_periodic || request.should_omit_large_updates() || request.cursors_size() != 1;
+  if (const proto::Process* sender = FindSender(request.sender()); sender && has_all_cursors) {
     follower_.GetConfirmation().AddWitness(*state_.GetTopology(), sender->id());
   }
   co_return co_await MakeSyncResponse(request, true);

@@ -1,6 +1,7 @@
 #include "manifest/record_builder.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "manifest/api_keys.h"
@@ -193,6 +194,17 @@ void RecordBuilder::AddSync(const proto::SyncRequest& request) {
   for (const proto::ShardCursor& cursor : request.cursors()) {
     CheckCursor(cursor, sender.node_id()).IgnoreError();
   }
+  // The only evidence of a node without a replica, or with a new one. The maximum only asks for no
+  // topology, as a coordinator of release 1 does.
+  if (request.has_sender() && request.topology_version() != std::numeric_limits<LogIndex>::max()) {
+    CheckLastChange("the topology", request.topology_version(), state_.GetTopology()->GetVersion(),
+                    sender.node_id())
+        .IgnoreError();
+  }
+  // Registrations soon raise the version of a regressed log above that of the lost topology.
+  proto::ShardCursor topology_cursor;
+  *topology_cursor.mutable_position() = request.topology_position();
+  CheckCursor(topology_cursor, sender.node_id()).IgnoreError();
   // The only evidence of a node that has registered, but has not yet received a manifest.
   if (sender.incarnation() > state_.GetIndex()) {
     AddHistoryMismatch(

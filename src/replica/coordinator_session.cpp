@@ -92,6 +92,9 @@ proto::SyncRequest CoordinatorSession::MakeSyncRequest(proto::SyncMode mode) con
   request.set_mode(mode);
   request.set_sent_request_count(client_.GetSentRequestCount());
   request.set_topology_version(context_.topology->GetVersion());
+  if (const proto::Topology& topology = context_.topology->GetMessage(); topology.has_position()) {
+    *request.mutable_topology_position() = topology.position();
+  }
   request.set_history_id(context_.log_history.GetLastHistoryId());
   return request;
 }

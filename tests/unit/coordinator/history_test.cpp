@@ -76,6 +76,42 @@ TEST_F(HistoryTest, PositionFromAnotherHistoryFreezes) {
   ExpectFrozen(CallHost(hosts_[2], kSyncMethod, MakeSync(proto::SYNC_MODE_REACH_INDEX)).status());
 }
 
+TEST_F(HistoryTest, LostTopologyOfASyncWithoutPositionsFreezes) {
+  RegisterNode(2);
+  RestartFromBackup();
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.clear_cursors();
+  request.add_cursors()->set_shard_id(1);
+  ExpectFrozen(CallAny(kSyncMethod, request).status());
+}
+
+TEST_F(HistoryTest, LostTopologyFreezesAfterTheLogHasPassedItsVersion) {
+  const auto backup_topology = topology_;
+  RegisterNode(2);
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_PERIODIC);
+  request.clear_cursors();
+  *request.mutable_topology_position() = topology_->GetMessage().position();
+  RestartFromBackup();
+  topology_ = backup_topology;
+  ForkLog();
+  RegisterNode(3);
+  ASSERT_GT(topology_->GetVersion(), request.topology_version());
+  ExpectFrozen(CallAny(kSyncMethod, request).status());
+}
+
+TEST_F(HistoryTest, SyncOfOneShardDoesNotConfirmAnother) {
+  RestartFromBackup();
+  for (const NodeId node_id : {1, 2}) {
+    proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE, node_id);
+    request.clear_cursors();
+    request.add_cursors()->set_shard_id(2);
+    ASSERT_EQ(CallAny(kSyncMethod, request).status(), OkStatus());
+  }
+  proto::SyncRequest request;
+  request.add_cursors()->set_shard_id(1);
+  EXPECT_EQ(CallAny(kSyncMethod, request).value().updates(0).version(), 0);
+}
+
 TEST_F(HistoryTest, RegistrationIsAWitnessToo) {
   RestartFromBackup();
   proto::RegisterRequest request = MakeRegisterRequest(*topology_, "node-1");
