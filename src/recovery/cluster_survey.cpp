@@ -61,6 +61,23 @@ void MergeOperatorChanges(const proto::Topology& source, proto::Topology& target
   }
 }
 
+// Without a revision, only versions order the settings. Registrations raise the version of a
+// regressed log, but not that of a stored topology.
+void AdoptStoredSettings(const proto::Topology& stored, proto::Topology& target) {
+  if (kSettingsRevisionFeature.IsEnabledIn(target.cluster_version()) ||
+      GetEpoch(stored.version()) != GetEpoch(target.version())) {
+    return;
+  }
+  if (stored.has_settings()) *target.mutable_settings() = stored.settings();
+  target.clear_drained_node_ids();
+  for (const proto::Process& process : target.processes()) {
+    if (process.role() == proto::ROLE_NODE &&
+        std::ranges::count(stored.drained_node_ids(), process.id()) > 0) {
+      target.add_drained_node_ids(process.id());
+    }
+  }
+}
+
 // A regressed log may have an older duration, which would expire events that the operator has since
 // chosen to keep.
 void MergeRetention(const proto::Retention& source, proto::Retention& target) {
@@ -135,6 +152,9 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
 Status ClusterSurvey::AddNode(const proto::SurveyNodeResponse& node) {
   RETURN_IF_ERROR(CheckClusterId(node.cluster_id(), fmt::format("node {:?}", node.node_name())));
   RETURN_IF_ERROR(AddTopology(node.topology()));
+  if (RankTopology(node.topology()) > RankTopology(newest_stored_topology_)) {
+    newest_stored_topology_ = node.topology();
+  }
   highest_epoch_ = std::max(highest_epoch_, GetEpoch(node.highest_index()));
   (nodes_[node.node_name()] = node).clear_topology();
   return OkStatus();
@@ -319,6 +339,7 @@ void ClusterSurvey::RecoverReplicas(const Topology& topology, uint64_t epoch, pr
 proto::Topology ClusterSurvey::MakeRecoveredTopology(uint64_t epoch) const {
   const Topology surveyed(topology_);
   proto::Topology topology = topology_;
+  AdoptStoredSettings(newest_stored_topology_, topology);
   topology.set_version(GetFirstIndex(epoch));
   topology.clear_position();
   if (topology.has_api_keys()) topology.mutable_api_keys()->set_version(topology.version());

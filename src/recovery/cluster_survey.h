@@ -67,6 +67,7 @@ class ClusterSurvey {
   ClusterId cluster_id_ = 0;
   uint64_t highest_epoch_ = 0;
   proto::Topology topology_;
+  proto::Topology newest_stored_topology_;  // Of the nodes, without that of the log.
   std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.
   std::map<std::string, proto::SurveyNodeResponse> witnesses_;
 };

@@ -12,7 +12,12 @@ from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
 from harness.known_issues import mark_known_issue
-from harness.log_rollback import CONTROL_NAMES, lose_write_without_a_witness, roll_back_both_holders
+from harness.log_rollback import (
+    CONTROL_NAMES,
+    lose_write_without_a_witness,
+    recover_setting_in_cluster_version_2,
+    roll_back_both_holders,
+)
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
@@ -142,3 +147,8 @@ def test_two_members_do_not_resume_without_an_acknowledged_operation(cluster, me
 
     if wait_until(get_outcome, "a proof or its failure") == "resumed":
         cluster.run_command("operations", "wait", operation_id)
+
+
+@mark_known_issue("the settings have no revision before cluster version 3")
+def test_recover_keeps_a_setting_after_a_node_has_stored_the_restored_one(new_cluster):
+    assert recover_setting_in_cluster_version_2(new_cluster, copied_value=5) == 7

@@ -13,6 +13,7 @@ from harness.health import get_problems
 from harness.log_rollback import (
     CONTROL_NAMES,
     lose_write_without_a_witness,
+    recover_setting_in_cluster_version_2,
     restore_etcd,
     roll_back_both_holders,
     save_etcd,
@@ -300,6 +301,10 @@ def test_lost_setting_of_cluster_version_1_freezes_the_log(new_cluster):
     wait_for_freeze(cluster)
     cluster.run_command("recover")
     assert cluster.run_json_command("settings", "get")["max_concurrent_seeds"] == 7
+
+
+def test_recover_keeps_a_lost_setting_of_cluster_version_2(new_cluster):
+    assert recover_setting_in_cluster_version_2(new_cluster) == 7
 
 
 def test_lost_change_of_an_idle_cluster_freezes_the_log(cluster):

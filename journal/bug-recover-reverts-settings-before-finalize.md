@@ -1,0 +1,17 @@
+# `recover` reverted settings and drains before the finalize
+
+An independent model tester found it. A node that had missed a change registered with a restored log at a higher
+index. The other nodes froze that log, but `recover` exited with 0 and the old values.
+
+**Cause.** Settings have no revision before cluster version 3, so the topology with the highest version won.
+
+**Fix.** In those versions they come from the newest topology that a node has stored, which registrations do not change.
+
+**Cost.** A change that only the log has, and no answering node, is dropped.
+
+**Open.** A node that has also missed a change before the copy stores the restored topology, with its higher version.
+Two orders of the branches were rejected. Preferring the lost branch reverts every change that was made after the restore.
+A revision cannot be stored in cluster version 1, and a release 2 coordinator drops it with each change, so a topology
+without one may be the older or the newer.
+
+**Test.** `test_recover_keeps_a_lost_setting_of_cluster_version_2`.
