@@ -28,6 +28,8 @@ class GzipDecompressor final : public Decompressor {
 
   StatusOr<bool> DecompressBytes(std::string_view& input, std::span<char>& output,
                                  bool is_frame_start) override {
+    const bool follows_member = is_frame_start && has_header_;
+    if (has_padding_ || (follows_member && input.starts_with('\0'))) return SkipPadding(input);
     if (is_frame_start) StartMember();
     state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(input.data()));
     state_.avail_in = uint32_t(input.size());
@@ -43,6 +45,16 @@ class GzipDecompressor final : public Decompressor {
     return state_.block_state == ISAL_BLOCK_FINISH;
   }
 
+  // Block devices and archivers append zeros. Zeros before more data may have replaced a member.
+  StatusOr<bool> SkipPadding(std::string_view& input) {
+    has_padding_ = true;
+    if (input.find_first_not_of('\0') != std::string_view::npos) {
+      return MakeDataError("data follows the zero padding after a member");
+    }
+    input.remove_prefix(input.size());
+    return true;
+  }
+
   void StartMember() {
     isal_inflate_init(&state_);
     state_.crc_flag = ISAL_GZIP_NO_HDR_VER;  // It still verifies the trailer.
@@ -53,6 +65,7 @@ class GzipDecompressor final : public Decompressor {
   inflate_state state_{};
   isal_gzip_header header_{};  // Keeps the progress through a header that spans calls.
   bool has_header_ = false;
+  bool has_padding_ = false;
 };
 
 class ZstdDecompressor final : public Decompressor {

@@ -226,6 +226,20 @@ def test_command_saves_nothing_of_a_file_that_fails_its_checksum(
     assert api.get_timeline(events[0]["shipment_id"])["events"] == []
 
 
+@pytest.mark.parametrize("padding_size", [1, 512, 300 * KIB])
+def test_zero_padding_after_gzip_is_ignored(shared_cluster, api, tmp_path, padding_size):
+    events = make_timeline(50)
+    member = compress_bytes(encode_ndjson(events).encode(), "gzip")
+    body, headers = member + bytes(padding_size), {"Content-Encoding": "gzip"}
+    path = tmp_path / "events.gz"
+    path.write_bytes(body)
+    assert shared_cluster.run_json_command("ingest", path)["inserted"] == len(events)
+    content_type = CONTENT_TYPES["ndjson"]
+    assert api.post_body(body, content_type, headers).parse_json()["duplicates"] == len(events)
+    error = api.post_body(body + member, content_type, headers).parse_error(400)
+    assert "data follows the zero padding" in error["message"]
+
+
 def test_command_reads_a_closed_standard_input_as_empty(api, tmp_path):
     command_line = ["sh", "-c", 'exec "$0" ingest - --endpoint "$1" <&-', BINARY_PATH, api.url]
     with start_command(tmp_path / "ingest", command_line) as command:
