@@ -21,9 +21,12 @@ constexpr Duration kMinStallDuration = kMaxSilenceDuration - 500ms;
 // Passes on the complete lines of a stream, and remembers the last one.
 class LineSplitter {
  public:
-  LineSplitter(const Clock& clock, Duration stall_timeout,
+  LineSplitter(const Clock& clock, Duration attempt_timeout, Duration progress_timeout,
                std::function<Status(std::string_view)> on_lines)
-      : clock_(clock), stall_timeout_(stall_timeout), on_lines_(std::move(on_lines)) {}
+      : clock_(clock),
+        attempt_timeout_(attempt_timeout),
+        stall_timeout_(std::max(progress_timeout, attempt_timeout)),
+        on_lines_(std::move(on_lines)) {}
 
   void AddHeader(std::string_view name, std::string_view value) {
     needs_end_byte_ |= boost::iequals(name, kProgressHeaderName);
@@ -38,11 +41,13 @@ class LineSplitter {
         now - previous_time >= kMinStallDuration) {
       // The measured time could include that of a blocked on_lines_.
       stall_duration_ += kMaxSilenceDuration;
-      if (!HasStalled()) return OkStatus();
+      stream_stall_duration_ += kMaxSilenceDuration;
+      if (!HasStalled() && stream_stall_duration_ < stream_stall_timeout_) return OkStatus();
+      stream_stall_timeout_ *= 2;  // The page may be as slow on the next endpoint.
       return MakeError(StatusCode::kDeadlineExceeded, "the node has read no page for {} s",
                        stall_duration_ / 1s);
     }
-    if (has_started_ || bytes.size() > 1) stall_duration_ = 0s;
+    if (has_started_ || bytes.size() > 1) stall_duration_ = stream_stall_duration_ = 0s;
     // An older release sends neither byte.
     if (!std::exchange(has_started_, true)) needs_end_byte_ = bytes.starts_with(kProgressByte);
     if (bytes.ends_with(kEndByte)) {
@@ -62,6 +67,7 @@ class LineSplitter {
     const bool is_complete = pending_.empty() && !needs_end_byte_ && (has_started_ || is_ndjson_);
     pending_.clear();
     has_started_ = needs_end_byte_ = is_ndjson_ = false;
+    stream_stall_duration_ = 0s;
     return is_complete;
   }
 
@@ -78,6 +84,7 @@ class LineSplitter {
       bytes.remove_prefix(last_newline + 1);
       RETURN_IF_ERROR(on_lines_(pending_));
       line_count_ += std::ranges::count(pending_, '\n');
+      stream_stall_timeout_ = attempt_timeout_;
       pending_.pop_back();
       last_line_.assign(pending_, pending_.rfind('\n') + 1);
       pending_.clear();
@@ -90,10 +97,13 @@ class LineSplitter {
   }
 
   const Clock& clock_;
+  Duration attempt_timeout_;
   Duration stall_timeout_;
+  Duration stream_stall_timeout_ = attempt_timeout_;
   std::function<Status(std::string_view)> on_lines_;
   TimePoint receive_time_;
   Duration stall_duration_{};  // Since the last progress, over all streams.
+  Duration stream_stall_duration_{};
   std::string pending_;
   std::string last_line_;
   uint64_t line_count_ = 0;
@@ -125,7 +135,7 @@ Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineS
 }  // namespace
 
 Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions options) {
-  LineSplitter splitter(clock, std::max(options.progress_timeout, client.GetAttemptTimeout()),
+  LineSplitter splitter(clock, client.GetAttemptTimeout(), options.progress_timeout,
                         std::move(options.on_lines));
   // The first failure since the last line, or since a long scan without a match.
   std::optional<TimePoint> failure_time;

@@ -51,20 +51,28 @@ class TextStream final : public BodyStream {
   size_t offset_ = 0;
 };
 
-// As a node that waits for one page.
+// As a node that waits page_duration for one page, which fails unless lines is set.
 class StalledStream final : public BodyStream {
  public:
-  explicit StalledStream(Clock& clock) : clock_(clock), end_time_(clock.GetTime() + 30s) {}
+  explicit StalledStream(Clock& clock, Duration page_duration = 30s,
+                         std::optional<std::string> lines = std::nullopt)
+      : clock_(clock),
+        end_time_(clock.GetTime() + page_duration),
+        has_page_(lines.has_value()),
+        lines_(std::move(lines)) {}
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
     co_await SleepFor(clock_, kMaxSilenceDuration);
-    if (clock_.GetTime() >= end_time_) co_return absl::UnavailableError("no page");
-    co_return std::string();
+    if (clock_.GetTime() < end_time_) co_return std::string();
+    if (!has_page_) co_return absl::UnavailableError("no page");
+    co_return std::exchange(lines_, std::nullopt);
   }
 
  private:
   Clock& clock_;
   TimePoint end_time_;
+  bool has_page_;
+  std::optional<std::string> lines_;
 };
 
 class ExportStreamTest : public testing::Test {
@@ -85,12 +93,15 @@ class ExportStreamTest : public testing::Test {
                                  empty_chunk_count_)};
   }
 
-  Status RunExport() {
+  Status RunExport(Duration progress_timeout = 1s,
+                   std::vector<std::string> endpoints = {"node:80"}) {
     Runtime& runtime = world_.AddProcess("client").GetRuntime();
-    const auto client = HttpClient::Create(runtime, {.endpoints = {"node:80"}}).value();
+    const auto client = HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
+                                                     .selection = EndpointSelection::kUntilFailure})
+                            .value();
     return world_.RunTask(
         StreamExport(runtime.clock, *client,
-                     {.progress_timeout = 1s,
+                     {.progress_timeout = progress_timeout,
                       .on_lines =
                           [this](std::string_view lines) {
                             EXPECT_TRUE(lines.ends_with('\n'));
@@ -162,6 +173,38 @@ TEST_F(ExportStreamTest, FailsWhenOnePageOutlastsTheTimeout) {
   first_response_ = ServerResponse{.stream = std::make_unique<StalledStream>(node_.clock)};
   EXPECT_THAT(std::string(GetMessage(RunExport())), testing::HasSubstr("no page for 10 s"));
   EXPECT_EQ(resume_count_, 0);
+}
+
+class SlowExportTest : public ExportStreamTest {
+ protected:
+  SlowExportTest() { WAYBILL_CHECK(slow_server_.Listen("node:81").ok()); }
+
+  Task<ServerResponse> HandleSlowRequest(ServerRequest& /*request*/) {
+    co_return ServerResponse{
+        .stream = std::make_unique<StalledStream>(node_.clock, page_duration_, MakeLines(0))};
+  }
+
+  Duration page_duration_ = 1h;
+  HttpServer slow_server_{node_, std::bind_front(&SlowExportTest::HandleSlowRequest, this)};
+};
+
+TEST_F(SlowExportTest, ResumesOnAnotherEndpointAfterAStall) {
+  max_body_size_ = SIZE_MAX;
+  EXPECT_EQ(RunExport(30s, {"node:81", "node:80"}), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 1);
+}
+
+TEST_F(SlowExportTest, WaitsLongerForAPageThatIsSlowOnEveryEndpoint) {
+  page_duration_ = 20s;
+  EXPECT_EQ(RunExport(30s, {"node:81"}), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+}
+
+TEST_F(SlowExportTest, StallsOfAllAttemptsCountTowardTheTimeout) {
+  EXPECT_THAT(std::string(GetMessage(RunExport(30s, {"node:81"}))),
+              testing::HasSubstr("no page for 30 s"));
+  EXPECT_EQ(resume_count_, 1);
 }
 
 TEST_F(ExportStreamTest, OutlastsScansThatAreLongerThanTheTimeout) {
