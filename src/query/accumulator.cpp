@@ -95,9 +95,14 @@ Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
   } else {
     AddCells(reader_->ReadCells(batch, rows), rows, group_ids);
   }
+  if (aggregate_.function() == proto::AGGREGATE_FUNCTION_COUNT) {
+    for (const uint16_t row_index : reader_->GetUnconvertedRows()) {
+      ++counts_[group_ids[std::ranges::lower_bound(rows, row_index) - rows.begin()]];
+    }
+    return OkStatus();
+  }
   const std::span<const RowCell> skipped_numbers = reader_->GetSkippedNumbers();
-  const bool is_count = aggregate_.function() == proto::AGGREGATE_FUNCTION_COUNT;
-  if (skipped_numbers.empty() || is_count) return OkStatus();
+  if (skipped_numbers.empty()) return OkStatus();
   return MakeNotationError(skipped_numbers.front().cell);
 }
 

@@ -62,6 +62,8 @@ class FieldReader {
   std::span<const double> ReadNumbers(ColumnBatch& batch, const RowSelection& rows);
   // As KnownFieldFallback::GetSkippedNumbers.
   std::span<const RowCell> GetSkippedNumbers() const { return fallback_.GetSkippedNumbers(); }
+  // As KnownFieldFallback::GetUnconvertedRows.
+  std::span<const uint16_t> GetUnconvertedRows() const { return fallback_.GetUnconvertedRows(); }
   // For a flexible field: FindValues takes one of the rows of the last LoadColumns.
   void LoadColumns(ColumnBatch& batch, const RowSelection& rows);
   const PathValues& FindValues(size_t row_index);

@@ -24,6 +24,7 @@ bool KnownFieldFallback::FindCells(ColumnBatch& batch, const RowSelection& rows,
 
 StringColumn KnownFieldFallback::FillStrings(ColumnBatch& batch, const RowSelection& rows,
                                              StringColumn column) {
+  unconverted_rows_.clear();
   if (std::ranges::none_of(column.dictionary, [](auto value) { return IsAbsent(value); }) ||
       !FindCells(batch, rows, [&](size_t index) { return IsAbsent(column.GetValue(index)); })) {
     return column;
@@ -40,6 +41,8 @@ StringColumn KnownFieldFallback::FillStrings(ColumnBatch& batch, const RowSelect
       strings_[row_index] = UnquoteString(cell, unescaped_strings_.emplace_back());
     } else if (GetJsonType(cell) == JsonType::kNumber) {
       strings_[row_index] = cell;
+    } else {
+      unconverted_rows_.push_back(row_index);
     }
   }
   return {strings_, codes_};
@@ -49,6 +52,7 @@ std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
                                                         const RowSelection& rows,
                                                         std::span<const double> numbers) {
   skipped_numbers_.clear();
+  unconverted_rows_.clear();
   // Unlike a search, the count is vectorized.
   if (std::ranges::count_if(numbers, [](double number) { return std::isnan(number); }) == 0 ||
       !FindCells(batch, rows, [&](size_t index) { return std::isnan(numbers[index]); })) {
@@ -58,6 +62,7 @@ std::span<const double> KnownFieldFallback::FillNumbers(ColumnBatch& batch,
   for (const auto& [row_index, cell] : found_cells_) {
     const auto number = ParseJsonDouble(cell.starts_with('"') ? GetJsonContents(cell) : cell);
     if (number) numbers_[row_index] = *number;
+    if (!number) unconverted_rows_.push_back(row_index);
     if (!number && IsTextWithDigit(cell)) skipped_numbers_.push_back({row_index, cell});
   }
   return numbers_;

@@ -31,6 +31,9 @@ class KnownFieldFallback {
                                       std::span<const double> numbers);
   // The cells that the last FillNumbers has skipped although IsTextWithDigit accepts them.
   std::span<const RowCell> GetSkippedNumbers() const { return skipped_numbers_; }
+  // The ascending rows that are absent in the last result although they have a value, whose type
+  // the known field cannot hold.
+  std::span<const uint16_t> GetUnconvertedRows() const { return unconverted_rows_; }
 
  private:
   // Sets found_cells_, and returns whether there is one.
@@ -45,6 +48,7 @@ class KnownFieldFallback {
   std::vector<uint16_t> codes_;
   std::vector<double> numbers_;
   std::vector<RowCell> skipped_numbers_;
+  std::vector<uint16_t> unconverted_rows_;
 };
 
 }  // namespace waybill

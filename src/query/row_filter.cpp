@@ -149,10 +149,12 @@ void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection
     return;
   }
   for (const RowCell& value : reader_.GetSkippedNumbers()) AcceptsLocalizedNumber(value);
-  if (!localized_matches_.empty()) {
+  if (const auto unconverted_rows = reader_.GetUnconvertedRows(); !unconverted_rows.empty()) {
     KeepRows(rows, [&](uint16_t row_index) {
-      return AcceptsCell(column.GetValue(row_index)) ||
-             std::ranges::binary_search(localized_matches_, row_index, {}, &RowCell::row_index);
+      return std::ranges::binary_search(unconverted_rows, row_index)
+                 ? std::ranges::binary_search(localized_matches_, row_index, {},
+                                              &RowCell::row_index)
+                 : AcceptsCell(column.GetValue(row_index));
     });
     return;
   }

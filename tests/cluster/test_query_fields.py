@@ -308,6 +308,21 @@ def test_a_sum_refuses_text_that_may_be_a_number(events, text):
         assert f'has the text "{text}"' in error["message"]
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("Weight_KG", "12 kg"), ("Weight_KG", "12,5"), ("Weight_KG", "heavy"), ("Status", True)],
+)
+def test_a_known_field_is_present_with_another_spelling_and_type(events, name, value):
+    field = name.lower()
+    events.save_fields({"dock": 1}, {"dock": 1, name: None}, {"dock": 2, name: value})
+    events.save_fields(
+        {"dock": 3, name: "5"}, {"dock": 3, "weight_kg": 5, "status": "lost", name: value}
+    )
+    rows = events.get_rows(group_by=["dock"], aggregates=[f"count:{field}"])
+    assert rows == [[1, 0], [2, 1], [3, 2]]
+    assert events.count_matches({field: None}) == 2
+
+
 def test_a_trailing_minus_may_make_a_number_negative(events):
     events.save_fields({"amount": "12,5-"}, {"amount": 3})
     for members in {"where": {"amount": {"lt": 0}}}, {"aggregates": ["min:amount"]}:
