@@ -9,3 +9,5 @@ Found by reading, after an independent model tester's report of mishandled flags
 - **Empty values.** `--from ''` and `--to ''` were ignored, `--fields ''` printed an empty column, and `--where 'dock>'` matched no
   number. Each is now refused (`test_reads_refuse_empty_bounds_and_fields`). An empty `--token` or `--cursor` still means none,
   as in a script's first iteration.
+- **Its regression.** A tester's `ÜBERGABE` was refused for the key `übergabe`, because the check folded only ASCII. It now
+  matches keys with the code that selects the values (`test_query_fields_match_a_group_key_in_any_letter_case`).

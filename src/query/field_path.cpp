@@ -42,6 +42,21 @@ std::optional<uint32_t> ConsumeIndex(std::string_view& steps) {
   return index;
 }
 
+bool ConsumeKey(std::string_view& path, std::string_view key, LetterCase letter_case) {
+  if (path.starts_with(key)) {
+    path.remove_prefix(key.size());
+  } else if (letter_case == LetterCase::kExact) {
+    return false;
+  } else {
+    while (!key.empty()) {
+      if (path.empty() || ConsumeFoldedCodePoint(key) != ConsumeFoldedCodePoint(path)) {
+        return false;
+      }
+    }
+  }
+  return path.empty() || kStepSeparators.find(path[0]) != std::string_view::npos;
+}
+
 class PathResolver {
  public:
   PathResolver(LetterCase letter_case, PathValues& values)
@@ -57,7 +72,7 @@ class PathResolver {
       const std::string_view key = GetJsonContents(ConsumeJsonToken(members));
       const std::string_view value = ConsumeJsonToken(members);
       std::string_view rest = path;
-      if (!ConsumeKey(rest, key) || rest.size() >= shortest_rest_size) continue;
+      if (!ConsumeKey(rest, key, letter_case_) || rest.size() >= shortest_rest_size) continue;
       const auto candidate_index = std::ssize(cells);
       const bool is_candidate_list = ResolveSteps(value, rest);
       if (std::ssize(cells) == candidate_index) continue;
@@ -101,21 +116,6 @@ class PathResolver {
     return true;
   }
 
-  bool ConsumeKey(std::string_view& path, std::string_view key) const {
-    if (path.starts_with(key)) {
-      path.remove_prefix(key.size());
-    } else if (letter_case_ == LetterCase::kExact) {
-      return false;
-    } else {
-      while (!key.empty()) {
-        if (path.empty() || ConsumeFoldedCodePoint(key) != ConsumeFoldedCodePoint(path)) {
-          return false;
-        }
-      }
-    }
-    return path.empty() || kStepSeparators.find(path[0]) != std::string_view::npos;
-  }
-
   LetterCase letter_case_;
   PathValues& values_;
 };
@@ -134,6 +134,13 @@ bool FindPathValues(std::string_view members, std::string_view quoted_name, Lett
     values.is_list = resolver.ResolveInObject(members, path.substr(1));
   }
   return !values.cells.empty();
+}
+
+bool StartsWithKey(std::string_view name, std::string_view key) {
+  const auto has_key = [key](std::string_view path) {
+    return ConsumeKey(path, key, LetterCase::kAny);
+  };
+  return has_key(name) || (name.starts_with('.') && has_key(name.substr(1)));
 }
 
 bool HasUnsupportedPathSyntax(std::string_view name) {

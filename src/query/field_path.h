@@ -25,6 +25,9 @@ struct PathValues {
 bool FindPathValues(std::string_view members, std::string_view quoted_name, LetterCase letter_case,
                     PathValues& values);
 
+// Whether name, in any letter case, is key or a path within the value of key.
+bool StartsWithKey(std::string_view name, std::string_view key);
+
 // Whether name has syntax of another query language, such as $.a, $or, a["b"] or a[-1], and so
 // selects only a key of exactly that spelling.
 bool HasUnsupportedPathSyntax(std::string_view name);

@@ -105,12 +105,29 @@ def test_query_refuses_fields_that_its_groups_lack(shared_cluster):
     assert shared_cluster.run_command(*arguments, "count,Status").stdout.startswith("count,Status")
 
 
+@pytest.mark.parametrize(
+    "arguments", [["query", "--group-by=day"], ["export"], ["ingest", "/dev/null"]]
+)
+def test_commands_refuse_an_empty_timezone(shared_cluster, arguments):
+    result = shared_cluster.run_command(*arguments, "--timezone", "", expected_exit_code=2)
+    assert "--timezone: the value is empty" in result.stderr
+
+
 def test_reads_refuse_empty_bounds_and_fields(shared_cluster):
     for arguments in ("query", "--from"), ("export", "--to"), ("query", "--fields"):
         result = shared_cluster.run_command(*arguments, "", expected_exit_code=2)
         assert "the value is empty" in result.stderr
     result = shared_cluster.run_command("query", "--where", "dock>", expected_exit_code=1)
     assert "the bound is empty" in result.stderr
+
+
+@pytest.mark.parametrize("field", ["ÜBERGABE", ".übergabe", "Übergabe[]"])
+def test_query_fields_match_a_group_key_in_any_letter_case(shared_cluster, api, field):
+    [event] = make_batch(1, **{"übergabe": "dock"})
+    api.save_events([event])
+    flags = f"--where=shipment_id={event['shipment_id']}", "--consistency=strong", "--csv"
+    result = shared_cluster.run_command("query", *flags, "--group-by=übergabe", "--fields", field)
+    assert "dock" in result.stdout
 
 
 def test_export_reports_a_full_output_device():

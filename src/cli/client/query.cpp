@@ -1,12 +1,12 @@
 #include "cli/client/query.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "cli/client/where_flag.h"
 #include "cli/run_task.h"
 #include "event/json_text.h"
 #include "gateway/http_message.h"
+#include "query/field_path.h"
 
 namespace waybill {
 namespace {
@@ -38,8 +38,7 @@ Status CheckGroupFields(const std::vector<std::string>& fields,
                         const std::vector<std::string>& columns) {
   for (const std::string& field : fields) {
     const auto contains_field = [&](const std::string& column) {
-      return boost::istarts_with(field + '.', column + '.') ||
-             boost::istarts_with(field, column + '[');
+      return StartsWithKey(field, column);
     };
     if (std::ranges::any_of(columns, contains_field)) continue;
     return MakeError(StatusCode::kInvalidArgument,

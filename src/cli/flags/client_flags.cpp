@@ -19,7 +19,7 @@ constexpr int64_t kMaxConnectionCount = 100'000;
 constexpr int64_t kMaxRate = 1'000'000'000;
 constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 
-// An unset shell variable must not remove a bound or a column.
+// An unset shell variable must not remove a bound, a column or a time zone.
 std::string CheckNotEmpty(const std::string& text) {
   return text.empty() ? "the value is empty" : "";
 }
@@ -28,8 +28,10 @@ void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
   command.add_option("--from", parameters.from, "Earliest event_time, inclusive")
       ->check(CheckNotEmpty);
   command.add_option("--to", parameters.to, "Latest event_time, exclusive")->check(CheckNotEmpty);
-  command.add_option("--timezone", parameters.timezone,
-                     "IANA zone for times without an offset, and for time buckets");
+  command
+      .add_option("--timezone", parameters.timezone,
+                  "IANA zone for times without an offset, and for time buckets")
+      ->check(CheckNotEmpty);
   command.add_option("--token", parameters.token, "Write token that the read must cover");
   command.add_option("--consistency", parameters.consistency, "Freshness; by default, bounded")
       ->check(CLI::IsMember({"bounded", "strong", "stale"}));
@@ -95,7 +97,8 @@ void AddIngestCommand(CommandSet& commands) {
       ->excludes("--decimal-comma");
   command.add_flag("--no-check-ids", options.accepts_any_id,
                    "Accept ids that look rounded or decorated by a spreadsheet");
-  command.add_option("--timezone", options.timezone, "IANA zone for times without an offset");
+  command.add_option("--timezone", options.timezone, "IANA zone for times without an offset")
+      ->check(CheckNotEmpty);
   command
       .add_option("--on-invalid", options.on_invalid,
                   "fail stops at an invalid event; report lists it and continues")
