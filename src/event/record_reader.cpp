@@ -141,7 +141,7 @@ StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
     record.text = {};
     csv_cells_error_ = record.MakeSizeError();
   } else {
-    if (IsBlankCsvRow(record.text, {&header.delimiter, 1})) return false;
+    if (IsBlankCsvRow(RemoveByteOrderMark(record.text), {&header.delimiter, 1})) return false;
     csv_cells_error_ = SplitCsvRow(record);
     ASSIGN_OR_RETURN(const bool is_header, IsRepeatedHeader(RemoveByteOrderMark(record.text),
                                                             csv_cells_.GetCells(), header));

@@ -30,15 +30,6 @@ def test_local_time_is_stored_once_across_a_tzdata_update_under_an_alias(new_clu
     assert api.count_events() == 1, response.body
 
 
-@mark_known_issue("a byte order mark is removed only at the start of a CSV file")
-def test_byte_order_mark_of_a_later_csv_row_is_not_stored(cluster):
-    api = cluster.get_api()
-    text = "status,shipment_id,event_time\nlost,a,1772716680000\n\ufefflost,b,1772716680000\n"
-    retry_request(lambda: api.post_body(text.encode(), "text/csv"))
-    rows = send_query(api, group_by=["status"], aggregates=["count"]).parse_json()["rows"]
-    assert {row["status"] for row in rows} <= {"lost"}
-
-
 @mark_known_issue("the check for skipped numbers groups the strings, and groups are limited")
 def test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups(new_cluster):
     start_release_1_cluster(new_cluster, "--shards", 1)

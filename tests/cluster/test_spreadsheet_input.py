@@ -139,3 +139,18 @@ def test_a_marked_file_is_refused_in_cluster_version_1(new_cluster, tmp_path):
     api = cluster.get_api("node-0")
     assert "finalize" in api.post_body(path.read_bytes(), "text/csv").parse_error(400)["message"]
     assert api.count_events() == 0
+
+
+@pytest.mark.parametrize("cell", ["lost", '"lost"', ""])
+def test_byte_order_mark_of_a_later_csv_row_is_not_stored(api, cell):
+    shipment_id = make_shipment_id()
+    rows = [
+        f"{text},{shipment_id},1772716680000" for text in ("lost", f"\ufeff{cell}", '"\ufeffx"')
+    ]
+    body = "\n".join(["status,shipment_id,event_time", *rows, "\ufeff"]).encode()
+    message = api.post_body(body, "text/csv").parse_error(400)["message"]
+    assert message.startswith('line 3: field "status": the row starts with a byte order mark')
+    result = api.post_body(body, "text/csv", on_invalid="report").parse_json()
+    assert [event["line"] for event in result["rejected"]] == [3]
+    events = api.get_timeline(shipment_id, token=result["token"])["events"]
+    assert [event["status"] for event in events] == ["lost", "\ufeffx"]
