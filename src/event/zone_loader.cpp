@@ -2,18 +2,21 @@
 // Abseil gets its bytes from a source that cannot fail.
 #include "event/zone_loader.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
 #include <sys/stat.h>
 
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 namespace waybill {
 namespace {
@@ -49,11 +52,15 @@ std::unique_ptr<ZoneInfoSource> CreateZoneSource(
   return std::make_unique<MemoryZoneSource>(*current_zone_bytes);
 }
 
-StatusOr<std::string> ReadZoneFile(const std::string& name) {
+std::string GetZonePath(const std::string& name) {
   const char* const directory = std::getenv("TZDIR");
-  const std::string path = fmt::format(
-      "{}/{}", directory != nullptr && *directory != '\0' ? directory : "/usr/share/zoneinfo",
-      name);
+  return fmt::format("{}/{}",
+                     directory != nullptr && *directory != '\0' ? directory : "/usr/share/zoneinfo",
+                     name);
+}
+
+StatusOr<std::string> ReadZoneFile(const std::string& name) {
+  const std::string path = GetZonePath(name);
   const auto make_error = [&path] {
     const int error = errno;
     return MakeError(
@@ -72,7 +79,34 @@ StatusOr<std::string> ReadZoneFile(const std::string& name) {
   return MakeError(StatusCode::kUnavailable, "{} changed while it was read", path);
 }
 
+// Maps each link's name to its target. The index also has the links that are installed as copies or
+// hard links, or not at all.
+StatusOr<std::map<std::string, std::string>> ReadZoneLinks() {
+  const StatusOr<std::string> text = ReadZoneFile("tzdata.zi");
+  if (!absl::IsNotFound(text.status())) RETURN_IF_ERROR(text.status());
+  std::map<std::string, std::string> targets;
+  for (const absl::string_view line : absl::StrSplit(text.value_or(""), '\n')) {
+    if (line.substr(0, 2) != "L ") continue;
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    if (words.size() == 3) targets[words[2]] = words[1];
+  }
+  return targets;
+}
+
 }  // namespace
+
+StatusOr<std::map<std::string, std::string>> ResolveZonePaths(const std::set<std::string>& names) {
+  ASSIGN_OR_RETURN(const auto targets, ReadZoneLinks());
+  std::map<std::string, std::string> paths;
+  for (const std::string& name : names) {
+    const std::string path = GetZonePath(targets.contains(name) ? targets.at(name) : name);
+    std::error_code error;
+    paths[name] = std::filesystem::weakly_canonical(path, error);
+    if (error)
+      return MakeError(StatusCode::kUnavailable, "cannot resolve {}: {}", path, error.message());
+  }
+  return paths;
+}
 
 StatusOr<absl::TimeZone> LoadZoneFile(const std::string& name) {
   if (name == "UTC") return absl::UTCTimeZone();  // It needs no file.

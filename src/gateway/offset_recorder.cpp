@@ -3,9 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "common/hash.h"
+#include "event/zone_loader.h"
 #include "manifest/used_offsets.h"
 
 namespace waybill {
@@ -40,14 +42,29 @@ TimeRange WidenTimes(TimeRange times, const std::string& zone_name, int64_t now_
 
 }  // namespace
 
-std::vector<TimeRange> OffsetRecorder::ListLocalChanges(absl::TimeZone time_zone) {
+StatusOr<std::vector<TimeRange>> OffsetRecorder::ListLocalChanges(absl::TimeZone time_zone) {
   const proto::UsedOffsets& used = topology_.GetTopology()->GetMessage().used_offsets();
-  if (used.periods().empty()) return {};
-  return ListChangedTimes(used, time_zone.name(), verifier_.GetLocalOffsets(time_zone));
+  std::vector<TimeRange> changed_times;
+  if (used.periods().empty()) return changed_times;
+  std::set<std::string> names = {time_zone.name()};
+  for (const auto& period : used.periods()) names.insert(names.end(), period.time_zone());
+  if (!std::ranges::all_of(names, [&](const auto& name) { return zone_paths_.contains(name); })) {
+    // A new name may come from a tzdata update that has turned an earlier one into a link.
+    for (const auto& [name, path] : zone_paths_) names.insert(name);
+    ASSIGN_OR_RETURN(zone_paths_, ResolveZonePaths(names));
+  }
+  const std::string& zone_path = zone_paths_.at(time_zone.name());
+  for (const auto& [name, path] : zone_paths_) {
+    if (path != zone_path) continue;
+    std::ranges::copy(ListChangedTimes(used, name, verifier_.GetLocalOffsets(time_zone)),
+                      std::back_inserter(changed_times));
+  }
+  return changed_times;
 }
 
 Task<std::vector<TimeRange>> OffsetRecorder::FetchChangedTimes(absl::TimeZone time_zone) {
-  std::vector<TimeRange> changed_times = ListLocalChanges(time_zone);
+  // RecordTimes reports a failure, if the batch has a local time.
+  auto changed_times = ListLocalChanges(time_zone).value_or(std::vector<TimeRange>());
   if (changed_times.empty()) co_return changed_times;
   for (const TimeRange disputed : co_await verifier_.FetchDisputedTimes(time_zone)) {
     std::erase_if(changed_times, [&](TimeRange changed) { return changed.Overlaps(disputed); });
@@ -75,7 +92,8 @@ Task<Status> OffsetRecorder::RecordTimes(absl::TimeZone time_zone, const TimeCov
     return !pending_zone_names_.contains(name) || is_recorded();
   });
   if (!is_recorded()) CO_RETURN_IF_ERROR(co_await ExtendRecord(time_zone, times, required));
-  for (const TimeRange changed : ListLocalChanges(time_zone)) {
+  CO_ASSIGN_OR_RETURN(const auto changed_times, ListLocalChanges(time_zone));
+  for (const TimeRange changed : changed_times) {
     if (!times.Overlaps(changed) || std::ranges::count(refused_times, changed) > 0) continue;
     co_return MakeError(StatusCode::kUnavailable,
                         "local times of timezone {} were stored with other tzdata than this node's",

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -30,7 +31,8 @@ class OffsetRecorder {
                            std::span<const TimeRange> refused_times);
 
  private:
-  std::vector<TimeRange> ListLocalChanges(absl::TimeZone time_zone);
+  // Covers the times that are recorded under any name of time_zone.
+  StatusOr<std::vector<TimeRange>> ListLocalChanges(absl::TimeZone time_zone);
   // Returns once this node's topology has the addition.
   Task<Status> ExtendRecord(absl::TimeZone time_zone, const TimeCover& times,
                             const proto::UsedOffsets& required);
@@ -40,6 +42,7 @@ class OffsetRecorder {
   TopologyWatcher& topology_;
   ZoneVerifier& verifier_;
   std::multiset<std::string> pending_zone_names_;  // One for each ExtendRecord in progress.
+  std::map<std::string, std::string> zone_paths_;  // From ResolveZonePaths.
   Signal extension_ended_;
 };
 

@@ -255,3 +255,38 @@ def test_utc_needs_no_zone_file(new_cluster, tmp_path):
     api = new_cluster.get_api()
     api.save_events([make_event("a") | {"event_time": "2026-07-15T00:30:00"}], timezone="UTC")
     assert api.get_timeline("a")["events"][0]["event_time"].startswith("2026-07-15T00:30:00")
+
+
+@pytest.mark.parametrize(
+    ("link_type", "first_zone", "second_zone"),
+    [
+        ("symbolic_link", "Europe/Kiev", "Europe/Kyiv"),
+        ("hard_link", "Europe/Kyiv", "Europe/Kiev"),
+        ("uninstalled", "Europe/Kiev", "Europe/Kyiv"),
+    ],
+)
+def test_local_time_is_stored_once_across_a_tzdata_update_under_an_alias(
+    new_cluster, tmp_path, link_type, first_zone, second_zone
+):
+    event = make_event("a") | {"event_time": SUMMER_TIME}
+    directory = tmp_path / "zoneinfo"
+    zone_path = directory / "Europe/Kyiv"
+    zone_path.parent.mkdir(parents=True)
+    for path in zone_path, zone_path.with_name("Sofia"):
+        shutil.copy("/usr/share/zoneinfo/Africa/Johannesburg", path)
+    if link_type == "symbolic_link":
+        zone_path.with_name("Kiev").symlink_to("Kyiv")
+    else:
+        (directory / "tzdata.zi").write_text("L Europe/Kyiv Europe/Kiev\n")
+    if link_type == "hard_link":
+        zone_path.with_name("Kiev").hardlink_to(zone_path)
+    new_cluster.bring_up("--shards", 1)
+    new_cluster.get_api().save_events([event], timezone=first_zone)
+    with unittest.mock.patch.dict(os.environ, TZDIR=str(directory)):
+        upgrades.replace_binary(new_cluster)
+    api = new_cluster.get_api()
+    response = retry_request(lambda: api.post_events([event], timezone=second_zone))
+    assert api.count_events() == 1, response.body
+    assert "had another UTC offset" in response.parse_error(400)["message"]
+    api.save_events([event | {"event_time": WINTER_TIME}], timezone=second_zone)
+    api.save_events([event], timezone="Europe/Sofia")
