@@ -20,6 +20,8 @@ uint64_t GetClientQueryId(const proto::QueryControl& control) {
   return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
 }
 
+Status MakeSlowReadError() { return absl::ResourceExhaustedError(std::string(kSlowReadMessage)); }
+
 }  // namespace
 
 Status MakeStallError() { return absl::ResourceExhaustedError(std::string(kStallMessage)); }
@@ -36,6 +38,7 @@ struct QueryScheduler::Slice {
   static constexpr TimePoint kNotStarted = TimePoint::min();
 
   std::atomic<TimePoint> start_time = kNotStarted;  // Set by the worker.
+  std::atomic<bool> is_skipped = false;
   Future<StatusOr<bool>> result;
   // Valid once result is ready.
   Duration run_time{};
@@ -49,7 +52,7 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
   auto work = [slice, execution = std::move(execution), clock = &runtime_.clock] {
     slice->start_time = clock->GetTime();
     const Duration earlier_slow_read_time = GetSlowReadTime();
-    StatusOr<bool> has_more = execution->RunSlice(clock);
+    StatusOr<bool> has_more = slice->is_skipped ? MakeSlowReadError() : execution->RunSlice(clock);
     slice->run_time = clock->GetTime() - slice->start_time.load();
     slice->slow_read_time = GetSlowReadTime() - earlier_slow_read_time;
     return has_more;
@@ -57,6 +60,13 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
   slice->result.SetValue(co_await RunQueryJob(runtime_.workers, Lane::kQuery, std::move(work)));
   last_progress_time_ = runtime_.clock.GetTime();
   if (slice->is_abandoned) --abandoned_slice_count_;
+}
+
+void QueryScheduler::SkipQueuedSlices() {
+  for (const Slot* const slot : slots_) {
+    if (!slot->should_leave_slow_reads_ || slot->run_time_ >= slot->stall_timeout_) continue;
+    if (const std::shared_ptr<Slice> slice = slot->slice_.lock()) slice->is_skipped = true;
+  }
 }
 
 Status MakeQueryCountError() {
@@ -92,6 +102,7 @@ Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecuti
   Clock& clock = scheduler_.runtime_.clock;
   const TimePoint submission_time = clock.GetTime();
   const auto slice = std::make_shared<Slice>();
+  slice_ = slice;
   scheduler_.tasks_.Spawn(scheduler_.ExecuteSlice(slice, std::move(execution)));
   while (stall_timeout_ > 0s && !slice->result.IsReady()) {
     // Waiting behind slices that end is load, which another replica is likely to have too.
@@ -109,6 +120,7 @@ Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecuti
     co_await slice->result.WaitUntil(clock, progress_time + stall_timeout_);
   }
   StatusOr<bool> has_more = co_await slice->result.TakeValue();
+  scheduler_.expired_count_ += IsSlowReadError(has_more.status());
   run_time_ += slice->run_time;
   slow_read_time_ += slice->slow_read_time;
   co_return has_more;
@@ -127,7 +139,8 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
     if (!has_more) co_return OkStatus();
     if (IsLimitedBySlowReads()) {
       ++scheduler_.expired_count_;
-      co_return absl::ResourceExhaustedError(std::string(kSlowReadMessage));
+      scheduler_.SkipQueuedSlices();
+      co_return MakeSlowReadError();
     }
     if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
       ++scheduler_.memory_refusal_count_;

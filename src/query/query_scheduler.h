@@ -24,6 +24,8 @@ Status MakeQueryTimeoutError(Duration timeout);
 // Admits the queries on a node's replicas, and interleaves their slices on Lane::kQuery. Each query
 // has one job at a time, so a short query waits for slices, not for whole queries.
 class QueryScheduler {
+  struct Slice;
+
  public:
   // An admitted query. Destroying it frees its slot and its memory budget.
   class Slot {
@@ -52,6 +54,7 @@ class QueryScheduler {
     Duration run_time_{};        // Of its slices.
     Duration slow_read_time_{};  // Within run_time_.
     Reservation memory_;
+    std::weak_ptr<Slice> slice_;  // The queued or running one.
   };
 
   explicit QueryScheduler(Runtime& runtime) : runtime_(runtime) {}
@@ -65,10 +68,11 @@ class QueryScheduler {
   void AddMetrics(MetricSet& metrics) const;
 
  private:
-  struct Slice;
-
   // Outlives a query that has given up on slice.
   Task<> ExecuteSlice(std::shared_ptr<Slice> slice, std::shared_ptr<QueryExecution> execution);
+  // For a disk on which one query has found slow reads. The others that may leave it, and have done
+  // little work, leave without running their queued slices, which could take their whole timeout.
+  void SkipQueuedSlices();
 
   Runtime& runtime_;
   Budget memory_budget_{kQueryMemoryBytes};

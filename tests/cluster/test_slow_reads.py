@@ -5,7 +5,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from harness.operations import save_bulk_events
+from harness.operations import run_operation, save_bulk_events
 from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
 
@@ -52,3 +52,12 @@ def test_query_does_not_return_from_slow_reads_to_a_hung_disk(new_cluster):
         delay_reads(new_cluster, hung_name, 600_000),
     ):
         run_queries(new_cluster.get_api(writer_name), 8, 30_000)
+
+
+def test_query_leaves_all_shards_of_a_slow_disk_together(new_cluster):
+    writer_name, follower_name, _ = start_with_bulk_events(new_cluster)
+    for shard_id in range(1, 32):
+        run_operation(new_cluster, "shard", "split", shard_id)
+    save_bulk_events(new_cluster)  # The gateway learns the writers, which queries avoid.
+    with delay_reads(new_cluster, follower_name, 400):
+        run_queries(new_cluster.get_api(writer_name), 8, 16_000)
