@@ -31,3 +31,6 @@
   `off` cannot save the events that an older coordinator has expired during a backup: it appends each step
   of the cutoff without asking any other process, and the older replicas follow the log. Refusing the backup
   would save none of them, since they expire all the same.
+- **Review:** An independent model reviewer found the two tests of a cancelled backup (4b95807, 4cc780e) weaker than
+  the one that they replaced, which required a success. A refusal is now accepted only if every node runs release 1,
+  and the backup must then succeed and verify once one node is upgraded.

@@ -7,3 +7,5 @@
 - **Cause:** A new appender counts a node as down before the heartbeat timeout of 2 s has passed.
 - **Fix:** It reports no unconfirmed shard until then. Meanwhile the shard is `shard_unwritable`.
 - **Test:** `test_shard_is_not_unconfirmed_before_the_heartbeat_timeout`.
+- **Review:** An independent model reviewer found a race by reading: the clock was read for the down durations before
+  it was read for the timeout, so the problem could name a node that was down for 1.999 s. The order is now reversed.

@@ -28,3 +28,6 @@ Found by an independent model tester.
   `Content-Type` (`test_export_resumes_after_a_proxy_has_passed_on_only_the_header`, `test_export_refuses_an_empty_response_of_a_proxy`).
 - **Stalled pages.** The tabs that a node sends every 5 s during one slow page counted as a scan, so the command outlasted
   its timeout several times over. A lone tab after such a silence now counts toward the timeout (`FailsWhenOnePageOutlastsTheTimeout`).
+- **Review.** An independent model reviewer confirmed the new body in `test_commands_retry_the_errors_of_a_proxy`. It is
+  an upgraded node's empty export, and no release sends the earlier one, which had no `Content-Type`.
+  `test_export_accepts_the_empty_result_of_an_older_release` covers the older releases.

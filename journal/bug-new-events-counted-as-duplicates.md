@@ -28,3 +28,5 @@ Found by an independent model tester.
   no batch that it has sent (`test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops`). nginx has no health checks, and
   needs the repetition to hide restarts. Exact counts there need an id from the client that the receipts keep, which was not
   built (`test_write_that_nginx_repeats_counts_as_inserted`, expected to fail).
+- **Review.** An independent model reviewer found that the test of a moved shard passed on any error, and without a
+  repeated write. It now requires a commit before the pause, a moved replica, and every event as inserted or unsaved.

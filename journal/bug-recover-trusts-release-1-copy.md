@@ -17,3 +17,6 @@ readable rows after the restore. A part without an entry passes, because release
 
 **Tests.** `test_recover_verifies_an_unmerged_part_of_a_release_1_node`, `test_recover_verifies_the_copy_of_a_release_1_node`,
 `test_recover_accepts_the_loss_of_a_part_that_only_its_final_read_finds`.
+
+**Review.** An independent model reviewer found that the first test damaged nothing after a delay of 15 s, because the
+nodes had moved the part into a file, and then accepted a success. It now damages either form and requires the failure.

@@ -22,6 +22,8 @@
   It confirmed d055428 only in part. The change hides no omission: a restore may succeed beside a damaged file only
   if it counts every event of the intact backup. But the exemption holds if any coordinator ran release 1 during the
   restore, even if an upgraded one finished it, which is wider than the process that runs the older release.
+  A later independent model reviewer narrowed it. A restore may end early only if a release 1 coordinator appended its
+  outcome, and may ignore damage only if one appended its outcome or its counts. Seeds 1 to 200 pass.
 - **Cost:** The mixed simulator's 200 seeds take more CPU time, about 20 minutes on a busy machine.
 - **Tests:** `simulator_detects_no_segment_path_check`, and the required counters
   `before_finalize.disk.read_outage`, `before_finalize.recovery.log_rebuild_with_damage` and

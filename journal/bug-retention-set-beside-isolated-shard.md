@@ -10,3 +10,5 @@
 - **Not a fault:** The regular advance does not reach a shard that is cut off. Its reads follow the cutoff of their
   manifest version, as promised. A local advance would hide events that a concurrent `set off` has saved.
 - **Test:** `test_set_does_not_succeed_while_a_shard_serves_expired_events`.
+- **Review:** An independent model reviewer found a race by reading: a coordinator that takes over 6 s to raise the
+  cutoff gives a 200 whose `cutoff` shows that. The test now repeats that request, and fails on any other 200.

@@ -26,3 +26,5 @@ Found by an independent model tester.
   start like a number count now. Checking only a number's own spelling beyond that limit was undone: another tester
   showed that `12.5` then missed `12.50` with a 200. So a number among more than 100,000 numeric strings is refused until the finalize
   (`test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups`, expected to fail).
+- **Review.** An independent model reviewer confirmed that 4cc780e had to drop the lookup that missed `12.50`. But the
+  expected failure would also hide a wrong count, so the passing test now requires the exact count or the refusal.

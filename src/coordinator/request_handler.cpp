@@ -218,12 +218,15 @@ Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus
     co_return status;
 
   co_await operation_driver_.WaitForHeartbeats();
+  // Read first, so that the nodes' down durations in the response have reached the timeout too.
+  const bool has_timeout_elapsed =
+      node_tracker_.HasHeartbeatTimeoutElapsed(follower_.GetRunStartTime());
   proto::ClusterStatusResponse response =
       node_tracker_.MakeStatus(state_, follower_.GetRunStartTime());
   traffic_tracker_.FillClusterStatus(request.history_seconds(), response);
   add_host_status_(response);
   // Before the timeout a silent replica may only be busy, and the remedies can lose data.
-  if (node_tracker_.HasHeartbeatTimeoutElapsed(follower_.GetRunStartTime())) {
+  if (has_timeout_elapsed) {
     for (const proto::Shard& shard : response.topology().shards()) {
       if (follower_.GetConfirmation().IsConfirmed(shard.id())) continue;
       response.add_unconfirmed_shard_ids(shard.id());

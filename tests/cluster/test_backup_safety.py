@@ -116,12 +116,16 @@ def test_upgraded_node_keeps_the_staged_part_of_a_release_1_copier(new_cluster, 
     run_waybill("backup", "verify", directory)
 
 
+def start_mixed_cluster(cluster, *flags):
+    """Start one shard of release 1 nodes, with upgraded coordinators."""
+    start_release_1_cluster(cluster, "--shards", 1, *flags)
+    save_bulk_events(cluster)
+    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"))
+
+
 @pytest.fixture
 def mixed_cluster(new_cluster):
-    """One shard of release 1 nodes, with upgraded coordinators."""
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    save_bulk_events(new_cluster)
-    restart_processes(new_cluster, BINARY_PATH, *new_cluster.list_processes("coordinator"))
+    start_mixed_cluster(new_cluster)
     return new_cluster
 
 
@@ -141,8 +145,15 @@ def test_release_1_copier_of_a_cancelled_backup_does_not_damage_the_next(mixed_c
     run_waybill("backup", "verify", directory)
 
 
-def test_backup_after_an_unthrottled_cancellation_is_intact_or_refused(mixed_cluster, tmp_path):
-    cluster, directory = mixed_cluster, tmp_path / "backups"
+@pytest.mark.parametrize("has_upgraded_node", [False, True])
+def test_backup_after_an_unthrottled_cancellation_is_intact_or_refused(
+    new_cluster, tmp_path, has_upgraded_node
+):
+    cluster, directory = new_cluster, tmp_path / "backups"
+    start_mixed_cluster(cluster, "--spare-nodes=1")
+    if has_upgraded_node:
+        restart_processes(cluster, BINARY_PATH, "node-3")
+        cluster.wait_until_healthy()
     with contextlib.ExitStack() as pause:
         with limit_transfers(cluster):
             operation_id = submit_operation(cluster, "backup", directory)
@@ -154,10 +165,13 @@ def test_backup_after_an_unthrottled_cancellation_is_intact_or_refused(mixed_clu
     cluster.run_command("operations", "wait", operation_id, expected_exit_code=None)
     wait_until(lambda: not find_copier(cluster, directory), "the end of the cancelled task")
     operation = get_operation(cluster, operation_id)
-    if operation["state"] == "done":
-        run_waybill("backup", "verify", directory)
-    else:
-        assert "empty directory" in operation["error"]
+    if operation["state"] != "done":
+        assert not has_upgraded_node, operation
+        assert operation["state"] == "failed" and "upgrade a node" in operation["error"]
+        restart_processes(cluster, BINARY_PATH, "node-3")
+        cluster.wait_until_healthy()
+        run_operation(cluster, "backup", directory)
+    run_waybill("backup", "verify", directory)
 
 
 def test_takeover_does_not_fail_a_backup_beside_a_dead_release_1_node(mixed_cluster, tmp_path):

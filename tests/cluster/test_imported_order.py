@@ -1,6 +1,7 @@
 """Restored events keep their order around those of them that the cluster has."""
 
 import shutil
+from functools import partial
 
 import pytest
 
@@ -109,19 +110,26 @@ def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory)
     assert_order(cluster)
 
 
+def read_segment(cluster, status):
+    """Return the bytes of a segment that has a complete part with status, or None."""
+    for name in cluster.list_processes("node"):
+        for path in list_segment_files(cluster.get_data_directory(name)):
+            segment = path.read_bytes()
+            if b"WAYBPART" in segment.partition(status.encode())[2]:
+                return segment
+    return None
+
+
 def test_quarantine_restore_orders_the_events_of_a_segment(cluster, tmp_path):
     cluster.get_api().save_events(BATCHES[0])
     quarantine_directory = cluster.get_data_directory("node-0") / "quarantine"
     with reserve_cluster(tmp_path / "source") as source:
         source.bring_up("--shards", 1)
-        for batch in BATCHES:
+        for status, batch in zip(STATUSES, BATCHES, strict=True):
             source.get_api().save_events(batch)
-        node_names = source.list_processes("node")
-        source.kill_processes(*node_names)
-        for name in node_names:
-            for path in list_segment_files(source.get_data_directory(name)):
-                if b"WAYBPART" in path.read_bytes():
-                    shutil.copy(path, quarantine_directory / f"{name}-{path.stem}.data")
+            # At once, since a write after a merge reuses the segment.
+            segment = wait_until(partial(read_segment, source, status), f"a segment with {status}")
+            (quarantine_directory / f"{status}.data").write_bytes(segment)
     cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
     assert_order(cluster)
 

@@ -246,6 +246,12 @@ def test_version_1_skips_no_number_among_more_strings_than_a_query_has_groups(ne
     events.save_fields(*({"order": 7, "hour": value} for value in (1, "-", "5", "n/a")))
     events.save_fields({"order": 12.5}, {"order": "12.50"})
     assert events.count_matches({"order": "9"}) == 1
+    # The refusal is a known issue, whose expected failure would also hide a wrong count.
+    response = events.send_query(where={"order": [9, "9"]}, aggregates=["count"])
+    if response.status_code == 200:
+        assert response.parse_json()["rows"] == [{"count": 1}]
+    else:
+        assert "upgrade finalize" in response.parse_error(400)["message"]
     filters = [{"where": {"order": number}} for number in (7, 12.5)]
     for members in *filters, {"aggregates": ["sum:hour"]}:
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]

@@ -231,20 +231,28 @@ def test_recover_verifies_an_unmerged_part_of_a_release_1_node(new_cluster, has_
     cluster, events = new_cluster, make_batch(100)
     start_release_1_cluster(cluster, "--shards", 1)
     cluster.get_api().save_events(events)
+
+    def has_part(name):
+        return [part["missing"] for part in cluster.list_parts(0, name)] == [False]
+
+    wait_until(lambda: all(map(has_part, NODE_NAMES)), "three copies of the part")
+    [part] = cluster.list_parts(0)
     cluster.run_command("local", "stop", *NODE_NAMES)
     for name in NODE_NAMES[1:] if has_intact_copy else NODE_NAMES:
+        # After some seconds, a node moves a single insert part from its segment to a file.
+        for path in disk_faults.list_part_files(cluster.get_data_directory(name)):
+            disk_faults.flip_bit(path, 300)
         for path in cluster.get_data_directory(name).glob("segments/*"):
             if any(path.read_bytes()[4096:8192]):
                 disk_faults.flip_bit(path, 4096 + 300)  # In the payload of the first record.
     erase_etcd(cluster)
     cluster.start_processes(NODE_NAMES[0])
     cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    result = cluster.run_command("recover", expected_exit_code=0 if has_intact_copy else None)
-    # A merge before the stop leaves an intact file, whatever the segments hold.
-    if result.returncode == 0:
+    result = cluster.run_command("recover", expected_exit_code=0 if has_intact_copy else 1)
+    if has_intact_copy:
         assert_stored_once(cluster.get_api().export_events(), events)
     else:
-        assert "may lack events" in result.stderr
+        assert "may lack events" in result.stderr or part["id"] in result.stderr
 
 
 def test_recover_notices_that_both_holders_are_old_copies(cluster, tmp_path):

@@ -272,8 +272,12 @@ def test_set_does_not_succeed_while_a_shard_serves_expired_events(tmp_path):
         with cluster.network.block_connections(names, list(cluster.list_processes("coordinator"))):
 
             def is_refused():
-                error = send_confirmed_duration(api, "1d").parse_error(503)
-                return "reads may return expired events" in error["message"]
+                response = send_confirmed_duration(api, "1d")
+                if response.status_code == 200:  # A slow coordinator has yet to raise the cutoff.
+                    retention = response.parse_json()
+                    assert retention["cutoff"] != retention["ingest_cutoff"]
+                    return False
+                return "reads may return expired events" in response.parse_error(503)["message"]
 
             wait_until(is_refused, "the refusal")
             wait_until(is_refused, "the refusal of a repeated request")

@@ -3,15 +3,19 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import time
 
 from harness.api import NDJSON_CONTENT_TYPE
 from harness.commands import run_waybill
-from harness.events import encode_ndjson, make_batch
+from harness.events import encode_ndjson, make_batch, make_shipment_id
 from harness.recorded_load import record_load
 from harness.scenarios import list_replicas_writer_first
+from harness.waiting import wait_until
 
+EVENT_COUNT = 200
+COMMIT_SECONDS = 1
 PAUSE_COUNT = 6
 PAUSE_SECONDS = 0.4  # Long enough for a gateway to turn to the next replica.
 
@@ -28,23 +32,41 @@ def test_new_events_count_as_inserted_while_writers_pause(new_cluster):
             load.wait_for_service()
 
 
+def list_nodes_with_replicas(cluster):
+    shards = cluster.get_status()["shards"]
+    return {replica["node"] for shard in shards for replica in shard["replicas"]}
+
+
 def test_new_events_are_not_duplicates_after_their_shard_has_moved(isolated_cluster_with_spares):
     cluster = isolated_cluster_with_spares
     api, pid = cluster.get_api("node-6"), cluster.get_pids()["node-6"]
-    api.save_events(make_batch(200))
-    writer_names = [shard["writer"] for shard in cluster.get_status()["shards"]]
+    replica_names = list_nodes_with_replicas(cluster)
     merge_arguments = ("shard", "merge", 1, 2, "--wait", "--endpoint", cluster.get_api().url)
-    body, headers = encode_ndjson(make_batch(200)), {"Content-Type": NDJSON_CONTENT_TYPE}
-    with (
-        contextlib.closing(api.open_connection()) as connection,
-        cluster.network.drop_replies(writer_names, ["node-6"]),
-    ):
-        connection.request("POST", "/v1/events", body, headers)
-        time.sleep(0.03)  # The node sends the rows, but has yet to miss the replies.
-        os.kill(pid, signal.SIGSTOP)
-        try:
-            run_waybill(*merge_arguments)
-        finally:
-            os.kill(pid, signal.SIGCONT)
-        counts = json.loads(connection.getresponse().read())
-    assert counts.get("duplicates", 0) == 0, counts
+
+    def merge_during_write():
+        """Return None, without a merge, unless the pause is between commit and response."""
+        api.save_events(make_batch(EVENT_COUNT))
+        status = make_shipment_id()
+        body = encode_ndjson(make_batch(EVENT_COUNT, status=status))
+        writer_names = {shard["writer"] for shard in cluster.get_status()["shards"]} - {None}
+        with (
+            contextlib.closing(api.open_connection()) as connection,
+            cluster.network.drop_replies(writer_names, ["node-6"]),
+        ):
+            connection.request("POST", "/v1/events", body, {"Content-Type": NDJSON_CONTENT_TYPE})
+            time.sleep(0.03)  # The node sends the rows, but has yet to miss the replies.
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                has_response = select.select([connection.sock], [], [], COMMIT_SECONDS)[0]
+                stored_count = cluster.get_api().count_events(where={"status": status})
+                if has_response or stored_count < EVENT_COUNT:
+                    return None
+                run_waybill(*merge_arguments)
+            finally:
+                os.kill(pid, signal.SIGCONT)
+            return json.loads(connection.getresponse().read())
+
+    counts = wait_until(merge_during_write, "a pause after the commits of a write")
+    assert list_nodes_with_replicas(cluster) != replica_names
+    assert counts["duplicates"] == 0, counts
+    assert counts["inserted"] + len(counts.get("unsaved", [])) == EVENT_COUNT, counts

@@ -227,7 +227,6 @@ class BackupPhase {
   }
 
   void RunRestore() {
-    const Duration start_time = run_.world.GetElapsedTime();
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_RESTORE);
     if (operation == nullptr) return;
     const Contents contents = ReadBackup(operation->backup().name());
@@ -235,10 +234,11 @@ class BackupPhase {
     const uint64_t event_count =
         counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
     // A release 1 coordinator ends a restore at the first damaged file, and does not notice one of
-    // which every event is readable.
-    const bool has_release_1_coordinator = HasCoordinatorRunRelease1(run_.cluster, start_time);
-    const bool may_end_early = !contents.error.ok() && has_release_1_coordinator;
-    const bool may_ignore_damage = has_release_1_coordinator &&
+    // which every event is readable. Its successor does not read the ranges again that it has
+    // logged.
+    const auto release_1 = run_.operation_checker.GetRelease1Appends(operation->id());
+    const bool may_end_early = !contents.error.ok() && release_1.has_outcome;
+    const bool may_ignore_damage = (release_1.has_outcome || release_1.has_progress) &&
                                    event_count == latest_event_count_ &&
                                    event_count == contents.events.size();
     const bool is_state_valid = operation->state() == proto::OPERATION_STATE_DONE
