@@ -1,13 +1,19 @@
-# A damaged compressed file stored altered events
+# Damaged compressed input stored altered events
 
-Found by a model's audit of the manual.
-
-- **Symptom.** After a flipped bit in a `.gz` file, `waybill ingest` saved altered events and then failed.
-- **Cause.** The checksum follows the data, and batches were sent as they were decoded.
-- **Fix.** A regular file is decompressed once before anything is sent.
-- **Cost.** A second read and decompression. Intact members before a damaged one are no longer saved.
-- **Still open.** A pipe cannot be read twice, and its events are due within 200 ms. For the same reason its `1.250` is saved
-  before a later decimal comma shows. Reading a fast pipe ahead into a temporary file would narrow both, and was not tried.
-  The events before a truncation are still saved, although no checksum covers them, and damage can look like a truncation.
-- **Tests.** `test_command_saves_nothing_of_a_file_that_fails_its_checksum`. Expected to fail:
-  `test_unverifiable_compressed_input_stores_no_altered_event`, `test_grouped_digits_from_a_pipe_are_not_stored_as_a_fraction`.
+- **Found by:** a model's audit of the manual.
+- **Symptom:** After a flipped bit in a `.gz` file, `waybill ingest` saved altered events and then failed. Likewise it
+  saved the `1.250` of a pipe as 1.25 before a later row showed a decimal comma.
+- **Cause:** The checksum follows the data, and batches were sent as they were decoded.
+- **Fix:** `InputLookahead` withholds a member until its checksum matches, and CSV from its first ambiguous point until
+  its end. A truncated member is dropped, because damage can look like a truncation. The first fix, a separate pass for
+  each check, covered only complete regular files.
+- **Cost:** A second read, decompression and splitting of CSV rows. For a pipe, up to 64 MiB of memory and 100 ms of
+  waiting. The events of a truncated member are no longer saved, so
+  `test_command_saves_the_members_before_a_truncated_one` replaces the test that required them.
+- **Still open:** A pipe that is slower or longer than those limits. No complete fix is possible: the events of a slow
+  pipe are due within about 200 ms, and until the checksum or the comma arrives, its bytes equal those of a valid live
+  feed, whose events must be saved (`test_withheld_events_of_an_open_pipe_are_sent`). Saved events cannot be deleted. A
+  temporary file would only raise the size limit, since a fast feed may never end either.
+- **Tests:** `test_ingest_lookahead.py`, `test_command_saves_nothing_of_a_file_that_fails_its_checksum`. Expected to
+  fail: `test_compressed_slow_pipe_stores_no_altered_event`,
+  `test_grouped_digits_from_a_slow_pipe_are_not_stored_as_a_fraction`.

@@ -128,10 +128,13 @@ Status Decompressor::AppendOutput(std::string_view& input, size_t max_size, std:
   std::span<char> unwritten = std::span(output).last(max_size);
   Status status;
   while (status.ok() && !unwritten.empty() && (!unread.empty() || has_pending_output_)) {
+    const size_t unread_size = unread.size();
     const StatusOr<bool> is_frame_end = DecompressBytes(unread, unwritten, !is_within_frame_);
     status = is_frame_end.status();
     has_frame_ = true;
     is_within_frame_ = !is_frame_end.value_or(false);
+    input_size_ += unread_size - unread.size();
+    if (!is_within_frame_) verified_input_size_ = input_size_;
     has_pending_output_ = is_within_frame_ && unwritten.empty();
   }
   input = {unread.data(), unread.size() + input.size()};

@@ -25,6 +25,8 @@ class Decompressor {
   bool HasPendingOutput() const { return has_pending_output_; }
   // Fails if the stream cannot end here.
   Status CheckEndOfStream() const;
+  // The size of the input up to the end of the last complete frame.
+  uint64_t GetVerifiedInputSize() const { return verified_input_size_; }
   virtual size_t GetMemorySize() const = 0;
 
  protected:
@@ -37,6 +39,8 @@ class Decompressor {
 
  private:
   std::string_view format_name_;
+  uint64_t input_size_ = 0;
+  uint64_t verified_input_size_ = 0;
   bool has_frame_ = false;
   bool is_within_frame_ = false;
   bool has_pending_output_ = false;

@@ -58,15 +58,15 @@ bool InputDecoder::IsPlainText(std::string_view bytes) {
   return FindSignature(bytes).prefix.empty();
 }
 
-ContentEncoding InputDecoder::DetectEncoding(std::string_view first_bytes) {
+std::optional<ContentEncoding> InputDecoder::DetectEncoding(std::string_view first_bytes,
+                                                            bool is_last) {
+  if (first_bytes.size() < kSignatureSize && !is_last) return std::nullopt;
   return FindSignature(first_bytes).encoding;
 }
 
 StatusOr<bool> InputDecoder::DecodeChunk(std::string_view& input, bool is_last, std::string& text) {
-  if (!encoding_) {
-    if (input.size() < kSignatureSize && !is_last) return false;
-    encoding_ = DetectEncoding(input);
-  }
+  if (!encoding_) encoding_ = DetectEncoding(input, is_last);
+  if (!encoding_) return false;
   if (encoding_ != ContentEncoding::kIdentity && !decompressor_) {
     decompressor_ = Decompressor::Create(*encoding_, max_window_size_);
   }

@@ -24,7 +24,8 @@ class InputDecoder {
 
   // Whether bytes, as a whole uncompressed input, need no conversion.
   static bool IsPlainText(std::string_view bytes);
-  static ContentEncoding DetectEncoding(std::string_view first_bytes);
+  // Returns nothing if it needs more bytes. is_last says that none follow.
+  static std::optional<ContentEncoding> DetectEncoding(std::string_view first_bytes, bool is_last);
 
   // Consumes a prefix of input, and appends to text, also before an error. is_last says that no
   // bytes follow input. Returns false if it can do nothing until input is longer.

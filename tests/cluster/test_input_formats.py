@@ -201,10 +201,12 @@ def test_command_sends_the_events_of_an_open_pipe(api, tmp_path, format_name):
     assert api.get_timeline(events[0]["shipment_id"])["events"] == events
 
 
-def test_command_saves_the_events_before_a_truncation(shared_cluster, api, tmp_path):
-    events = make_timeline(50)
+def test_command_saves_the_members_before_a_truncated_one(shared_cluster, api, tmp_path):
+    timeline = make_timeline(60)
+    events, lines = timeline[:50], encode_events(timeline, "csv").encode().splitlines(keepends=True)
+    members = [compress_bytes(b"".join(piece), "gzip") for piece in (lines[:51], lines[51:])]
     path = tmp_path / "events.csv.gz"
-    path.write_bytes(compress_bytes(encode_events(events, "csv").encode(), "gzip")[:-4])
+    path.write_bytes(b"".join(members)[:-4])
     result = shared_cluster.run_command("ingest", path, "--json", expected_exit_code=1)
     assert f"{path}: line 52: invalid gzip data: it is truncated" in result.stderr
     assert json.loads(result.stdout)["saved_before"] == {"file": str(path), "line": 52}

@@ -8,12 +8,11 @@ import re
 import shutil
 import socket
 import subprocess
+import time
 import unittest.mock
 
-import pytest
-
 from harness.api import Api, build_timeline_path, retry_request
-from harness.commands import BINARY_PATH, run_waybill
+from harness.commands import run_waybill, start_waybill
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.manual import read_code_blocks
@@ -97,25 +96,29 @@ def test_release_2_node_counts_a_repeated_write_as_inserted(tmp_path):
     assert counts.get("duplicates", 0) == 0, counts
 
 
-@mark_known_issue("the checksum follows the events, and a truncated file has none")
-@pytest.mark.parametrize("source", ["pipe", "truncated_file"])
-def test_unverifiable_compressed_input_stores_no_altered_event(new_cluster, tmp_path, source):
+def ingest_from_slow_pipe(api, log_prefix, first_bytes, last_bytes):
+    with start_waybill(log_prefix, "ingest", "-", "--endpoint", api.url) as command:
+        command.process.stdin.write(first_bytes)
+        command.process.stdin.flush()
+        time.sleep(2)
+        command.process.communicate(last_bytes, timeout=60)
+
+
+@mark_known_issue("the events of a slow pipe are due before their checksum arrives")
+def test_compressed_slow_pipe_stores_no_altered_event(new_cluster, tmp_path):
     new_cluster.bring_up("--shards", 1)
     api, text = new_cluster.get_api(), json.dumps(make_event("a") | {"city": "Bonn"}) + "\n"
     data = gzip.compress(text.encode() * 20_000, compresslevel=0).replace(b"Bonn", b"Conn", 1)
-    path = tmp_path / "events.gz"
-    path.write_bytes(data[:-8])
-    arguments = [BINARY_PATH, "ingest", "-" if source == "pipe" else path, "--endpoint", api.url]
-    subprocess.run(arguments, input=data, timeout=60)
+    ingest_from_slow_pipe(api, tmp_path / "ingest", data[:-8], data[-8:])
     assert "Conn" not in [event["city"] for event in api.export_events()]
 
 
-@mark_known_issue("a pipe's events are sent before its later rows arrive")
-def test_grouped_digits_from_a_pipe_are_not_stored_as_a_fraction(new_cluster):
+@mark_known_issue("the events of a slow pipe are due before its later rows arrive")
+def test_grouped_digits_from_a_slow_pipe_are_not_stored_as_a_fraction(new_cluster, tmp_path):
     new_cluster.bring_up("--shards", 1)
-    text = 'shipment_id,event_time,weight_kg\na,1772716680000,1.250\nb,1772716680000,"12,5"\n'
-    new_cluster.run_command("ingest", "-", "--batch-size=1", input_text=text, expected_exit_code=1)
-    assert 1.25 not in [event["weight_kg"] for event in new_cluster.get_api().export_events()]
+    api, data = new_cluster.get_api(), b"shipment_id,event_time,weight_kg\na,1772716680000,1.250\n"
+    ingest_from_slow_pipe(api, tmp_path / "ingest", data, b'b,1772716680000,"12,5"\n')
+    assert 1.25 not in [event["weight_kg"] for event in api.export_events()]
 
 
 @mark_known_issue("a node cannot tell a proxy's repetition from a client's resend")

@@ -1,9 +1,5 @@
 #include "cli/client/batch_reader.h"
 
-#include <poll.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <span>
 
@@ -14,7 +10,6 @@ namespace {
 
 using std::chrono::steady_clock;
 
-constexpr size_t kReadSize = InputDecoder::kChunkSize;
 constexpr std::chrono::milliseconds kMaxBatchDelay(200);
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
@@ -57,11 +52,11 @@ InputBatch InputBatch::SplitOffHalf() {
 
 BatchReader::BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
                          size_t max_event_count, DecimalMark decimal_mark)
-    : file_(std::move(file)),
+    : input_(std::move(file), name, format, decimal_mark),
       name_(std::move(name)),
       max_event_count_(max_event_count),
       decimal_mark_(decimal_mark),
-      reader_(format, std::nullopt, kMaxFileWindowSize) {}
+      reader_(format, std::nullopt, InputLookahead::kMaxWindowSize) {}
 
 StatusOr<InputBatch> BatchReader::ReadBatch() {
   InputBatch batch;
@@ -113,16 +108,15 @@ Status BatchReader::ReadRecord(Deadline deadline) {
 }
 
 Status BatchReader::ReadFile(Deadline deadline) {
-  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
-  pollfd request{.fd = file_.Get(), .events = POLLIN};
-  const int ready_count = TEMP_FAILURE_RETRY(poll(&request, 1, std::max(int(timeout.count()), 0)));
-  if (ready_count < 0) return MakeSystemError("poll", name_);
-  if (ready_count == 0) return OkStatus();
+  if (input_.IsAtEnd()) {
+    is_file_at_end_ = true;
+    const RecordPosition position{.line = reader_.GetLine()};
+    return AddContext(AddContext(input_.GetDecompressionStatus(), position.FormatText()), name_);
+  }
   bytes_.erase(0, bytes_.size() - undecoded_bytes_.size());
-  ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, name_, kReadSize, bytes_));
+  ASSIGN_OR_RETURN(const size_t size, input_.AppendBytes(deadline, bytes_));
   undecoded_bytes_ = bytes_;
   read_byte_count_ += size;
-  is_file_at_end_ = size == 0;
   return OkStatus();
 }
 
@@ -130,9 +124,7 @@ Status BatchReader::ReadFile(Deadline deadline) {
 // A last quote may be half of an escaped one, and a compressor ends its stream normally then.
 Status BatchReader::CheckRowEnd(const Record& record) const {
   const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
-  struct stat status{};
-  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end ||
-      (fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode))) {
+  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end || input_.IsRegularFile()) {
     return OkStatus();
   }
   return MakeError(StatusCode::kInvalidArgument,
@@ -142,13 +134,9 @@ Status BatchReader::CheckRowEnd(const Record& record) const {
 }
 
 Status BatchReader::CheckDecimalMarks(const Record& record) {
-  if (reader_.GetFormat() != BatchFormat::kCsv) return OkStatus();
-  const CsvHeader& header = reader_.GetCsvHeader();
-  const auto cells = reader_.GetCsvCells();
-  // The node reports a row that cannot be split.
-  if (!AssumedPointCheck::IsNeeded(header, decimal_mark_) || !cells.ok()) return OkStatus();
-  const Status status = point_check_.AddRow(header, *cells);
-  return status.ok() ? status : AddContext(AddContext(status, record.position.FormatText()), name_);
+  Status status = CheckRecordDecimalMarks(reader_, record, decimal_mark_, point_check_).status();
+  if (point_check_.HasAmbiguousPoint()) status.Update(input_.GetDecimalMarkStatus());
+  return AddContext(status, name_);
 }
 
 // Each record starts a line of the body.

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "cli/system.h"
+#include "cli/client/input_lookahead.h"
 #include "event/csv_values.h"
 #include "event/record_reader.h"
 
@@ -46,8 +45,6 @@ struct InputBatch {
 class BatchReader {
  public:
   static constexpr size_t kTargetBatchBytes = 2 * kMiB;
-  // What the zstd command decompresses by default.
-  static constexpr size_t kMaxFileWindowSize = 128 * kMiB;
 
   // name appears in errors. format is as in RecordReader.
   BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
@@ -61,11 +58,9 @@ class BatchReader {
   uint64_t GetNextLine() const;
   // Of the file, before decompression.
   uint64_t GetReadByteCount() const { return read_byte_count_; }
-  // It spans the batches, of which a node sees only one.
-  const AssumedPointCheck& GetPointCheck() const { return point_check_; }
 
  private:
-  using Deadline = std::chrono::steady_clock::time_point;
+  using Deadline = InputLookahead::Deadline;
 
   Status FillBatch(InputBatch& batch);
   // Sets record_, unless the input ends or deadline passes first.
@@ -77,12 +72,12 @@ class BatchReader {
   void AppendRecord(const Record& record, InputBatch& batch);
   bool IsBatchFull(const InputBatch& batch) const;
 
-  FileDescriptor file_;
+  InputLookahead input_;
   std::string name_;
   size_t max_event_count_;
   DecimalMark decimal_mark_;
   RecordReader reader_;
-  AssumedPointCheck point_check_;
+  AssumedPointCheck point_check_;  // It spans the batches, of which a node sees only one.
   std::string bytes_;
   std::string_view undecoded_bytes_;  // A suffix of bytes_.
   uint64_t read_byte_count_ = 0;

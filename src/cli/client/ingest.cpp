@@ -12,8 +12,6 @@
 #include <utility>
 
 #include "cli/client/batch_reader.h"
-#include "cli/client/checksum_scan.h"
-#include "cli/client/decimal_mark_scan.h"
 #include "cli/client/ingest_report.h"
 #include "cli/client/tie_keys.h"
 #include "cli/run_task.h"
@@ -116,16 +114,10 @@ class Ingester {
   // Advances position to the first line that has not been sent.
   Task<Status> SendInput(InputPosition& position) {
     const std::string& path = options_.paths[position.file_index];
-    CO_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenInput(path));
-    const auto file = std::make_shared<FileDescriptor>(std::move(descriptor));
-    auto verify_file = [file, name = GetInputName(path), &stop_flag = stop_flag_] {
-      return VerifyCompressedFile(*file, name, stop_flag);
-    };
-    CO_RETURN_IF_ERROR(co_await RunOnWorker(runtime_.workers, Lane::kRead, std::move(verify_file)));
-    const auto reader = std::make_shared<BatchReader>(std::move(*file), GetInputName(path),
+    CO_ASSIGN_OR_RETURN(FileDescriptor file, OpenInput(path));
+    const auto reader = std::make_shared<BatchReader>(std::move(file), GetInputName(path),
                                                       SelectFormat(options_, path),
                                                       options_.batch_size, options_.decimal_mark);
-    bool is_scanned = false;
     const uint64_t previous_size = read_size_;
     while (!reader->IsAtEnd()) {
       position.line_number = reader->GetNextLine();
@@ -134,11 +126,6 @@ class Ingester {
                                                [reader] { return reader->ReadBatch(); }));
       read_size_ = previous_size + reader->GetReadByteCount();
       if (batch.is_marked_csv) target_ = FormatTarget(options_, /*has_marked_csv=*/true);
-      if (reader->GetPointCheck().HasAmbiguousPoint() && !std::exchange(is_scanned, true)) {
-        CO_RETURN_IF_ERROR(
-            co_await ScanDecimalMarks(runtime_, path == kStandardInputPath ? "/dev/stdin" : path,
-                                      GetInputName(path), stop_flag_));
-      }
       batch_options_.format = batch.format;
       TieKeys keys(batch.body, batch_options_);
       while (!CanSendBatch(keys)) co_await completion_.Wait();

@@ -1,0 +1,80 @@
+"""`waybill ingest` sends no event that the following input invalidates."""
+
+import fcntl
+import gzip
+import json
+import os
+import subprocess
+import zlib
+
+import pytest
+
+from harness.commands import BINARY_PATH, start_waybill
+from harness.events import encode_ndjson, make_shipment_id, make_timeline
+from harness.input_formats import FILE_SUFFIXES, compress_bytes, encode_events
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+
+def ingest_invalid_input(api, source, path, data, *flags):
+    """Return the JSON result. A pipe has all of data at the start, so it is never slow."""
+    if source == "pipe":
+        descriptor, write_descriptor = os.pipe()
+        fcntl.fcntl(descriptor, fcntl.F_SETPIPE_SZ, len(data))
+        with open(write_descriptor, "wb") as pipe:
+            pipe.write(data)
+    else:
+        path.write_bytes(data)
+        descriptor = os.open(path, os.O_RDONLY)
+    arguments = [BINARY_PATH, "ingest", "-", "--json", "--endpoint", api.url, *flags]
+    with open(descriptor, "rb") as file:
+        result = subprocess.run(arguments, stdin=file, capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1, result.stderr
+    return json.loads(result.stdout) | {"stderr": result.stderr.decode()}
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+@pytest.mark.parametrize("source", ["pipe", "file"])
+def test_unverifiable_compressed_input_stores_no_altered_event(api, tmp_path, source, is_truncated):
+    events = [event | {"city": "Bonn"} for event in make_timeline(2000)]
+    member = gzip.compress(encode_ndjson(events[10:]).encode(), compresslevel=0)
+    data = gzip.compress(encode_ndjson(events[:10]).encode()) + member.replace(b"Bonn", b"Conn", 1)
+    result = ingest_invalid_input(
+        api, source, tmp_path / "events", data[:-8] if is_truncated else data
+    )
+    cause = "it is truncated" if is_truncated else "a checksum does not match"
+    assert f"line 11: invalid gzip data: {cause}" in result["stderr"]
+    assert result["saved_before"]["line"] == 11
+    assert api.get_timeline(events[0]["shipment_id"])["events"] == events[:10]
+
+
+@pytest.mark.parametrize("encoding", FILE_SUFFIXES)
+@pytest.mark.parametrize("source", ["pipe", "file"])
+def test_grouped_digits_are_not_stored_as_a_fraction(api, tmp_path, source, encoding):
+    shipment_id = make_shipment_id()
+    weights = ["2", "1.250", *["3"] * 5000, '"12,5"']
+    text = "shipment_id,event_time,weight_kg\n"
+    text += "".join(f"{shipment_id},1772716680000,{weight}\n" for weight in weights)
+    data = compress_bytes(text.encode(), encoding)
+    result = ingest_invalid_input(api, source, tmp_path / "events", data, "--batch-size=1")
+    assert 'line 5004: field "weight_kg": "1.250" is ambiguous' in result["stderr"]
+    assert result["saved_before"]["line"] <= 3
+    assert [event["weight_kg"] for event in api.get_timeline(shipment_id)["events"]] == [2]
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
+    events = [event | {"weight_kg": 1.125} for event in make_timeline(3)]
+    data, trailer = encode_events(events, "csv").encode(), b""
+    if is_compressed:
+        compressor = zlib.compressobj(wbits=zlib.MAX_WBITS + 16)
+        data = compressor.compress(data) + compressor.flush(zlib.Z_SYNC_FLUSH)
+        trailer = compressor.flush()
+    with start_waybill(tmp_path / "ingest", "ingest", "-", "--endpoint", api.url) as command:
+        command.process.stdin.write(data)
+        command.process.stdin.flush()
+        wait_until(
+            lambda: api.get_timeline(events[0]["shipment_id"])["events"] == events, "the events"
+        )
+        command.process.stdin.write(trailer)
+        command.process.stdin.close()
+        command.wait_for_exit()
