@@ -12,6 +12,7 @@ namespace waybill {
 void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& identity);
 
 // Fails with kUnimplemented if a process of release 1 answers, which cannot name its run.
-Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout);
+Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout,
+                          size_t padding_size = 0);
 
 }  // namespace waybill

@@ -246,6 +246,14 @@ constexpr NodeFault kNodeFaults[] = {
      [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
        return node.status->health().disk_error();
      }},
+    {"disk_unreliable", "has an unreliable disk", "have an unreliable disk",
+     "Repair the disk, or run `waybill node replace`.",
+     [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
+       const proto::HealthReport& report = node.status->health();
+       return node.status->is_up() && report.is_disk_unreliable() && report.disk_error().empty()
+                  ? "it works at present, but has just failed repeatedly"
+                  : "";
+     }},
     {"disk_full", "has a full disk", "have a full disk",
      "Free some space, grow the file system, or move a replica away.",
      [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
@@ -374,6 +382,17 @@ void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
             is_link_down(*caller.node, *callee.node->process)) {
           descriptions.insert(caller.GetNodeName() + " cannot reach " + callee.GetNodeName());
         }
+      }
+    }
+  }
+  for (const auto& [id, caller] : health.GetNodes()) {
+    if (caller.state != HealthState::kUp) continue;
+    for (const proto::LinkReport& link : caller.status->health().failed_gateway_links()) {
+      const auto found = health.GetNodes().find(link.process_id());
+      if (found == health.GetNodes().end()) continue;
+      const NodeHealth& callee = found->second;
+      if (callee.state == HealthState::kUp && callee.process->incarnation() == link.incarnation()) {
+        descriptions.insert(caller.process->name() + " cannot reach " + callee.process->name());
       }
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "coordinator/process_probe.h"
 
@@ -15,11 +16,15 @@ constexpr Duration kRetryDelay = 100ms;
 // A link is down after this many failures in a row. That takes longer than a heartbeat timeout, so
 // a process that has exited is reported as down, and not as unreachable.
 constexpr int kMinDownFailureCount = 22;
+// The same for a link that is checked once in each kCheckInterval.
+constexpr int kMinGatewayFailureCount = 4;
+// Parts need packets of the full size, which a link with a wrong MTU drops. Above a jumbo frame.
+constexpr size_t kReplicaProbePaddingSize = 9 * kKiB;
 
 }  // namespace
 
-Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process) {
-  const Status status = co_await ProbeProcess(rpc, process, kCallTimeout);
+Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process, size_t padding_size) {
+  const Status status = co_await ProbeProcess(rpc, process, kCallTimeout, padding_size);
   co_return absl::IsUnimplemented(status) ? OkStatus() : status;
 }
 
@@ -27,6 +32,7 @@ LinkMonitor::LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& top
                          Signal& topology_changed, NodeId node_id, SlownessMonitor& slowness)
     : clock_(clock), rpc_(rpc), topology_(topology), node_id_(node_id), slowness_(slowness) {
   tasks_.Spawn(FollowTopology(topology_changed));
+  tasks_.Spawn(MonitorGatewayLinks());
 }
 
 void LinkMonitor::FillReport(proto::HealthReport& report) const {
@@ -36,6 +42,12 @@ void LinkMonitor::FillReport(proto::HealthReport& report) const {
     entry.set_process_id(id);
     entry.set_incarnation(link.incarnation);
     entry.mutable_error()->assign(GetMessage(*link.result));
+  }
+  for (const auto& [run, failure_count] : gateway_failure_counts_) {
+    if (failure_count < kMinGatewayFailureCount) continue;
+    proto::LinkReport& entry = *report.add_failed_gateway_links();
+    entry.set_process_id(run.first);
+    entry.set_incarnation(run.second);
   }
 }
 
@@ -69,15 +81,34 @@ void LinkMonitor::UpdateLinks() {
 }
 
 Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
+  const bool is_other_replica = process.role() == proto::ROLE_NODE && process.id() != node_id_;
+  const size_t padding_size = is_other_replica ? kReplicaProbePaddingSize : 0;
   for (int failure_count = 0;;) {
     const TimePoint start_time = clock_.GetTime();
-    const Status status = co_await CheckLink(rpc_, process);
+    const Status status = co_await CheckLink(rpc_, process, padding_size);
     if (status.ok() && process.role() == proto::ROLE_COORDINATOR) {
       slowness_.RecordCoordinatorRoundTrip(process.id(), clock_.GetTime() - start_time);
     }
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kMinDownFailureCount);
     if (status.ok() || failure_count == kMinDownFailureCount) link.result = status;
     co_await SleepFor(clock_, status.ok() ? kCheckInterval : kRetryDelay);
+  }
+}
+
+// The RpcClient keeps probing an unreachable address until it answers.
+Task<> LinkMonitor::MonitorGatewayLinks() {
+  while (true) {
+    co_await SleepFor(clock_, kCheckInterval);
+    auto previous_counts = std::exchange(gateway_failure_counts_, {});
+    for (const proto::Shard& shard : topology_->GetMessage().shards()) {
+      for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+        if (!IsActive(replica) || links_.contains(replica.node_id())) continue;
+        const proto::Process& node = *topology_->FindProcess(replica.node_id());
+        if (rpc_.IsReachable(node.rpc_address())) continue;
+        const std::pair<NodeId, LogIndex> run(node.id(), node.incarnation());
+        gateway_failure_counts_[run] = std::min(previous_counts[run] + 1, kMinGatewayFailureCount);
+      }
+    }
   }
 }
 

@@ -10,10 +10,11 @@
 namespace waybill {
 
 // As ProbeProcess, but any answer of release 1 is a success.
-Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process);
+Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process, size_t padding_size = 0);
 
 // Keeps calling the processes that a node's commits may need, at their advertised addresses: the
-// node itself, the other replicas of its shards, and every coordinator.
+// node itself, the other replicas of its shards, and every coordinator. It does not call the
+// nodes of other shards, but reports those that its gateway has found unreachable.
 class LinkMonitor {
  public:
   // topology is the node's current pointer, and topology_changed is notified when it is replaced.
@@ -32,6 +33,7 @@ class LinkMonitor {
   Task<> FollowTopology(Signal& topology_changed);
   void UpdateLinks();
   Task<> MonitorLink(proto::Process process, Link& link);
+  Task<> MonitorGatewayLinks();
 
   Clock& clock_;
   RpcClient& rpc_;
@@ -39,6 +41,8 @@ class LinkMonitor {
   const NodeId node_id_;
   SlownessMonitor& slowness_;
   std::map<NodeId, Link> links_;
+  // By node and incarnation: in how many consecutive checks it was unreachable.
+  std::map<std::pair<NodeId, LogIndex>, int> gateway_failure_counts_;
   TaskScope tasks_;
 };
 

@@ -1,0 +1,9 @@
+# `safe-to-stop` counted on a link that dropped large packets
+
+- **Found:** By an independent model tester.
+- **Symptom:** The stop was approved, and the two remaining replicas could not exchange a part.
+- **Cause:** The calls that test a link were small, and succeeded after each reconnection.
+- **Fix:** Those to another replica carry 9 KiB of padding, more than a jumbo frame. Older releases skip the field.
+  Both ends call, so both directions are tested once both are upgraded.
+- **Cost:** 9 KiB a second to each peer.
+- **Test:** `test_stop_does_not_count_on_a_link_that_drops_large_packets`.
