@@ -1,4 +1,4 @@
-# A disk that hangs most of the time is not rebuilt
+# A disk that hangs most of the time was not rebuilt
 
 - **Found:** By an independent model tester.
 - **Symptom:** Syncs took 12 s, except for 2 s in every 16. The node was never rebuilt, and `safe-to-stop`
@@ -7,5 +7,9 @@
 - **Failed attempt:** After a second hang within a minute, the node reported a failed disk until its probes had
   succeeded for 30 s. Another independent model tester showed that hangs of 7 s in every 30 s then gave a false
   outage in `status`, and blocked `node replace`, because both treat `disk_error` as a current failure. It was undone.
-- **Open:** The probation needs a field of its own, which only the stop check and the rebuild delay read.
-- **Test:** `test_stop_does_not_count_on_a_disk_that_hangs_repeatedly`, expected to fail.
+- **Fix:** The probation has a field of its own, `is_disk_unreliable`. It refuses stops, keeps the rebuild delay
+  running and is named in `status`, but the replica stays `ready`. It lasts as long as the last failure, from 30 s to
+  5 minutes, so longer hangs are covered too.
+- **Cost:** A stop is refused for that long after a repeated failure. A coordinator of an older release ignores the
+  field, and a restart of the node clears it.
+- **Tests:** `test_partial_disk_faults.py`, which also covers both regressions of the failed attempt; `DiskProbeTest`.

@@ -6,5 +6,5 @@
 - **Cause:** The check ignored the stall in the replica's report.
 - **Fix:** Such a replica does not count.
 - **Cost:** A stop may also be refused while overload makes insert merges take over 1.5 s.
-- **Open:** The writer runs no merge, so its hung reads do not show. No such node is rebuilt.
+- **Follow-up:** The writer runs no merge; see `bug-hung-part-reads-are-unnoticed.md`.
 - **Test:** `StopDoesNotCountOnAReplicaWithAStalledMerge`.

@@ -75,6 +75,7 @@ std::string FindReplicaDefect(const ReplicaHealth& replica) {
   if (replica.report->missing_part_count() > 0) return "lacks parts";
   // Each merge needs both remaining replicas, and a full merge backlog stops the writes.
   if (replica.report->has_stalled_merge()) return "has a stalled merge";
+  if (replica.node->status->health().is_disk_unreliable()) return "has an unreliable disk";
   return replica.CanHoldNewParts() ? "" : "has a full disk";
 }
 

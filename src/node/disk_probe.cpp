@@ -1,5 +1,7 @@
 #include "node/disk_probe.h"
 
+#include <algorithm>
+#include <array>
 #include <memory>
 
 #include "common/log.h"
@@ -12,6 +14,10 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // The timeout is counted in intervals, so that a pause of this process uses up only one.
 constexpr int kTimeoutIntervalCount = 5;
+// The probation lasts as long as the failure, within these limits. A failure that follows within
+// twice that time is a recurrence.
+constexpr Duration kMinProbationTime = 30s;
+constexpr Duration kMaxProbationTime = 5min;
 
 struct ProbeFile {
   std::unique_ptr<File> writer;
@@ -36,40 +42,88 @@ Status ProbeDisk(FileSystem& file_system, const std::string& path, ProbeFile& fi
   return OkStatus();
 }
 
-}  // namespace
-
-DiskProbe::DiskProbe(Runtime& runtime, const std::string& data_directory) : runtime_(runtime) {
-  tasks_.Spawn(RunProbes(JoinPath(JoinPath(data_directory, kStagingDirectoryName), "probe")));
+// Only its duration counts. The file may have been merged away, and a damaged one is replaced.
+Status ProbePartFile(FileSystem& file_system, const std::string& path) {
+  if (path.empty()) return OkStatus();
+  const auto file = file_system.OpenFile(path, OpenMode::kReadDirect);
+  std::array<char, 1> first_byte{};
+  if (file.ok()) (*file)->ReadAt(0, first_byte, ReadMode::kBlocking).IgnoreError();
+  return OkStatus();
 }
 
-Task<> DiskProbe::RunProbes(std::string path) {
-  const auto file = std::make_shared<ProbeFile>();
+}  // namespace
+
+DiskProbe::DiskProbe(Runtime& runtime, const std::string& data_directory,
+                     std::function<std::string()> select_part_file)
+    : runtime_(runtime) {
+  tasks_.Spawn(RunWriteProbes(JoinPath(JoinPath(data_directory, kStagingDirectoryName), "probe")));
+  tasks_.Spawn(RunPartReadProbes(std::move(select_part_file)));
+}
+
+bool DiskProbe::IsUnreliable() const {
+  return is_recurrence_ &&
+         (IsFailing() || runtime_.clock.GetTime() < recovery_time_ + probation_time_);
+}
+
+Task<> DiskProbe::RunWriteProbes(std::string path) {
+  const std::function<Status()> probe = [&file_system = runtime_.file_system, path,
+                                         file = std::make_shared<ProbeFile>()] {
+    return ProbeDisk(file_system, path, *file);
+  };
   while (true) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
-    TaskScope timeout;
-    timeout.Spawn(ReportTimeout(path));
-    Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync,
-                                         [&file_system = runtime_.file_system, path, file] {
-                                           return ProbeDisk(file_system, path, *file);
-                                         });
-    // A probe that has timed out is no evidence of a working disk.
-    if (!timeout.IsEmpty() || !result.ok()) SetResult(std::move(result));
+    co_await RunProbe(probe, "a write and read of " + path, write_result_);
   }
 }
 
-Task<> DiskProbe::ReportTimeout(std::string path) {
+Task<> DiskProbe::RunPartReadProbes(std::function<std::string()> select_part_file) {
+  while (true) {
+    co_await SleepFor(runtime_.clock, kProbeInterval);
+    const std::string path = select_part_file();
+    co_await RunProbe(std::bind_front(ProbePartFile, std::ref(runtime_.file_system), path),
+                      "a read of " + path, part_read_result_);
+  }
+}
+
+Task<> DiskProbe::RunProbe(std::function<Status()> probe, std::string description,
+                           Status& last_result) {
+  TaskScope timeout;
+  timeout.Spawn(ReportTimeout(std::move(description), last_result));
+  // In the lanes for reads, load alone could exceed the timeout.
+  Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(probe));
+  // A probe that has timed out is no evidence of a working disk.
+  if (!timeout.IsEmpty() || !result.ok()) SetResult(std::move(result), last_result);
+}
+
+Task<> DiskProbe::ReportTimeout(std::string description, Status& last_result) {
   for (int count = 0; count < kTimeoutIntervalCount; ++count) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
   }
-  SetResult(MakeError(StatusCode::kDeadlineExceeded,
-                      "a write and read of {} has not finished after {} s", path,
-                      kTimeoutIntervalCount * kProbeInterval / 1s));
+  SetResult(MakeError(StatusCode::kDeadlineExceeded, "{} has not finished after {} s", description,
+                      kTimeoutIntervalCount * kProbeInterval / 1s),
+            last_result);
 }
 
-void DiskProbe::SetResult(Status result) {
-  if (last_result_.ok() && !result.ok()) LogWarning("the disk probe failed", {{"error", result}});
-  if (!last_result_.ok() && result.ok()) LogInfo("the disk probe succeeds again");
-  last_result_ = std::move(result);
+void DiskProbe::SetResult(Status result, Status& last_result) {
+  if (last_result.ok() && !result.ok()) LogWarning("the disk probe failed", {{"error", result}});
+  if (!last_result.ok() && result.ok()) LogInfo("the disk probe succeeds again");
+  const bool was_failing = IsFailing();
+  last_result = std::move(result);
+  if (IsFailing() == was_failing) return;
+  const TimePoint now = runtime_.clock.GetTime();
+  if (was_failing) {
+    recovery_time_ = now;
+    probation_time_ = std::clamp(now - failure_time_, kMinProbationTime, kMaxProbationTime);
+  } else {
+    failure_time_ = now;
+    is_recurrence_ = now < recovery_time_ + 2 * probation_time_;
+  }
+}
+
+// A lack of space or descriptors is no fault of the disk.
+bool DiskProbe::IsFailing() const {
+  return !part_read_result_.ok() ||
+         (!write_result_.ok() && !absl::IsResourceExhausted(write_result_));
 }
 
 }  // namespace waybill

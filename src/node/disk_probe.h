@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "runtime/runtime.h"
@@ -7,21 +8,37 @@
 namespace waybill {
 
 // Creates a file, and syncs and reads a block, in the data directory once a second. So a disk that
-// is read-only, unreadable or hung is noticed without any request from a client.
+// is read-only, unreadable or hung is noticed without any request from a client. It also reads a
+// block of a part file each second, because a writer may not read one until it has to merge.
 class DiskProbe {
  public:
-  DiskProbe(Runtime& runtime, const std::string& data_directory);
+  // select_part_file returns the path of the next part file to read, or an empty string.
+  DiskProbe(Runtime& runtime, const std::string& data_directory,
+            std::function<std::string()> select_part_file);
 
   // Why the disk cannot store a part, or OK.
-  const Status& GetLastResult() const { return last_result_; }
+  const Status& GetWriteResult() const { return write_result_; }
+  // An error while the reads of part files hang, or OK.
+  const Status& GetPartReadResult() const { return part_read_result_; }
+  // Whether the disk has failed repeatedly, and has not yet worked for its probation time.
+  bool IsUnreliable() const;
 
  private:
-  Task<> RunProbes(std::string path);
-  Task<> ReportTimeout(std::string path);
-  void SetResult(Status result);
+  Task<> RunWriteProbes(std::string path);
+  Task<> RunPartReadProbes(std::function<std::string()> select_part_file);
+  Task<> RunProbe(std::function<Status()> probe, std::string description, Status& last_result);
+  Task<> ReportTimeout(std::string description, Status& last_result);
+  void SetResult(Status result, Status& last_result);
+  bool IsFailing() const;
 
   Runtime& runtime_;
-  Status last_result_;
+  Status write_result_;
+  Status part_read_result_;
+  // These four describe the latest failure.
+  TimePoint failure_time_;
+  TimePoint recovery_time_ = TimePoint::min();
+  Duration probation_time_{};
+  bool is_recurrence_ = false;
   TaskScope tasks_;
 };
 

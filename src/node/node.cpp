@@ -266,7 +266,8 @@ class Node::Implementation {
     queries_.SetSlowDiskCheck([this] { return context_->slowness->HasSlowDisk(); });
     link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_,
                           *context_->slowness);
-    disk_probe_.emplace(runtime_, options_.data_directory);
+    disk_probe_.emplace(runtime_, options_.data_directory,
+                        [this] { return store_->SelectNextFilePath(); });
     context_->slowness->Start(store_->GetSyncLatencies(), [this] {
       const LossCounts& requests = rpc_.GetLossCounts();
       const LossCounts& responses = server_.GetLossCounts();
@@ -302,11 +303,12 @@ class Node::Implementation {
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
     context_->slowness->FillReport(health);
-    if (!heartbeat.disk().is_full()) {
-      health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetLastResult()));
-    }
+    Status disk_result = heartbeat.disk().is_full() ? OkStatus() : disk_probe_->GetWriteResult();
+    disk_result.Update(disk_probe_->GetPartReadResult());
+    health.mutable_disk_error()->assign(GetMessage(disk_result));
+    health.set_is_disk_unreliable(disk_probe_->IsUnreliable());
     context_->is_disk_failed = !health.disk_error().empty();
-    context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetLastResult());
+    context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetWriteResult());
     if (!replicas_.GetCoordinatorError().ok()) {
       heartbeat.set_rpc_address(options_.rpc_advertised_address);
     }

@@ -160,6 +160,8 @@ class PartStore {
   // Checks the part's file or segment record, bypassing every cache. Succeeds for a part that is
   // not durable yet or has been removed.
   Task<Status> VerifyPartOnDisk(std::shared_ptr<const StoredPart> part);
+  // Returns the path of each part file in turn, or an empty string if there is none. No I/O.
+  std::string SelectNextFilePath();
   // Compares a listing of the parts directory with the store.
   Task<StatusOr<FileDifferences>> CompareFiles();
   void QuarantineStrayFile(const StrayFile& file, QuarantineCause cause);
@@ -231,6 +233,7 @@ class PartStore {
   size_t memory_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   uint64_t last_file_number_ = 0;
+  PartId last_selected_id_;  // Of SelectNextFilePath.
   // The parts that were added by this time do not wait for PartStoreOptions::spill_delay.
   TimePoint early_spill_time_ = TimePoint::min();
   DiskSpaceMonitor disk_space_;

@@ -74,6 +74,15 @@ Task<Status> PartStore::VerifyPartOnDisk(std::shared_ptr<const StoredPart> part)
   co_return co_await segments_->VerifyRecord(copy->segment_record, copy->part);
 }
 
+std::string PartStore::SelectNextFilePath() {
+  const auto has_file = [](const auto& entry) { return !entry.second.state->path.empty(); };
+  auto next = std::find_if(entries_.upper_bound(last_selected_id_), entries_.end(), has_file);
+  if (next == entries_.end()) next = std::ranges::find_if(entries_, has_file);
+  if (next == entries_.end()) return "";
+  last_selected_id_ = next->first;
+  return next->second.state->path;
+}
+
 // An idle node also counts as a holder: for duplicates, releases and the cluster's health.
 Task<> PartStore::RunPathChecks() {
   while (jobs_.GetFatalError().ok()) {

@@ -114,6 +114,7 @@ void ClusterView::SetNodeUp(
 
 void ClusterView::SetNodeHealth(NodeId id, const proto::HealthReport& report) {
   if (!report.disk_error().empty()) nodes[id].fault = "has a failed disk";
+  nodes[id].is_disk_unreliable = report.is_disk_unreliable();
   links.AddReport(id, report);
 }
 

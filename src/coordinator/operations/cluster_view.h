@@ -30,6 +30,8 @@ struct NodeView {
   bool HasSpaceFor(uint64_t byte_count) const;
   // Why it is not up, as in "is down".
   std::string_view DescribeOutage() const { return fault.empty() ? "is down" : fault; }
+  // Unless it is, its rebuild delay runs.
+  bool IsReliable() const { return is_up && !is_disk_unreliable; }
   bool AcceptsReplicas() const { return process != nullptr && !is_drained && !is_lost; }
 
   const proto::Process* process = nullptr;  // Null unless the id belongs to a storage node.
@@ -45,6 +47,7 @@ struct NodeView {
   bool is_lost = false;
   bool is_drained = false;
   bool is_disk_full = false;
+  bool is_disk_unreliable = false;  // As in proto::HealthReport.
   uint64_t available_byte_count = std::numeric_limits<uint64_t>::max();
   uint64_t stored_byte_count = 0;
 };

@@ -197,8 +197,10 @@ bool IsRollbackBlocked(const ClusterView& view, const ShardView& shard,
   return (removed.GetNodeId() != source_id && removed.IsCaughtUp()) ||
          std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
            const NodeId id = replica.GetNodeId();
-           return id != source_id && is_lost_or_full(id) &&
-                  (replica.IsActive() || &replica == &removed);
+           // A node that is down is never lost while rebuilds are suspended.
+           const bool is_awaited =
+               is_lost_or_full(id) || (view.nodes[source_id].is_lost && !view.nodes[id].is_up);
+           return id != source_id && is_awaited && (replica.IsActive() || &replica == &removed);
          });
 }
 

@@ -106,7 +106,7 @@ Task<> OperationDriver::RunLoop() {
       const NodeTable nodes = MakeView().nodes;
       run_.outage_monitor.ObserveNodes(
           *state_.GetTopology(), clock.GetTime(),
-          [&](const proto::Process& node) { return nodes[node.id()].is_up; });
+          [&](const proto::Process& node) { return nodes[node.id()].IsReliable(); });
       RecordLostNodes();
       co_await StartRebuilds();
       co_await StartSurplusRemoval();

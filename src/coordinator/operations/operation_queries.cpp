@@ -12,8 +12,16 @@ bool EvacuatesNode(const proto::OperationSpec& spec) {
 }
 
 bool IsUrgent(const ClusterView& view, const proto::OperationSpec& spec) {
-  const NodeView& node = view.nodes[view.nodes.FindId(spec.node_name())];
-  return EvacuatesNode(spec) && (!node.is_up || node.is_disk_full);
+  if (!EvacuatesNode(spec)) return false;
+  const NodeId id = view.nodes.FindId(spec.node_name());
+  if (!view.nodes[id].IsReliable() || view.nodes[id].is_disk_full) return true;
+  // Another move of the shard would wait for this replica, which may never become complete.
+  const auto lacks_parts = [id](const ShardView* shard) {
+    const ReplicaView& replica = *shard->FindReplica(id);
+    return replica.IsActive() && replica.report != nullptr &&
+           replica.report->missing_part_count() > 0;
+  };
+  return DrainsNode(spec) && std::ranges::any_of(view.ListShardsOfNode(id), lacks_parts);
 }
 
 bool HasReplicasToEvacuate(const ClusterView& view, const proto::OperationSpec& spec) {

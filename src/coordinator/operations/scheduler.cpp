@@ -140,7 +140,7 @@ class Scheduler {
     const NodeId id = view_.nodes.FindId(operation.spec().node_name());
     return FindRebuildSuccessor(view_, operation) != nullptr ||
            std::ranges::all_of(view_.ListShardsOfNode(id), [&](const ShardView* shard) {
-             return shard->FindReplica(id)->IsCaughtUp() &&
+             return view_.nodes[id].IsReliable() && shard->FindReplica(id)->IsCaughtUp() &&
                     shard->FindReplica(id)->report->missing_part_count() == 0;
            });
   }

@@ -126,7 +126,7 @@ NodeId ChooseTarget(const Layout& layout, const LayoutShard& shard, NodeId sourc
   std::tuple<bool, uint32_t, double, bool> best_cost;
   for (const NodeId id : nodes.GetIds()) {
     const std::tuple cost(
-        !nodes[id].is_up || nodes[id].may_be_unreachable, nodes[id].loss_count,
+        !nodes[id].IsReliable() || nodes[id].may_be_unreachable, nodes[id].loss_count,
         layout.GetLoad(id) - (ContainsNode(sibling_nodes, id) ? sibling_bonus : 0),
         nodes[id].rack_index != nodes[source].rack_index);
     // An assigned node may be unable to give up its replica before source has been replaced.

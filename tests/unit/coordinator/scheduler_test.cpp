@@ -443,6 +443,28 @@ TEST(SchedulerTest, FinishesRandomOperationsUnderFaults) {
   }
 }
 
+TEST(SchedulerTest, ReplacesANodeThatLacksPartsBesideTheMoveThatWaitsForIt) {
+  OperationModel model(1, 3, 2);
+  model.incomplete_ids = {2};
+  ASSERT_TRUE(model.SubmitOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4)).ok());
+  model.RunUntilIdle();
+  model.RunOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 2, 5));
+  EXPECT_THAT(model.ListNodes(1), testing::ElementsAre(3, 4, 5));
+}
+
+TEST(SchedulerTest, ReplacesANodeBesideAnUnreliableDisk) {
+  OperationModel model(1, 3, 1);
+  model.health_reports[2].set_is_disk_unreliable(true);
+  for (const NodeId id : {1, 3, 4}) {
+    proto::LinkReport& link = *model.health_reports[2].add_links();
+    link.set_process_id(id);
+    link.set_incarnation(model.GetTopology().FindProcess(id)->incarnation());
+  }
+  model.down_ids = {1};
+  model.RunOperation(MakeSpec(OPERATION_KIND_REPLACE_NODE, {}, 1, 4));
+  EXPECT_THAT(model.ListNodes(1), testing::ElementsAre(2, 3, 4));
+}
+
 // Operation 1 moves a replica from node 1 to node 4, and has promoted the target.
 class PromotedMoveTest : public testing::Test {
  protected:
@@ -515,6 +537,15 @@ TEST_F(PromotedMoveTest, ReplacesTheFullTargetOfAFullSource) {
 TEST_F(PromotedMoveTest, CancellationEndsBetweenTwoFullDisks) {
   FillDisk(1);
   FillDisk(4);
+  model_.CancelOperation(1);
+  model_.RunUntilIdle();
+  EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_CANCELLED);
+  EXPECT_EQ(model_.CountReplicas(proto::REPLICA_STATE_ACTIVE), 4);
+}
+
+TEST_F(PromotedMoveTest, CancellationEndsBesideALostSourceAndANodeThatIsDown) {
+  model_.down_ids = {1, 2};
+  model_.lost_ids = {1};
   model_.CancelOperation(1);
   model_.RunUntilIdle();
   EXPECT_EQ(model_.GetOperation(1).state(), proto::OPERATION_STATE_CANCELLED);

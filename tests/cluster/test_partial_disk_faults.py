@@ -1,0 +1,114 @@
+"""Disks that pass the write probe, always or between failures, and still cannot be relied on."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.events import assert_stored_once, make_batch
+from harness.failing_io import FailingIo
+from harness.health import (
+    get_problems,
+    get_stop_refusal,
+    wait_for_problems,
+    wait_until_safe_to_stop,
+)
+from harness.operations import (
+    count_replicas,
+    get_nodes,
+    run_operation,
+    set_settings,
+    submit_operation,
+)
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def failing_io(new_cluster, tmp_path):
+    """Start new_cluster with one shard and three spares, under the control of the result."""
+    control = FailingIo(tmp_path / "rule")
+    new_cluster.bring_up("--shards=1", "--spare-nodes=3", environment=control.environment)
+    yield control
+    with contextlib.suppress(FileNotFoundError):
+        control.stop_failures()
+
+
+def write_until(api, is_finished, description):
+    def write_and_check():
+        api.post_events(make_batch(40))
+        return is_finished()
+
+    wait_until(write_and_check, description)
+
+
+def is_safe_to_stop(api, name):
+    return api.get_response(f"/v1/nodes/{name}/safe-to-stop").parse_json()["safe"]
+
+
+def hang_syncs_twice(cluster, failing_io, name):
+    """Return when the disk probe has succeeded after the second hang."""
+
+    def has_disk_error():
+        return get_nodes(cluster)[name]["disk_error"]
+
+    for _ in range(2):
+        failing_io.start_hanging("sync", f"*/{name}/data/*")
+        wait_until(has_disk_error, "the disk error")
+        failing_io.stop_failures()
+        wait_until(lambda: not has_disk_error(), "a timely probe")
+
+
+def test_stop_does_not_count_on_a_writer_whose_part_reads_hang(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    failing_io.start_hanging("read", "*/node-0/data/parts/*")
+    write_until(api, lambda: "disk_failed" in get_problems(new_cluster), "the problem")
+    assert "node-0 has a failed disk" in get_stop_refusal(new_cluster, "node-1")
+    failing_io.stop_failures()
+    wait_until_safe_to_stop(new_cluster, "node-1")
+
+
+def test_node_whose_part_reads_hang_is_rebuilt(new_cluster, failing_io):
+    set_settings(new_cluster, rebuild_delay="3s")
+    failing_io.start_hanging("read", "*/node-2/data/parts/*")
+    api = new_cluster.get_api("node-3")
+    write_until(api, lambda: count_replicas(new_cluster)["node-2"] == 0, "the rebuild")
+
+
+def test_node_whose_part_reads_hang_is_replaced_behind_another_move(new_cluster, failing_io):
+    for shard_id in (1, 2, 3):
+        run_operation(new_cluster, "shard", "split", shard_id)
+    api = new_cluster.get_api("node-3")
+    failing_io.start_hanging("read", "*/node-2/data/parts/*")
+    deadline = time.monotonic() + 30  # The hung reads must occupy all of the node's workers.
+    while time.monotonic() < deadline:
+        api.post_events(make_batch(40))
+        time.sleep(0.05)
+    submit_operation(new_cluster, "node", "replace", "node-1", "node-4")
+    submit_operation(new_cluster, "node", "replace", "node-2", "node-5")
+    write_until(api, lambda: count_replicas(new_cluster)["node-2"] == 0, "the replacement")
+
+
+def test_stop_does_not_count_on_a_disk_that_hangs_repeatedly(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    hang_syncs_twice(new_cluster, failing_io, "node-2")
+    assert "node-2" in get_problems(new_cluster)["disk_unreliable"]["summary"]
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        assert not is_safe_to_stop(api, "node-1")
+        time.sleep(0.2)
+
+
+def test_disk_that_hangs_repeatedly_is_rebuilt_between_the_hangs(new_cluster, failing_io):
+    events = make_batch(100)
+    new_cluster.get_api().save_events(events)
+    hang_syncs_twice(new_cluster, failing_io, "node-2")
+    set_settings(new_cluster, rebuild_delay="3s")
+    wait_until(lambda: count_replicas(new_cluster)["node-2"] == 0, "the rebuild")
+    assert_stored_once(new_cluster.get_api().export_events(), events)
+
+
+def test_disk_between_hangs_causes_no_outage_and_blocks_no_replacement(new_cluster, failing_io):
+    hang_syncs_twice(new_cluster, failing_io, "node-2")
+    new_cluster.kill_processes("node-1")
+    wait_for_problems(new_cluster, "node_down", "disk_unreliable")
+    run_operation(new_cluster, "node", "replace", "node-1", "node-4")

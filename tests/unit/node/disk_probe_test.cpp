@@ -1,0 +1,62 @@
+#include "node/disk_probe.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/world/world.h"
+#include "storage/file_operations.h"
+#include "storage/layout.h"
+
+namespace waybill {
+namespace {
+
+class DiskProbeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    FileSystem& file_system = process_.GetRuntime().file_system;
+    ASSERT_EQ(file_system.CreateDirectories(JoinPath("/data", kStagingDirectoryName)), OkStatus());
+  }
+
+  void HangDisk(Duration duration) {
+    process_.GetWorkerOptions().sync_delay = {duration, duration};
+    world_.RunFor(duration);
+    ASSERT_FALSE(probe_.GetWriteResult().ok());
+    process_.GetWorkerOptions().sync_delay = {1ms, 1ms};
+    ASSERT_TRUE(world_.RunUntil(
+        [&] { return probe_.GetWriteResult().ok() && probe_.GetPartReadResult().ok(); }));
+  }
+
+  World world_;
+  SimulatedProcess& process_ = world_.AddProcess("node");
+  DiskProbe probe_{process_.GetRuntime(), "/data", [] { return "/data/parts/removed"; }};
+};
+
+TEST_F(DiskProbeTest, IgnoresAPartFileThatWasRemoved) {
+  world_.RunFor(10s);
+  EXPECT_EQ(probe_.GetPartReadResult(), OkStatus());
+}
+
+TEST_F(DiskProbeTest, IsUnreliableOnlyAfterARecentRecurrence) {
+  HangDisk(12s);
+  EXPECT_FALSE(probe_.IsUnreliable());
+  HangDisk(12s);
+  world_.RunFor(25s);
+  EXPECT_TRUE(probe_.IsUnreliable());
+  world_.RunFor(10s);
+  EXPECT_FALSE(probe_.IsUnreliable());
+  world_.RunFor(60s);
+  HangDisk(12s);
+  EXPECT_FALSE(probe_.IsUnreliable());
+}
+
+TEST_F(DiskProbeTest, ProbationGrowsWithTheHang) {
+  for (int count = 0; count < 2; ++count) {
+    HangDisk(120s);
+    world_.RunFor(90s);
+  }
+  EXPECT_TRUE(probe_.IsUnreliable());
+  world_.RunFor(40s);
+  EXPECT_FALSE(probe_.IsUnreliable());
+}
+
+}  // namespace
+}  // namespace waybill
