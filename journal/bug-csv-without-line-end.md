@@ -11,3 +11,5 @@ Found by an independent model tester.
 - **Cost.** `cat FILE | waybill ingest -` needs a final line end.
 - **Tests.** `LastCsvRowNeedsALineEndOnlyInAPipe`, `QuoteOrCompressionDoesNotCompleteTheLastRowOfAPipe`,
   `RowsWithoutLineEndsAreNotAHeader`.
+- **One terminated line.** A later tester's `echo $ROWS` ended the joined rows with a line end, and nothing was saved. A header
+  with a time is now refused if no row follows it (`test_rows_on_the_line_of_the_header_are_refused`).

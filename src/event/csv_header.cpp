@@ -10,6 +10,7 @@
 #include "event/csv_cells.h"
 #include "event/event_parser.h"
 #include "event/marked_csv.h"
+#include "event/spreadsheet_damage.h"
 #include "event/utf8.h"
 
 namespace waybill {
@@ -42,6 +43,24 @@ void NormalizeExtraNames(const CsvCells& row, std::vector<CsvColumn>& columns) {
 
 bool HasField(const CsvHeader& header, size_t field_index) {
   return std::ranges::count(header.columns, field_index, &CsvColumn::field_index) > 0;
+}
+
+// Earlier releases stored such names as they are, so repairing one would store a resent row twice.
+Status CheckColumnName(const CsvColumn& column) {
+  std::string_view cause;
+  if (column.name.find('\0') != std::string::npos) {
+    cause = "a NUL byte; if the input is a tar archive, extract it first";
+  } else if (RemoveByteOrderMark(column.name).size() < column.name.size()) {
+    cause = "a byte order mark (U+FEFF) that does not start the input; remove it";
+  } else if (column.field_index == kExtraFieldIndex &&
+             FindEventFieldInAnySpelling(TrimInvisibleCharacters(column.name)) !=
+                 kExtraFieldIndex) {
+    cause = "an invisible character, such as a no-break space, beside a known name; remove it";
+  } else {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument, "column {} of the CSV header, {}, has {}",
+                   column.cell_index + 1, QuoteText(column.name), cause);
 }
 
 Status SortColumns(std::vector<CsvColumn>& columns) {
@@ -123,6 +142,7 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
     const bool has_id = HasField(header, kShipmentIdIndex);
     const bool has_time = HasField(header, kEventTimeIndex);
     if (has_id && has_time) {
+      for (const CsvColumn& column : header.columns) RETURN_IF_ERROR(CheckColumnName(column));
       NormalizeExtraNames(row, header.columns);
       RETURN_IF_ERROR(SortColumns(header.columns));
       header.time_index =

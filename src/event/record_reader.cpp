@@ -29,6 +29,12 @@ bool HasYear(std::string_view text) {
   return !std::ranges::search_n(text, kYearSize, true, {}, absl::ascii_isdigit).empty();
 }
 
+// The first cell of a row is joined to the name before it.
+bool EndsWithTime(const CsvColumn& column) {
+  const size_t index = column.name.find_first_of("0123456789");
+  return index != std::string::npos && IsTimeCell(std::string_view(column.name).substr(index));
+}
+
 // Returns whether any text remains. Concatenated files have byte order marks on later lines.
 bool TrimLine(Record& record) {
   if (record.text.empty()) return true;
@@ -71,7 +77,14 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
       failed_line_ = record.position.line;
       return AddContext(is_event.status(), record.position.FormatText());
     }
+    has_csv_row_ |= *is_event;
     if (*is_event) return true;
+  }
+  if (is_at_end_ && csv_header_ && !has_csv_row_ &&
+      std::ranges::any_of(csv_header_->columns, EndsWithTime)) {
+    failed_line_ = 1;
+    return absl::InvalidArgumentError(
+        "line 1: the CSV has no row, but its header contains a time; put each row on its own line");
   }
   if (decoder_error_.ok()) return false;
   return AddContext(decoder_error_, RecordPosition{.line = GetLine()}.FormatText());

@@ -65,6 +65,7 @@ class RecordReader {
   std::optional<RecordSplitter> splitter_;
   std::optional<char> declared_delimiter_;
   std::optional<CsvHeader> csv_header_;
+  bool has_csv_row_ = false;
   CsvCells csv_cells_;
   Status csv_cells_error_;
 };

@@ -63,11 +63,7 @@ bool HasZeroFraction(std::string_view text) {
 }
 
 bool HasInvisiblePadding(std::string_view id) {
-  std::string_view text = id;
-  for (const std::string_view character : kInvisibleCharacters) {
-    while (text.starts_with(character)) text.remove_prefix(character.size());
-    while (text.ends_with(character)) text.remove_suffix(character.size());
-  }
+  const std::string_view text = TrimInvisibleCharacters(id);
   return text.size() < id.size() && !text.empty();
 }
 
@@ -100,6 +96,14 @@ bool IsClearlyIntact(std::string_view id) {
 }
 
 }  // namespace
+
+std::string_view TrimInvisibleCharacters(std::string_view text) {
+  for (const std::string_view character : kInvisibleCharacters) {
+    while (text.starts_with(character)) text.remove_prefix(character.size());
+    while (text.ends_with(character)) text.remove_suffix(character.size());
+  }
+  return text;
+}
 
 Status CheckIdSpelling(std::string_view id) {
   if (IsClearlyIntact(id)) return OkStatus();

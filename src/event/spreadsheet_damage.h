@@ -8,6 +8,9 @@
 
 namespace waybill {
 
+// Removes tabs, no-break and zero-width spaces, and byte order marks from both ends.
+std::string_view TrimInvisibleCharacters(std::string_view text);
+
 // Refuses an id such as 4.20021E+33, 12345.0, 1,234,567, ="007", '007 or #N/A.
 Status CheckIdSpelling(std::string_view id);
 

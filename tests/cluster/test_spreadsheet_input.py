@@ -5,6 +5,7 @@ import io
 import json
 import random
 import subprocess
+import tarfile
 
 import pytest
 
@@ -154,3 +155,37 @@ def test_byte_order_mark_of_a_later_csv_row_is_not_stored(api, cell):
     assert [event["line"] for event in result["rejected"]] == [3]
     events = api.get_timeline(shipment_id, token=result["token"])["events"]
     assert [event["status"] for event in events] == ["lost", "\ufeffx"]
+
+
+@pytest.mark.parametrize(
+    ("prefix", "expected_cause"),
+    [
+        ('"\ufeffevent_id"', "a byte order mark"),
+        ("\ufeff\ufeffdock", "a byte order mark"),
+        ("sep=,\n\ufeffevent_id", "a byte order mark"),
+        ("\n\ufeffevent_id", "a byte order mark"),
+        ("status\u00a0", "an invisible character"),
+        pytest.param(
+            tarfile.TarInfo("a.csv").tobuf().decode() + "event_id", "a NUL byte", id="tar"
+        ),
+    ],
+)
+def test_hidden_characters_do_not_become_part_of_a_column_name(api, prefix, expected_cause):
+    body = f"{prefix},shipment_id,event_time\nx,{make_shipment_id()},1772716680000\n".encode()
+    message = api.post_body(body, "text/csv", on_invalid="report").parse_error(400)["message"]
+    assert "column 1 of the CSV header" in message
+    assert expected_cause in message
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "shipment_id,event_time,status a,2026-03-05T13:18:00Z,lost\n",
+        "Event Time,Shipment ID,Status\\n2026-03-05T13:18:00Z,a,lost\n\n",
+    ],
+)
+def test_rows_on_the_line_of_the_header_are_refused(shared_cluster, api, text):
+    assert "has no row" in api.post_body(text.encode(), "text/csv").parse_error(400)["message"]
+    result = shared_cluster.run_command("ingest", "-", input_text=text, expected_exit_code=1)
+    assert "has no row" in result.stderr
+    shared_cluster.run_command("ingest", "-", input_text="shipment_id,event_time,sales_2026\n")
