@@ -8,3 +8,5 @@
 - **Fix:** Such a number is omitted, and the other three forms are refused.
 - **Cost:** Scripts with those forms fail; the changelog has their replacements.
 - **Test:** `WhereFlagTest`.
+- **Two conditions in one flag.** A later tester's `price>=10,price<20` and `price>'10'` were sent as string bounds. A bound with an
+  operator or a leading quote is now refused (`RefusesABoundWithAnOperatorOrQuotes`).

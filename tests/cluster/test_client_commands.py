@@ -4,6 +4,8 @@ import json
 import signal
 from pathlib import Path
 
+import pytest
+
 from harness.commands import run_waybill, run_waybill_json, start_waybill
 from harness.events import (
     assert_stored_once,
@@ -208,3 +210,11 @@ def test_bench(shared_cluster):
     assert result["verified_events"] == result["acknowledged_events"] == 3000
     assert result["lookups"]["successes"] > 0
     assert result["writes"].keys() >= {"p99_ms", "worst_10s_p99_ms", "longest_wait_ms"}
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ["status --dir", "query --token"],
+)
+def test_empty_argument_does_not_select_the_default(arguments):
+    assert "the value is empty" in run_waybill(*arguments.split(), "", expected_exit_code=2).stderr

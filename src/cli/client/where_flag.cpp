@@ -115,6 +115,11 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   } else if (operand.empty()) {
     return absl::InvalidArgumentError(
         "the bound is empty; to compare with an empty string, pass the condition as JSON");
+  } else if (operand.find_first_of("<>=") != std::string_view::npos ||
+             operand.find_first_of("'\"") == 0) {
+    return absl::InvalidArgumentError(
+        "write one condition in each --where, without quotes around its bound; to compare with "
+        "such a string, pass the condition as JSON");
   } else if (field.kind == FieldKind::kExtra && IsMisspelledNumber(operand)) {
     return absl::InvalidArgumentError(
         "write a numeric bound as 0.5 or 1250; to compare strings, pass the condition as JSON");

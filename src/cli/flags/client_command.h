@@ -21,6 +21,7 @@ CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
   CLI::Option* const endpoint = AddListFlag(command, "--endpoint", connection.endpoints,
                                             "Node URLs; by default, those in WAYBILL_ENDPOINT");
   command.add_option("--dir", connection.directory, "Directory of a local cluster")
+      ->check(CheckNotEmpty)
       ->excludes(endpoint);
   command.add_option("--ca-file", connection.ca_path,
                      "CAs to trust; by default, those of --dir, WAYBILL_CA_FILE or the system");

@@ -19,11 +19,6 @@ constexpr int64_t kMaxConnectionCount = 100'000;
 constexpr int64_t kMaxRate = 1'000'000'000;
 constexpr int64_t kMaxEventCount = int64_t{1} << 50;
 
-// An unset shell variable must not remove a bound, a column or a time zone.
-std::string CheckNotEmpty(const std::string& text) {
-  return text.empty() ? "the value is empty" : "";
-}
-
 void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
   command.add_option("--from", parameters.from, "Earliest event_time, inclusive")
       ->check(CheckNotEmpty);
@@ -32,7 +27,8 @@ void AddReadFlags(CLI::App& command, ReadParameters& parameters) {
       .add_option("--timezone", parameters.timezone,
                   "IANA zone for times without an offset, and for time buckets")
       ->check(CheckNotEmpty);
-  command.add_option("--token", parameters.token, "Write token that the read must cover");
+  command.add_option("--token", parameters.token, "Write token that the read must cover")
+      ->check(CheckNotEmpty);
   command.add_option("--consistency", parameters.consistency, "Freshness; by default, bounded")
       ->check(CLI::IsMember({"bounded", "strong", "stale"}));
 }

@@ -144,6 +144,10 @@ int CommandSet::Run(int argument_count, const char* const* arguments) {
   return EXIT_FAILURE;
 }
 
+std::string CheckNotEmpty(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
 CLI::Validator MakeRangeValidator(int64_t minimum, int64_t maximum) {
   const auto check = [minimum, maximum](const std::string& text) {
     double value = 0;

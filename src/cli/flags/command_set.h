@@ -57,6 +57,9 @@ class CommandSet {
   std::vector<std::shared_ptr<void>> options_;
 };
 
+// A validator, so that an unset shell variable does not select a flag's default.
+std::string CheckNotEmpty(const std::string& text);
+
 // Accepts the numbers from minimum to maximum.
 CLI::Validator MakeRangeValidator(int64_t minimum, int64_t maximum);
 

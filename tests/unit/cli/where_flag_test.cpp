@@ -27,6 +27,14 @@ TEST(WhereFlagTest, SendsAnIdWithAHugeExponentOnlyAsAString) {
   EXPECT_EQ(FormatWhereJson(Flags{"ref=53e1234567890"}).value(), R"({"ref":["53e1234567890"]})");
 }
 
+TEST(WhereFlagTest, RefusesABoundWithAnOperatorOrQuotes) {
+  for (const char* const text :
+       {"x>=10,x<20", "x>=10 AND y=2", "x>'10'", "x>\"10\"", "10<x<20", "city>a,city<b"}) {
+    EXPECT_EQ(FormatWhereJson(Flags{text}).status().code(), StatusCode::kInvalidArgument) << text;
+  }
+  EXPECT_EQ(FormatWhereJson(Flags{"city>O'Hare"}).value(), R"({"city":{"gt":"O'Hare"}})");
+}
+
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
   for (const Flags& flags :
        {Flags{"status"}, Flags{"status!=lost"}, Flags{"status<>lost"}, Flags{"=1"}, Flags{"x=>5"},
