@@ -93,6 +93,7 @@ Status ClusterState::SetTopology(proto::Topology message) {
     shards_.try_emplace(shard.id(), retained_edits_per_shard_);
   }
   topology_base_version_ = std::max(index_, message.version());
+  min_equivalent_version_ = message.version();
   topology_ = std::make_shared<Topology>(std::move(message));
   for (const proto::Shard& shard : topology_->GetMessage().shards()) {
     if (topology_->FindShard(shard.id()) != &shard) {
@@ -120,6 +121,11 @@ Status ClusterState::ApplyTopologyEffects(const proto::LogRecord& record) {
   for (const ReplicaId id : record.restored_replica_ids()) MarkReplicaRestored(id, message);
   if (IsCutover(record.topology(), index_) || !record.restored_replica_ids().empty()) {
     topology_base_version_ = std::max(topology_base_version_, index_);
+  }
+  // An effect with used offsets has no other field.
+  if (!record.topology().has_used_offsets() || !record.processes().empty() ||
+      !record.restored_replica_ids().empty()) {
+    min_equivalent_version_ = index_;
   }
   MarkPage({proto::PAGE_KIND_TOPOLOGY});
   topology_ = std::make_shared<Topology>(std::move(message));

@@ -61,6 +61,10 @@ class ClusterState {
   const SharedTopology& GetTopology() const { return topology_; }
   // Whether MakeTopologyDelta can describe the changes after that version of the topology.
   bool HasTopologyDeltaAfter(LogIndex version) const { return version >= topology_base_version_; }
+  // Whether that version of the topology differs from the current one at most in its used offsets.
+  bool IsTopologyUnchangedSince(LogIndex version) const {
+    return version >= min_equivalent_version_ && version <= topology_->GetVersion();
+  }
   // Null unless the shard is in the topology.
   const ShardMetadata* FindShard(ShardId id) const;
   // Whether a split or a shard merge has removed the shard.
@@ -141,8 +145,9 @@ class ClusterState {
   // The last records that the loaded pages reflect.
   LogIndex topology_page_index_ = 0;
   LogIndex operations_page_index_ = 0;
-  LogIndex topology_base_version_ = 0;  // No later record has a change that a delta would omit.
-  SharedTopology topology_;             // Its processes are in ascending order of id.
+  LogIndex topology_base_version_ = 0;   // No later record has a change that a delta would omit.
+  LogIndex min_equivalent_version_ = 0;  // Later topologies changed only the used offsets.
+  SharedTopology topology_;              // Its processes are in ascending order of id.
   absl::node_hash_map<ShardId, ShardMetadata> shards_;
   std::deque<ReplacedShard> replaced_shards_;  // In the order of their cutovers.
   size_t released_shard_count_ = 0;            // The first ones, which keep only their last edits.

@@ -401,7 +401,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
   const Topology& topology = *state.GetTopology();
   const LogIndex expected_version = command.expected_topology_version();
   if ((expected_version != 0 || command.has_shard_change() || command.has_retention()) &&
-      expected_version != topology.GetVersion()) {
+      !state.IsTopologyUnchangedSince(expected_version)) {
     return MakeError(StatusCode::kFailedPrecondition,
                      "the command expects topology version {}, but the topology has version {}",
                      expected_version, topology.GetVersion());

@@ -109,6 +109,24 @@ TEST_F(MembershipTest, ShardChangeNeedsThePresentTopologyVersion) {
   ExpectRefusal(command, kPremature, "expects topology version");
 }
 
+TEST_F(MembershipTest, UsedOffsetsDoNotOutdateAShardChange) {
+  const auto add_offsets = [&](const std::string& zone_name) {
+    proto::UsedOffsetsChange change;
+    proto::UsedOffsets::Period& period = *change.mutable_added()->add_periods();
+    period.set_time_zone(zone_name);
+    period.mutable_times()->set_last(1);
+    ASSERT_TRUE(GetBuilder().AddUsedOffsets(change).value().value());
+    AppendRecord();
+  };
+  const proto::TopologyCommand outdated_command = MakeChange(kAddChange, kSpareId);
+  RegisterNode(1);
+  const proto::TopologyCommand command = MakeChange(kAddChange, kSpareId);
+  add_offsets("Europe/Kyiv");
+  add_offsets("Europe/Oslo");
+  ExpectRefusal(outdated_command, kPremature, "expects topology version");
+  EXPECT_EQ(SubmitTopologyCommand(command).status(), OkStatus());
+}
+
 TEST_F(MembershipTest, EachChangeNeedsItsPrecedingState) {
   AddActiveReplica();
   for (const auto kind : {kPromoteChange, kUnmarkChange, kReleaseChange}) {
