@@ -183,6 +183,13 @@ def test_exit_during_up_shows_the_log(new_cluster, role):
     assert new_cluster.get_status()["healthy"]
 
 
+def test_start_fails_if_it_cannot_read_the_config_file(cluster):
+    cluster.run_command("local", "stop", "node-0")
+    (cluster.directory / "node.toml").symlink_to("node.toml")
+    result = cluster.run_command("local", "start", "node-0", expected_exit_code=1)
+    assert "node.toml: Too many levels of symbolic links" in result.stderr
+
+
 @pytest.mark.parametrize("last_started_name", ["etcd-0", "coordinator-2", "node-2"])
 def test_interrupted_up_can_be_repeated(new_cluster, tmp_path, last_started_name):
     flags = ("--shards=1", "--dir", new_cluster.directory, "--base-port", new_cluster.base_port)

@@ -56,13 +56,11 @@ std::vector<std::string> ListRpcAddresses(const LocalCluster::ProcessList& proce
   return addresses;
 }
 
-// The process reports an unreadable file itself.
-bool HasConfigKey(const std::string& path, std::string_view key) {
-  const StatusOr<std::vector<ConfigEntry>> entries = ReadConfigFile(path);
-  return entries.ok() && std::ranges::any_of(*entries, [&](ConfigEntry entry) {
-           std::ranges::replace(entry.key, '-', '_');
-           return entry.key == key;
-         });
+bool HasConfigKey(std::span<const ConfigEntry> entries, std::string_view key) {
+  return std::ranges::any_of(entries, [&](ConfigEntry entry) {
+    std::ranges::replace(entry.key, '-', '_');
+    return entry.key == key;
+  });
 }
 
 std::string FormatLogTail(const std::string& path) {
@@ -79,10 +77,10 @@ constexpr size_t kMinLargeClusterProcessCount = 96;
 
 // That many processes saturate one machine, where fewer and larger commits are faster than
 // overlapping ones. See WriteOptions::commit_tick and journal/one-machine-load.md.
-void AppendLargeClusterFlags(const LocalProcess& process, const std::string& config_path,
+void AppendLargeClusterFlags(const LocalProcess& process, std::span<const ConfigEntry> entries,
                              std::vector<std::string>& arguments) {
   const auto add_default = [&](ProcessRole role, std::string key, int value) {
-    if (process.role != role || HasConfigKey(config_path, key)) return;
+    if (process.role != role || HasConfigKey(entries, key)) return;
     std::ranges::replace(key, '_', '-');
     arguments.push_back(fmt::format("--{}={}", key, value));
   };
@@ -364,8 +362,9 @@ StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& proce
     environment.push_back(fmt::format("{}={}", kPidFileVariable, GetPidPath(process)));
   }
   ASSIGN_OR_RETURN(std::string executable_path, FindWaybill(process.binary_path));
+  ASSIGN_OR_RETURN(std::vector<std::string> arguments, BuildArguments(process));
   return SpawnOptions{.executable_path = std::move(executable_path),
-                      .arguments = BuildArguments(process),
+                      .arguments = std::move(arguments),
                       .environment = std::move(environment),
                       .working_directory = GetProcessDirectory(process),
                       .log_path = GetLogPath(process),
@@ -373,7 +372,7 @@ StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& proce
                       .should_exit_with_parent = should_exit_with_parent_};
 }
 
-std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& process) const {
+StatusOr<std::vector<std::string>> LocalCluster::BuildArguments(const LocalProcess& process) const {
   const ProcessList etcd_members = SelectByRole(ProcessRole::kEtcd);
   const std::string role(GetRoleName(process.role));
   std::vector<std::string> arguments = {role, "--name=" + process.name};
@@ -413,12 +412,15 @@ std::vector<std::string> LocalCluster::BuildArguments(const LocalProcess& proces
     arguments.push_back("--tls-dir=" + GetLocalTlsDirectory(directory_, process.role));
   }
   const std::string config_path = fmt::format("{}/{}.toml", directory_, role);
-  if (access(config_path.c_str(), F_OK) == 0) arguments.push_back("--config=" + config_path);
-  if (process.role == ProcessRole::kNode && !HasConfigKey(config_path, "backup_root")) {
+  const StatusOr<std::vector<ConfigEntry>> config = ReadConfigFile(config_path);
+  if (!config.ok() && !absl::IsNotFound(config.status())) return config.status();
+  if (config.ok()) arguments.push_back("--config=" + config_path);
+  const std::vector<ConfigEntry> entries = config.value_or(std::vector<ConfigEntry>());
+  if (process.role == ProcessRole::kNode && !HasConfigKey(entries, "backup_root")) {
     arguments.emplace_back("--backup-root=/");
   }
   if (layout_.processes.size() >= kMinLargeClusterProcessCount) {
-    AppendLargeClusterFlags(process, config_path, arguments);
+    AppendLargeClusterFlags(process, entries, arguments);
   }
   return arguments;
 }

@@ -102,7 +102,7 @@ class LocalCluster {
   Status Initialize(const UpOptions& options);
   Status WaitUntilReady(const UpOptions& options);
   StatusOr<SpawnOptions> BuildSpawnOptions(const LocalProcess& process) const;
-  std::vector<std::string> BuildArguments(const LocalProcess& process) const;
+  StatusOr<std::vector<std::string>> BuildArguments(const LocalProcess& process) const;
 
   std::string directory_;  // Absolute.
   ClusterLayout layout_;
