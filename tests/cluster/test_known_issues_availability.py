@@ -34,7 +34,7 @@ def test_long_upload_outlasts_the_stop_of_its_node(cluster):
     def generate_body():
         cluster.send_signal(signal.SIGTERM, "node-0")
         for _ in range(15):
-            yield encode_ndjson(make_batch(1))
+            yield encode_ndjson(make_batch(1)).encode()
             time.sleep(1)
 
     status_code = None
