@@ -9,9 +9,10 @@ import zlib
 
 import pytest
 
-from harness.commands import BINARY_PATH, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.events import encode_ndjson, make_shipment_id, make_timeline
 from harness.input_formats import FILE_SUFFIXES, compress_bytes, encode_events
+from harness.mock_server import format_response, serve_responses
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
@@ -78,3 +79,23 @@ def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
         command.process.stdin.write(trailer)
         command.process.stdin.close()
         command.wait_for_exit()
+
+
+def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path):
+    path, bodies = tmp_path / "events.csv", []
+    # Because of the weight, the command reaches the end of the file before its first request.
+    text = "shipment_id,event_time,weight_kg,city\n" + "a,1772716680000,1.125,Bonn\n" * 5
+    path.write_text(text[:-3])
+
+    def complete_file(_target, body):
+        if not bodies:
+            with path.open("a") as file:
+                file.write(text[-3:])
+        bodies.append(body)
+        return format_response(json.dumps({"inserted": 1, "duplicates": 0, "token": "t"}))
+
+    with serve_responses(complete_file) as url:
+        flags = "--batch-size=1", "--concurrency=1", "--endpoint", url
+        result = run_waybill("ingest", path, *flags, expected_exit_code=1)
+    assert "line 6: the file is still being written" in result.stderr
+    assert all(body.endswith(b"Bonn\n") for body in bodies)

@@ -124,8 +124,13 @@ Status BatchReader::ReadFile(Deadline deadline) {
 // A last quote may be half of an escaped one, and a compressor ends its stream normally then.
 Status BatchReader::CheckRowEnd(const Record& record) const {
   const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
-  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end || input_.IsRegularFile()) {
-    return OkStatus();
+  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end) return OkStatus();
+  if (input_.IsRegularFile()) {
+    if (!input_.IsFileGrowing()) return OkStatus();
+    return MakeError(StatusCode::kAborted,
+                     "{}: {}: the file is still being written, so this row may be truncated; "
+                     "ingest it again once it is complete",
+                     name_, record.position.FormatText());
   }
   return MakeError(StatusCode::kInvalidArgument,
                    "{}: {}: the pipe has ended without a line end, so this row may be truncated; "

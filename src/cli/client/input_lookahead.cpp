@@ -1,5 +1,6 @@
 #include "cli/client/input_lookahead.h"
 
+#include <absl/time/clock.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -43,6 +44,15 @@ StatusOr<size_t> InputLookahead::AppendBytes(Deadline deadline, std::string& out
     if (wait_duration_ >= kMaxPipeWaitDuration && !is_scan_finished_) ReleaseBytes(read_size_);
   }
   return returned_size_ < released_size_ ? AppendReleasedBytes(output) : 0;
+}
+
+bool InputLookahead::IsFileGrowing() const {
+  constexpr absl::Duration kMaxWriteInterval = absl::Seconds(1);
+  struct stat status{};
+  if (fstat(file_.Get(), &status) != 0) return false;
+  const absl::Duration age = absl::Now() - absl::TimeFromTimespec(status.st_mtim);
+  absl::SleepFor(kMaxWriteInterval - absl::AbsDuration(age));
+  return fstat(file_.Get(), &status) == 0 && status.st_size > *start_offset_ + off_t(read_size_);
 }
 
 StatusOr<size_t> InputLookahead::AppendReleasedBytes(std::string& output) {

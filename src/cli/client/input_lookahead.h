@@ -38,6 +38,9 @@ class InputLookahead {
   // As DecimalMarkScan::GetStatus.
   const Status& GetDecimalMarkStatus() const { return decimal_mark_scan_.GetStatus(); }
   bool IsRegularFile() const { return start_offset_.has_value(); }
+  // For a regular file that has been read to its end. If it has just been modified, this first
+  // waits up to a second for its writer.
+  bool IsFileGrowing() const;
 
  private:
   StatusOr<size_t> AppendReleasedBytes(std::string& output);

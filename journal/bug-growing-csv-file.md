@@ -1,0 +1,14 @@
+# A growing CSV file stored a truncated event
+
+- **Found by:** an independent model tester.
+- **Symptom:** A file that was still being copied ended in its last cell. `waybill ingest` stored that row, and the
+  complete file then added the whole one.
+- **Cause:** Only the last row of a pipe needed a line end.
+- **Fix:** Before it sends such a row, the command waits until the file has not been modified for a second, and fails if
+  it has grown. Detecting a writer with a file lease was rejected: it needs ownership of the file, and an open file may
+  be complete.
+- **Cost:** Up to a second for a new file without a last line end.
+- **Still open:** A copy that has stopped for longer. Its bytes are also a complete file, since RFC 4180 makes the last
+  line end optional, so a refusal would refuse valid files.
+- **Tests:** `test_last_row_of_a_growing_csv_file_is_not_sent_truncated`. Expected to fail:
+  `test_csv_file_that_is_truncated_in_its_last_cell_stores_no_altered_event`.
