@@ -11,10 +11,8 @@ namespace waybill {
 
 Task<Status> ImportUsedOffsets(NodeContext& node, const proto::UsedOffsets& used) {
   const proto::Topology& topology = node.topology->GetMessage();
-  if (!node.topology->HasFeature(kUsedOffsetsFeature) ||
-      ContainsUsedOffsets(topology.used_offsets(), used)) {
-    co_return OkStatus();
-  }
+  if (ContainsUsedOffsets(topology.used_offsets(), used)) co_return OkStatus();
+  CO_RETURN_IF_ERROR(node.topology->CheckFeature(kUsedOffsetsFeature));
   std::vector<std::string> addresses;
   for (const proto::Process& process : topology.processes()) {
     if (process.role() == proto::ROLE_COORDINATOR) addresses.push_back(process.rpc_address());

@@ -187,6 +187,24 @@ def test_restored_local_time_is_stored_once(new_cluster, updated_environment, tm
         assert_resends_store_nothing(target.get_api())
 
 
+def test_restore_of_local_times_needs_a_cluster_that_records_offsets(
+    new_cluster, updated_environment, tmp_path
+):
+    new_cluster.bring_up("--shards", 1)
+    save_local_times(new_cluster.get_api())
+    new_cluster.run_command("backup", tmp_path / "backups", "--wait")
+    with reserve_cluster(tmp_path / "target") as target:
+        upgrades.start_release_cluster(target, 2, "--shards", 1)
+        with unittest.mock.patch.dict(os.environ, updated_environment):
+            upgrades.replace_binary(target)
+        result = target.run_command("restore", tmp_path / "backups", "--wait", expected_exit_code=1)
+        assert "upgrade finalize" in result.stderr
+        assert target.get_api().count_events() == 0
+        upgrades.finalize_upgrade(target)
+        target.run_command("restore", tmp_path / "backups", "--wait")
+        assert_resends_store_nothing(target.get_api())
+
+
 def test_concurrent_batches_each_record_their_local_times(new_cluster):
     new_cluster.bring_up("--shards", 1)
     api = new_cluster.get_api()
