@@ -24,7 +24,15 @@ Found by an independent model tester.
   (`test_grouped_digits_that_release_2_stored_are_not_summed_as_a_fraction`, expected to fail).
 - **Its regression.** A tester's lookup of an id among 100,000 others was refused for too many strings. Only strings that
   start like a number count now. Checking only a number's own spelling beyond that limit was undone: another tester
-  showed that `12.5` then missed `12.50` with a 200. So a number among more than 100,000 numeric strings is refused until the finalize
-  (`test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups`, expected to fail).
+  showed that `12.5` then missed `12.50` with a 200. So a number among more than 100,000 numeric strings was refused until the finalize, as was
+  any number beside a numeric string in a field named `day`, which cannot be a group key.
+- **Its fix.** Such a field's strings are now listed one query at a time, up to 60
+  (`test_version_1_compares_a_field_with_the_name_of_a_time_bucket`). Once no node runs release 1, the replicas select only the
+  strings that match as numbers (`test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups`). Release 1 cannot, and
+  listing all strings in ranges would take a scan for each 100,000, so the refusal stays beside it
+  (`test_number_is_found_among_many_strings_beside_a_release_1_node`, expected to fail).
 - **Review.** An independent model reviewer confirmed that 4cc780e had to drop the lookup that missed `12.50`. But the
   expected failure would also hide a wrong count, so the passing test now requires the exact count or the refusal.
+- **Plus signs and leading points.** A tester's `+12` and `.5` were silently strings in a range, `min` and `max`. They now get the
+  400 of `12,5` where they decide a result, since `+49301234` may also be a phone number
+  (`test_a_plus_sign_or_a_leading_point_may_spell_a_number`).

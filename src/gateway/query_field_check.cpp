@@ -15,6 +15,7 @@
 #include "event/json_text.h"
 #include "gateway/read_continuation.h"
 #include "manifest/proto_conversion.h"
+#include "manifest/upgrade_rules.h"
 #include "query/field_path.h"
 #include "query/json_cell.h"
 #include "query/query_limits.h"
@@ -55,6 +56,10 @@ std::map<std::string, DoubtfulName> ListDoubtfulNames(const QueryBody& body,
                   R"(select times with "from" and "to")");
     } else if (HasUnsupportedPathSyntax(name)) {
       add_refusal(name, "a path has only the steps .KEY, [INDEX] and []");
+    } else if (name == "*") {
+      add_refusal(name, R"(a name has no wildcards; the aggregate "count" counts all events)");
+    } else if (name.starts_with(' ') || name.ends_with(' ')) {
+      add_refusal(name, "the spaces around a name are part of it");
     }
     if (feature_status.ok()) return;
     const std::string path = name.substr(name.starts_with('.') ? 1 : 0);
@@ -185,21 +190,17 @@ proto::Condition MakeStringCondition(const std::string& field, bool is_numeric) 
   return condition;
 }
 
-// Returns the cells of the distinct strings that request and strings select, or nothing if they are
-// too many. It uses only what a replica of release 1 evaluates too.
-Task<StatusOr<std::optional<std::vector<std::string>>>> FetchStrings(
-    Router& router, proto::AggregateRequest request, proto::Condition strings, Duration timeout) {
-  const std::string field = strings.field();
-  // A key with the name of a time bucket is not the field, so any such string is too many.
-  const bool is_grouped = !TimeBuckets::IsUnitName(field, proto::FIELD_MATCHING_LITERAL);
-  if (!is_grouped && IsRange(strings)) strings = MakeStringCondition(field, /*is_numeric=*/true);
+using StringCells = std::optional<std::vector<std::string>>;  // Nothing if they are too many.
+
+// Returns the least string of each group that request and strings select.
+Task<StatusOr<StringCells>> FetchMinimumStrings(Router& router, proto::AggregateRequest request,
+                                                proto::Condition strings, Duration timeout) {
   auto& conditions = *request.mutable_filter()->mutable_conditions();
   if (size_t(conditions.size()) == kMaxConditionCount) conditions.RemoveLast();
   *conditions.Add() = strings;
-  if (is_grouped) request.mutable_grouping()->add_keys(field);
   proto::Aggregate& aggregate = *request.mutable_grouping()->add_aggregates();
   aggregate.set_function(proto::AGGREGATE_FUNCTION_MIN);
-  aggregate.set_field(field);
+  aggregate.set_field(strings.field());
   const StatusOr<std::string> json =
       co_await router.GetQueryRouter().ComputeAggregates(std::move(request), timeout);
   if (absl::IsOutOfRange(json.status())) co_return std::nullopt;
@@ -207,11 +208,55 @@ Task<StatusOr<std::optional<std::vector<std::string>>>> FetchStrings(
   std::vector<std::string> cells;
   const nlohmann::json result = nlohmann::json::parse(*json);
   for (const nlohmann::json& row : result.at("rows")) {
-    if (const auto& value = row.at("min:" + field); value.is_string())
+    if (const auto& value = row.at("min:" + strings.field()); value.is_string())
       cells.push_back(value.dump());
   }
-  if (!is_grouped && IsRange(strings) && !cells.empty()) co_return std::nullopt;
   co_return cells;
+}
+
+// Returns the cells of the distinct strings that request and strings select. It adds only what a
+// replica of release 1 evaluates too.
+Task<StatusOr<StringCells>> FetchStrings(Router& router, proto::AggregateRequest request,
+                                         proto::Condition strings, Duration timeout) {
+  const std::string field = strings.field();
+  if (!TimeBuckets::IsUnitName(field, proto::FIELD_MATCHING_LITERAL)) {
+    request.mutable_grouping()->add_keys(field);
+    co_return co_await FetchMinimumStrings(router, std::move(request), strings, timeout);
+  }
+  // A key with the name of a time bucket is not the field, so each string takes a query.
+  constexpr size_t kMaxUngroupedStringCount = 60;  // The minutes of an hour.
+  strings = MakeStringCondition(field, /*is_numeric=*/true);
+  for (std::vector<std::string> cells; cells.size() <= kMaxUngroupedStringCount;) {
+    CO_ASSIGN_OR_RETURN(const auto next,
+                        co_await FetchMinimumStrings(router, request, strings, timeout));
+    if (!next) break;
+    if (next->empty()) co_return cells;
+    strings.mutable_lower()->set_cell(cells.emplace_back(next->front()));
+  }
+  co_return std::nullopt;
+}
+
+// Returns at least the strings that meet condition as numbers, among the events of request.
+Task<StatusOr<StringCells>> FetchComparedStrings(Router& router, proto::AggregateRequest request,
+                                                 const proto::Condition& condition,
+                                                 Duration timeout) {
+  const auto has_release_1_node = [&router] {
+    return std::ranges::any_of(
+        router.GetTopology()->GetMessage().processes(), [](const proto::Process& process) {
+          return process.role() == proto::ROLE_NODE && IsOutdated(process, 2);
+        });
+  };
+  const proto::Condition strings = MakeStringCondition(condition.field(), /*is_numeric=*/true);
+  // Groups are preferred, because they stay exact if a node has just returned to release 1.
+  if (has_release_1_node() ||
+      !TimeBuckets::IsUnitName(condition.field(), proto::FIELD_MATCHING_LITERAL)) {
+    CO_ASSIGN_OR_RETURN(auto cells, co_await FetchStrings(router, request, strings, timeout));
+    if (cells || has_release_1_node()) co_return cells;
+  }
+  request.mutable_filter()->set_matching(proto::FIELD_MATCHING_FLEXIBLE);
+  *request.mutable_filter()->add_conditions() = condition;
+  CO_ASSIGN_OR_RETURN(auto cells, co_await FetchStrings(router, request, strings, timeout));
+  co_return has_release_1_node() ? std::nullopt : std::move(cells);
 }
 
 }  // namespace
@@ -288,10 +333,8 @@ Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRan
   for (const proto::Condition& condition : body.filter.conditions()) {
     if (!HasExtraNumber(condition)) continue;
     const std::string& field = condition.field();
-    CO_ASSIGN_OR_RETURN(
-        const auto cells,
-        co_await FetchStrings(router, request, MakeStringCondition(field, /*is_numeric=*/true),
-                              timeout));
+    CO_ASSIGN_OR_RETURN(const auto cells,
+                        co_await FetchComparedStrings(router, request, condition, timeout));
     if (!cells) co_return MakeSkippedTextError(field, "strings");
     CO_ASSIGN_OR_RETURN(const auto cell, RowFilter::FindSkippedNumber(condition, *cells));
     if (cell) co_return MakeSkippedTextError(field, "the text " + TruncateText(*cell));

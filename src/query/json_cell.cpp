@@ -69,19 +69,21 @@ std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char de
   std::string_view text = GetJsonContents(cell);
   const bool has_trailing_minus = text.ends_with('-');
   const bool is_negative = has_trailing_minus || text.starts_with('-');
+  const bool has_other_sign = has_trailing_minus || text.starts_with('+');
   if (has_trailing_minus) {
     text.remove_suffix(1);
   } else if (is_negative || text.starts_with('+')) {
     text.remove_prefix(1);
   }
   if (text.empty() || !absl::ascii_isdigit(text.back()) ||
-      (!has_trailing_minus && ParseJsonNumber(text))) {
+      (!has_other_sign && ParseJsonNumber(text))) {
     return std::nullopt;
   }
   const std::string_view integer = text.substr(0, text.find(decimal_mark));
   const bool has_fraction = integer.size() < text.size();
-  const bool is_ungrouped = (has_trailing_minus || (decimal_mark == ',' && has_fraction)) &&
-                            std::ranges::all_of(integer, absl::ascii_isdigit);
+  const bool is_ungrouped =
+      (has_other_sign || integer.empty() || (decimal_mark == ',' && has_fraction)) &&
+      std::ranges::all_of(integer, absl::ascii_isdigit);
   const auto is_grouped_by = [&](std::string_view separator) {
     return CountThousandsSeparators(integer, separator) > 0;
   };

@@ -23,8 +23,9 @@ JsonType GetJsonType(std::string_view cell);
 std::optional<JsonNumber> ParseNumericCell(std::string_view cell);
 // Returns the number's cell, in buffer, for a string that spells one, and otherwise cell.
 std::string_view ConvertNumericString(std::string_view cell, std::string& buffer);
-// Whether cell is a string that spells a number with a decimal comma, grouped digits or a trailing
-// minus, such as "12,5", "1 250" or "3-". Its value may be ambiguous, so no result depends on it.
+// Whether cell is a string that spells a number with a decimal comma, grouped digits, or a sign or
+// point that JSON lacks, such as "12,5", "1 250", "3-", "+3" or ".5". Its value may be ambiguous,
+// so no result depends on it.
 bool IsLocalizedNumber(std::string_view cell);
 inline constexpr std::string_view kDecimalMarks = ",.";
 // Returns the cell of the number that such a string spells if its decimal mark is decimal_mark.

@@ -212,8 +212,8 @@ Status RowFilter::Condition::CheckNotation(const RowSelection& rows) const {
   for (const auto& [row_index, cell] : localized_matches_) {
     if (!std::binary_search(rows.begin(), rows.end(), row_index)) continue;
     return MakeError(StatusCode::kInvalidArgument,
-                     "\"where\": field {} has the text {}, which may match as a number with a "
-                     "decimal comma or grouped digits; store such numbers as 1250.5, match them as "
+                     "\"where\": field {} has the text {}, which may match as a number in "
+                     "another notation; store such numbers as 1250.5, match them as "
                      "strings, or exclude these events",
                      QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
   }

@@ -67,7 +67,7 @@ def test_numeric_strings_count_as_numbers(events):
     events.save_fields({"pieces": "-"}, {"pieces": "\u0001"})
     assert events.get_rows(aggregates=["sum:pieces", "count:pieces"]) == [[39, 5]]
 
-    events.save_fields(*({"pieces": text} for text in ("007", " 8", "+8", "8.", "0x8")))
+    events.save_fields(*({"pieces": text} for text in ("007", " 8", "#8", "8.", "0x8")))
     assert events.get_rows(aggregates=["count:pieces"]) == [[10]]
     assert events.count_matches({"pieces": {"gte": 5}}) == 3
     assert events.count_matches({"pieces": [7, 8, 10, 20]}) == 2
@@ -257,6 +257,29 @@ def test_version_1_skips_no_number_among_more_strings_than_a_query_has_groups(ne
         assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
 
 
+def test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    replace_binary(new_cluster)
+    events = CustomerEvents(new_cluster.get_api())
+    for first_id in range(0, 110_000, 10_000):
+        order_ids = map(str, range(first_id, first_id + 10_000))
+        events.save_fields(*({"order": order_id, "day": order_id} for order_id in order_ids))
+    events.save_fields({"order": "12.50", "day": "12.50"})
+    for field in "order", "day":
+        assert events.count_matches({field: [9, "9"]}) == 1
+        error = events.send_query({field: [9, "9", 12.5, "12.5"]}).parse_error(400)
+        assert '"12.50"' in error["message"]
+
+
+def test_version_1_compares_a_field_with_the_name_of_a_time_bucket(new_cluster):
+    start_release_1_cluster(new_cluster, "--shards", 1)
+    restart_processes(new_cluster, BINARY_PATH, "node-0")
+    events = CustomerEvents(new_cluster.get_api("node-0"))
+    events.save_fields({"day": "5", "hour": 5}, {"day": "6", "hour": "12:30"})
+    assert events.count_matches({"day": [5, "5"]}) == events.count_matches({"hour": 5}) == 1
+    assert '"6"' in events.send_query({"day": [5, "5", 6]}).parse_error(400)["message"]
+
+
 def test_a_scan_keeps_its_matching_across_finalize(new_cluster):
     start_release_1_cluster(new_cluster, "--shards", 1)
     events = CustomerEvents(new_cluster.get_api())
@@ -327,6 +350,26 @@ def test_a_known_field_is_present_with_another_spelling_and_type(events, name, v
     rows = events.get_rows(group_by=["dock"], aggregates=[f"count:{field}"])
     assert rows == [[1, 0], [2, 1], [3, 2]]
     assert events.count_matches({field: None}) == 2
+
+
+@pytest.mark.parametrize(("text", "number"), [("+8", 8), ("+1.5", 1.5), (".5", 0.5), ("-.5", -0.5)])
+def test_a_plus_sign_or_a_leading_point_may_spell_a_number(events, text, number):
+    events.save_csv_column("amount", text, "20")
+    filters = [{"where": {"amount": condition}} for condition in (number, {"lt": 10})]
+    for members in *filters, {"aggregates": ["min:amount"]}, {"aggregates": ["max:amount"]}:
+        assert f'"{text}"' in events.send_query(**members).parse_error(400)["message"]
+    assert events.count_matches({"amount": {"gt": 10}}) == 1
+    assert events.count_matches({"amount": text}) == 1
+
+
+def test_a_padded_name_or_a_wildcard_is_not_an_absent_field(shared_cluster, events):
+    events.save_fields({"status": "lost", "carrier": "Railpost", " dock": 7})
+    for members in {"group_by": ["status", " carrier"]}, {"aggregates": ["count:*"]}:
+        assert "no selected event has" in events.send_query(**members).parse_error(400)["message"]
+    assert events.get_rows(group_by=[" dock"]) == [[7, 1]]
+    flags = f"--where=customer_id={events.customer_id}", "--consistency=strong", "--csv"
+    result = shared_cluster.run_command("query", *flags, "--fields=status, carrier, dock")
+    assert result.stdout.splitlines()[1] == "lost,Railpost,7"
 
 
 def test_a_trailing_minus_may_make_a_number_negative(events):

@@ -115,7 +115,8 @@ std::optional<std::string> RecordPrinter::FindText(std::span<const Member> membe
   PathValues values;
   if (!FindPathValues(members_json, quoted_name, LetterCase::kExact, values) &&
       !FindPathValues(members_json, quoted_name, LetterCase::kAny, values)) {
-    return std::nullopt;
+    // As in --fields 'status, carrier'.
+    return name.starts_with(' ') ? FindText(members, name.substr(1)) : std::nullopt;
   }
   if (values.is_list) return values.FormatArray();
   const std::string_view cell = values.cells[0];
