@@ -15,3 +15,7 @@ Found by an independent model tester, by reading.
   replicas vote, and the events of a shard without a majority are `unsaved`. The first shards still decide for time
   buckets. In that phase each node asks every other once for a zone
   (`test_local_times_are_saved_while_half_of_the_voting_nodes_are_down`).
+- **Third tester.** One release 1 replica gave a majority to both of two upgraded nodes with different `tzdata`. Its
+  abstention now counts only if no other replica is known to disagree, so both refuse the disputed times
+  (`test_release_1_replica_decides_no_dispute`). Two such nodes that never reach each other still store a resent time
+  twice, like any `tzdata` update before cluster version 3.

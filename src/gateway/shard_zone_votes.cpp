@@ -15,16 +15,20 @@ Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
       int voter_count = 0;
       int agreeing_count = 0;
       int disagreeing_count = 0;
+      int abstaining_count = 0;
       bool has_awaited_vote = false;
       for (const proto::ReplicaAssignment& replica : shard.replicas()) {
         if (replica.state() != proto::REPLICA_STATE_ACTIVE) continue;
         ++voter_count;
         const Vote& vote = RefreshVote(*topology->FindProcess(replica.node_id()));
         has_awaited_vote |= vote.is_pending && !vote.was_called;
+        abstaining_count += vote.is_abstention;
         if (!vote.disputed_times) continue;
         ++(CheckUndisputed(zone_name_, *vote.disputed_times, times).ok() ? agreeing_count
                                                                          : disagreeing_count);
       }
+      // Abstentions must not stop writes during an upgrade, nor give both sides a majority.
+      if (disagreeing_count == 0 && !has_awaited_vote) agreeing_count += abstaining_count;
       if (2 * agreeing_count > voter_count) continue;
       ranges.push_back(FromProto(shard.hash_range()));
       should_wait |= has_awaited_vote;
@@ -43,7 +47,8 @@ Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
 const ShardZoneVotes::Vote& ShardZoneVotes::RefreshVote(const proto::Process& node) {
   Vote& vote = votes_[node.id()];
   if (vote.incarnation != node.incarnation()) vote = {.incarnation = node.incarnation()};
-  if (!vote.disputed_times && !vote.is_pending && runtime_.clock.GetTime() >= vote.retry_time) {
+  if (!vote.disputed_times && !vote.is_abstention && !vote.is_pending &&
+      runtime_.clock.GetTime() >= vote.retry_time) {
     vote.is_pending = true;
     tasks_.Spawn(FetchVote(node));
   }
@@ -60,8 +65,7 @@ Task<> ShardZoneVotes::FetchVote(proto::Process node) {
     vote.was_called = true;
     vote.retry_time = runtime_.clock.GetTime() + kZoneVoteRetryDelay;
     if (offsets.ok()) vote.disputed_times = ListDisputedTimes(local_offsets_, *offsets);
-    // A node of an older release cannot compare, which must not stop writes during an upgrade.
-    if (absl::IsUnimplemented(offsets.status())) vote.disputed_times.emplace();
+    vote.is_abstention = absl::IsUnimplemented(offsets.status());
   }
   vote_finished_.NotifyAll();
 }

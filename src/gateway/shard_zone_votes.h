@@ -34,6 +34,7 @@ class ShardZoneVotes {
   struct Vote {
     LogIndex incarnation = 0;
     std::optional<std::vector<TimeRange>> disputed_times;
+    bool is_abstention = false;  // A node of an older release cannot compare.
     bool is_pending = false;
     bool was_called = false;  // Requests wait only for the first call.
     TimePoint retry_time = TimePoint::min();

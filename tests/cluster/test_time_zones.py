@@ -219,19 +219,28 @@ def test_concurrent_batches_each_record_their_local_times(new_cluster):
     assert api.count_events() == 12 * len(years)
 
 
-def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
-    cluster = new_cluster
+def start_with_other_tzdata_on_node_1(cluster, tmp_path, *upgraded_names):
     zone_path = tmp_path / "zoneinfo" / ZONE
     zone_path.parent.mkdir(parents=True)
     shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
     upgrades.start_release_1_cluster(cluster, "--shards", 1)
-    upgrades.restart_processes(cluster, BINARY_PATH, "node-0", "node-2")
+    upgrades.restart_processes(cluster, BINARY_PATH, *upgraded_names)
     with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
         upgrades.restart_processes(cluster, BINARY_PATH, "node-1")
-    api, updated_api = cluster.get_api("node-0"), cluster.get_api("node-1")
+    return cluster.get_api("node-0"), cluster.get_api("node-1")
+
+
+def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
+    api, updated_api = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0", "node-2")
     post_local_time(api, SUMMER_TIME).parse_json()
     post_local_time(updated_api, WINTER_TIME).parse_json()
     assert_refused(post_local_time(updated_api, SUMMER_TIME))
+
+
+def test_release_1_replica_decides_no_dispute(new_cluster, tmp_path):
+    for api in start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0"):
+        post_local_time(api, WINTER_TIME).parse_json()
+        assert_refused(post_local_time(api, SUMMER_TIME))
 
 
 def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
