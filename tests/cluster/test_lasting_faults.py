@@ -76,7 +76,9 @@ def is_cut_etcd_link_reported(cluster, third_name):
     problems = get_problems(cluster)
     if "etcd_member_down" in problems:
         # If the leadership moves to one end of the link, the other is reported as down instead.
-        return EtcdMembers(cluster).find_leader() != third_name
+        # That member may answer no request, so only the third is asked.
+        status = EtcdMembers(cluster).get_status(third_name)
+        return status.get("leader") not in (None, status["header"]["member_id"])
     return "etcd members" in str(problems.get("link_down"))
 
 
