@@ -105,6 +105,15 @@ bool IsIntact(const proto::SurveyNodeResponse* node, HashRange range) {
   return node != nullptr && HashRangeSet(node->intact_ranges()).Overlaps(range);
 }
 
+// A recovery activates an absent seeding replica, which may have been promoted, and marks it with
+// state_version. No write is acknowledged while shard is restoring, so it is no holder of this
+// epoch.
+bool WasActivatedWhileAbsent(const Topology& topology, const proto::Shard& shard,
+                             const proto::ReplicaAssignment& replica) {
+  return replica.state_version() == GetFirstIndex(GetEpoch(topology.GetVersion())) &&
+         !shard.restoring_replica_ids().empty() && !IsRestoringReplica(shard, replica.replica_id());
+}
+
 // A recovery activates a seeding or released replica that is intact for only some of the shard's
 // hashes, so that it restores those. Its state_version tells the next recovery that it was no
 // holder of the others. It may become one after the restore. From then on, only an intact range
@@ -113,7 +122,10 @@ bool IsSeeding(const Topology& topology, const proto::ReplicaAssignment& replica
                const proto::SurveyNodeResponse& node, HashRange range) {
   const proto::Shard& shard =
       topology.GetMessage().shards(int(topology.GetShardIndex(range.first)));
+  const bool predates_epoch =
+      node.highest_index() != 0 && GetEpoch(node.highest_index()) < GetEpoch(topology.GetVersion());
   return replica.state() == proto::REPLICA_STATE_SEEDING ||
+         (predates_epoch && WasActivatedWhileAbsent(topology, shard, replica)) ||
          (replica.state_version() == GetFirstIndex(GetEpoch(topology.GetVersion())) &&
           (IsRestoringReplica(shard, replica.replica_id()) ||
            IsIntact(&node, FromProto(shard.hash_range()))));
@@ -306,17 +318,23 @@ void ClusterSurvey::RecoverReplicas(const Topology& topology, uint64_t epoch, pr
     replica.set_replica_id(++last_replica_id);
     replica.set_node_id(process.id());
     const proto::SurveyNodeResponse* node = FindNode(process);
+    if (node == nullptr && !was_holder) replica.set_state_version(GetFirstIndex(epoch));
     if (!IsIntact(node, range)) return;
     shard.add_restoring_replica_ids(replica.replica_id());
     if (!was_holder && !HashRangeSet(node->intact_ranges()).Contains(range)) {
       replica.set_state_version(GetFirstIndex(epoch));
     }
   };
-  for (const proto::ReplicaAssignment& replica : topology.FindShard(shard.id())->replicas()) {
+  const proto::Shard& surveyed_shard = *topology.FindShard(shard.id());
+  for (const proto::ReplicaAssignment& replica : surveyed_shard.replicas()) {
     if (GetCondition(topology, replica, range) == ReplicaCondition::kUnseeded) continue;
     const proto::Process& process = *topology.FindProcess(replica.node_id());
     const proto::SurveyNodeResponse* node = FindNode(process);
-    add_replica(process, node == nullptr || !IsSeeding(topology, replica, *node, range));
+    const bool is_seeding = node != nullptr
+                                ? IsSeeding(topology, replica, *node, range)
+                                : replica.state() == proto::REPLICA_STATE_SEEDING ||
+                                      WasActivatedWhileAbsent(topology, surveyed_shard, replica);
+    add_replica(process, /*was_holder=*/!is_seeding);
   }
   // Such a node has missed its release, or is a holder in another branch of a forked log.
   for (const proto::Process& process : topology_.processes()) {

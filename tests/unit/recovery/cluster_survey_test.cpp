@@ -130,6 +130,30 @@ TEST_F(ClusterSurveyTest, SeedingReplicaMayBeAHolderUnlessItDeniesIt) {
   EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAReturnedSeedingReplicaAsEmptied) {
+  AddFourthReplica(proto::REPLICA_STATE_SEEDING);
+  proto::SurveyNodeResponse node = MakeNode(4, {});
+  for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
+    survey_ = {};
+    for (const NodeId id : {1, 2, 3}) AddNode(id);
+    topology_ = survey_.MakeRecoveredTopology(epoch);
+  }
+  const auto check_survey = [&](LogIndex highest_index) {
+    survey_ = {};
+    for (const NodeId id : {1, 2, 3}) AddNode(id);
+    node.set_highest_index(highest_index);
+    EXPECT_EQ(survey_.AddNode(node), OkStatus());
+    return std::string(GetMessage(survey_.CheckAbsentReplicas({})));
+  };
+  EXPECT_EQ(check_survey(kFirstLogIndex), "");
+  EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(check_survey(0), HasSubstr("node-4 was emptied"));
+  EXPECT_THAT(check_survey(topology_.version()), HasSubstr("node-4 was emptied"));
+  // After the restore it may have voted, so its directory may be an old copy.
+  topology_.mutable_shards(0)->clear_restoring_replica_ids();
+  EXPECT_THAT(check_survey(kFirstLogIndex), HasSubstr("node-4 was emptied"));
+}
+
 TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlySeededReplicaAsEmptied) {
   AddFourthReplica(proto::REPLICA_STATE_SEEDING);
   for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
