@@ -13,7 +13,7 @@ verify`. With the flag, damage that the final read finds starts a second recover
 
 **Unmerged parts** still counted as intact after that fix. With one bit flipped in every copy, `recover` exited with 0
 and 68 of 100 events. Release 1 can read such a part only from its quarantine, so `recover` now counts the entry's
-readable rows after the restore. A part without an entry passes, because release 1 may have merged it before a power loss.
+readable rows after the restore. That left [two gaps](bug-recover-loses-unverified-part.md).
 
 **Tests.** `test_recover_verifies_an_unmerged_part_of_a_release_1_node`, `test_recover_verifies_the_copy_of_a_release_1_node`,
 `test_recover_accepts_the_loss_of_a_part_that_only_its_final_read_finds`.

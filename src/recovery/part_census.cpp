@@ -55,6 +55,17 @@ void PartCensus::AddVerifiedCopies(const proto::VerifyCopiesResponse& copies) {
   for (const proto::PartId& id : copies.other_ids()) other_ids_.insert(FromProto(id));
 }
 
+void PartCensus::PresumeInserts(size_t replica_index) {
+  for (const Journal& journal : journals_) {
+    if (journal.replica_index != replica_index) continue;
+    for (const ManifestEntry& entry : journal.entries) {
+      if (entry.level != 0 || HasIntactCopy(entry.part.id)) continue;
+      other_ids_.insert(entry.part.id);
+      presumed_ids_.insert(entry.part.id);
+    }
+  }
+}
+
 PartAccount PartCensus::AccountForParts() const {
   std::vector<HashRange> journal_ranges;
   journal_ranges.reserve(journals_.size());
@@ -103,7 +114,8 @@ bool PartCensus::AddSubstitutes(const ManifestEntry& entry, HashRange range, con
   return !parts.empty();
 }
 
-std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles() const {
+std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles(
+    const std::map<PartId, PartInfo>& needed_parts) const {
   std::vector<proto::SurveyReplicaResponse> replicas = replicas_;
   for (proto::SurveyReplicaResponse& replica : replicas) {
     auto& files = *replica.mutable_files();
@@ -111,6 +123,12 @@ std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles() const {
       return !file_ids_.contains(FromProto(file.id()));
     };
     files.erase(std::remove_if(files.begin(), files.end(), is_unverified), files.end());
+  }
+  for (const auto& [id, part] : needed_parts) {
+    if (!presumed_ids_.contains(id)) continue;
+    proto::PartFile& file = *replicas.front().add_files();
+    ToProto(id, file.mutable_id());
+    file.set_byte_count(part.byte_count);
   }
   return replicas;
 }

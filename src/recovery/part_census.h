@@ -30,10 +30,14 @@ class PartCensus {
   // Makes these parts unverified, whatever files the replicas have.
   void DistrustFiles(const std::set<PartId>& ids);
   void AddVerifiedCopies(const proto::VerifyCopiesResponse& copies);
+  // Counts the unverified level 0 parts in the journals of that replica as intact.
+  void PresumeInserts(size_t replica_index);
 
   PartAccount AccountForParts() const;
-  // The answers without the files that are not known to be intact.
-  std::vector<proto::SurveyReplicaResponse> ListIntactFiles() const;
+  // The answers without the files that are not known to be intact. Those of needed_parts that are
+  // only presumed intact are added as files, so that the new manifest lists them.
+  std::vector<proto::SurveyReplicaResponse> ListIntactFiles(
+      const std::map<PartId, PartInfo>& needed_parts = {}) const;
   const std::vector<proto::SurveyReplicaResponse>& GetReplicas() const { return replicas_; }
 
  private:
@@ -55,6 +59,7 @@ class PartCensus {
   std::vector<Journal> journals_;  // Newest first.
   std::set<PartId> file_ids_;
   std::set<PartId> other_ids_;
+  std::set<PartId> presumed_ids_;  // A subset of other_ids_.
 };
 
 }  // namespace waybill

@@ -117,7 +117,7 @@ class Recovery {
         options_(std::move(options)),
         rpc_(runtime),
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
-        replica_survey_(clock_, rpc_, options_.timeout) {}
+        replica_survey_(clock_, rpc_, options_.timeout, options_.allows_data_loss) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
     CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(options_.should_force));
@@ -352,8 +352,8 @@ class Recovery {
         obstacle = status->freeze_reason() + status->coordinator_error();
       } else if (!HasRestoringReplicas(status->topology())) {
         const int64_t cutoff_us = Topology(status->topology()).GetCutoff();
-        CO_RETURN_IF_ERROR(co_await replica_survey_.CheckReinsertedParts(
-            std::move(plan_), cutoff_us, options_.allows_data_loss));
+        CO_RETURN_IF_ERROR(
+            co_await replica_survey_.CheckReinsertedParts(std::move(plan_), cutoff_us));
         co_return MakeResult(*status);
       } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
         progress = obstacle;

@@ -17,19 +17,14 @@ constexpr Duration kCallTimeout = 30s;
 constexpr uint64_t kVerificationBytes = 64 * kMiB;
 constexpr int kVerificationPartCount = 512;
 
-// Release 1 verifies nothing and lists no segment, so its files and its own inserts are trusted.
-proto::VerifyCopiesResponse PresumeCopies(const proto::SurveyReplicaResponse& replica,
-                                          const std::vector<PartInfo>& parts) {
+// Release 1 verifies nothing, so its files are trusted.
+proto::VerifyCopiesResponse PresumeFiles(const proto::SurveyReplicaResponse& replica,
+                                         const std::vector<PartInfo>& parts) {
   std::map<PartId, uint64_t> file_sizes;
   for (const auto& file : replica.files()) file_sizes[FromProto(file.id())] = file.byte_count();
   proto::VerifyCopiesResponse copies;
   for (const PartInfo& part : parts) {
     if (file_sizes[part.id] == part.byte_count) ToProto(part.id, copies.add_file_ids());
-  }
-  for (const proto::SurveyedJournal& journal : replica.journals()) {
-    for (const proto::ManifestEntry& entry : journal.manifest().entries()) {
-      if (entry.level() == 0) *copies.add_other_ids() = entry.id();
-    }
   }
   return copies;
 }
@@ -120,8 +115,10 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     auto& [nodes, parts] = plan.reinserted_parts.at(shard.id());
     const HashRange range = FromProto(shard.hash_range());
     CO_ASSIGN_OR_RETURN(const PartCensus census, co_await censuses.at(shard.id()).TakeValue());
-    selector.AddShard(range, census.ListIntactFiles());
     PartAccount account = census.AccountForParts();
+    // The replicas report a part of the manifest that has no copy, even if this run is interrupted.
+    selector.AddShard(range, allows_data_loss_ ? census.ListIntactFiles()
+                                               : census.ListIntactFiles(account.needed_parts));
     std::vector<proto::Process> census_nodes = nodes;
     std::ranges::copy(survey.ListWitnesses(range), std::back_inserter(census_nodes));
     DescribeLosses(topology, shard, census_nodes, census, account, plan.losses);
@@ -159,14 +156,19 @@ Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(HashRange range, int64_t cu
   }
   PartCensus census(range, cutoff_us, std::move(replicas));
   census.DistrustFiles(damaged_ids_);
+  std::vector<size_t> release_1_indexes;
   for (size_t index = 0; index < restoring_count; ++index) {
     const std::vector<PartInfo> parts = census.ListUnverifiedParts();
     auto copies = co_await VerifyCopies(nodes[index], parts);
-    if (absl::IsUnimplemented(copies.status()))
-      copies = PresumeCopies(census.GetReplicas()[index], parts);
+    if (absl::IsUnimplemented(copies.status())) {
+      copies = PresumeFiles(census.GetReplicas()[index], parts);
+      release_1_indexes.push_back(index);
+    }
     CO_RETURN_IF_ERROR(copies.status());
     census.AddVerifiedCopies(*copies);
   }
+  // Release 1 lists no segment record. This comes last, so that a verified copy takes precedence.
+  for (const size_t index : release_1_indexes) census.PresumeInserts(index);
   co_return census;
 }
 
@@ -255,8 +257,7 @@ Task<StatusOr<std::vector<PartInfo>>> ReplicaSurvey::FindDamagedParts(
 }
 
 Task<Status> ReplicaSurvey::InspectQuarantine(const proto::Process& node,
-                                              std::map<PartId, PartInfo>& parts,
-                                              std::set<PartId>& damaged_ids) {
+                                              std::map<PartId, PartInfo>& parts) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await CallNode(kListQuarantineMethod, node,
                                                          proto::ListQuarantineRequest()));
   for (const proto::ListedQuarantineEntry& entry : list.entries()) {
@@ -269,17 +270,12 @@ Task<Status> ReplicaSurvey::InspectQuarantine(const proto::Process& node,
     while (!progress.is_finished()) {
       CO_ASSIGN_OR_RETURN(progress, co_await CallNode(kSalvageMethod, node, request));
     }
-    if (progress.inserted_count() == part->second.row_count) {
-      parts.erase(part);
-    } else {
-      damaged_ids.insert(part->first);
-    }
+    if (progress.inserted_count() == part->second.row_count) parts.erase(part);
   }
   co_return OkStatus();
 }
 
-Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us,
-                                                 bool allows_data_loss) {
+Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us) {
   for (auto& [shard_id, reinserted] : plan.reinserted_parts) {
     std::map<PartId, PartInfo>& parts = reinserted.parts;
     std::erase_if(parts, [&](const auto& part) { return part.second.IsExpired(cutoff_us); });
@@ -295,14 +291,11 @@ Task<Status> ReplicaSurvey::CheckReinsertedParts(ManifestPlan plan, int64_t cuto
       for (const proto::PartId& id : copies->file_ids()) parts.erase(FromProto(id));
       for (const proto::PartId& id : copies->other_ids()) parts.erase(FromProto(id));
     }
-    std::set<PartId> damaged_ids;
+    // The census has not read the copies of release 1, so it could not accept their loss.
+    if (allows_data_loss_ && !release_1_nodes.empty()) continue;
     for (const proto::Process& node : release_1_nodes) {
-      if (parts.empty() || allows_data_loss) break;
-      CO_RETURN_IF_ERROR(co_await InspectQuarantine(node, parts, damaged_ids));
-    }
-    // After a power loss, the journal of release 1 may list parts that it has merged and deleted.
-    if (!release_1_nodes.empty()) {
-      std::erase_if(parts, [&](const auto& part) { return !damaged_ids.contains(part.first); });
+      if (parts.empty()) break;
+      CO_RETURN_IF_ERROR(co_await InspectQuarantine(node, parts));
     }
     if (parts.empty()) continue;
     co_return MakeError(StatusCode::kDataLoss,

@@ -29,16 +29,15 @@ struct ManifestPlan {
 class ReplicaSurvey {
  public:
   // timeout limits the retries of each request.
-  ReplicaSurvey(Clock& clock, RpcClient& rpc, Duration timeout)
-      : clock_(clock), rpc_(rpc), timeout_(timeout) {}
+  ReplicaSurvey(Clock& clock, RpcClient& rpc, Duration timeout, bool allows_data_loss = false)
+      : clock_(clock), rpc_(rpc), timeout_(timeout), allows_data_loss_(allows_data_loss) {}
 
   // topology is that of the new epoch. Its restoring replicas and the witnesses of survey must all
   // answer. last_inserts are those of the coordinators' InspectLogResponses.
   Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology, const ClusterSurvey& survey,
                                              const std::vector<ManifestEntry>& last_inserts);
   // After the restores, fails with kDataLoss if a part was damaged or removed before its turn.
-  // The census has not read the copies of release 1, whose damage allows_data_loss accepts.
-  Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us, bool allows_data_loss);
+  Task<Status> CheckReinsertedParts(ManifestPlan plan, int64_t cutoff_us);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts
   // without one. Fails if a node that may have one does not answer. A later PlanManifests
   // trusts no file of those parts unread.
@@ -64,9 +63,8 @@ class ReplicaSurvey {
   Task<StatusOr<std::vector<PartInfo>>> VerifyReplica(ShardId shard_id, const proto::Process& node,
                                                       std::vector<PartInfo> parts);
   // For release 1, which can read a part outside its manifest only from its quarantine. Erases the
-  // intact ones from parts, and adds those with a damaged entry to damaged_ids.
-  Task<Status> InspectQuarantine(const proto::Process& node, std::map<PartId, PartInfo>& parts,
-                                 std::set<PartId>& damaged_ids);
+  // intact ones from parts.
+  Task<Status> InspectQuarantine(const proto::Process& node, std::map<PartId, PartInfo>& parts);
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
                                     Request request);
@@ -74,6 +72,7 @@ class ReplicaSurvey {
   Clock& clock_;
   RpcClient& rpc_;
   const Duration timeout_;
+  const bool allows_data_loss_;
   // Constant, so that concurrent calls for one replica share its verification.
   const uint64_t verification_job_id_ = clock_.GetWallTimeUs() | 1;
   std::set<PartId> damaged_ids_;

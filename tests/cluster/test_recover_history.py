@@ -248,11 +248,12 @@ def test_recover_verifies_an_unmerged_part_of_a_release_1_node(new_cluster, has_
     erase_etcd(cluster)
     cluster.start_processes(NODE_NAMES[0])
     cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    result = cluster.run_command("recover", expected_exit_code=0 if has_intact_copy else 1)
+    exit_code = 0 if has_intact_copy else 1
+    result = cluster.run_command("recover", "--timeout", 20, expected_exit_code=exit_code)
     if has_intact_copy:
         assert_stored_once(cluster.get_api().export_events(), events)
     else:
-        assert "may lack events" in result.stderr or part["id"] in result.stderr
+        assert part["id"] in result.stderr
 
 
 def test_recover_notices_that_both_holders_are_old_copies(cluster, tmp_path):

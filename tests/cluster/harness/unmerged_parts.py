@@ -1,0 +1,30 @@
+"""Leaves a part of a single-shard cluster only in the segments of its stopped nodes."""
+
+from harness.events import make_batch
+from harness.single_shard import NODE_NAMES
+from harness.waiting import wait_until
+
+FIRST_RECORD_OFFSET = 4096
+
+
+def save_unmerged_part(cluster):
+    """Return all saved events. The nodes are stopped, and the last batch starts a segment."""
+    events = []
+
+    def try_save_part():
+        part_paths = set(cluster.directory.glob("*/data/parts/*"))
+        batch = make_batch(100)
+        cluster.get_api().save_events(batch)
+        events.extend(batch)
+        for name in NODE_NAMES:
+            assert cluster.get_api(name).count_events() == len(events)
+        cluster.run_command("local", "stop", *NODE_NAMES)
+        if set(cluster.directory.glob("*/data/parts/*")) == part_paths:
+            return True
+        # A node merges a small insert after a second, and has no setting for that delay.
+        cluster.start_processes(*NODE_NAMES)
+        cluster.wait_until_healthy()
+        return False
+
+    wait_until(try_save_part, "a stop before the merge")
+    return events
