@@ -26,9 +26,13 @@ Status CheckRecoveryRecord(const proto::LogRecord& record, size_t byte_count, Lo
 }
 
 void AddLastInserts(const ClusterState& state, proto::InspectLogResponse& response) {
+  // A recovery does not look for an expired part, which would hide the loss of an earlier insert.
+  const auto is_unexpired = [&](const ManifestEntry& entry) {
+    return !entry.part.IsExpired(state.GetTopology()->GetCutoff());
+  };
   for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
-    const auto entries =
-        std::views::values(state.FindShard(shard.id())->GetManifest().GetEntries());
+    auto entries = state.FindShard(shard.id())->GetManifest().GetEntries() | std::views::values |
+                   std::views::filter(is_unexpired);
     // A restoring shard has acknowledged no write in its epoch.
     if (entries.empty() || !shard.restoring_replica_ids().empty()) continue;
     const auto get_last_version = [](const ManifestEntry& entry) {

@@ -98,6 +98,20 @@ TEST_F(RetentionDriverTest, ShardsFollowTheTopologyAfterTheDelayAlsoAcrossATakeo
   EXPECT_EQ(log_state_.FindShard(1)->GetTotals().row_count, 0);
 }
 
+TEST_F(RetentionDriverTest, ExpiredInsertDoesNotHideAnEarlierOneFromARecovery) {
+  InsertPart(2h, 1h);
+  const LogIndex expected_version = shards_[0].manifest.GetVersion();
+  InsertPart(50h, 49h);
+  SetDuration(48h);
+  proto::InspectLogRequest request;
+  request.set_should_freeze(true);
+  request.set_max_cluster_version(kMaxClusterVersion);
+  const auto log = CallHost(GetAppender(), kInspectLogMethod, request).value();
+  ASSERT_EQ(log_state_.FindLowestCutoff(), kNoCutoff);
+  ASSERT_EQ(log.last_inserts_size(), 1);
+  EXPECT_EQ(FromProto(log.last_inserts(0)).insert_versions.last, expected_version);
+}
+
 TEST_F(RetentionDriverTest, CutoffFollowsTheClockUntilTheDurationIsLongerOrOff) {
   SetDuration(1min);
   world_.RunFor(60s);
