@@ -11,6 +11,12 @@ constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxDescribedErrorCount = 4;
 
+bool RunsOlderRelease(const proto::SurveyNodeResponse& node) {
+  return std::ranges::any_of(node.topology().processes(), [&](const proto::Process& process) {
+    return process.id() == node.node_id() && process.max_cluster_version() < kMaxClusterVersion;
+  });
+}
+
 class NodeSurvey {
  public:
   NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options, CurrentRanges& current_ranges)
@@ -93,9 +99,16 @@ class NodeSurvey {
     for (const bool should_fence : {false, true}) {
       proto::SurveyNodeRequest request;
       request.set_should_fence(should_fence);
-      CO_ASSIGN_OR_RETURN(const proto::SurveyNodeResponse node,
+      CO_ASSIGN_OR_RETURN(proto::SurveyNodeResponse node,
                           co_await rpc_.Call(kSurveyNodeMethod, {address}, request, kCallTimeout));
-      if (node.is_disk_full()) {
+      // An older release reports its disk only while it is registered, so before the fence.
+      if (!should_fence && RunsOlderRelease(node)) {
+        const auto status = co_await rpc_.Call(kNodeStatusMethod, {address}, {}, kCallTimeout);
+        if (status.ok() && status->disk().is_full()) full_older_names_.insert(node.node_name());
+      }
+      if (full_older_names_.contains(node.node_name())) {
+        node.set_is_disk_full(true);
+      } else if (node.is_disk_full()) {
         const auto evidence = co_await rpc_.Call(kLogEvidenceMethod, {address}, {}, kCallTimeout);
         if (evidence.ok() && evidence->undecided_part_ids().empty()) {
           witness_names_.insert(node.node_name());
@@ -136,6 +149,7 @@ class NodeSurvey {
   ClusterSurvey survey_;
   std::map<std::string, Status> errors_;  // The last result for each address.
   std::set<std::string> witness_names_;   // Of the full nodes whose journals list all their parts.
+  std::set<std::string> full_older_names_;
   Status seed_error_;
   TaskScope tasks_;
 };

@@ -26,6 +26,7 @@ from harness.power_loss import find_skip_reason, mount_file_system
 from harness.retention import DAY, make_aged_events, save_merged_events
 from harness.scenarios import wait_for_empty_directories
 from harness.units import MIB
+from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
 
 SKIP_REASON = find_skip_reason()
@@ -37,15 +38,20 @@ RESERVE_BYTES = 16 * MIB
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    """One shard. Each node's data directory is a file system of DISK_BYTES."""
+def unstarted_cluster(tmp_path):
+    """Each node's data directory is a file system of DISK_BYTES."""
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
         for name in NODE_NAMES:
             stack.enter_context(mount_file_system(cluster.directory / name / "data", DISK_BYTES))
         stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
-        cluster.bring_up("--shards", 1)
         yield cluster
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    unstarted_cluster.bring_up("--shards", 1)
+    return unstarted_cluster
 
 
 def get_filler_path(cluster, name):
@@ -287,6 +293,23 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
         cluster.start_processes(*NODE_NAMES)
     progress = cluster.run_command("recover").stderr
     assert not should_restart_nodes or "shard 1 on node-2" not in progress
+    assert_stored_once(cluster.get_api().export_events(), events)
+    free_disk(cluster, "node-2")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_recover_does_without_a_full_node_of_an_older_release(unstarted_cluster, release):
+    cluster = unstarted_cluster
+    start_release_cluster(cluster, release, "--shards", 1)
+    events = make_batch(200)
+    cluster.get_api().save_events(events[:100])
+    cluster.wait_until_healthy()
+    fill_disk(cluster, "node-2")
+    wait_for_full_nodes(cluster, ["node-2"])
+    save_merged_events(cluster, events[100:])
+    erase_etcd(cluster)
+    assert "shard 1 on node-2" not in cluster.run_command("recover", "--allow-absent").stderr
     assert_stored_once(cluster.get_api().export_events(), events)
     free_disk(cluster, "node-2")
     cluster.wait_until_healthy()
