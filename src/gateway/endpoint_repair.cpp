@@ -69,7 +69,10 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   request.set_allows_foreign(allows_foreign == 1);
   CO_ASSIGN_OR_RETURN(const auto progress, co_await CallNamedNode(call, kSalvageMethod, request));
   Json document = RenderSalvageProgress(request, progress);
-  if (should_insert) document["token"] = FormatToken(call.cluster_id, progress.token_index());
+  if (should_insert) {
+    document["token"] =
+        FormatToken(call.cluster_id, progress.token_index(), progress.token_history_id());
+  }
   co_return MakeJsonResponse(document);
 }
 

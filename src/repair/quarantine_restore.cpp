@@ -104,7 +104,10 @@ Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const Resto
     const WriteResult result = co_await write_rows(rows);
     counts.inserted_count += result.inserted_count;
     counts.duplicate_count += result.duplicate_count;
-    counts.token_index = std::max(counts.token_index, result.token_index);
+    if (result.token_index > counts.token_index) {
+      counts.token_index = result.token_index;
+      counts.token_history_id = result.token_history_id;
+    }
     if (!IsRetryable(result.error) || clock.GetTime() >= deadline) co_return result.error;
     rows.KeepRows([&](size_t index, RowView) {
       return std::ranges::binary_search(result.unsaved_indexes, index);

@@ -20,6 +20,7 @@ struct RestoreCounts {
   uint64_t unreadable_count = 0;
   std::optional<PartDescription> description;  // Empty for a damaged footer, and for a segment.
   LogIndex token_index = 0;
+  uint64_t token_history_id = 0;
   uint64_t expired_count = 0;
   Status io_error;                        // Unless it is OK, another attempt may read more rows.
   bool is_unreadable_count_exact = true;  // Without a footer, it is a lower bound.

@@ -41,6 +41,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_expired_count(counts.expired_count);
   progress.set_is_unreadable_count_exact(counts.is_unreadable_count_exact);
   progress.set_token_index(counts.token_index);
+  progress.set_token_history_id(counts.token_history_id);
   if (!counts.description) return;
   const PartInfo& info = counts.description->info;
   progress.set_cluster_id(counts.description->cluster_id);

@@ -21,6 +21,17 @@ uint64_t LogHistory::FindHistoryId(LogIndex index, const proto::LogPosition& kno
   return is_known ? std::prev(next_run)->history_id() : 0;
 }
 
+std::optional<proto::LogPosition> LogHistory::FindTokenPosition(
+    LogIndex index, const proto::LogPosition& known_position) const {
+  proto::LogPosition position;
+  position.set_index(index);
+  position.set_history_id(FindHistoryId(index, known_position));
+  if (position.history_id() != 0) return position;
+  // A commit reply or a peer brings the position of a new run before a sync brings the list.
+  if (known_position.index() > index) return known_position;
+  return std::nullopt;
+}
+
 LogHistory::TokenState LogHistory::ClassifyToken(const proto::LogPosition& token,
                                                  const proto::LogPosition& known_position) const {
   const uint64_t token_id = token.history_id();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/ids.h"
@@ -23,6 +24,9 @@ class LogHistory {
   // Returns the history id of the record at index, or 0 if it is unknown. known_position is a
   // record of the same log, which may be later than the list.
   uint64_t FindHistoryId(LogIndex index, const proto::LogPosition& known_position) const;
+  // Returns a record at or after index whose history id is known, if there is one.
+  std::optional<proto::LogPosition> FindTokenPosition(
+      LogIndex index, const proto::LogPosition& known_position) const;
 
   enum class TokenState : uint8_t {
     // The token is in this log, is from its last known run, or is too old to be checked.

@@ -345,3 +345,24 @@ def test_any_gateway_reports_a_job_that_another_started(cluster):
     wait_until(lambda: list_entries(cluster, "--node", "node-0"), "a quarantine entry")
     [part] = run_verify(cluster, "--job", job_id)["node-0"]["damaged_parts"]
     assert part["id"] == part_id
+
+
+def test_token_of_a_restore_has_a_history_id(cluster):
+    _, part_id, paths = save_part(cluster)
+    flip_bit(paths[0], paths[0].stat().st_size // 2)
+    run_verify(cluster)
+    [entry] = [entry for entry in list_entries(cluster) if entry["part"] == part_id]
+    api, request = cluster.get_api(), {"node": "node-0", "id": entry["id"]}
+
+    def get_token():
+        progress = api.send_request(
+            "POST",
+            "/v1/quarantine/restore",
+            json.dumps(request),
+            {"Content-Type": "application/json"},
+        ).parse_json()
+        request["job"] = progress["job"]
+        return progress["finished"] and progress["token"]
+
+    token = wait_until(get_token, "the end of the restore")
+    assert len(token) == len(api.save_events(make_batch(1))["token"]) == 48

@@ -12,6 +12,20 @@ proto::LogPosition MakePosition(LogIndex index, uint64_t history_id) {
   return position;
 }
 
+TEST(LogHistoryTest, TokenHasAHistoryIdBeforeTheListHasTheLastRun) {
+  google::protobuf::RepeatedPtrField<proto::LogPosition> runs;
+  *runs.Add() = MakePosition(10, 0xa);
+  LogHistory history;
+  history.UpdateRuns(runs);
+  const auto find_token = [&](const proto::LogPosition& known_position) {
+    const auto token = history.FindTokenPosition(25, known_position).value_or(MakePosition(0, 0));
+    return std::pair<int, int>(token.index(), token.history_id());
+  };
+  EXPECT_EQ(find_token(MakePosition(30, 0xa)), std::pair(25, 0xa));
+  EXPECT_EQ(find_token(MakePosition(30, 0xb)), std::pair(30, 0xb));
+  EXPECT_FALSE(history.FindTokenPosition(25, MakePosition(20, 0xa)));
+}
+
 TEST(LogHistoryTest, FindsOnlyTheHistoryIdsThatAreCertain) {
   google::protobuf::RepeatedPtrField<proto::LogPosition> runs;
   *runs.Add() = MakePosition(10, 0xa);
