@@ -20,8 +20,8 @@ so that their proof covers it.
 they commit, on which the launchers of older releases halt.
 
 **Operations.** The proof did not cover one that no node had heard of. The coordinator now sends the position of
-each submission and cancellation to the nodes, and waits up to 200 ms for one of them. They keep it in memory
-(`ANodeHasHeardOfAnOperationBeforeItsSubmissionReturns`).
+each submission and cancellation to the nodes, and
+[waits until one has stored it](bug-change-acknowledged-without-witness.md).
 
 **Tests.** `test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner`,
 `test_member_whose_state_lags_at_the_same_log_index_rejoins`. [A later fix](bug-needless-etcd-rejoin.md) narrows the rule.

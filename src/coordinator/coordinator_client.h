@@ -33,6 +33,9 @@ class CoordinatorClient {
       preferred_address_ = result->header().rpc_address();
       rpc_.SetCriticalAddress(preferred_address_);
     }
+    if (result.ok() && !result->header().witness_error().empty()) {
+      co_return absl::UnavailableError(result->header().witness_error());
+    }
     co_return result;
   }
 

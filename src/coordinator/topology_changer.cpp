@@ -14,6 +14,8 @@ constexpr Duration kFollowerPauseTimeout = 50ms;
 constexpr Duration kWriterPauseTimeout = 1s;
 // By then the node's periodic sync has fetched the topology.
 constexpr Duration kAnnouncementTimeout = 200ms;
+// Above the time for which a node waits for its disk, and within that of a forwarded request.
+constexpr Duration kWitnessTimeout = 2500ms;
 
 // The shards that change alters or replaces, as far as they exist.
 std::vector<const proto::Shard*> ListShards(const Topology& topology,
@@ -52,26 +54,19 @@ std::optional<Task<>> CallNode(RpcClient& rpc, const Topology& topology, NodeId 
   return DiscardReply(rpc.Call(method, {node->rpc_address(), node_id}, request, timeout));
 }
 
-// Whether command submits or cancels an operation.
-bool IsOperatorRequest(const ClusterState& state, const proto::TopologyCommand& command) {
-  if (!command.has_operation()) return false;
-  const auto known = state.GetOperations().find(command.operation().id());
-  return known == state.GetOperations().end() ||
-         (known->second.state() == proto::OPERATION_STATE_RUNNING &&
-          command.operation().state() == proto::OPERATION_STATE_CANCELLING);
-}
-
 struct WitnessCalls {
   size_t pending_count = 0;
-  bool has_succeeded = false;
+  bool is_stored = false;
+  Status storage_error;
   Signal changed;
 };
 
 Task<> CountReply(Task<StatusOr<proto::ReportEndedRunResponse>> call,
                   std::shared_ptr<WitnessCalls> calls) {
   ++calls->pending_count;
-  const bool is_ok = (co_await std::move(call)).ok();
-  calls->has_succeeded |= is_ok;
+  const auto response = co_await std::move(call);
+  calls->is_stored |= response.ok() && response->is_stored();
+  if (absl::IsResourceExhausted(response.status())) calls->storage_error = response.status();
   --calls->pending_count;
   calls->changed.NotifyAll();
 }
@@ -96,17 +91,17 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
     CO_RETURN_IF_ERROR(CheckIsAppender());
   }
 
-  const bool needs_witness = IsOperatorRequest(state_, command);
   Decision<uint64_t> decision;
   const auto add_command = [&](RecordBuilder& builder) {
     decision = builder.AddTopologyCommand(command);
     return decision.has_value();
   };
   const Status status = co_await appender_.SubmitCommand(Urgency::kPriority, add_command);
+  // After a timeout, the next guarded write may still find the record.
+  last_command_index_ = state_.GetIndex() + (status.ok() ? 0 : 1);
   if (status.code() == StatusCode::kAborted) co_return absl::UnavailableError(status.message());
   CO_RETURN_IF_ERROR(status);
   if (decision->ok()) AnnounceTopology(node_ids);
-  if (decision->ok() && needs_witness) co_await AnnouncePosition();
   if (!decision->ok() && should_pause) co_await PauseCommits(change, /*should_resume=*/true);
   co_return *decision;
 }
@@ -149,18 +144,29 @@ Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change, bool shou
 // Only the nodes can tell two etcd members that their logs lack the record, and an operation may
 // change nothing that a node follows. A node adds the evidence of an ended run to its own. It never
 // reports a run to itself, so its own id is free for this.
-Task<> TopologyChanger::AnnouncePosition() {
+Task<Status> TopologyChanger::AnnouncePosition() {
   const auto calls = std::make_shared<WitnessCalls>();
   proto::LogEvidence evidence;
-  *evidence.add_positions() = state_.GetPosition();
+  const LogIndex version = state_.GetTopology()->GetVersion();
+  evidence.mutable_topology()->set_version(version);
+  // Not the log's head, or a slow disk would start again with each retry. The first record of the
+  // last run follows the commands of earlier appenders.
+  const LogIndex index =
+      std::max({last_command_index_, version, state_.ListLastRuns(1).front().index()});
+  *evidence.add_positions() = state_.GetPositionAt(std::min(index, state_.GetIndex()));
   for (const proto::Process& node : state_.GetTopology()->GetMessage().processes()) {
     if (node.role() != proto::ROLE_NODE || node.rpc_address().empty()) continue;
     evidence.set_node_id(node.id());
     tasks_.Spawn(CountReply(rpc_.Call(kReportEndedRunMethod, {node.rpc_address(), node.id()},
-                                      evidence, kAnnouncementTimeout),
+                                      evidence, kWitnessTimeout),
                             calls));
   }
-  while (calls->pending_count > 0 && !calls->has_succeeded) co_await calls->changed.Wait();
+  while (calls->pending_count > 0 && !calls->is_stored) co_await calls->changed.Wait();
+  if (calls->is_stored || calls->storage_error.ok()) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable,
+                      "the change is in effect, but a loss of etcd's data could undo it unnoticed, "
+                      "because no node has stored it; repeat the request: {}",
+                      calls->storage_error);
 }
 
 void TopologyChanger::AnnounceTopology(const std::vector<NodeId>& node_ids) {

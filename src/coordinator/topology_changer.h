@@ -9,7 +9,7 @@ namespace waybill {
 
 // Appends topology commands, and tells the affected nodes. Before a cutover (a split or a shard
 // merge) it has the replicas pause their commits, because an insert part in flight could not commit
-// and would end in quarantine. Safety does not depend on any of these calls.
+// and would end in quarantine. Safety depends only on the calls of AnnouncePosition.
 class TopologyChanger {
  public:
   TopologyChanger(const ClusterState& state, Appender& appender, RpcClient& rpc)
@@ -21,17 +21,19 @@ class TopologyChanger {
   Task<StatusOr<uint64_t>> SubmitCommand(proto::TopologyCommand command);
   // The same for RecordBuilder::AddUsedOffsets.
   Task<Status> AddUsedOffsets(const proto::UsedOffsetsChange& change);
+  // Returns once a node has stored the topology and the position of the last command, or every call
+  // has ended. Fails if a node has tried in vain, and none has succeeded.
+  Task<Status> AnnouncePosition();
 
  private:
   Status CheckIsAppender() const;
   Task<> PauseCommits(const proto::ShardChange& change, bool should_resume);
   void AnnounceTopology(const std::vector<NodeId>& node_ids);
-  // Returns once a node has the position of the last record, or every call has failed.
-  Task<> AnnouncePosition();
 
   const ClusterState& state_;
   Appender& appender_;
   RpcClient& rpc_;
+  LogIndex last_command_index_ = 0;  // An upper bound.
   TaskScope tasks_;
 };
 

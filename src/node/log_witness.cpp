@@ -9,6 +9,9 @@ namespace waybill {
 namespace {
 
 constexpr Duration kReportTimeout = 250ms;
+// Below the timeout of the coordinator's call.
+constexpr Duration kStorageTimeout = 2s;
+constexpr Duration kRefreshInterval = 100ms;
 
 }  // namespace
 
@@ -46,10 +49,38 @@ Task<> LogWitness::ReportEndOfRun() {
 
 Task<StatusOr<proto::ReportEndedRunResponse>> LogWitness::HandleEndedRun(
     proto::LogEvidence evidence) {
-  if (context_ != nullptr && context_->topology->FindProcess(evidence.node_id()) != nullptr) {
-    ended_runs_[evidence.node_id()].Swap(&evidence);
+  proto::ReportEndedRunResponse response;
+  if (context_ == nullptr || context_->topology->FindProcess(evidence.node_id()) == nullptr) {
+    co_return response;
   }
-  co_return proto::ReportEndedRunResponse();
+  ended_runs_[evidence.node_id()] = evidence;
+  // Only a coordinator uses this node's id, and one of release 2 names no topology.
+  if (evidence.node_id() == context_->node_id && evidence.has_topology() &&
+      !evidence.positions().empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await StorePosition(evidence.positions(0), evidence.topology().version()));
+    response.set_is_stored(true);
+  }
+  co_return response;
+}
+
+// The topology goes with the position, because a recovery takes the change from it.
+Task<Status> LogWitness::StorePosition(proto::LogPosition position, LogIndex topology_version) {
+  const TimePoint deadline = runtime_.clock.GetTime() + kStorageTimeout;
+  SharedTopology topology = watcher_.GetTopology();
+  for (; topology->GetVersion() < topology_version; topology = watcher_.GetTopology()) {
+    const TimePoint now = runtime_.clock.GetTime();
+    if (now >= deadline) co_return absl::ResourceExhaustedError("the topology has not arrived");
+    watcher_.RequestRefresh(*topology);
+    co_await watcher_.WaitForChange(*topology, std::min(deadline, now + kRefreshInterval));
+  }
+  // A later topology covers position, or is the evidence of a history that the log has lost.
+  if (topology->GetVersion() > topology_version) {
+    position = topology->GetMessage().position();
+    position.set_index(topology->GetVersion());
+  }
+  if (co_await keeper_.StorePosition(position, deadline)) co_return OkStatus();
+  co_return absl::ResourceExhaustedError("the write of TOPOLOGY has not finished");
 }
 
 Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest() {

@@ -4,16 +4,22 @@
 #include <string>
 #include <vector>
 
+#include "gateway/topology_watcher.h"
 #include "recovery/topology_keeper.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
 
-// Tells an etcd launcher what this node has seen of the coordinators' log. Changes no file.
+// Tells an etcd launcher what this node has seen of the coordinators' log, and stores the position
+// of each change by an operator.
 class LogWitness {
  public:
-  LogWitness(Runtime& runtime, const TopologyKeeper& keeper, std::string data_directory)
-      : runtime_(runtime), keeper_(keeper), data_directory_(std::move(data_directory)) {}
+  LogWitness(Runtime& runtime, TopologyKeeper& keeper, TopologyWatcher& watcher,
+             std::string data_directory)
+      : runtime_(runtime),
+        keeper_(keeper),
+        watcher_(watcher),
+        data_directory_(std::move(data_directory)) {}
 
   void AddMethods(RpcServer& server);
 
@@ -28,10 +34,12 @@ class LogWitness {
  private:
   Task<StatusOr<proto::LogEvidence>> HandleRequest();
   Task<StatusOr<proto::ReportEndedRunResponse>> HandleEndedRun(proto::LogEvidence evidence);
+  Task<Status> StorePosition(proto::LogPosition position, LogIndex topology_version);
   proto::LogEvidence CollectLiveEvidence() const;
 
   Runtime& runtime_;
-  const TopologyKeeper& keeper_;
+  TopologyKeeper& keeper_;
+  TopologyWatcher& watcher_;
   const std::string data_directory_;
   const std::vector<RecoveredJournal>* journals_ = nullptr;
   NodeContext* context_ = nullptr;

@@ -115,7 +115,7 @@ class Node::Implementation {
             {[this] { return replicas_.GetCoordinatorError(); },
              [this](const Status& error) { ReportFatalError(error); },
              [this] { return context_ ? context_->shard_states : std::vector<ShardState*>(); }}),
-        witness_(runtime, keeper_, options_.data_directory),
+        witness_(runtime, keeper_, topology_watcher_, options_.data_directory),
         server_(runtime) {}
 
   Status Start() {

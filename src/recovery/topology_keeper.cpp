@@ -132,6 +132,23 @@ Task<> TopologyKeeper::WaitUntilStored() {
   while (stored_revision_ < revision) co_await changed_.Wait();
 }
 
+Task<bool> TopologyKeeper::StorePosition(proto::LogPosition position, TimePoint deadline) {
+  proto::Topology& topology = *latest_.mutable_topology();
+  if (position.index() > std::max(topology.version(), topology.position().index())) {
+    if (kLogConfirmationFeature.IsEnabledIn(topology.cluster_version()) &&
+        position.history_id() != 0) {
+      *topology.mutable_position() = std::move(position);
+    } else {
+      topology.set_version(position.index());
+    }
+    RecordChange(/*is_local=*/true);
+  }
+  const uint64_t revision = awaited_revision_ = latest_revision_;
+  changed_.NotifyAll();
+  co_return co_await changed_.WaitUntil(runtime_.clock, deadline,
+                                        [&] { return stored_revision_ >= revision; });
+}
+
 Task<> TopologyKeeper::MarkWhenIntact(ShardState& shard) {
   shard.SetSeededReportBlocked(true);
   while (!HashRangeSet(latest_.intact_ranges()).Contains(shard.GetHashRange())) {

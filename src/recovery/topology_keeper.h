@@ -31,6 +31,9 @@ class TopologyKeeper {
   void SetRelayedRevocations(const proto::RevokedKeysResponse& revocations);
   // Returns once the file reflects the earlier calls. A replica's files may be deleted only then.
   Task<> WaitUntilStored();
+  // Raises the stored position to that of a record at which the last topology was current. Returns
+  // whether the file reflects this and the earlier calls by deadline.
+  Task<bool> StorePosition(proto::LogPosition position, TimePoint deadline);
   // Marks the replica's hashes as intact once it holds every event that was acknowledged before its
   // registration, or once it is seeded. It reports that it is seeded only after that is durable.
   Task<> MarkWhenIntact(ShardState& shard);

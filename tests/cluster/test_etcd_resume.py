@@ -4,8 +4,10 @@ import json
 
 import pytest
 
+from harness.etcd import EtcdMembers
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
+from harness.upgrades import replace_binary, start_release_cluster
 from harness.waiting import wait_until
 
 PROOF_MESSAGE = "the log lacks nothing acknowledged"
@@ -134,3 +136,26 @@ def test_positions_alone_are_no_proof(cluster, members):
     assert members.is_launcher("etcd-1") and members.is_launcher("etcd-2")
     cluster.bring_up()
     assert_cluster_stores(cluster, events)
+
+
+@pytest.mark.parametrize("cluster_version", [1, 3])
+def test_two_members_do_not_resume_without_an_acknowledged_operation(new_cluster, cluster_version):
+    cluster = new_cluster
+    if cluster_version == 1:
+        start_release_cluster(cluster, 1, "--shards", 1)
+        replace_binary(cluster)
+    else:
+        cluster.bring_up("--shards", 1)
+    members = EtcdMembers(cluster)
+    old_directory = members.save_directory("etcd-1")
+    cluster.kill_processes("etcd-2")
+    cluster.run_command("rebalance", "--wait")
+    cluster.kill_processes(*cluster.get_pids())
+    members.replace_directory("etcd-1", old_directory)
+    cluster.start_processes(*cluster.list_processes().keys() - {"etcd-0"})
+
+    def is_refused():
+        assert not cluster.get_api().is_ready()
+        return "has seen records" in members.read_last_run_log("etcd-1")
+
+    wait_until(is_refused, "the failure of the proof")

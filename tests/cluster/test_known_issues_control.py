@@ -131,24 +131,6 @@ def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_
     assert cluster.run_command("recover", expected_exit_code=None).returncode == 1
 
 
-@mark_known_issue("the nodes keep the position of an operation only in memory")
-def test_two_members_do_not_resume_without_an_acknowledged_operation(cluster, members):
-    old_directory = members.save_directory("etcd-1")
-    cluster.kill_processes("etcd-2")
-    operation_id = cluster.run_json_command("rebalance", "--wait")["id"]
-    cluster.kill_processes(*cluster.get_pids())
-    members.replace_directory("etcd-1", old_directory)
-    cluster.start_processes(*cluster.list_processes().keys() - {"etcd-0"})
-
-    def get_outcome():
-        if "has seen records" in members.read_last_run_log("etcd-1"):
-            return "no proof"
-        return cluster.get_api().is_ready() and "resumed"
-
-    if wait_until(get_outcome, "a proof or its failure") == "resumed":
-        cluster.run_command("operations", "wait", operation_id)
-
-
 @mark_known_issue("the settings have no revision before cluster version 3")
 def test_recover_keeps_a_setting_after_a_node_has_stored_the_restored_one(new_cluster):
     assert recover_setting_in_cluster_version_2(new_cluster, copied_value=5) == 7

@@ -15,6 +15,20 @@ constexpr Duration kSubmissionQueueTimeout = 500ms;
 constexpr Duration kSettingsPropagationTimeout = 500ms;  // Over two heartbeats.
 constexpr Duration kPropagationPollInterval = 20ms;
 
+bool NeedsWitness(const proto::SubmitOperationRequest& request) { return !request.is_dry_run(); }
+bool NeedsWitness(const proto::CancelOperationRequest&) { return true; }
+bool NeedsWitness(const proto::FinalizeUpgradeRequest& request) {
+  return request.cluster_version() != 0;
+}
+bool NeedsWitness(const proto::UpdateKeysRequest& request) { return request.has_change(); }
+bool NeedsWitness(const proto::UpdateSettingsRequest& request) {
+  return request.changes().ByteSizeLong() > 0;
+}
+// The commit of the events that use the offsets follows.
+bool NeedsWitness(const proto::AddUsedOffsetsRequest&) { return false; }
+// The RetentionDriver waits for a majority of the nodes.
+bool NeedsWitness(const proto::UpdateRetentionRequest&) { return false; }
+
 }  // namespace
 
 OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
@@ -45,6 +59,11 @@ Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Respons
 
   for (int attempt = 1;; ++attempt) {
     StatusOr<Response> response = co_await (this->*serve)(request);
+    // Also after a repeated request, whose first reply may have been this error.
+    if (response.ok() && NeedsWitness(request)) {
+      const Status status = co_await topology_changer_.AnnouncePosition();
+      response->mutable_header()->mutable_witness_error()->assign(GetMessage(status));
+    }
     if (response.ok()) request_handler_.FillHeader(response->mutable_header());
     if (!absl::IsFailedPrecondition(response.status())) co_return response;
     if (attempt == kMaxAttemptCount) {
@@ -121,7 +140,7 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
     *command.mutable_settings() = request.changes();
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());
     LogInfo("changed the settings", {{"changes", request.changes().ShortDebugString()}});
-    // Only the nodes can tell two etcd members that their logs lack the change.
+    // The nodes apply the transfer rates.
     co_await WaitForPropagation(state_.GetTopology()->GetVersion(), kSettingsPropagationTimeout);
   }
   proto::UpdateSettingsResponse response;

@@ -64,8 +64,12 @@ struct FakeNode {
     co_return proto::AnnounceTopologyResponse();
   }
   Task<StatusOr<proto::ReportEndedRunResponse>> HandleEvidence(LogIndex index) {
+    co_await SleepFor(process.GetRuntime().clock, storage_delay);
+    CO_RETURN_IF_ERROR(storage_error);
     witnessed_index = index;
-    co_return proto::ReportEndedRunResponse();
+    proto::ReportEndedRunResponse response;
+    response.set_is_stored(is_upgraded);
+    co_return response;
   }
 
   SimulatedProcess& process;
@@ -73,6 +77,9 @@ struct FakeNode {
   Duration pause_delay = 20ms;
   std::vector<ShardId> paused_shard_ids;  // Those that were paused before their cutover.
   std::vector<LogIndex> announced_versions;
+  Duration storage_delay = 1ms;
+  Status storage_error;
+  bool is_upgraded = true;
   LogIndex witnessed_index = 0;
   RpcServer server;
 };
@@ -123,11 +130,26 @@ TEST_F(TopologyChangerTest, CutoverFollowsThePausesAndPrecedesTheAnnouncements) 
   EXPECT_THAT(nodes_[3].announced_versions, IsEmpty());
 }
 
-TEST_F(TopologyChangerTest, ANodeHasHeardOfAnOperationBeforeItsSubmissionReturns) {
+TEST_F(TopologyChangerTest, OneRunningNodeWitnessesAnOperation) {
   for (const int index : {0, 1, 2}) nodes_[index].process.Pause();
   ASSERT_EQ(world_.RunTask(host_.changer.SubmitCommand(MakeOperationCommand(7))).status(),
             OkStatus());
+  EXPECT_EQ(world_.RunTask(host_.changer.AnnouncePosition()), OkStatus());
   EXPECT_EQ(nodes_[3].witnessed_index, host_.follower.GetState().GetIndex());
+}
+
+TEST_F(TopologyChangerTest, ReplyOfAnOlderNodeDoesNotEndTheWaitForAWitness) {
+  for (const int index : {0, 1, 2}) nodes_[index].is_upgraded = false;
+  nodes_[3].storage_delay = 1s;
+  EXPECT_EQ(world_.RunTask(host_.changer.AnnouncePosition()), OkStatus());
+  EXPECT_EQ(nodes_[3].witnessed_index, GetTopology().GetVersion());
+}
+
+TEST_F(TopologyChangerTest, AnnouncementFailsOnlyIfNoDiskStoresIt) {
+  for (FakeNode& node : nodes_) node.storage_error = absl::ResourceExhaustedError("hung disk");
+  EXPECT_EQ(world_.RunTask(host_.changer.AnnouncePosition()).code(), StatusCode::kUnavailable);
+  nodes_[3].storage_error = OkStatus();
+  EXPECT_EQ(world_.RunTask(host_.changer.AnnouncePosition()), OkStatus());
 }
 
 TEST_F(TopologyChangerTest, SlowAndCrashedNodesDoNotPreventACutover) {

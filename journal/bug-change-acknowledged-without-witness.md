@@ -1,0 +1,19 @@
+# An operator's change was acknowledged before a node had stored it
+
+A review of the manual found it. After a crash of all nodes, an old copy of etcd dropped an acknowledged
+operation, and nothing froze the log.
+
+**Cause.** An operation waited only until one node had its position in memory. A setting, a key change and a finalize
+waited for the nodes to receive the topology, which they store in the background.
+
+**Fix.** Before each such reply, the coordinator has every node store the topology and the position of the last command
+in `TOPOLOGY`, and waits for the first. Registrations and the proof of two members already read that position. Cluster
+version 1 has none, so the stored version rises instead, which only the proof checks.
+
+**Cost.** Each change writes `TOPOLOGY` on every node. It gets a 503, although it is in effect, if no upgraded node
+finishes that within 2 s. Two new fields in replies.
+
+**Limit.** The reply does not wait if the coordinator can call no upgraded node, because a lost admin key must be
+replaceable while the nodes are down.
+
+**Tests.** `test_two_members_do_not_resume_without_an_acknowledged_operation`, `AnnouncementFailsOnlyIfNoDiskStoresIt`.
