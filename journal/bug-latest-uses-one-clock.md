@@ -6,7 +6,7 @@
 - **Cause:** The default `to` came from the wall clock of the gateway.
 - **Fix:** A periodic sync reply carries the median of the nodes' clocks once most have reported. A node
   uses it instead of its own time, and advances it with its monotonic clock.
-- **Cost:** Three fields in the reply. Under an older coordinator, a node has only its own clock.
+- **Cost:** Three fields in the reply.
 - **Test:** `test_latest_clock.py`.
 - **Second cause:** Another tester stopped one of three nodes. The median of two clocks was a range that
   held the wrong one. The coordinator's clock now decides between the two middle values. The reply to a
@@ -20,3 +20,14 @@
   only if the absent clocks could not move it by over a minute, and a provisional time needs more than half of the
   reports. A running node keeps its last median, and a new run refuses
   (`test_absent_nodes_do_not_let_a_minority_of_clocks_decide`).
+- **Fourth cause:** With wrong clocks on the coordinators and two of five nodes, and two nodes down, a new run with a
+  right clock adopted the provisional time. Those reports mirror the ones of a single wrong node, so a provisional time
+  now needs all reports to agree. The cost is a 503 in the mirrored case too
+  (`test_new_run_does_not_adopt_the_time_of_the_coordinators_and_a_minority`).
+- **Older appenders:** The upgraded nodes now ask each other for their clocks, and apply the same two rules. Older nodes
+  reveal theirs only through a dry run of `retention set`: its cutoff gives the lower of the appender's clock and the
+  running nodes' median. That time must agree too. It is not adopted, since a fast node beside a right appender gets the
+  same answer as a right node beside a slow one. So without a median of upgraded nodes, a wrong clock gives a 503. Each
+  upgraded node makes up to 33 calls a second, and a dry run a minute (`test_older_appender_clocks.py`).
+- **No fix:** If every clock that a node can compare has the same error, its inputs equal those of a right cluster at
+  another time (`test_latest_ignores_a_slow_clock_that_release_2_coordinators_share`).

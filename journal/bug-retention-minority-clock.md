@@ -12,5 +12,11 @@
 - **Older appenders:** They keep their rule. Before cluster version 3, an upgraded node refuses a `set` unless most
   nodes are up and the dry run is at most a minute ahead of its own time, and so also if its own clock is behind
   (`test_upgraded_node_refuses_the_cutoff_of_a_minority_of_clocks`).
-- **Open:** That node cannot check the regular advance, or a `set` if its own clock is among the fast ones: older
-  releases report their clocks only to the appender.
+- **Corrected heartbeats:** That check missed the regular advance, and a `set` through a fast node. Upgraded nodes now
+  [compare their clocks](bug-latest-uses-one-clock.md). If they are a majority, they report the time that a majority has
+  reached. Otherwise, while so many nodes are down that the running median proves no majority, they report the time that
+  holds the cutoff, and refuse a `set`. That pause is the cost (`test_older_appender_clocks.py`).
+- **No fix:** If the fast clocks of older nodes are most of the running ones, they are the median whatever the others
+  report, and older replicas delete the parts (`test_minority_of_release_2_clocks_expires_nothing`). Nor does an upgraded
+  process see a first `set` that an older node receives. Reporting a time of zero against that was rejected: with right
+  clocks and one node down, it would set a cutoff in 1969.

@@ -10,6 +10,8 @@ namespace {
 // Well below the five minutes that latest looks ahead.
 constexpr Duration kMaxClockDifference = 1min;
 
+}  // namespace
+
 bool IsRegisteredNode(const proto::Process& process) {
   return process.role() == proto::ROLE_NODE && !process.rpc_address().empty();
 }
@@ -27,13 +29,8 @@ std::vector<int64_t> ListReportedTimes(const NodeTracker& tracker, const Topolog
   return times;
 }
 
-}  // namespace
-
-std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
-                                             const Clock& clock) {
-  std::vector<int64_t> times = ListReportedTimes(tracker, topology, clock);
-  const size_t node_count =
-      std::ranges::count_if(topology.GetMessage().processes(), IsRegisteredNode);
+std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t node_count,
+                                             int64_t own_time_us) {
   const size_t majority_size = node_count / 2 + 1;
   if (times.size() < majority_size) return std::nullopt;
   std::ranges::sort(times);
@@ -42,18 +39,13 @@ std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const T
   const int64_t lower_us = times[times.size() - majority_size];
   const int64_t upper_us = times[majority_size - 1];
   if (upper_us - lower_us > kMaxClockDifference / 1us) return std::nullopt;
-  return std::clamp(clock.GetWallTimeUs(), times[(times.size() - 1) / 2], times[times.size() / 2]);
+  return std::clamp(own_time_us, times[(times.size() - 1) / 2], times[times.size() / 2]);
 }
 
-std::optional<int64_t> ComputeProvisionalWallTime(const NodeTracker& tracker,
-                                                  const Topology& topology, const Clock& clock) {
-  const std::vector<int64_t> times = ListReportedTimes(tracker, topology, clock);
-  const int64_t own_time_us = clock.GetWallTimeUs();
-  const size_t agreeing_count = std::ranges::count_if(times, [own_time_us](int64_t time_us) {
+bool AreClocksConsistent(const std::vector<int64_t>& times, int64_t own_time_us) {
+  return !times.empty() && std::ranges::all_of(times, [own_time_us](int64_t time_us) {
     return std::abs(time_us - own_time_us) <= kMaxClockDifference / 1us;
   });
-  if (2 * agreeing_count <= times.size()) return std::nullopt;
-  return own_time_us;
 }
 
 }  // namespace waybill

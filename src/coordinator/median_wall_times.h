@@ -1,28 +1,37 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "common/range.h"
 #include "coordinator/node_tracker.h"
 
 namespace waybill {
 
-// For SyncResponse::median_wall_time_us. Returns nothing unless the reports determine the median of
-// all registered nodes to within a minute.
-std::optional<int64_t> ComputeMedianWallTime(const NodeTracker& tracker, const Topology& topology,
-                                             const Clock& clock);
-// For SyncResponse::provisional_wall_time_us. Returns nothing unless most reporting nodes
-// agree with clock.
-std::optional<int64_t> ComputeProvisionalWallTime(const NodeTracker& tracker,
-                                                  const Topology& topology, const Clock& clock);
+bool IsRegisteredNode(const proto::Process& process);
+// The present time on the clock of each node with a recent heartbeat.
+std::vector<int64_t> ListReportedTimes(const NodeTracker& tracker, const Topology& topology,
+                                       const Clock& clock);
+// Returns nothing unless times determine the median of node_count clocks to within a minute.
+// own_time_us decides between the two middle values.
+std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t node_count,
+                                             int64_t own_time_us);
+// Whether times is not empty, and each is within a minute of own_time_us. A majority of times would
+// not do, because it may be a minority of all clocks.
+bool AreClocksConsistent(const std::vector<int64_t>& times, int64_t own_time_us);
 
 // response is a SyncResponse or a RegisterResponse.
 void FillWallTime(const NodeTracker& tracker, const Topology& topology, const Clock& clock,
                   auto& response) {
-  if (const auto median_us = ComputeMedianWallTime(tracker, topology, clock)) {
+  const std::vector<int64_t> times = ListReportedTimes(tracker, topology, clock);
+  const size_t node_count =
+      std::ranges::count_if(topology.GetMessage().processes(), IsRegisteredNode);
+  const int64_t own_time_us = clock.GetWallTimeUs();
+  if (const auto median_us = ComputeMedianWallTime(times, node_count, own_time_us)) {
     response.set_median_wall_time_us(*median_us);
-  } else if (const auto provisional_us = ComputeProvisionalWallTime(tracker, topology, clock)) {
-    response.set_provisional_wall_time_us(*provisional_us);
+  } else if (AreClocksConsistent(times, own_time_us)) {
+    response.set_provisional_wall_time_us(own_time_us);
   } else {
     response.set_has_conflicting_clocks(true);
   }

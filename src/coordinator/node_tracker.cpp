@@ -38,6 +38,9 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.topology_version = request.topology_version();
   heartbeat.wall_time_us =
       request.has_wall_time_us() ? std::optional(request.wall_time_us()) : std::nullopt;
+  if (request.has_uncorrected_wall_time_us()) {
+    heartbeat.wall_time_us = request.uncorrected_wall_time_us();
+  }
   heartbeat.stored_retention_revision = request.has_stored_retention_revision()
                                             ? std::optional(request.stored_retention_revision())
                                             : std::nullopt;

@@ -37,6 +37,10 @@ size_t ComputeMajoritySize(const Topology& topology,
   return std::ranges::count_if(message.processes(), is_counted) / 2 + 1;
 }
 
+bool IsRunningMedianSafe(size_t running_count, size_t majority_size) {
+  return running_count / 2 + 1 >= majority_size;
+}
+
 Status MakeMissingClocksError(size_t majority_size, size_t report_count) {
   return MakeError(StatusCode::kResourceExhausted,
                    "the current time needs the clocks of {} nodes, and {} have reported; start "

@@ -29,4 +29,8 @@ bool IsCopyingBackup(const proto::Operation& operation);
 // Fails with kInvalidArgument if plan deletes events that operation has yet to copy.
 Status CheckBackupConflict(const proto::RetentionPlan& plan, const proto::Operation& operation);
 
+// Whether majority_size nodes have reached the lower median of running_count clocks, which is the
+// time that an appender of release 1 or 2 uses.
+bool IsRunningMedianSafe(size_t running_count, size_t majority_size);
+
 }  // namespace waybill

@@ -107,6 +107,21 @@ StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row
   return ServerResponse{.body = std::move(body)};
 }
 
+Task<Status> WaitForClockSurvey(Clock& clock, const ClusterClock& cluster_clock) {
+  constexpr Duration kTimeout = 3s;
+  constexpr Duration kPollInterval = 10ms;
+  const TimePoint deadline = clock.GetTime() + kTimeout;
+  while (cluster_clock.IsSurveyPending()) {
+    if (clock.GetTime() >= deadline) {
+      co_return absl::UnavailableError(
+          R"(the default "to" needs the current time, which no coordinator has confirmed since )"
+          R"(this node started; set "to", or retry)");
+    }
+    co_await SleepFor(clock, kPollInterval);
+  }
+  co_return OkStatus();
+}
+
 }  // namespace
 
 EndpointResult ReadShipmentEvents(EndpointCall& call) {
@@ -124,6 +139,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
     const ClusterClock& clock = call.router.GetClusterClock();
+    CO_RETURN_IF_ERROR(co_await WaitForClockSurvey(call.runtime.clock, clock));
     if (clock.HasConflict()) {
       co_return absl::UnavailableError(
           R"(the default "to" needs the current time, but the clocks of the running nodes and the )"

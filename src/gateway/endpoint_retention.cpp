@@ -57,16 +57,19 @@ Task<StatusOr<proto::UpdateRetentionResponse>> SendUpdate(EndpointCall& call,
   co_return response;
 }
 
-// An older coordinator takes the time from the running nodes, which may be a minority.
-Status CheckMajorityIsUp(const Topology& topology, const proto::ClusterStatusResponse& cluster) {
+struct NodeCounts {
+  size_t running_count = 0;
+  size_t majority_size = 0;
+};
+
+NodeCounts CountNodes(const Topology& topology, const proto::ClusterStatusResponse& cluster) {
   std::set<NodeId> up_ids;
   for (const proto::NodeStatus& node : cluster.nodes()) {
     if (node.is_up()) up_ids.insert(node.node_id());
   }
   const size_t majority_size = ComputeMajoritySize(
       topology, [&](const proto::Process& process) { return up_ids.contains(process.id()); });
-  if (up_ids.size() >= majority_size) return OkStatus();
-  return absl::UnavailableError(MakeMissingClocksError(majority_size, up_ids.size()).message());
+  return {up_ids.size(), majority_size};
 }
 
 // Most of the running nodes may still be a minority with fast clocks.
@@ -84,13 +87,34 @@ Status CheckPlannedCutoff(const Topology& topology, const proto::Retention& plan
       FormatTimestamp(planned.cutoff_us()), FormatTimestamp(expected_cutoff_us));
 }
 
+// An older coordinator takes the time from the running nodes, which may be a minority.
+Status CheckClocks(const Topology& topology, NodeCounts counts, const proto::Retention& planned,
+                   const ClusterClock& clock) {
+  const auto [running_count, majority_size] = counts;
+  if (running_count < majority_size) {
+    return absl::UnavailableError(MakeMissingClocksError(majority_size, running_count).message());
+  }
+  const std::optional<int64_t> majority_time_us = clock.GetMajorityTimeUs();
+  RETURN_IF_ERROR(
+      CheckPlannedCutoff(topology, planned, majority_time_us.value_or(clock.GetWallTimeUs())));
+  if (!clock.HasOlderAppender() || majority_time_us ||
+      IsRunningMedianSafe(running_count, majority_size)) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kUnavailable,
+      "the coordinator runs an older release, and its median of {} nodes may follow a "
+      "minority of fast clocks; nothing was changed; start the nodes that are down, or "
+      "upgrade the coordinators or {} nodes",
+      running_count, majority_size);
+}
+
 Task<Status> CheckPlan(EndpointCall& call, const proto::RetentionPlan& plan) {
   CO_ASSIGN_OR_RETURN(const auto cluster,
                       co_await call.router.CallCoordinator(kClusterStatusMethod, {}));
   const Topology topology(cluster.topology());
-  CO_RETURN_IF_ERROR(CheckMajorityIsUp(topology, cluster));
-  CO_RETURN_IF_ERROR(CheckPlannedCutoff(topology, plan.retention(),
-                                        call.router.GetClusterClock().GetWallTimeUs()));
+  CO_RETURN_IF_ERROR(CheckClocks(topology, CountNodes(topology, cluster), plan.retention(),
+                                 call.router.GetClusterClock()));
   const Status status = CheckCountsAreComplete(topology, plan);
   if (!status.ok()) co_return absl::UnavailableError(status.message());
   for (const proto::OperationStatus& entry : cluster.operations()) {

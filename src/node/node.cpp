@@ -8,6 +8,7 @@
 #include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
+#include "node/clock_survey.h"
 #include "node/disk_probe.h"
 #include "node/isolation_monitor.h"
 #include "node/link_monitor.h"
@@ -121,6 +122,7 @@ class Node::Implementation {
   Status Start() {
     run_identity_.set_registration_nonce(runtime_.random() | 1);
     AddIdentifyMethod(server_, run_identity_);
+    AddWallTimeMethod(server_, runtime_.clock);
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -289,6 +291,7 @@ class Node::Implementation {
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
     tasks_.Spawn(MonitorIsolation(runtime_.clock, rpc_, topology_watcher_, node_id_,
                                   [this] { return replicas_.GetCurrentTime(); }));
+    tasks_.Spawn(RunClockSurveys(runtime_.clock, rpc_, coordinators_, topology_, node_id_));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }

@@ -134,7 +134,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
       report.set_has_deferred_entries(context_.deferring_replica_ids.contains(report.replica_id()));
     }
     FillDiskReport(request.mutable_disk());
-    request.set_wall_time_us(context_.runtime.clock.GetWallTimeUs());
+    client_.GetClusterClock().FillHeartbeat(context_.topology->GetMessage().retention(), request);
     callbacks_.on_heartbeat(request);
   }
   const TimePoint send_time = context_.GetTime();

@@ -110,6 +110,7 @@ inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecover
 // Served by nodes, also before they have registered.
 inline constexpr Method<proto::RevokedKeysRequest, proto::RevokedKeysResponse> kRevokedKeysMethod{
     411};
+inline constexpr Method<proto::WallTimeRequest, proto::WallTimeResponse> kWallTimeMethod{489};
 inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};
 inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
     kSurveyReplicaMethod{361};

@@ -2,13 +2,12 @@
 
 import json
 
-from harness.clocks import restart_with_wrong_clocks
+from harness.clocks import restart_with_wrong_clocks, start_with_fast_minority
 from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.retention import DAY, make_aged_events
 from harness.upgrades import restart_processes, start_release_cluster
-from harness.waiting import wait_until
 
 
 def start_with_one_upgraded_node(cluster, release):
@@ -17,32 +16,23 @@ def start_with_one_upgraded_node(cluster, release):
     return cluster.get_api("node-3")
 
 
-@mark_known_issue("an older appender takes the median of the running nodes' clocks")
-def test_minority_of_clocks_expires_nothing_under_release_2_coordinators(new_cluster):
-    cluster = new_cluster
-    start_release_cluster(cluster, 2, "--shards=1", "--spare-nodes=2")
-    restart_processes(cluster, BINARY_PATH, "node-0")
-    api = cluster.get_api()
+@mark_known_issue("no upgraded process takes part in the decision")
+def test_minority_of_release_2_clocks_expires_nothing(new_cluster):
+    start_with_fast_minority(new_cluster, upgraded_names=["node-2"])
+    api = new_cluster.get_api()
     api.save_events(make_aged_events(100, DAY))
-    restart_with_wrong_clocks(cluster, "node-0", "node-1", *cluster.list_processes("coordinator"))
-    cluster.kill_processes("node-3", "node-4")
-    wait_until(
-        lambda: [node["state"] for node in cluster.get_status()["nodes"]].count("down") == 2,
-        "the absence of the spares",
-    )
     body = json.dumps({"duration": "30d", "confirm": True})
     api.send_request("POST", "/v1/retention", body, {"Content-Type": "application/json"})
     assert api.count_events() == 100
 
 
-@mark_known_issue("an older coordinator sends no median of the clocks")
-def test_latest_ignores_a_wrong_clock_under_release_2_coordinators(new_cluster):
+@mark_known_issue("an older appender reveals no time that is ahead of its own clock")
+def test_latest_ignores_a_slow_clock_that_release_2_coordinators_share(new_cluster):
     api = start_with_one_upgraded_node(new_cluster, 2)
-    [planned_event] = make_aged_events(1, -200 * DAY)
-    api.save_events([planned_event])
-    restart_with_wrong_clocks(new_cluster, "node-3")
-    shipment_id = planned_event["shipment_id"]
-    assert api.get_latest([shipment_id]) == {shipment_id: None}
+    [event] = make_aged_events(1, -200 * DAY)
+    api.save_events([event])
+    restart_with_wrong_clocks(new_cluster, "node-0", "node-1", "node-2")
+    assert api.get_latest([event["shipment_id"]])[event["shipment_id"]] is not None
 
 
 @mark_known_issue("a release 1 replica cannot look for a name in another letter case")

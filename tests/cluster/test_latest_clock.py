@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness.clocks import WRONG_CLOCK_PATH, restart_with_wrong_clocks
+from harness.clocks import WRONG_CLOCK_PATH, assert_latest_is_refused, restart_with_wrong_clocks
 from harness.events import TIME_FORMAT
 from harness.waiting import wait_until
 
@@ -74,9 +74,24 @@ def start_without_a_median(cluster, *wrong_names):
     return times[0][:10]
 
 
-def test_latest_ignores_a_wrong_clock_while_half_of_the_nodes_are_down(new_cluster):
-    expected_date = start_without_a_median(new_cluster, "node-0")
-    assert new_cluster.get_api().get_latest(["A"])["A"]["event_time"][:10] == expected_date
+def test_wrong_clock_decides_nothing_while_half_of_the_nodes_are_down(new_cluster):
+    start_without_a_median(new_cluster, "node-0")
+    wait_until(new_cluster.get_api().is_ready, "the readiness of node-0")
+    assert_latest_is_refused(new_cluster.get_api(), "A")
+
+
+def test_new_run_does_not_adopt_the_time_of_the_coordinators_and_a_minority(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards=1", "--spare-nodes=2")
+    restart_with_wrong_clocks(cluster, "node-1", "node-2", *cluster.list_processes("coordinator"))
+    cluster.kill_processes("node-0", "node-3", "node-4")
+    wait_until(
+        lambda: [node["state"] for node in cluster.get_status()["nodes"]].count("down") == 3,
+        "the absence of the nodes",
+    )
+    cluster.start_processes("node-0")
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    assert_latest_is_refused(cluster.get_api(), "A")
 
 
 def test_latest_is_refused_while_most_of_the_few_known_clocks_are_wrong(new_cluster):

@@ -32,5 +32,33 @@ TEST(ClusterClockTest, PrefersAnyMedianAndForgetsTheConflictUnderAnOlderCoordina
   }
 }
 
+TEST(ClusterClockTest, OlderAppenderGetsOnlyATimeThatIsSafeForTheCutoff) {
+  World world;
+  const Clock& own_clock = world.AddProcess("node").GetRuntime().clock;
+  ClusterClock clock(own_clock);
+  proto::Retention retention;
+  retention.set_cutoff_us(1000);
+  retention.set_duration_us(500);
+  const auto get_reported_time = [&] {
+    proto::SyncRequest heartbeat;
+    clock.FillHeartbeat(retention, heartbeat);
+    return heartbeat.wall_time_us();
+  };
+
+  clock.ApplyResponse(proto::RegisterResponse());
+  EXPECT_EQ(get_reported_time(), 1500);
+  clock.ApplySurvey({.is_running_median_safe = true});
+  EXPECT_EQ(get_reported_time(), own_clock.GetWallTimeUs());
+  clock.ApplySurvey({});
+  EXPECT_EQ(get_reported_time(), 1500);
+  clock.ApplySurvey({.majority_time_us = 2000});
+  EXPECT_EQ(get_reported_time(), 2000);
+
+  proto::SyncResponse upgraded_response;
+  upgraded_response.set_has_conflicting_clocks(true);
+  clock.ApplyResponse(upgraded_response);
+  EXPECT_EQ(get_reported_time(), own_clock.GetWallTimeUs());
+}
+
 }  // namespace
 }  // namespace waybill
