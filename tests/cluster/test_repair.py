@@ -355,12 +355,7 @@ def test_token_of_a_restore_has_a_history_id(cluster):
     api, request = cluster.get_api(), {"node": "node-0", "id": entry["id"]}
 
     def get_token():
-        progress = api.send_request(
-            "POST",
-            "/v1/quarantine/restore",
-            json.dumps(request),
-            {"Content-Type": "application/json"},
-        ).parse_json()
+        progress = post_json(cluster, "/v1/quarantine/restore", request).parse_json()
         request["job"] = progress["job"]
         return progress["finished"] and progress["token"]
 
