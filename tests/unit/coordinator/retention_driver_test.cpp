@@ -106,6 +106,8 @@ TEST_F(RetentionDriverTest, ExpiredInsertDoesNotHideAnEarlierOneFromARecovery) {
   proto::InspectLogRequest request;
   request.set_should_freeze(true);
   request.set_max_cluster_version(kMaxClusterVersion);
+  CallHost(GetAppender(), kInspectLogMethod, request).IgnoreError();
+  world_.RunFor(100ms);  // The freeze is logged in the background.
   const auto log = CallHost(GetAppender(), kInspectLogMethod, request).value();
   ASSERT_EQ(log_state_.FindLowestCutoff(), kNoCutoff);
   ASSERT_EQ(log.last_inserts_size(), 1);
