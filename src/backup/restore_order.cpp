@@ -38,7 +38,7 @@ StatusOr<std::vector<TieGroup>> ListGroupsOfMissingRows(const ReinsertedRows& ro
   }
   std::set<std::pair<std::string_view, int64_t>> missing_keys;
   for (const RowView row : missing_rows->GetRows()) missing_keys.insert(GetTieKey(row));
-  const auto add_stored_ties = [&](RowView row, TieMap& ties) {
+  const auto add_stored_ties = [&](RowView row, TieStampMap& ties) {
     return missing_keys.contains(GetTieKey(row)) ? AddVisibleTies(parts, row, ties) : OkStatus();
   };
   return ListTieGroups(rows, cutoff_us, add_stored_ties, origin);
@@ -54,16 +54,25 @@ class BackupTieReader {
         name_(std::move(name)),
         descriptor_(std::move(descriptor)) {}
 
-  // ties must not be empty.
-  Status CompleteTies(TieMap& ties) {
-    const RowView row(ties.begin()->first.data());
+  Status CompleteTies(TieGroup& group) {
+    const RowView row(group.source_ties.begin()->first.data());
     RETURN_IF_ERROR(LoadEntries(row.GetHash()));
+    if (hash_range_.Contains(row.GetHash())) group.source_version = manifest_version_;
     for (const ManifestEntry& entry : entries_) {
       if (!HasRowWithin({&row, 1}, entry)) continue;
       if (parts_.size() > kMaxOpenPartCount) parts_.clear();
       std::shared_ptr<const Part>& part = parts_[entry.part.id];
       if (!part) part = directory_.OpenPart(entry.part, cache_);
-      if (const Status status = AddTies(*part, row, ties); IsRetryable(status)) return status;
+      Status status = AddTies(*part, row, group.source_ties);
+      // They can run ahead of the log index.
+      const StatusOr<VersionRange> commit_versions = part->ReadCommitVersions(ReadMode::kBlocking);
+      status.Update(commit_versions.status());
+      if (IsRetryable(status)) return status;
+      if (status.ok() && group.source_version) {
+        group.source_version = std::max(*group.source_version, commit_versions->last);
+      } else {
+        group.source_version.reset();
+      }
     }
     return OkStatus();
   }
@@ -75,6 +84,7 @@ class BackupTieReader {
       if (!FromProto(reference.hash_range()).Contains(hash)) continue;
       ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name_, reference));
       hash_range_ = FromProto(reference.hash_range());
+      manifest_version_ = manifest.version();
       entries_.clear();
       for (const auto& entry : manifest.entries()) entries_.push_back(FromProto(entry));
     }
@@ -85,6 +95,7 @@ class BackupTieReader {
   const std::string name_;
   const proto::BackupDescriptor descriptor_;
   HashRange hash_range_ = HashRange::MakeEmpty();  // Of entries_.
+  LogIndex manifest_version_ = 0;
   std::vector<ManifestEntry> entries_;
   const std::shared_ptr<PartCache> cache_ =
       std::make_shared<PartCache>(PartCacheLimits{.open_file_count = kMaxOpenFileCount});
@@ -159,7 +170,7 @@ Task<StatusOr<size_t>> RestoreOrder::ImportRows(ReinsertedRows& rows) {
     auto complete_groups =
         [reader = reader_,
          job_groups = std::move(job_groups)]() mutable -> StatusOr<std::vector<TieGroup>> {
-      for (TieGroup& group : job_groups) RETURN_IF_ERROR(reader->CompleteTies(group.source_ties));
+      for (TieGroup& group : job_groups) RETURN_IF_ERROR(reader->CompleteTies(group));
       return std::move(job_groups);
     };
     CO_ASSIGN_OR_RETURN(job_groups, co_await context_.worker.RunJob(std::move(complete_groups)));

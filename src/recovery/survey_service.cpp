@@ -106,7 +106,9 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   LogIndex highest_index = stored.topology().version();
   if (journals_ != nullptr) {
     for (const RecoveredJournal& journal : *journals_) {
-      highest_index = std::max(highest_index, journal.manifest.GetVersion());
+      // A restore after a rollback can raise the commit version to a later epoch.
+      highest_index = std::max(
+          {highest_index, journal.manifest.GetVersion(), journal.manifest.GetHeadCommitVersion()});
       // A peer can pass on a cutoff that the node has not stored with its topology.
       if (journal.identity.cluster_id == response.cluster_id() &&
           journal.manifest.GetCutoff() != kNoCutoff) {

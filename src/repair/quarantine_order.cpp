@@ -52,14 +52,15 @@ Task<Status> QuarantineOrder::ImportRows(ClusterId source_id, ReinsertedRows& ro
   if (context_.topology->HasFeature(kCommitOrderFeature)) {
     CO_ASSIGN_OR_RETURN(stored_ties, co_await FetchStoredTies(router_, rows.bytes));
   }
-  std::map<std::pair<std::string_view, int64_t>, TieMap> ties_by_key;
+  std::map<std::pair<std::string_view, int64_t>, TieStampMap> ties_by_key;
   for (const proto::StoredTie& tie : stored_ties) {
     CO_ASSIGN_OR_RETURN(const std::vector<RowView> tie_rows, ParseRows(tie.row()));
     for (const RowView row : tie_rows) {
-      ties_by_key[GetTieKey(row)].emplace(row.GetBytes(), tie.order_version());
+      ties_by_key[GetTieKey(row)].emplace(row.GetBytes(),
+                                          RowStamp{.order_version = tie.order_version()});
     }
   }
-  const auto add_stored_ties = [&ties_by_key](RowView row, TieMap& ties) {
+  const auto add_stored_ties = [&ties_by_key](RowView row, TieStampMap& ties) {
     const auto found = ties_by_key.find(GetTieKey(row));
     if (found != ties_by_key.end()) ties = found->second;
     return OkStatus();

@@ -13,17 +13,17 @@ constexpr Duration kCallTimeout = 30s;
 
 StatusOr<proto::FindRowsResponse> ListTies(std::span<const RowView> rows,
                                            std::span<const VisiblePart> parts) {
-  TieMap ties;
+  TieStampMap ties;
   for (size_t index = 0; index < rows.size(); ++index) {
     if (index > 0 && GetTieKey(rows[index]) == GetTieKey(rows[index - 1])) continue;
     RETURN_IF_ERROR(AddVisibleTies(parts, rows[index], ties));
   }
   proto::FindRowsResponse response;
   response.set_has_listed_ties(true);
-  for (const auto& [row, order_version] : ties) {
+  for (const auto& [row, stamp] : ties) {
     proto::StoredTie& tie = *response.add_stored_ties();
     tie.set_row(row);
-    tie.set_order_version(order_version);
+    tie.set_order_version(stamp.order_version);
   }
   return response;
 }

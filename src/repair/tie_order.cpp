@@ -82,7 +82,7 @@ void FillGap(std::span<SourceTie* const> ties, std::optional<TiePosition> lower,
 }
 
 // In the source's order.
-std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& stored_ties,
+std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieStampMap& stored_ties,
                                       RowOrigin origin) {
   std::vector<SourceTie> ties;
   for (const auto& [row, version] : source_ties) {
@@ -90,7 +90,7 @@ std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& s
                   .source_position = {version, ComputeFingerprint(row)},
                   .default_version = GetDefaultVersion(version, origin)};
     if (const auto stored = stored_ties.find(row); stored != stored_ties.end()) {
-      tie.stored_position = {stored->second, tie.source_position.tie_breaker};
+      tie.stored_position = {stored->second.order_version, tie.source_position.tie_breaker};
     }
     ties.push_back(tie);
   }
@@ -98,23 +98,41 @@ std::vector<SourceTie> ListSourceTies(const TieMap& source_ties, const TieMap& s
   return ties;
 }
 
-}  // namespace
+// Whether a stored tie that this cluster's source lacks was written after the source's last one.
+bool IsWrittenLater(RowStamp stamp, uint64_t last_version, std::optional<LogIndex> source_version) {
+  if (stamp.order_version > last_version) return true;
+  if (!source_version || GetEpoch(stamp.order_version) == 0) return false;
+  // The lower version is that of a write after a rollback, which reuses versions, or of an older
+  // row that was lost before source_version and reinserted afterwards.
+  const bool is_reinserted = GetEpoch(stamp.commit_version) != GetEpoch(stamp.order_version) ||
+                             stamp.commit_version > *source_version;
+  return !is_reinserted;
+}
 
-Status AddTies(const Part& part, RowView row, TieMap& ties) {
+Status ScanTies(const Part& part, RowView row, absl::FunctionRef<void(const StampedRow&)> add_tie) {
   const PartInfo& info = part.GetInfo();
   if (!info.hash_range.Contains(row.GetHash()) || !info.time_range.Contains(row.GetTime())) {
     return OkStatus();
   }
   const ShipmentScan scan{row.GetShipmentId(), row.GetHash(), {row.GetTime(), row.GetTime()}};
   return part.ScanShipment(scan, ReadMode::kBlocking, [&](const StampedRow& tie) {
-    ties.emplace(tie.GetBytes(), tie.stamp.order_version);
+    add_tie(tie);
     return true;
   });
 }
 
-Status AddVisibleTies(std::span<const VisiblePart> parts, RowView row, TieMap& ties) {
+}  // namespace
+
+Status AddTies(const Part& part, RowView row, TieMap& ties) {
+  return ScanTies(part, row, [&](const StampedRow& tie) {
+    ties.emplace(tie.GetBytes(), tie.stamp.order_version);
+  });
+}
+
+Status AddVisibleTies(std::span<const VisiblePart> parts, RowView row, TieStampMap& ties) {
+  const auto add_tie = [&](const StampedRow& tie) { ties.emplace(tie.GetBytes(), tie.stamp); };
   for (const auto& [part, visible_range] : parts) {
-    if (visible_range.Contains(row.GetHash())) RETURN_IF_ERROR(AddTies(*part, row, ties));
+    if (visible_range.Contains(row.GetHash())) RETURN_IF_ERROR(ScanTies(*part, row, add_tie));
   }
   return OkStatus();
 }
@@ -128,18 +146,29 @@ bool LosesOrderInImport(uint64_t version) {
 }
 
 std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
-                                                   const TieMap& stored_ties, RowOrigin origin) {
+                                                   const TieStampMap& stored_ties, RowOrigin origin,
+                                                   std::optional<LogIndex> source_version) {
   std::vector<SourceTie> ties = ListSourceTies(source_ties, stored_ties, origin);
   if (ties.empty()) return {};
   std::set<TiePosition> stored_positions = {kEndPosition};
-  for (const auto& [row, version] : stored_ties) {
-    // The rows that another source has supplied have no order relative to this one's. Among
-    // this cluster's rows, the versions already tell which were written later.
-    const bool follows_source = origin == RowOrigin::kThisCluster
-                                    ? version > ties.back().source_position.version
-                                    : !IsImportedVersion(version);
-    if (!follows_source && !source_ties.contains(row)) continue;
-    stored_positions.insert({version, ComputeFingerprint(row)});
+  uint64_t first_later_version = UINT64_MAX;
+  for (const auto& [row, stamp] : stored_ties) {
+    // The rows that another source has supplied have no order relative to this one's.
+    const bool follows_source =
+        origin == RowOrigin::kThisCluster
+            ? IsWrittenLater(stamp, ties.back().source_position.version, source_version)
+            : !IsImportedVersion(stamp.order_version);
+    if (!source_ties.contains(row)) {
+      if (!follows_source) continue;
+      first_later_version = std::min(first_later_version, stamp.order_version);
+    }
+    stored_positions.insert({stamp.order_version, ComputeFingerprint(row)});
+  }
+  for (SourceTie& tie : ties) {
+    // The lowest versions leave room for the further ties of a newer backup.
+    if (origin == RowOrigin::kThisCluster && tie.default_version >= first_later_version) {
+      tie.default_version = GetFirstIndex(1);
+    }
   }
   std::optional<TiePosition> lower;
   std::vector<SourceTie*> gap_ties;
@@ -168,7 +197,7 @@ std::map<std::string_view, ImportedTie> ImportTies(const TieMap& source_ties,
 
 StatusOr<std::vector<TieGroup>> ListTieGroups(
     const ReinsertedRows& batch, int64_t cutoff_us,
-    absl::FunctionRef<Status(RowView, TieMap&)> add_stored_ties, RowOrigin origin) {
+    absl::FunctionRef<Status(RowView, TieStampMap&)> add_stored_ties, RowOrigin origin) {
   const std::vector<RowView> rows = SplitRows(batch.bytes);
   std::vector<TieGroup> groups;
   for (size_t index = 0; index < rows.size();) {
@@ -198,7 +227,8 @@ size_t ImportOrderVersions(std::span<const TieGroup> groups, bool allows_reorder
   const std::vector<RowView> rows = SplitRows(batch.bytes);
   std::set<size_t> unordered_indexes;
   for (const TieGroup& group : groups) {
-    const auto ties = ImportTies(group.source_ties, group.stored_ties, origin);
+    const auto ties =
+        ImportTies(group.source_ties, group.stored_ties, origin, group.source_version);
     for (size_t index = group.first_index; index < group.end_index; ++index) {
       const auto tie = ties.find(rows[index].GetBytes());
       if (tie == ties.end()) continue;

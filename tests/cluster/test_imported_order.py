@@ -30,6 +30,16 @@ BATCHES = [
 MANY_TIES = [make_event("many-ties", TIME_INDEX, status=f"step-{index}") for index in range(60)]
 
 
+def wait_for_insert_merges(cluster):
+    def is_merged():
+        insert_part_count = [part["level"] for part in cluster.list_parts(0)].count(0)
+        if insert_part_count == 1:  # A single insert part is not merged.
+            cluster.get_api().save_events([make_event(make_shipment_id(), TIME_INDEX)])
+        return insert_part_count == 0
+
+    wait_until(is_merged, "the merge")
+
+
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     """Has a backup with BATCHES and MANY_TIES, among enough other events for limit_transfers."""
@@ -38,14 +48,7 @@ def directory(tmp_path_factory):
         source.bring_up("--shards", 1)
         for batch in [*BATCHES, MANY_TIES]:
             source.get_api().save_events(batch)
-
-        def is_merged():
-            insert_part_count = [part["level"] for part in source.list_parts(0)].count(0)
-            if insert_part_count == 1:  # A single insert part is not merged.
-                source.get_api().save_events([make_event(make_shipment_id(), TIME_INDEX)])
-            return insert_part_count == 0
-
-        wait_until(is_merged, "the merge")
+        wait_for_insert_merges(source)
         run_operation(source, "backup", root / "small")
         save_bulk_events(source)
         run_operation(source, "backup", root / "large")
@@ -79,19 +82,75 @@ def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, d
     assert_order(cluster)
 
 
-@pytest.mark.parametrize("resent_indexes", [[0], [1], [0, 2]], ids=str)
-def test_restore_of_own_backup_orders_events_around_resent_ones(cluster, tmp_path, resent_indexes):
+def recover_cluster(cluster):
+    cluster.run_command("recover", "--force")
+    cluster.wait_until_healthy()
+
+
+def save_snapshot(cluster, tmp_path):
     cluster.run_command("local", "down")
     copy_directory(cluster.directory, tmp_path / "snapshot")
     cluster.bring_up()
-    for batch in BATCHES:
-        cluster.get_api().save_events(batch)
-    run_operation(cluster, "backup", tmp_path / "backups")
+
+
+def restore_snapshot(cluster, tmp_path, should_recover=True):
     cluster.run_command("local", "down")
     copy_directory(tmp_path / "snapshot", cluster.directory)
     cluster.bring_up()
-    cluster.run_command("recover", "--force")
-    cluster.wait_until_healthy()
+    if should_recover:
+        recover_cluster(cluster)
+
+
+@pytest.mark.parametrize("should_recover", [False, True])
+def test_restore_orders_events_before_a_write_after_a_rollback(cluster, tmp_path, should_recover):
+    save_snapshot(cluster, tmp_path)
+    if should_recover:  # Both recoveries start epoch 2.
+        restore_snapshot(cluster, tmp_path)
+    for _ in range(200):  # Advances the log.
+        cluster.get_api().save_events([make_event(make_shipment_id())])
+    for status, batch in zip(STATUSES[:2], BATCHES[:2], strict=True):
+        cluster.get_api().save_events(batch)
+        run_operation(cluster, "backup", tmp_path / status)
+    restore_snapshot(cluster, tmp_path, should_recover)
+    cluster.get_api().save_events(BATCHES[2])
+    for status in STATUSES[:2]:
+        run_operation(cluster, "restore", tmp_path / status)
+    assert_order(cluster)
+
+
+def test_recover_starts_an_epoch_after_those_of_restored_events(cluster, tmp_path):
+    save_snapshot(cluster, tmp_path)
+    for _ in range(2):
+        recover_cluster(cluster)
+    cluster.get_api().save_events(BATCHES[0])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path, should_recover=False)
+    run_operation(cluster, "restore", tmp_path / "backups")
+    cluster.get_api().save_events(BATCHES[1])
+    wait_for_insert_merges(cluster)  # The reinsertion of an insert part would raise the version.
+    recover_cluster(cluster)
+    cluster.get_api().save_events(BATCHES[2])
+    assert_order(cluster)
+
+
+def test_restore_orders_events_after_those_of_an_earlier_backup(cluster, tmp_path):
+    save_snapshot(cluster, tmp_path)
+    for name, events in ("first", BATCHES[0]), ("second", BATCHES[1] + BATCHES[2]):
+        cluster.get_api().save_events(events)
+        run_operation(cluster, "backup", tmp_path / name)
+        restore_snapshot(cluster, tmp_path)
+    for name in "first", "second":
+        run_operation(cluster, "restore", tmp_path / name)
+    assert_order(cluster)
+
+
+@pytest.mark.parametrize("resent_indexes", [[0], [1], [0, 2]], ids=str)
+def test_restore_of_own_backup_orders_events_around_resent_ones(cluster, tmp_path, resent_indexes):
+    save_snapshot(cluster, tmp_path)
+    for batch in BATCHES:
+        cluster.get_api().save_events(batch)
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path)
     resent_events = [event for index in resent_indexes for event in BATCHES[index]]
     assert cluster.get_api().save_events(resent_events)["duplicates"] == 0
     run_operation(cluster, "restore", tmp_path / "backups")

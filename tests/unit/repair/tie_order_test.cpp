@@ -33,9 +33,9 @@ const std::string& GetRow(std::string_view name) {
 std::map<std::string, ImportedTie> ImportNamedTies(const TieMap& source_ties,
                                                    const TieMap& stored_ties) {
   TieMap source_rows;
-  TieMap stored_rows;
+  TieStampMap stored_rows;
   for (const auto& [name, version] : source_ties) source_rows[GetRow(name)] = version;
-  for (const auto& [name, version] : stored_ties) stored_rows[GetRow(name)] = version;
+  for (const auto& [name, version] : stored_ties) stored_rows[GetRow(name)] = {version, version};
   const auto ties = ImportTies(source_rows, stored_rows);
   std::map<std::string, ImportedTie> result;
   for (const auto& [name, version] : source_ties) {
@@ -178,6 +178,25 @@ TEST(TieOrderTest, InsertedRowsChangeNoOtherResult) {
       }
     }
   }
+}
+
+TEST(TieOrderTest, OwnRowPrecedesOnlyTheTiesThatWereWrittenAfterItsBackup) {
+  const uint64_t first = GetFirstIndex(2);
+  const auto restore_beside = [&](RowStamp stamp, std::optional<LogIndex> backup_version) {
+    const TieMap source_ties = {{GetRow("b"), first + 100}};
+    return ImportTies(source_ties, {{GetRow("a"), stamp}}, RowOrigin::kThisCluster, backup_version)
+        .at(GetRow("b"))
+        .order_version;
+  };
+  // Writes after a rollback, within the backup's epoch and to an earlier one.
+  EXPECT_EQ(restore_beside({first + 18, first + 10}, first + 200), GetFirstIndex(1));
+  const uint64_t early = GetFirstIndex(1) + 10;
+  EXPECT_EQ(restore_beside({early, early}, first + 200), GetFirstIndex(1));
+  // Older rows that were reinserted, a row of cluster version 1, and a tie in a damaged backup.
+  EXPECT_EQ(restore_beside({first + 201, first + 10}, first + 200), first + 100);
+  EXPECT_EQ(restore_beside({first + 5, early}, first + 200), first + 100);
+  EXPECT_EQ(restore_beside({0, 0}, first + 200), first + 100);
+  EXPECT_EQ(restore_beside({first + 10, first + 10}, std::nullopt), first + 100);
 }
 
 }  // namespace
