@@ -12,8 +12,10 @@
 - **Second fix:** Restored rows of a lost epoch raised the versions of later writes, and the next `recover` started
   below them, which reversed two plain writes. Its epoch now also exceeds that of each journal's last commit version.
 - **Cost:** Such events may now [lack room](bug-imported-ties.md), which fails the restore instead of reordering them.
-- **Limit:** Rows do not record their history. After two rollbacks that both reuse an epoch, a row that an older backup
-  has restored can pass for a later write.
+- **Open:** After two rollbacks that reuse one epoch, a row that an older backup has restored can have exactly the stamp
+  of a later write, so a newer backup's ties go before it. The earlier rule got this case right if the versions happened
+  to ascend, but failed after one rollback. Telling the two apart needs a history id in each row, which no part format has
+  (`test_backups_of_two_lost_histories_keep_the_tie_order`, expected to fail).
 - **Test:** `test_restore_orders_events_before_a_write_after_a_rollback`,
   `test_restore_orders_events_after_those_of_an_earlier_backup`, `TieOrderTest`,
   `test_recover_starts_an_epoch_after_those_of_restored_events`.

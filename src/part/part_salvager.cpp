@@ -161,6 +161,7 @@ StatusOr<std::string> PartSalvager::ReadRows(size_t target_bytes) {
     const IndexEntry& block = blocks_[next_block_index_++];
     // A search also finds the entries of other pages, whose rows have been counted.
     if (block.page.offset < read_end_offset_) continue;
+    if (block_filter_ && !block_filter_(block.bounds.hash_range)) continue;
     if (const Status status = DecodeBlock(block, has_ambiguous_times); !status.ok()) {
       RETURN_IF_ERROR(IgnoreDamage(status));
       continue;

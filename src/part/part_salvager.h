@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -23,6 +24,9 @@ class PartSalvager {
 
   // Empty if the footer is damaged.
   const std::optional<PartDescription>& GetDescription() const { return description_; }
+
+  // ReadRows then skips the blocks for whose hashes filter is false. The row counts become invalid.
+  void SetBlockFilter(std::function<bool(HashRange)> filter) { block_filter_ = std::move(filter); }
 
   // Returns the concatenated rows of the next intact blocks, stopping once they reach target_bytes.
   // The result is empty at the end.
@@ -57,6 +61,7 @@ class PartSalvager {
   // The indexes in blocks_ of the entries that a search found, and whose times may be overwritten.
   std::set<size_t> ambiguous_block_indexes_;
 
+  std::function<bool(HashRange)> block_filter_;
   size_t next_block_index_ = 0;
   uint64_t read_end_offset_ = 0;  // The end of the last intact block.
   uint64_t read_row_count_ = 0;

@@ -39,10 +39,12 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
   return rows;
 }
 
-Task<Status> ImportRowsWithRetries(Clock& clock, ClusterId source_id, const RestoreOptions& options,
-                                   ReinsertedRows& rows) {
+Task<Status> ImportRowsWithRetries(Clock& clock, std::optional<ClusterId> source_id,
+                                   const RestoreOptions& options, ReinsertedRows& rows) {
   if (!options.import_rows) {
-    ImportOrderVersions({}, /*allows_reordering=*/true, rows);
+    if (source_id && *source_id != options.cluster_id) {
+      ImportOrderVersions({}, /*allows_reordering=*/true, rows);
+    }
     co_return OkStatus();
   }
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;
@@ -78,9 +80,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     if (rows.bytes.empty()) continue;
-    if (origin && *origin != options.cluster_id) {
-      CO_RETURN_IF_ERROR(co_await ImportRowsWithRetries(runtime.clock, *origin, options, rows));
-    }
+    CO_RETURN_IF_ERROR(co_await ImportRowsWithRetries(runtime.clock, origin, options, rows));
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
     if (options.on_progress) options.on_progress(counts);

@@ -41,9 +41,9 @@ struct RestoreOptions {
   std::function<int64_t()> get_cutoff = [] { return kNoCutoff; };
   // If set, the rows for which it returns false are skipped, and not counted.
   std::function<bool(RowView)> is_selected;
-  // Replaces the order versions of another cluster's rows. If it is not set, their stored ties are
-  // ignored.
-  std::function<Task<Status>(ClusterId source_id, ReinsertedRows& rows)> import_rows;
+  // Replaces the order versions of rows, whose source_id is empty if it is unknown. If it is not
+  // set, their stored ties are ignored.
+  std::function<Task<Status>(std::optional<ClusterId> source_id, ReinsertedRows& rows)> import_rows;
   // If set, it is called after each batch.
   std::function<void(const RestoreCounts&)> on_progress;
 };

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "manifest/reordering_error.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
 #include "repair/quarantine_order.h"
+#include "repair/quarantine_ties.h"
 #include "repair/row_search.h"
 
 namespace waybill {
@@ -68,6 +68,8 @@ void RepairService::AddMethods(RpcServer& server) {
                    std::bind_front(&RepairService::HandlePrepareRemoval, this));
   server.AddMethod(kPurgeQuarantineMethod, std::bind_front(&RepairService::HandlePurge, this));
   server.AddMethod(kFindRowsMethod, std::bind_front(&RepairService::HandleFindRows, this));
+  server.AddMethod(kQuarantinedTiesMethod,
+                   std::bind_front(&RepairService::HandleQuarantinedTies, this));
 }
 
 Status RepairService::CheckStarted() const {
@@ -149,6 +151,17 @@ Task<StatusOr<proto::FindRowsResponse>> RepairService::HandleFindRows(
     proto::FindRowsRequest request) {
   CO_RETURN_IF_ERROR(CheckStarted());
   co_return co_await FindLocalRows(context_->runtime.workers, replicas_, std::move(request));
+}
+
+Task<StatusOr<proto::QuarantinedTiesResponse>> RepairService::HandleQuarantinedTies(
+    proto::QuarantinedTiesRequest request) {
+  CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries, co_await ListEntries());
+  auto find_ties = [&file_system = context_->runtime.file_system, entries = std::move(entries),
+                    request = std::move(request)] {
+    return FindQuarantinedTies(file_system, entries, request);
+  };
+  co_return co_await RunOnWorker(context_->runtime.workers, Lane::kBackground,
+                                 std::move(find_ties));
 }
 
 Task<StatusOr<proto::DescribeLossesResponse>> RepairService::HandleDescribeLosses(
@@ -317,10 +330,7 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                                             {"duplicate_rows", counts.duplicate_count},
                                             {"unreadable_rows", counts.unreadable_count}});
   }
-  if (counts.io_error.ok() && order.GetOmittedCount() > 0) {
-    co_return MakeReorderingError(order.GetOmittedCount());
-  }
-  co_return counts.io_error;
+  co_return counts.io_error.ok() ? order.CheckNoRowIsOmitted() : counts.io_error;
 }
 
 }  // namespace waybill

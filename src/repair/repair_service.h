@@ -41,6 +41,8 @@ class RepairService {
       proto::PrepareRemovalRequest request);
   Task<StatusOr<proto::PurgeQuarantineResponse>> HandlePurge(proto::PurgeQuarantineRequest request);
   Task<StatusOr<proto::FindRowsResponse>> HandleFindRows(proto::FindRowsRequest request);
+  Task<StatusOr<proto::QuarantinedTiesResponse>> HandleQuarantinedTies(
+      proto::QuarantinedTiesRequest request);
 
   Status CheckStarted() const;
   Task<StatusOr<std::vector<QuarantineEntry>>> ListEntries();

@@ -83,10 +83,10 @@ Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers,
       workers, Lane::kBackground,
       [batch, parts = std::move(parts),
        should_list_ties = request.should_list_ties()]() -> StatusOr<proto::FindRowsResponse> {
-        if (should_list_ties) return ListTies(batch->GetRows(), parts);
         for (const VisiblePart& part : parts) {
           RETURN_IF_ERROR(batch->RemoveStoredRows(*part.part, ReadMode::kBlocking));
         }
+        if (should_list_ties) return ListTies(batch->GetRows(), parts);
         proto::FindRowsResponse response;
         response.set_missing_row_count(batch->GetRows().size());
         return response;

@@ -100,6 +100,8 @@ inline constexpr Method<proto::DescribeLossesRequest, proto::DescribeLossesRespo
     kDescribeLossesMethod{312};
 inline constexpr Method<proto::PrepareRemovalRequest, proto::PrepareRemovalResponse>
     kPrepareRemovalMethod{313};
+inline constexpr Method<proto::QuarantinedTiesRequest, proto::QuarantinedTiesResponse>
+    kQuarantinedTiesMethod{317};
 
 // Served by coordinators, for a recovery.
 inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{

@@ -1,13 +1,14 @@
 """Restored events keep their order around those of them that the cluster has."""
 
+import itertools
 import shutil
 from functools import partial
 
 import pytest
 
-from harness.backups import get_failure, wait_for_progress
+from harness.backups import get_failure, list_stored_parts, wait_for_progress
 from harness.cluster import reserve_cluster
-from harness.disk_faults import copy_directory, list_segment_files
+from harness.disk_faults import list_segment_files, truncate_file
 from harness.events import make_event, make_shipment_id
 from harness.operations import (
     limit_transfers,
@@ -16,6 +17,8 @@ from harness.operations import (
     submit_operation,
     wait_for_operation,
 )
+from harness.retention import save_merged_events
+from harness.snapshots import recover_cluster, restore_snapshot, save_snapshot
 from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
 
@@ -80,25 +83,6 @@ def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, d
         assert cluster.get_api().save_events(BATCHES[0])["duplicates"] == 0
     wait_for_operation(cluster, operation_id)
     assert_order(cluster)
-
-
-def recover_cluster(cluster):
-    cluster.run_command("recover", "--force")
-    cluster.wait_until_healthy()
-
-
-def save_snapshot(cluster, tmp_path):
-    cluster.run_command("local", "down")
-    copy_directory(cluster.directory, tmp_path / "snapshot")
-    cluster.bring_up()
-
-
-def restore_snapshot(cluster, tmp_path, should_recover=True):
-    cluster.run_command("local", "down")
-    copy_directory(tmp_path / "snapshot", cluster.directory)
-    cluster.bring_up()
-    if should_recover:
-        recover_cluster(cluster)
 
 
 @pytest.mark.parametrize("should_recover", [False, True])
@@ -166,6 +150,79 @@ def test_quarantine_restore_orders_events_after_a_stored_one(cluster, directory)
     cluster.get_api().save_events(BATCHES[0])
     copy_to_quarantine(cluster, directory)
     cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
+    assert_order(cluster)
+
+
+def create_parts(cluster, tmp_path):
+    """Return a part file for each of BATCHES."""
+    paths = []
+    for batch in BATCHES:
+        save_merged_events(cluster, batch)
+        run_operation(cluster, "backup", tmp_path / "backups")
+        [path] = set(list_stored_parts(tmp_path / "backups").values()) - set(paths)
+        paths.append(path)
+    return paths
+
+
+@pytest.fixture(scope="module")
+def foreign_parts(tmp_path_factory):
+    root = tmp_path_factory.mktemp("parts")
+    with reserve_cluster(root / "cluster") as source:
+        start_release_cluster(source, 2, "--shards", 1)
+        return create_parts(source, root)
+
+
+def copy_to_quarantines(cluster, paths, node_count=3):
+    """Return the paths of the copies."""
+    directories = (cluster.get_data_directory(f"node-{index}") for index in range(node_count))
+    return [
+        shutil.copy(path, directory / "quarantine" / f"{path.stem}.data")
+        for path, directory in zip(paths, itertools.cycle(directories))
+    ]
+
+
+@pytest.mark.parametrize("resent_index", [0, 1])
+def test_quarantine_restore_keeps_the_tie_order_across_nodes(cluster, foreign_parts, resent_index):
+    cluster.get_api().save_events(BATCHES[resent_index])
+    copy_to_quarantines(cluster, foreign_parts)
+    cluster.run_command("quarantine", "restore", "--allow-foreign")
+    assert_order(cluster)
+
+
+@pytest.mark.parametrize("damaged_index", [0, 1])
+def test_quarantine_restore_keeps_the_tie_order_without_a_footer(
+    cluster, foreign_parts, damaged_index
+):
+    cluster.get_api().save_events(BATCHES[0])
+    path = copy_to_quarantines(cluster, foreign_parts, node_count=1)[damaged_index]
+    truncate_file(path, path.stat().st_size - 8)
+    result = cluster.run_command("quarantine", "restore", "--allow-foreign", expected_exit_code=1)
+    assert "no intact footer" in result.stderr
+    assert_order(cluster)
+
+
+def test_quarantine_restore_does_not_guess_the_ties_of_a_stopped_node(cluster, foreign_parts):
+    cluster.get_api().save_events(BATCHES[0])
+    copy_to_quarantines(cluster, foreign_parts[::-1])
+    cluster.run_command("local", "stop", "node-2")
+    command = ["quarantine", "restore", "--allow-foreign"]
+    result = cluster.run_command(*command, "--node=node-0", expected_exit_code=1)
+    assert "40 events were omitted" in result.stderr and "node-2" in result.stderr
+    assert read_statuses(cluster, SHIPMENT_IDS[0]) == STATUSES[:1]
+    cluster.start_processes("node-2")
+    cluster.wait_until_healthy()
+    cluster.run_command(*command)
+    assert_order(cluster)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_quarantine_restore_orders_own_events_after_a_resent_one(cluster, tmp_path, node_count):
+    save_snapshot(cluster, tmp_path)
+    paths = create_parts(cluster, tmp_path)
+    restore_snapshot(cluster, tmp_path)
+    cluster.get_api().save_events(BATCHES[0])
+    copy_to_quarantines(cluster, paths, node_count)
+    cluster.run_command("quarantine", "restore")
     assert_order(cluster)
 
 

@@ -5,11 +5,11 @@ import shutil
 from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
-from harness.disk_faults import copy_directory
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.operations import run_operation
 from harness.retention import save_merged_events
+from harness.snapshots import restore_snapshot, save_snapshot
 from harness.upgrades import (
     finalize_upgrade,
     replace_binary,
@@ -33,12 +33,6 @@ def create_foreign_backup(tmp_path):
     with reserve_cluster(tmp_path / "source") as source:
         start_release_cluster(source, 2, "--shards", 1)
         return create_backup(source, tmp_path)
-
-
-def copy_to_quarantines(cluster, backup_directory, node_count):
-    for index, path in enumerate(list_stored_parts(backup_directory).values()):
-        data_directory = cluster.get_data_directory(f"node-{index % node_count}")
-        shutil.copy(path, data_directory / "quarantine" / f"{path.stem}.data")
 
 
 def assert_order(cluster):
@@ -69,29 +63,29 @@ def test_restore_inserts_a_tie_before_one_of_cluster_version_1(new_cluster, tmp_
     assert_order(new_cluster)
 
 
-@mark_known_issue("a node looks for ties only in its own quarantine")
-def test_quarantine_restore_keeps_the_tie_order_across_nodes(new_cluster, tmp_path):
+@mark_known_issue("a release 2 node does not look up the ties of its quarantined rows")
+def test_quarantine_restore_by_a_release_2_node_keeps_the_tie_order(new_cluster, tmp_path):
     backup_directory = create_foreign_backup(tmp_path)
-    new_cluster.bring_up("--shards", 1)
+    start_release_cluster(new_cluster, 2, "--shards", 1)
     new_cluster.get_api().save_events(BATCHES[0])
-    copy_to_quarantines(new_cluster, backup_directory, node_count=2)
+    restart_processes(new_cluster, BINARY_PATH, "node-0", "node-1")
+    new_cluster.wait_until_healthy()
+    for path in list_stored_parts(backup_directory).values():
+        shutil.copy(path, new_cluster.get_data_directory("node-2") / f"quarantine/{path.stem}.data")
     new_cluster.run_command("quarantine", "restore", "--allow-foreign")
     assert_order(new_cluster)
 
 
-@mark_known_issue("the cluster's own quarantined rows keep their order versions")
-def test_quarantine_restore_orders_own_events_after_a_resent_one(new_cluster, tmp_path):
+@mark_known_issue("a reinserted row can have the versions of a write after the rollback")
+def test_backups_of_two_lost_histories_keep_the_tie_order(new_cluster, tmp_path):
     new_cluster.bring_up("--shards", 1)
-    new_cluster.run_command("local", "down")
-    copy_directory(new_cluster.directory, tmp_path / "snapshot")
-    new_cluster.bring_up()
-    backup_directory = create_backup(new_cluster, tmp_path)
-    new_cluster.run_command("local", "down")
-    copy_directory(tmp_path / "snapshot", new_cluster.directory)
-    new_cluster.bring_up()
-    new_cluster.run_command("recover", "--force")
-    new_cluster.wait_until_healthy()
-    new_cluster.get_api().save_events(BATCHES[0])
-    copy_to_quarantines(new_cluster, backup_directory, node_count=1)
-    new_cluster.run_command("quarantine", "restore")
+    save_snapshot(new_cluster, tmp_path)
+    for index, batch in enumerate(BATCHES):
+        for write_index in range(200 * index):  # Advances the log.
+            new_cluster.get_api().save_events([make_event("other", write_index)])
+        new_cluster.get_api().save_events(batch)
+        run_operation(new_cluster, "backup", tmp_path / STATUSES[index])
+        restore_snapshot(new_cluster, tmp_path, should_recover=False)
+    for status in STATUSES:
+        run_operation(new_cluster, "restore", tmp_path / status)
     assert_order(new_cluster)
