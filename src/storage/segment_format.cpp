@@ -1,5 +1,6 @@
 #include "storage/segment_format.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/bytes.h"
@@ -36,6 +37,17 @@ static_assert(std::has_unique_object_representations_v<FileHeader> &&
               std::has_unique_object_representations_v<RecordHeader>);
 static_assert(sizeof(RecordHeader) + sizeof(uint64_t) == kSegmentRecordHeaderBytes);
 
+RecordHeader MakeRecordHeader(const SegmentIdentity& identity, PartId part_id,
+                              std::string_view payload) {
+  return {.magic = kRecordMagic,
+          .format_version = identity.format_version,
+          .cluster_id = identity.cluster_id,
+          .generation = identity.generation,
+          .part_id = part_id,
+          .payload_size = payload.size(),
+          .payload_checksum = ComputeChecksum(payload)};
+}
+
 // The checksum is seeded with the file offset, so a header is valid only where it was written.
 template <typename Header>
 void AppendHeader(const Header& header, uint64_t offset, std::string& output) {
@@ -62,16 +74,16 @@ Status CheckFormatVersion(uint32_t format_version, uint64_t offset) {
                    offset, format_version, kMaxReadableFormats.segment);
 }
 
-// The offset after the first intact part footer in bytes.
-std::optional<size_t> FindFooterEnd(std::string_view bytes) {
+// The first intact part footer in bytes. Its offset and byte_count count from the start of bytes.
+std::optional<PartFooter> FindFooter(std::string_view bytes) {
   constexpr std::string_view kPartMagic = "WAYBPART";
   for (size_t offset = bytes.find(kPartMagic); offset != std::string_view::npos;
        offset = bytes.find(kPartMagic, offset + 1)) {
     const std::string_view part = bytes.substr(0, offset + kPartMagic.size() + sizeof(uint64_t));
     const StatusOr<size_t> size = ParseFooterSize(part, part.size());
-    if (size.ok() && ParseFooter(part.substr(part.size() - *size), part.size(), nullptr).ok()) {
-      return part.size();
-    }
+    if (!size.ok()) continue;
+    auto footer = ParseFooter(part.substr(part.size() - *size), part.size(), nullptr);
+    if (footer.ok()) return *std::move(footer);
   }
   return std::nullopt;
 }
@@ -80,9 +92,63 @@ std::optional<size_t> FindFooterEnd(std::string_view bytes) {
 std::string_view TrimPayload(const RecordHeader& header, std::string_view bytes) {
   const std::string_view payload = bytes.substr(0, header.payload_size);
   if (ComputeChecksum(payload) == header.payload_checksum) return payload;
-  const std::optional<size_t> size = FindFooterEnd(bytes);
-  const bool is_part = size && Part::OpenFromMemory(std::string(bytes.substr(0, *size))).ok();
-  return is_part ? bytes.substr(0, *size) : bytes;
+  const std::optional<PartFooter> footer = FindFooter(bytes);
+  if (!footer) return bytes;
+  const std::string_view part = bytes.substr(0, footer->description.info.byte_count);
+  return Part::OpenFromMemory(std::string(part)).ok() ? part : bytes;
+}
+
+// Whether the header of record has all of its fields or its checksum intact, which confirms the
+// generation that it names.
+bool HasKnownGeneration(std::string_view bytes, const SegmentRecord& record) {
+  ByteReader reader(bytes.substr(record.offset));
+  const auto header = reader.ReadValue<RecordHeader>();
+  const auto checksum = reader.ReadValue<uint64_t>();
+  RecordHeader expected =
+      MakeRecordHeader({record.cluster_id, 1, header.generation}, record.part_id, record.payload);
+  for (; expected.format_version <= kMaxReadableFormats.segment; ++expected.format_version) {
+    const std::string_view fields = GetValueBytes(expected);
+    if (fields == GetValueBytes(header) || ComputeChecksum(fields, record.offset) == checksum) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Finds by their part footers the records from gap_offset on whose headers confirm no
+// generation. Skips those that records has already.
+void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset,
+                          std::vector<SegmentRecord>& records) {
+  for (uint64_t end_offset = gap_offset; end_offset < bytes.size();) {
+    const uint64_t search_offset = end_offset;
+    const std::optional<PartFooter> footer = FindFooter(bytes.substr(search_offset));
+    if (!footer) return;
+    const PartDescription& description = footer->description;
+    end_offset += description.info.byte_count;
+    if (footer->directories.empty()) continue;
+    const uint64_t size_before_footer = kSegmentRecordHeaderBytes + footer->dictionary.size +
+                                        footer->directories.back().page.GetEndOffset();
+    // A later record has overwritten the start of this one.
+    if (size_before_footer > footer->offset) continue;
+    const uint64_t offset = search_offset + footer->offset - size_before_footer;
+    const std::string_view block = bytes.substr(offset, kDiskBlockSize);
+    // A purge fills the first block of a record with zeros.
+    if (offset % kDiskBlockSize != 0 || block.find_first_not_of('\0') == std::string_view::npos) {
+      continue;
+    }
+    const auto payload = bytes.substr(0, end_offset).substr(offset + kSegmentRecordHeaderBytes);
+    const SegmentRecord record{description.cluster_id, description.info.id, payload, false, offset};
+    if (std::ranges::count(records, offset, &SegmentRecord::offset) == 0) {
+      if (ReadHeader<RecordHeader>(block, offset, kRecordMagic) ||
+          HasKnownGeneration(bytes, record)) {
+        continue;
+      }
+      // Unless it directly follows a record, a damaged part remains from an earlier generation.
+      if (offset != gap_offset && !Part::OpenFromMemory(std::string(payload)).ok()) continue;
+      records.push_back(record);
+    }
+    gap_offset = RoundUpToBlock(end_offset);
+  }
 }
 
 }  // namespace
@@ -101,14 +167,7 @@ bool HasSegmentHeader(std::string_view bytes) {
 void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
                          uint64_t output_offset, std::string& output) {
   const size_t start = output.size();
-  const RecordHeader header{.magic = kRecordMagic,
-                            .format_version = identity.format_version,
-                            .cluster_id = identity.cluster_id,
-                            .generation = identity.generation,
-                            .part_id = part_id,
-                            .payload_size = payload.size(),
-                            .payload_checksum = ComputeChecksum(payload)};
-  AppendHeader(header, output_offset + start, output);
+  AppendHeader(MakeRecordHeader(identity, part_id, payload), output_offset + start, output);
   output.append(payload);
   output.resize(start + GetSegmentRecordSize(payload.size()));
 }
@@ -143,9 +202,10 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
 std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
                                               std::span<const SegmentRecord> scanned_records) {
   std::vector<SegmentRecord> records;
-  const auto search_gap = [&](uint64_t offset, uint64_t end_offset) {
+  const auto search_gap = [&](uint64_t start_offset, uint64_t end_offset) {
     const size_t first_index = records.size();
-    for (; offset + kSegmentRecordHeaderBytes <= end_offset; offset += kDiskBlockSize) {
+    for (uint64_t offset = start_offset; offset + kSegmentRecordHeaderBytes <= end_offset;
+         offset += kDiskBlockSize) {
       ByteReader reader(bytes.substr(offset));
       auto header = reader.ReadValue<RecordHeader>();
       // A generation is random, so only a header has it. If it is the damaged field, the checksum
@@ -162,6 +222,7 @@ std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t g
           header, bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes));
       records.push_back({header.cluster_id, header.part_id, payload, false, offset});
     }
+    AddHeaderlessRecords(bytes.substr(0, end_offset), start_offset, records);
   };
   uint64_t gap_offset = kSegmentHeaderBytes;
   for (const SegmentRecord& record : scanned_records) {

@@ -42,5 +42,52 @@ TEST(DamagedHeaderFieldTest, PartIsFoundBehindADamagedSizeOrChecksum) {
   }
 }
 
+constexpr SegmentIdentity kIdentity{kTestClusterId, 1, /*generation=*/42};
+
+std::string EncodeParts(const std::vector<PartPointer>& parts, const SegmentIdentity& identity) {
+  std::string bytes = EncodeSegmentHeader(identity);
+  for (const PartPointer& part : parts) {
+    AppendSegmentRecord(identity, part->GetInfo().id, part->GetMemoryBytes(), 0, bytes);
+  }
+  return bytes;
+}
+
+std::vector<SegmentRecord> FindDamagedRecords(std::string_view bytes) {
+  const uint64_t generation = kIdentity.generation;
+  return FindDamagedHeaders(bytes, generation, ScanSegment(bytes, generation).value());
+}
+
+TEST(OverwrittenHeaderTest, FindsTheRecordByItsPartFooter) {
+  const std::vector parts = {MakeTestPart(1), MakeTestPart(2), MakeTestPart(3)};
+  for (const PartPointer& part : parts) {
+    for (const size_t damaged_size : {kSegmentRecordHeaderBytes, size_t{512}}) {
+      std::string bytes = EncodeParts(parts, kIdentity);
+      const size_t offset = bytes.find(part->GetMemoryBytes()) - kSegmentRecordHeaderBytes;
+      bytes.replace(offset, damaged_size, damaged_size, '\0');
+      const std::vector<SegmentRecord> records = FindDamagedRecords(bytes);
+      ASSERT_EQ(records.size(), 1) << damaged_size << " bytes at offset " << offset;
+      EXPECT_EQ(records[0].offset, offset);
+      EXPECT_EQ(records[0].part_id, part->GetInfo().id);
+      EXPECT_EQ(records[0].payload.size(), part->GetMemoryBytes().size());
+    }
+  }
+}
+
+TEST(OverwrittenHeaderTest, IgnoresEarlierGenerationsAndPurgedRecords) {
+  std::string bytes = EncodeParts({MakeTestPart(1, 40 * kKiB), MakeTestPart(2)},
+                                  {kTestClusterId, 1, /*generation=*/41});
+  const std::string current_bytes = EncodeParts({MakeTestPart(3)}, kIdentity);
+  bytes.replace(0, current_bytes.size(), current_bytes);
+  EXPECT_TRUE(FindDamagedRecords(bytes).empty());
+  const size_t payload_offset = bytes.find(MakeTestPart(2)->GetMemoryBytes());
+  for (size_t distance = 1; distance <= kSegmentRecordHeaderBytes; ++distance) {
+    std::string damaged_bytes = bytes;
+    damaged_bytes.at(payload_offset - distance) ^= 1;
+    EXPECT_TRUE(FindDamagedRecords(damaged_bytes).empty()) << distance;
+  }
+  bytes.replace(kSegmentHeaderBytes, kDiskBlockSize, kDiskBlockSize, '\0');
+  EXPECT_TRUE(FindDamagedRecords(bytes).empty());
+}
+
 }  // namespace
 }  // namespace waybill

@@ -1,0 +1,11 @@
+# An overwritten record header hid the only copy of a part
+
+- **Found by:** an independent model tester.
+- **Symptom:** With all 64 bytes of the header damaged, `accept-loss` salvaged no event of an intact payload.
+- **Cause:** Only the header's generation or checksum identified a damaged record.
+- **Fix:** The scan also searches the gaps between records for part footers, which give a record's start. It
+  quarantines such a record if it is intact or directly follows another, and an intact one then heals the shard.
+  It skips a header that confirms an earlier generation, and a first block of zeros, which is a purged record.
+- **Cost:** An overwritten header of an earlier generation, or a write that lost its first sector in a power
+  loss, makes a needless quarantine entry. A record whose whole first block reads as zeros is still skipped.
+- **Test:** `test_record_with_an_overwritten_header_heals_the_shard`, `OverwrittenHeaderTest`.

@@ -1,0 +1,33 @@
+"""The only copy of a part is a segment record whose header is overwritten."""
+
+import pytest
+
+from harness.disk_faults import list_segment_files
+from harness.events import assert_stored_once, make_batch
+from harness.single_shard import NODE_NAMES, list_entries
+from harness.waiting import wait_until
+
+RECORD_MAGIC = b"WBSR"
+RECORD_HEADER_BYTES = 64
+
+
+@pytest.mark.parametrize(("fill_byte", "event_count"), [(0x00, 500), (0xFF, 1)])
+def test_record_with_an_overwritten_header_heals_the_shard(new_cluster, fill_byte, event_count):
+    cluster, events = new_cluster, make_batch(event_count)
+    cluster.bring_up("--shards", 1)
+    cluster.run_command("local", "stop", "node-2")
+    api = cluster.get_api("node-0")
+    api.save_events(events)
+    cluster.kill_processes("node-0", "node-1")
+    for path in list_segment_files(cluster.get_data_directory("node-1")):
+        path.unlink()
+    paths = list_segment_files(cluster.get_data_directory("node-0"))
+    [path] = [path for path in paths if RECORD_MAGIC in path.read_bytes()]
+    with path.open("r+b") as file:
+        file.seek(file.read().index(RECORD_MAGIC))
+        file.write(bytes([fill_byte]) * RECORD_HEADER_BYTES)
+    cluster.start_processes(*NODE_NAMES)
+    wait_until(api.is_ready, "node-0")
+    wait_until(lambda: list_entries(cluster, "--node", "node-0"), "the quarantine of the record")
+    cluster.wait_until_healthy()
+    assert_stored_once(api.export_events(), events)
