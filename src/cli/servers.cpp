@@ -61,13 +61,17 @@ Task<> StopServer(EventLoop& loop, Server& server) {
   loop.RequestStop();
 }
 
+void ExitOnSignal() {
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    std::signal(signal_number, [](int /*signal_number*/) { std::_Exit(EXIT_SUCCESS); });
+  }
+}
+
 // Starts server, which may block on the lookup of its listening address. It has nothing to hand
 // over or to store before its event loop runs, so a signal ends the process at once.
 template <typename Server>
 void StartOrExit(Server& server) {
-  for (const int signal_number : {SIGTERM, SIGINT}) {
-    std::signal(signal_number, [](int /*signal_number*/) { std::_Exit(EXIT_SUCCESS); });
-  }
+  ExitOnSignal();
   if (const Status status = server.Start(); !status.ok()) ExitOnFatalError(status);
 }
 
@@ -89,6 +93,21 @@ bool WaitForIdleWorkers(const EventLoop& loop) {
   for (Duration elapsed{}; elapsed < kTimeout; elapsed += kPollInterval) {
     if (std::ranges::none_of(loop.ListLaneLoads(), &LaneLoad::job_count)) return true;
     std::this_thread::sleep_for(kPollInterval);
+  }
+  return false;
+}
+
+size_t CountBackupJobs(const std::vector<LaneLoad>& loads) {
+  return loads[size_t(Lane::kBackup)].job_count;
+}
+
+// For a loop that has stopped. Waits for its jobs, and returns whether only backup jobs remain.
+bool HasOnlyHungBackupJobs(const EventLoop& loop) {
+  constexpr int kMaxWaitCount = 60;  // 30 s, for a large merge.
+  for (int count = 0; count < kMaxWaitCount && !WaitForIdleWorkers(loop); ++count) {
+    const std::vector<LaneLoad> loads = loop.ListLaneLoads();
+    if (CountBackupJobs(loads) == 0) return false;
+    if (std::ranges::count_if(loads, &LaneLoad::job_count) == 1) return true;
   }
   return false;
 }
@@ -138,6 +157,52 @@ StatusOr<std::shared_ptr<TlsContext>> LoadHttpTls(TlsReloader& reloader, const N
       {.is_mutual = false});
 }
 
+// Returns whether the caller must run the node again. execve and exit wait for every thread, and no
+// signal interrupts a write to a frozen file system.
+StatusOr<bool> RunNodeOnLoop(EventLoop& loop, const NodeConfig& config,
+                             const std::string& http_address, LogWriter& log_writer,
+                             std::jthread& exit_timer) {
+  NodeOptions options = config.options;
+  TlsReloader reloader(loop.GetRuntime());
+  ASSIGN_OR_RETURN(
+      const auto rpc_tls,
+      reloader.LoadInternalContext(config.security,
+                                   {.own_hosts = {GetHostName(options.rpc_advertised_address)}}));
+  ASSIGN_OR_RETURN(const auto http_tls, LoadHttpTls(reloader, config, http_address));
+  TlsRuntime rpc_runtime(loop.GetRuntime(), rpc_tls);
+  TlsRuntime http_runtime(loop.GetRuntime(), http_tls);
+  options.http_network = &http_runtime.GetRuntime().network;
+  options.metric_sources = {MakeProcessMetricSource(loop, log_writer),
+                            std::bind_front(&TlsReloader::AddMetrics, &reloader)};
+  bool is_stopping = false;
+  Status restart_cause;
+  Node node(rpc_runtime.GetRuntime(), std::move(options), [&](const Status& error) {
+    if (is_stopping) ExitOnFatalError(error);
+    if (!absl::IsAborted(error) || CountBackupJobs(loop.ListLaneLoads()) == 0) RestartOrExit(error);
+    restart_cause = error;
+    loop.RequestStop();
+  });
+  TaskScope stop_task;
+  StartOrExit(node);
+  StopOnSignal(loop, node, stop_task, is_stopping);
+  loop.Run();
+  if (!restart_cause.ok()) {
+    if (is_stopping) ExitOnFatalError(restart_cause);
+    ExitOnSignal();
+    if (!HasOnlyHungBackupJobs(loop)) RestartOrExit(restart_cause);
+    LogWarning("restarting within the process, because a backup file system hangs",
+               {{"error", restart_cause}});
+    return true;
+  }
+  // The destructors would wait for a large merge or a hung disk, and no longer handle a signal.
+  if (!WaitForIdleWorkers(loop)) {
+    FlushLog();
+    std::_Exit(EXIT_SUCCESS);
+  }
+  exit_timer = StartExitTimer();
+  return false;
+}
+
 }  // namespace
 
 Status RunNode(NodeConfig config) {
@@ -166,34 +231,14 @@ Status RunNode(NodeConfig config) {
                                 {"data_dir", options.data_directory}});
   FitToDescriptorLimit(sysconf(_SC_OPEN_MAX), options);
 
-  std::jthread exit_timer;
-  EventLoop loop;
-  TlsReloader reloader(loop.GetRuntime());
-  ASSIGN_OR_RETURN(
-      const auto rpc_tls,
-      reloader.LoadInternalContext(config.security,
-                                   {.own_hosts = {GetHostName(options.rpc_advertised_address)}}));
-  ASSIGN_OR_RETURN(const auto http_tls, LoadHttpTls(reloader, config, http_address));
-  TlsRuntime rpc_runtime(loop.GetRuntime(), rpc_tls);
-  TlsRuntime http_runtime(loop.GetRuntime(), http_tls);
-  options.http_network = &http_runtime.GetRuntime().network;
-  options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
-                            std::bind_front(&TlsReloader::AddMetrics, &reloader)};
-  bool is_stopping = false;
-  Node node(rpc_runtime.GetRuntime(), std::move(options), [&is_stopping](const Status& error) {
-    is_stopping ? ExitOnFatalError(error) : RestartOrExit(error);
-  });
-  TaskScope stop_task;
-  StartOrExit(node);
-  StopOnSignal(loop, node, stop_task, is_stopping);
-  loop.Run();
-  // The destructors would wait for a large merge or a hung disk, and no longer handle a signal.
-  if (!WaitForIdleWorkers(loop)) {
-    FlushLog();
-    std::_Exit(EXIT_SUCCESS);
+  while (true) {
+    std::jthread exit_timer;
+    EventLoop loop;
+    ASSIGN_OR_RETURN(const bool should_restart,
+                     RunNodeOnLoop(loop, config, http_address, *log_writer, exit_timer));
+    if (!should_restart) return OkStatus();
+    loop.ShutDownWithoutLane(Lane::kBackup);
   }
-  exit_timer = StartExitTimer();
-  return OkStatus();
 }
 
 Status RunCoordinator(CoordinatorConfig config) {

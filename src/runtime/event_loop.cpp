@@ -3,7 +3,10 @@
 #include <atomic>
 #include <csignal>
 #include <optional>
+#include <system_error>
+#include <thread>
 
+#include "common/log.h"
 #include "common/status.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
@@ -66,6 +69,11 @@ class EventLoop::Implementation {
 
   void SetTerminationHandler(Callback handler) { signals_.emplace(reactor_, std::move(handler)); }
 
+  void StopAllExceptLane(Lane kept_lane) {
+    workers_.StopOtherLanes(kept_lane);
+    signals_.reset();
+  }
+
  private:
   internal::Reactor reactor_;
   internal::TcpNetwork network_{reactor_};
@@ -99,6 +107,16 @@ const LatencyHistogram& EventLoop::GetTimerDelays() const {
 
 std::vector<LaneLoad> EventLoop::ListLaneLoads() const {
   return implementation_->GetWorkers().ListLaneLoads();
+}
+
+void EventLoop::ShutDownWithoutLane(Lane hung_lane) {
+  implementation_->StopAllExceptLane(hung_lane);
+  try {
+    std::thread(std::default_delete<Implementation>(), implementation_.release()).detach();
+  } catch (const std::system_error& error) {
+    LogWarning("cannot start a thread, so the files of the hung jobs stay open",
+               {{"error", error.what()}});
+  }
 }
 
 }  // namespace waybill

@@ -41,7 +41,12 @@ class EventLoop {
 
   // A timer is as late as a request that arrives at its deadline, so these are the loop's delays.
   const LatencyHistogram& GetTimerDelays() const;
+  // In the order of Lane.
   std::vector<LaneLoad> ListLaneLoads() const;
+
+  // As destruction, but a detached thread waits for the running jobs of hung_lane. They must refer
+  // to nothing but their captures and the Runtime's members. Only the destructor may follow.
+  void ShutDownWithoutLane(Lane hung_lane);
 
  private:
   class Implementation;

@@ -87,7 +87,14 @@ class ThreadPool::LaneThreads {
   }
 
   void JoinThreads() {
-    for (std::thread& thread : threads_) thread.join();
+    for (std::thread& thread : threads_) {
+      if (thread.joinable()) thread.join();
+    }
+  }
+
+  // Follows JoinThreads. A job's captures may submit another job when they are destroyed.
+  void DiscardJobs() {
+    while (!jobs_.empty()) std::exchange(jobs_, {}).clear();
   }
 
  private:
@@ -141,6 +148,23 @@ ThreadPool::~ThreadPool() {
   // A job's captures may submit another job when they are destroyed.
   const auto lanes = std::exchange(lanes_, {});
   completed_jobs_.clear();
+}
+
+void ThreadPool::StopOtherLanes(Lane kept_lane) {
+  const auto is_stopped = [&](const auto& lane) { return lane != lanes_[size_t(kept_lane)]; };
+  for (const auto& lane : lanes_) {
+    if (!is_stopped(lane)) continue;
+    lane->RequestStop();
+    lane->JoinThreads();
+  }
+  uring_writer_.reset();
+  std::unique_lock lock(completion_mutex_);
+  finishing_jobs_.swap(completed_jobs_);
+  lock.unlock();
+  finishing_jobs_.clear();
+  for (const auto& lane : lanes_) {
+    if (is_stopped(lane)) lane->DiscardJobs();
+  }
 }
 
 void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {

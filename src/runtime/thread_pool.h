@@ -24,6 +24,8 @@ class ThreadPool final : public WorkerPool {
                                            std::string_view bytes) override;
 
   std::vector<LaneLoad> ListLaneLoads() const;
+  // As destruction, but leaves the unfinished jobs of kept_lane to the destructor.
+  void StopOtherLanes(Lane kept_lane);
 
  private:
   struct Job {
