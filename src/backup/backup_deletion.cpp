@@ -28,6 +28,7 @@ class Deletion {
 
   StatusOr<DeletionResult> Run() && {
     RETURN_IF_ERROR(SelectBackups());
+    RETURN_IF_ERROR(CheckKeptCount());
     for (const std::string& name : result_.deleted_names) {
       RETURN_IF_ERROR(
           RemoveFileUnderLock(directory_, options_.nonce, directory_.GetDescriptorPath(name)));
@@ -67,6 +68,17 @@ class Deletion {
       }
     }
     return OkStatus();
+  }
+
+  Status CheckKeptCount() const {
+    if (options_.kept_count == 0 || options_.names.empty()) return OkStatus();
+    ASSIGN_OR_RETURN(const auto surplus_names, ListSurplusBackups(directory_, options_.kept_count));
+    if (std::ranges::includes(surplus_names, result_.deleted_names)) return OkStatus();
+    return MakeError(
+        StatusCode::kFailedPrecondition,
+        "nothing was deleted, because another command has deleted one of the {} latest "
+        "backups meanwhile; repeat the command",
+        options_.kept_count);
   }
 
   Status AddReferences(const std::string& name) {

@@ -9,6 +9,8 @@ namespace waybill {
 
 struct DeletionOptions {
   std::vector<std::string> names;
+  // Unless it is 0, names came from ListSurplusBackups, which is repeated under the lock.
+  size_t kept_count = 0;
   bool should_break_locks = false;
   uint64_t nonce = 0;  // Random.
 };

@@ -178,6 +178,7 @@ Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat form
   std::random_device device;
   ASSIGN_OR_RETURN(const DeletionResult result,
                    DeleteBackups(directory, {.names = names,
+                                             .kept_count = options.kept_count.value_or(0),
                                              .should_break_locks = options.should_force,
                                              .nonce = uint64_t{device()} << 32 | device()}));
   if (format == OutputFormat::kJson) {

@@ -187,6 +187,14 @@ TEST_F(BackupDeletionTest, KeepsEarlierBackupsWhileTheLatestLacksItsDescriptor) 
   EXPECT_THAT(ListSurplusBackups(directory_, 1).status(), IsError(kNotFound, path));
 }
 
+TEST_F(BackupDeletionTest, PruneKeepsItsCountAfterAConcurrentDeletion) {
+  const DeletionOptions prune{.names = ListAllButLatest(), .kept_count = 1};
+  ASSERT_EQ(DeleteBackups(directory_, {.names = {kSecondName}}).status(), OkStatus());
+  EXPECT_THAT(DeleteBackups(directory_, prune).status(),
+              IsError(StatusCode::kFailedPrecondition, "nothing was deleted"));
+  EXPECT_THAT(directory_.ListBackups().value(), testing::ElementsAre(kFirstName));
+}
+
 TEST_F(BackupDeletionTest, KeepsFilesWhoseNamesOnlyResembleItsOwn) {
   ASSERT_EQ(disk_.CreateDirectories(directory_.GetPath("parts/saved")), OkStatus());
   const std::string paths[] = {
