@@ -9,6 +9,7 @@
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
+#include "backup/initial_cutoff.h"
 #include "backup/offset_import.h"
 #include "backup/part_upload.h"
 #include "backup/range_backup.h"
@@ -75,26 +76,43 @@ Task<StatusOr<proto::BackupManifest>> ReadRangeManifest(const BackupTaskContext&
   return ReadManifest(context, std::move(reference));
 }
 
-// An older coordinator moves the cutoff during a backup, and nothing records where it was at the
-// start. So the backup must have the events that were within the retention duration then. If the
-// retention has been lengthened or turned off, that duration is unknown, and this node must have
-// seen the cutoff before the start.
-Status CheckNoEventExpired(const BackupTaskContext& context,
-                           const proto::BackupManifest& manifest) {
-  if (manifest.cutoff_us() == kNoCutoff) return OkStatus();
+// Every coordinator runs this on all nodes before the copy.
+Task<Status> CheckLockAndRecordCutoff(const BackupTaskContext& context, int64_t cutoff_us) {
+  CO_RETURN_IF_ERROR(co_await CheckLock(context));
+  if (context.node.topology->HasFeature(kRetentionChecksFeature)) {
+    co_return OkStatus();
+  }
+  co_return co_await RunOnDirectory(context, [cutoff_us](const auto& directory, const auto& name) {
+    return RecordInitialCutoff(directory, name, cutoff_us);
+  });
+}
+
+// Whether cutoff_us precedes the backup's start by the wall clocks. If the retention has been
+// lengthened or turned off, its earlier duration is unknown, and this node must have seen cutoff_us
+// before the start.
+StatusOr<bool> IsCutoffDatedBeforeStart(const BackupTaskContext& context, int64_t cutoff_us) {
   ASSIGN_OR_RETURN(const int64_t name_time_us, ParseBackupTimeUs(context.name));
   const int64_t start_time_us = name_time_us + 1ms / 1us;  // The name has whole milliseconds.
   const int64_t duration_us = context.node.topology->GetMessage().retention().duration_us();
-  const int64_t expiry_time_us = manifest.cutoff_us() + duration_us;
-  const bool was_cutoff_seen_before =
-      manifest.cutoff_us() <= context.cutoff.cutoff_us && context.cutoff.time_us < start_time_us;
-  if (was_cutoff_seen_before || (duration_us != 0 && expiry_time_us < start_time_us)) {
-    return OkStatus();
+  return (cutoff_us <= context.cutoff.cutoff_us && context.cutoff.time_us < start_time_us) ||
+         (duration_us != 0 && cutoff_us + duration_us < start_time_us);
+}
+
+// An older coordinator moves the cutoff during a backup. The recorded cutoff shows that whatever
+// the clocks say. They cover the time before it was recorded, such as a wait for a deletion's lock.
+Task<Status> CheckNoEventExpired(const BackupTaskContext& context, int64_t cutoff_us) {
+  if (cutoff_us == kNoCutoff) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const bool is_dated_before_start,
+                      IsCutoffDatedBeforeStart(context, cutoff_us));
+  CO_ASSIGN_OR_RETURN(const auto initial_cutoff_us,
+                      co_await RunOnDirectory(context, &ReadInitialCutoff));
+  if (is_dated_before_start && cutoff_us <= initial_cutoff_us.value_or(cutoff_us)) {
+    co_return OkStatus();
   }
-  return MakeError(StatusCode::kFailedPrecondition,
-                   "a coordinator of an older release may have let the events before {} expire "
-                   "while the backup ran; upgrade the coordinators, and repeat the backup",
-                   FormatTimestamp(manifest.cutoff_us()));
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "a coordinator of an older release may have let the events before {} expire "
+                      "while the backup ran; upgrade the coordinators, and repeat the backup",
+                      FormatTimestamp(cutoff_us));
 }
 
 Task<Status> VerifyParts(const BackupTaskContext& context, const proto::BackupManifest& manifest) {
@@ -125,7 +143,9 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
   proto::BackupTotals totals;
   for (const proto::BackupManifestReference& reference : request.manifests()) {
     CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadManifest(context, reference));
-    if (!request.is_expiry_held()) CO_RETURN_IF_ERROR(CheckNoEventExpired(context, manifest));
+    if (!request.is_expiry_held()) {
+      CO_RETURN_IF_ERROR(co_await CheckNoEventExpired(context, manifest.cutoff_us()));
+    }
     if (may_have_unverified_parts) CO_RETURN_IF_ERROR(co_await VerifyParts(context, manifest));
     AddToTotals(manifest, totals);
     for (int index = 0; index < manifest.entries_size();) {
@@ -149,7 +169,7 @@ Task<Status> CopyRange(const BackupTaskContext& context, const proto::BackupTask
   // The commit may run on an older node.
   if (!request.is_expiry_held()) {
     CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadRangeManifest(context));
-    CO_RETURN_IF_ERROR(CheckNoEventExpired(context, manifest));
+    CO_RETURN_IF_ERROR(co_await CheckNoEventExpired(context, manifest.cutoff_us()));
   }
   co_return co_await CheckLock(context);
 }
@@ -271,6 +291,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
   if (request.kind() != proto::BACKUP_TASK_KIND_BEGIN_RESTORE) {
     CO_RETURN_IF_ERROR(CheckBackupName(request.name()));
   }
+  const int64_t cutoff_us = node_.topology->GetCutoff();  // The directory may be slow to open.
   CO_ASSIGN_OR_RETURN(BackupDirectory directory, co_await OpenDirectory(request));
   BackupTaskContext context{node_,          replicas_, topology_,
                             worker_,        options_,  std::move(directory),
@@ -283,7 +304,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
                                           return BeginBackup(directory, name, staged_parts);
                                         });
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
-      co_return co_await CheckLock(context);
+      co_return co_await CheckLockAndRecordCutoff(context, cutoff_us);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
       co_return co_await CopyRange(context, request);
     case proto::BACKUP_TASK_KIND_VERIFY_RANGE:

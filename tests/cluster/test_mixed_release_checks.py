@@ -5,6 +5,7 @@ import datetime
 import pytest
 
 from harness.backups import get_failure, list_backup_names, list_stored_parts
+from harness.clocks import WRONG_CLOCK_PATH
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_waybill
 from harness.disk_faults import flip_bit, list_segment_files
@@ -18,6 +19,7 @@ from harness.operations import (
     submit_operation,
     wait_for_operation,
 )
+from harness.releases import get_release_binary
 from harness.retention import get_current_time, get_cutoff, make_aged_events
 from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
 from harness.upgrades import restart_processes, start_release_1_cluster, start_release_cluster
@@ -87,12 +89,20 @@ def test_upgraded_node_verifies_the_files_of_a_release_1_shard(new_cluster, tmp_
     assert "is damaged" in get_failure(cluster, "backup", directory)
 
 
-@pytest.mark.parametrize("later_duration", [None, "off", "30d"])
+@pytest.mark.parametrize(
+    ("later_duration", "has_fast_coordinators"),
+    [(None, False), ("off", False), ("30d", False), (None, True), ("off", True)],
+)
 def test_backup_fails_if_an_older_coordinator_has_expired_events(
-    new_cluster, tmp_path, later_duration
+    new_cluster, tmp_path, later_duration, has_fast_coordinators
 ):
     cluster, directory = new_cluster, tmp_path / "backups"
     start_release_cluster(cluster, 2, "--shards", 1)
+    if has_fast_coordinators:
+        names = cluster.list_processes("coordinator")
+        cluster.kill_processes(*names)
+        arguments = ("local", "start", *names, "--binary", get_release_binary(2))
+        cluster.run_command(*arguments, environment={"LD_PRELOAD": WRONG_CLOCK_PATH})
     upgrade_at_once(cluster, *NODE_NAMES)
     events = make_aged_events(200, datetime.timedelta(seconds=1), 10_000)
     for half in (events[::2], events[1::2]):

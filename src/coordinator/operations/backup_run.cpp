@@ -19,7 +19,7 @@ constexpr Duration kCheckpointInterval = 2s;
 }  // namespace
 
 BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
-                     const proto::Operation& operation)
+                     const proto::Operation& operation, bool is_inherited)
     : clock_(clock),
       spec_(operation.spec()),
       request_id_(operation.request_id()),
@@ -27,9 +27,11 @@ BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> 
       progress_(operation.backup()),
       client_(clock, rpc, std::move(make_view)),
       ranges_(clock, client_, operation.backup()),
+      is_expiry_held_(!is_inherited && progress_.phase() == proto::BACKUP_PHASE_CHECKING),
       logged_phase_(progress_.phase()) {
   progress_.clear_ranges();
   progress_.clear_counts();
+  progress_.clear_activity();
   progress_.clear_file_errors();
   if (!IsBackup() && logged_phase_ == proto::BACKUP_PHASE_CHECKING) {
     progress_.set_start_version(operation.version());
@@ -127,8 +129,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
 Task<> BackupRun::StoreResult(Task<Status> task) { result_ = co_await task; }
 
 Task<Status> BackupRun::RunBackup() {
-  is_expiry_held_ = progress_.phase() == proto::BACKUP_PHASE_CHECKING ||
-                    client_.MakeView().GetTopology().HasFeature(kRetentionChecksFeature);
+  is_expiry_held_ |= client_.MakeView().GetTopology().HasFeature(kRetentionChecksFeature);
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
     const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
     CO_RETURN_IF_ERROR(co_await ranges_.CheckDirectory(begin_request));
@@ -139,14 +140,29 @@ Task<Status> BackupRun::RunBackup() {
   }
   // A successor must know that nodes may have tasks.
   while (logged_phase_ == proto::BACKUP_PHASE_CHECKING) co_await phase_logged_.Wait();
+  // Only an upgraded node checks the manifests' cutoffs. The cutoff moves again during the commit.
+  const bool needs_upgraded_node =
+      logged_phase_ != proto::BACKUP_PHASE_COMMITTING && MayCutoffHaveMoved();
+  if (needs_upgraded_node && client_.ListUpgradedNodes().empty()) {
+    co_return absl::FailedPreconditionError(
+        "a coordinator of an older release may have let events expire while the backup ran; "
+        "upgrade the coordinators, and repeat the backup");
+  }
   CO_RETURN_IF_ERROR(
       co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_COPY_RANGE), last_error_));
-  co_return co_await CommitBackup();
+  co_return co_await CommitBackup(needs_upgraded_node);
+}
+
+bool BackupRun::MayCutoffHaveMoved() const {
+  const proto::Retention retention = client_.MakeView().GetTopology().GetMessage().retention();
+  if (is_expiry_held_ || !retention.has_cutoff_us()) return false;
+  return retention.duration_us() == 0 ||
+         retention.cutoff_us() + retention.duration_us() > start_time_us_;
 }
 
 // The log gets the ranges first, so that every coordinator commits the same ones, and none copies a
 // range after the commit has removed the lock.
-Task<Status> BackupRun::CommitBackup() {
+Task<Status> BackupRun::CommitBackup(bool needs_upgraded_node) {
   progress_.set_phase(proto::BACKUP_PHASE_COMMITTING);
   while (logged_phase_ != proto::BACKUP_PHASE_COMMITTING) co_await phase_logged_.Wait();
   proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_COMMIT_BACKUP);
@@ -157,7 +173,9 @@ Task<Status> BackupRun::CommitBackup() {
     *reference.mutable_hash_range() = range.hash_range();
     reference.set_checksum(range.manifest_checksum());
   }
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client_.RunOnAnyNode(request, last_error_));
+  auto commit = needs_upgraded_node ? client_.RunOnUpgradedNode(request, 0, last_error_)
+                                    : client_.RunOnAnyNode(request, last_error_);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await commit);
   *progress_.mutable_totals() = response.totals();
   co_return OkStatus();
 }

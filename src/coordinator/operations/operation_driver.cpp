@@ -210,8 +210,10 @@ std::vector<proto::TopologyCommand> OperationDriver::AdvanceBackups() {
     if (HasFinished(operation) || !IsBackupOrRestore(operation.spec())) continue;
     std::unique_ptr<BackupRun>& run = run_.backup_runs[id] = std::move(previous_runs[id]);
     if (run == nullptr) {
+      const bool is_inherited =
+          state_.GetPositionAt(operation.version()).history_id() != state_.GetHistoryId();
       run = std::make_unique<BackupRun>(
-          runtime_.clock, rpc_, [this] { return MakeView(); }, operation);
+          runtime_.clock, rpc_, [this] { return MakeView(); }, operation, is_inherited);
     }
     if (const std::optional<proto::Operation> updated = run->Advance(operation)) {
       commands.push_back(MakeCommand(*state_.GetTopology(), *updated));
