@@ -15,14 +15,15 @@ namespace {
 
 constexpr int kMaxTasksPerNode = 2;
 constexpr Duration kSchedulingInterval = 200ms;
-// Longer than the lease of a task.
-constexpr Duration kDrainTimeout = 15s;
 constexpr int kMaxFileErrorCount = 12;
 constexpr size_t kMaxFileErrorSize = 2 * kKiB;
 constexpr std::string_view kUnverifiedReuseError =
     "a node with release 1 reuses the files of earlier backups without reading them, and no "
     "upgraded node is running that could verify them; upgrade a node and repeat the backup, or use "
     "an empty directory";
+// The logged activity of a backup that has created its directory. Cluster version 1 allows no new
+// field, and no release interprets this one.
+constexpr std::string_view kNewDirectoryActivity = "writing the first backup of the directory";
 
 void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileErrors& errors) {
   for (const std::string& error : report.file_errors()) {
@@ -63,20 +64,30 @@ proto::BackupTaskRequest MakeStopRequest(uint64_t request_id) {
   return request;
 }
 
-Task<> StopTasks(BackupTaskClient& client, NodeId node_id, std::vector<uint64_t> request_ids) {
-  for (Status last_error; const uint64_t request_id : request_ids) {
-    (co_await client.RunOnNode(node_id, MakeStopRequest(request_id), last_error)).IgnoreError();
+Task<> StopTasks(BackupTaskClient& client, NodeId node_id, std::vector<uint64_t> request_ids,
+                 Status& result, Status& last_error) {
+  for (const uint64_t request_id : request_ids) {
+    if (!result.ok()) break;
+    result.Update(co_await client.RunOnNode(node_id, MakeStopRequest(request_id), last_error,
+                                            /*is_process_optional=*/true));
   }
 }
 
-// The request ids of the backups that have failed or were cancelled since the last successful one.
-std::vector<uint64_t> ListAbortedBackups(const ClusterView& view) {
+// The request ids of the backups that have failed or were cancelled since the last successful one
+// into directory. Those of other paths count unless is_directory_new, since two paths can name the
+// same directory.
+std::vector<uint64_t> ListAbortedBackups(const ClusterView& view, const std::string& directory,
+                                         bool is_directory_new) {
   std::vector<uint64_t> request_ids;
   for (const auto& [id, operation] : view.operations) {
     if (operation.spec().kind() != proto::OPERATION_KIND_BACKUP || !HasFinished(operation))
       continue;
-    request_ids.push_back(operation.request_id());
-    if (operation.state() == proto::OPERATION_STATE_DONE) request_ids.clear();
+    const bool has_same_path = operation.spec().directory() == directory;
+    if (operation.state() == proto::OPERATION_STATE_DONE) {
+      if (has_same_path) request_ids.clear();
+    } else if (has_same_path || !is_directory_new) {
+      request_ids.push_back(operation.request_id());
+    }
   }
   return request_ids;
 }
@@ -90,6 +101,11 @@ bool HasAbortedBackup(const ClusterView& view) {
   });
 }
 
+// Ids count from 1, and the table drops the oldest finished operations.
+bool HasAllOperations(const ClusterView& view) {
+  return !view.operations.empty() && view.operations.rbegin()->first == view.operations.size();
+}
+
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
@@ -97,7 +113,8 @@ BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
     : clock_(clock),
       client_(client),
       file_errors_(progress.file_errors()),
-      is_resumed_(progress.phase() != proto::BACKUP_PHASE_CHECKING) {
+      is_resumed_(progress.phase() != proto::BACKUP_PHASE_CHECKING),
+      is_directory_new_(progress.activity() == kNewDirectoryActivity) {
   const auto& ranges = progress.ranges();
   if (ranges.empty()) ToProto(HashRange(), ranges_[0].report.mutable_range()->mutable_hash_range());
   for (const proto::RangeProgress& range : ranges) {
@@ -114,7 +131,11 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
     for (auto& [first_hash, range] : ranges_) range.may_be_from_release_1 = true;
   }
   // Their staged files are gone already, so they must end before this backup verifies any part.
-  if (is_backup) co_await DrainRelease1Nodes(ListAbortedBackups(client_.MakeView()));
+  if (is_backup) {
+    auto request_ids =
+        ListAbortedBackups(client_.MakeView(), request.directory(), is_directory_new_);
+    CO_RETURN_IF_ERROR(co_await DrainRelease1Nodes(std::move(request_ids), last_error));
+  }
   TaskScope tasks;
   while (error_.ok() && CountDoneRanges() < ranges_.size()) {
     file_errors_ = ListFileErrors();  // The next attempt at a range replaces its report.
@@ -122,7 +143,10 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
   if (!error_.ok() || !is_backup) co_return error_;
-  if (is_resumed_) co_await DrainRelease1Nodes(std::vector(1, request.request_id()));
+  if (is_resumed_) {
+    CO_RETURN_IF_ERROR(
+        co_await DrainRelease1Nodes(std::vector(1, request.request_id()), last_error));
+  }
   for (const NodeId id : abandoned_node_ids_) {
     if (!RunsRelease1(*client_.MakeView().GetTopology().FindProcess(id))) continue;
     const Status status =
@@ -169,7 +193,7 @@ Task<> BackupRanges::VerifyRanges(proto::BackupTaskRequest request, size_t node_
 
 Task<Status> BackupRanges::CheckDirectory(proto::BackupTaskRequest request) {
   if (client_.MakeView().GetTopology().GetMessage().cluster_version() != kMinClusterVersion ||
-      !client_.ListUpgradedNodes().empty()) {
+      (!client_.ListUpgradedNodes().empty() && !HasAbortedBackup(client_.MakeView()))) {
     co_return OkStatus();
   }
   const StatusOr<std::string> latest_name = co_await FindLatestBackup(std::move(request));
@@ -192,30 +216,37 @@ Task<StatusOr<std::string>> BackupRanges::FindLatestBackup(proto::BackupTaskRequ
   co_return response.name();
 }
 
-// After a takeover, only the log tells whether an aborted backup has left parts.
+// If an older coordinator has begun the backup, only the log's other operations tell whether an
+// aborted one has left parts.
 Task<bool> BackupRanges::IsFirstBackup(proto::BackupTaskRequest request) {
-  if (!is_resumed_) co_return is_directory_new_;
-  if (HasAbortedBackup(client_.MakeView())) co_return false;
+  if (is_directory_new_ || !is_resumed_) co_return is_directory_new_;
+  if (const ClusterView view = client_.MakeView();
+      HasAbortedBackup(view) || !HasAllOperations(view)) {
+    co_return false;
+  }
   const StatusOr<std::string> latest_name = co_await FindLatestBackup(request);
   co_return latest_name.ok()
       ? *latest_name == request.name()
       : absl::StrContains(latest_name.status().message(), "has no complete backup");
 }
 
-// Any of the nodes may have a task, but one that stays silent is more likely down. If it is paused,
-// its task's lease has ended by the time that it resumes.
-Task<> BackupRanges::DrainRelease1Nodes(std::vector<uint64_t> request_ids) {
-  if (request_ids.empty()) co_return;
-  std::set<NodeId> node_ids;
-  for (const ClusterView view = client_.MakeView(); const ShardView& shard : view.shards) {
-    for (const ReplicaView& replica : shard.replicas) {
-      const NodeId id = replica.GetNodeId();
-      if (RunsRelease1(*view.nodes[id].process)) node_ids.insert(id);
+// Any node may have a task, also one that has lost its replicas since. A silent one may be paused
+// just before it publishes a part, which the end of its lease does not prevent.
+Task<Status> BackupRanges::DrainRelease1Nodes(std::vector<uint64_t> request_ids,
+                                              Status& last_error) {
+  if (request_ids.empty()) co_return OkStatus();
+  Status result;
+  TaskGroup tasks;
+  for (const ClusterView view = client_.MakeView();
+       const proto::Process& process : view.GetTopology().GetMessage().processes()) {
+    if (process.role() == proto::ROLE_NODE && RunsRelease1(process)) {
+      tasks.Spawn(StopTasks(client_, process.id(), request_ids, result, last_error));
     }
   }
-  TaskGroup tasks;
-  for (const NodeId id : node_ids) tasks.Spawn(StopTasks(client_, id, request_ids));
-  co_await tasks.WaitForAll(clock_, clock_.GetTime() + kDrainTimeout);
+  co_await tasks.WaitForAll();
+  co_return AddContext(result,
+                       "a node with release 1 may still be copying a part; restart or forget that "
+                       "node, or use an empty directory");
 }
 
 void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& last_error,
@@ -320,6 +351,7 @@ BackupRanges::FileErrors BackupRanges::ListFileErrors() const {
 
 void BackupRanges::FillCheckpoint(proto::BackupProgress& progress) const {
   *progress.mutable_file_errors() = ListFileErrors();
+  if (is_directory_new_) progress.mutable_activity()->assign(kNewDirectoryActivity);
   for (const auto& [first_hash, range] : ranges_) {
     *progress.add_ranges() = range.report.range();
     AddCounts(range.report.range().counts(), *progress.mutable_counts());

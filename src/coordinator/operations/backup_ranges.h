@@ -48,8 +48,9 @@ class BackupRanges {
   void StartTasks(const proto::BackupTaskRequest& request, Status& last_error, TaskScope& tasks);
   void CutRange(RangeState& range, uint64_t last_hash);
   NodeId ChooseNode(NodeSet nodes, const RangeState& range) const;
-  // Asks each release 1 node to stop the tasks of these operations, for a limited time.
-  Task<> DrainRelease1Nodes(std::vector<uint64_t> request_ids);
+  // Asks each release 1 node to stop the tasks of these operations. Fails unless each confirms that
+  // or refuses the connection.
+  Task<Status> DrainRelease1Nodes(std::vector<uint64_t> request_ids, Status& last_error);
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
                  Status& last_error);
   // Release 1 reuses a file of the right size without reading it, so upgraded nodes read them.
@@ -71,7 +72,7 @@ class BackupRanges {
   std::set<NodeId> abandoned_node_ids_;
   // Whether an earlier appender may have left such a task on any node.
   const bool is_resumed_;
-  bool is_directory_new_ = false;  // False if that is unknown.
+  bool is_directory_new_;  // False if that is unknown.
   ShardId unavailable_shard_id_ = 0;
   Status error_;
   Signal task_ended_;

@@ -1,7 +1,9 @@
 #include "coordinator/operations/backup_task_client.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <set>
+#include <system_error>
 
 #include "manifest/upgrade_rules.h"
 #include "runtime/task_group.h"
@@ -96,7 +98,7 @@ Task<> BackupTaskClient::RunAndRecordError(proto::Process node, proto::BackupTas
 }
 
 Task<Status> BackupTaskClient::RunOnNode(NodeId node_id, proto::BackupTaskRequest request,
-                                         Status& last_error) {
+                                         Status& last_error, bool is_process_optional) {
   Backoff backoff = kRetryBackoff;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt > 0) co_await SleepFor(clock_, backoff.GetNextDelay());
@@ -104,6 +106,10 @@ Task<Status> BackupTaskClient::RunOnNode(NodeId node_id, proto::BackupTaskReques
     if (node.role() != proto::ROLE_NODE) co_return OkStatus();
     proto::BackupTaskResponse response;
     last_error = co_await RunTask(node, request, response);
+    if (is_process_optional &&
+        GetMessage(last_error).ends_with(std::generic_category().message(ECONNREFUSED))) {
+      last_error = OkStatus();
+    }
     if (!IsRetryable(last_error)) co_return last_error;
   }
   co_return MakeExhaustedError(last_error);

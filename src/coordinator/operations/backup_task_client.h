@@ -40,8 +40,10 @@ class BackupTaskClient {
   // error that is not retryable. Calls on_success with the response of each task that succeeds.
   Task<Status> RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout,
                              ResponseHandler on_success = nullptr);
-  // Repeats the task on one node until it succeeds, or the node has been forgotten.
-  Task<Status> RunOnNode(NodeId node_id, proto::BackupTaskRequest request, Status& last_error);
+  // Repeats the task on one node until it succeeds, or the node has been forgotten. With
+  // is_process_optional, a refused connection counts as success.
+  Task<Status> RunOnNode(NodeId node_id, proto::BackupTaskRequest request, Status& last_error,
+                         bool is_process_optional = false);
 
   // The error of an operation whose task has used up its attempts.
   static Status MakeExhaustedError(const Status& last_error);
