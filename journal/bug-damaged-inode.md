@@ -30,3 +30,6 @@ with a damaged segment. `recover` counts a replica with one as not intact.
 `test_replaced_file_is_quarantined_once_it_is_accessible`, `test_damaged_segment.py`,
 `test_file_without_attributes_does_not_prevent_a_start`,
 `ListsAnEntryWithoutAttributesOnlyOnRequest`.
+
+`test_segment_without_attributes_fails_the_start` required the failure beside healthy replicas, which was the bug.
+It now stops them first.

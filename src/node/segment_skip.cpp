@@ -63,7 +63,7 @@ Task<StatusOr<bool>> SkipDamagedSegments(Runtime& runtime, Router& router,
     if (runtime.clock.GetTime() >= deadline) {
       co_return MakeError(StatusCode::kInternal,
                           "{} has a damaged inode, and may hold the only copy of events: {}; start "
-                          "the other replicas, or repair the file system",
+                          "and upgrade the other replicas, or repair the file system",
                           paths->front(), status);
     }
     co_await SleepFor(runtime.clock, kPollInterval);

@@ -183,8 +183,8 @@ def test_uncommitted_rows_do_not_count_as_salvaged(cluster, tmp_path):
 
 
 def test_segment_without_attributes_fails_the_start(cluster):
-    """It may have the only copy of acknowledged events."""
-    cluster.run_command("local", "stop", "node-0")
+    """It may have the only copy of acknowledged events while no other replica runs."""
+    cluster.run_command("local", "stop", *NODE_NAMES)
     path = cluster.get_data_directory("node-0") / "segments" / f"{1:016x}.segment"
     os.symlink(path, path)
     cluster.start_processes("node-0")
