@@ -227,6 +227,7 @@ class BackupPhase {
   }
 
   void RunRestore() {
+    const Duration start_time = run_.world.GetElapsedTime();
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_RESTORE);
     if (operation == nullptr) return;
     const Contents contents = ReadBackup(operation->backup().name());
@@ -237,7 +238,14 @@ class BackupPhase {
     // which every event is readable. Its successor does not read the ranges again that it has
     // logged.
     const auto release_1 = run_.operation_checker.GetRelease1Appends(operation->id());
-    const bool may_end_early = !contents.error.ok() && release_1.has_outcome;
+    // So does the task of a release 1 node, whose error is then that of the restore.
+    const bool has_release_1_task_error =
+        std::ranges::any_of(run_.cluster.GetNodes(), [&](const Server* node) {
+          return node->HasRunRelease1Since(start_time) &&
+                 operation->error().starts_with(node->GetName() + ": part file ");
+        });
+    const bool may_end_early =
+        !contents.error.ok() && (release_1.has_outcome || has_release_1_task_error);
     const bool may_ignore_damage = (release_1.has_outcome || release_1.has_progress) &&
                                    event_count == latest_event_count_ &&
                                    event_count == contents.events.size();
