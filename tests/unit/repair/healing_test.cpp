@@ -357,6 +357,11 @@ TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
   *removal.add_parts() = list.parts(0).entry().id();
   ASSERT_EQ(world_.RunTask(GetRouter().CallCoordinator(kAcceptLossMethod, removal)).status(),
             OkStatus());
+  // As the gateway does, which salvages only once no replica lists the part.
+  for (size_t attempt = 0; ListParts(index).parts_size() > 0; ++attempt) {
+    ASSERT_LT(attempt, 1000);
+    world_.RunFor(10ms);
+  }
   proto::SalvageRequest request;
   *request.add_losses() = list.parts(0).entry();
   const proto::SalvageResponse response = RunSalvage(kSalvageLossMethod, index, request);
