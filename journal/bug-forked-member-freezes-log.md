@@ -15,4 +15,8 @@ freezes the log, as any witness of a lost record does. Two ways to silence the m
 is cut off also suspends a member that a one-way partition leaves useful, and cannot act while its whole host is
 paused. Ignoring every marked member stops all writes if two are marked and the third is lost.
 
+A report of a forked leader that froze the log despite this fix did not recur in 15 runs of the test. By reading, the
+majority is asked only after a failed guard. A guard that holds in the forked state alone succeeds, and the
+coordinator has then applied a forked record, as above.
+
 **Test.** `test_commit_through_a_forked_member_does_not_freeze_the_log`.
