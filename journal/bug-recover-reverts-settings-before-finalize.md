@@ -5,11 +5,13 @@ index. The other nodes froze that log, but `recover` exited with 0 and the old v
 
 **Cause.** Settings have no revision before cluster version 3, so the topology with the highest version won.
 
-**Fix.** In those versions they come from the newest topology that a node has stored, which registrations do not change.
+**Fix.** Without a revision they come from the newest topology that a node has stored, which a plain restart does not
+change. A second tester found that a later finalize had switched this off.
 
 **Cost.** A change that only the log has, and no answering node, is dropped.
 
 **Open.** A node that has also missed a change before the copy stores the restored topology, with its higher version.
+So does one that sees a process register with another binary or address.
 Two orders of the branches were rejected. Preferring the lost branch reverts every change that was made after the restore.
 A revision cannot be stored in cluster version 1, and a release 2 coordinator drops it with each change, so a topology
 without one may be the older or the newer.

@@ -64,7 +64,7 @@ void MergeOperatorChanges(const proto::Topology& source, proto::Topology& target
 // Without a revision, only versions order the settings. Registrations raise the version of a
 // regressed log, but not that of a stored topology.
 void AdoptStoredSettings(const proto::Topology& stored, proto::Topology& target) {
-  if (kSettingsRevisionFeature.IsEnabledIn(target.cluster_version()) ||
+  if (target.settings().revision() > 0 ||
       GetEpoch(stored.version()) != GetEpoch(target.version())) {
     return;
   }

@@ -312,8 +312,9 @@ def test_lost_setting_of_cluster_version_1_freezes_the_log(new_cluster):
     assert cluster.run_json_command("settings", "get")["max_concurrent_seeds"] == 7
 
 
-def test_recover_keeps_a_lost_setting_of_cluster_version_2(new_cluster):
-    assert recover_setting_in_cluster_version_2(new_cluster) == 7
+@pytest.mark.parametrize("should_finalize", [False, True])
+def test_recover_keeps_a_lost_setting_of_cluster_version_2(new_cluster, should_finalize):
+    assert recover_setting_in_cluster_version_2(new_cluster, should_finalize=should_finalize) == 7
 
 
 def test_lost_change_of_an_idle_cluster_freezes_the_log(cluster):

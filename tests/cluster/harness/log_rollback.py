@@ -5,7 +5,7 @@ from harness.commands import run_waybill
 from harness.etcd import erase_etcd
 from harness.events import make_batch, make_timeline
 from harness.single_shard import NODE_NAMES
-from harness.upgrades import replace_binary, start_release_cluster
+from harness.upgrades import finalize_upgrade, replace_binary, start_release_cluster
 from harness.waiting import wait_until
 
 CONTROL_NAMES = [f"{role}-{index}" for role in ("etcd", "coordinator") for index in range(3)]
@@ -84,7 +84,7 @@ def roll_back_both_holders(cluster, copy_directory, subdirectory=""):
         disk_faults.copy_directory(copy_directory / name, path)
 
 
-def recover_setting_in_cluster_version_2(cluster, copied_value=None):
+def recover_setting_in_cluster_version_2(cluster, copied_value=None, should_finalize=False):
     """Return max_concurrent_seeds after a change to 7, a restore of etcd and `recover`.
 
     node-3 misses every change, also one to copied_value before the copy of etcd. It then registers
@@ -98,7 +98,9 @@ def recover_setting_in_cluster_version_2(cluster, copied_value=None):
     save_etcd(cluster)
     wait_until(lambda: cluster.get_api().post_events(make_batch(1)).status_code == 200, "a commit")
     cluster.run_command("settings", "set", "max_concurrent_seeds", 7)
-    record_count = int(cluster.get_api().save_events(make_batch(1))["token"][-8:], 16)
+    if should_finalize:
+        finalize_upgrade(cluster)
+    record_count = int(cluster.get_api().save_events(make_batch(1))["token"][24:32], 16)
     cluster.run_command("local", "stop", *NODE_NAMES)
     restore_etcd(cluster)
     address = cluster.list_processes()["coordinator-0"]["rpc_address"]
