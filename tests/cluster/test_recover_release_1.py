@@ -9,7 +9,6 @@ from harness import disk_faults
 from harness.commands import BINARY_PATH, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once
-from harness.health import get_problems
 from harness.single_shard import NODE_NAMES
 from harness.unmerged_parts import FIRST_RECORD_OFFSET, save_unmerged_part
 from harness.upgrades import start_release_1_cluster
@@ -61,6 +60,12 @@ def test_loss_is_reported_after_an_interrupted_recovery(new_cluster, tmp_path):
         wait_until(lambda: any(step in command.read_stderr() for step in steps), "the new log")
         command.process.send_signal(signal.SIGKILL)
     cluster.run_command("recover", "--timeout", 10, expected_exit_code=1)
-    wait_until(lambda: "parts_unavailable" in get_problems(cluster), "the report of the part")
+
+    def list_problem_kinds():
+        # The status of a release 1 node has no problems.
+        status = cluster.get_api(NODE_NAMES[1]).get_response("/v1/cluster").parse_json()
+        return [problem["kind"] for problem in status["problems"]]
+
+    wait_until(lambda: "parts_unavailable" in list_problem_kinds(), "the report of the part")
     cluster.run_command("recover", "--force", "--allow-data-loss")
     cluster.wait_until_healthy()
