@@ -5,9 +5,11 @@
   earlier move, which waited for the node. So did the replacement of a node whose syncs took 4 s.
 - **Cause:** The disk probe read only its own file, and a writer runs no merge. Only the replacement of a node that
   was down or full went ahead of other moves.
-- **Fix:** A second probe reads one block of each part file in turn, and a read of 5 s is a `disk_error`. Its errors
+- **Fix:** A second probe reads one block of each part file in turn, and a read of 5 s makes the disk unreliable. Its errors
   are ignored, since the scrub replaces a damaged file. The node still counts towards the quorum, as its syncs work.
   A drain or replacement also goes first if its node lacks parts, for which the other move would wait.
+- **Regression:** The first fix reported a `disk_error`. An independent model tester showed that one hung file then gave
+  a false outage and blocked the replacement of a dead peer.
 - **Cost:** One direct read of 4 KiB a second.
 - **Limit:** A hang of a single file shows only when the probe reaches it, and one of a later block only as a stalled
   merge.

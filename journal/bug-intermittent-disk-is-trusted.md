@@ -10,6 +10,8 @@
 - **Fix:** The probation has a field of its own, `is_disk_unreliable`. It refuses stops, keeps the rebuild delay
   running and is named in `status`, but the replica stays `ready`. It lasts as long as the last failure, from 30 s to
   5 minutes, so longer hangs are covered too.
+- **Regression:** An unreliable node counted towards a mass outage, and so delayed the rebuild of a dead one. An
+  independent model tester found it (`UnreliableNodeSuspendsOnlyItsOwnRebuild`).
 - **Cost:** A stop is refused for that long after a repeated failure. A coordinator of an older release ignores the
   field, and a restart of the node clears it.
 - **Tests:** `test_partial_disk_faults.py`, which also covers both regressions of the failed attempt; `DiskProbeTest`.

@@ -251,7 +251,7 @@ constexpr NodeFault kNodeFaults[] = {
      [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
        const proto::HealthReport& report = node.status->health();
        return node.status->is_up() && report.is_disk_unreliable() && report.disk_error().empty()
-                  ? "it works at present, but has just failed repeatedly"
+                  ? "a read of a part file hangs, or it has just failed repeatedly; see its log"
                   : "";
      }},
     {"disk_full", "has a full disk", "have a full disk",

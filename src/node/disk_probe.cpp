@@ -61,6 +61,7 @@ DiskProbe::DiskProbe(Runtime& runtime, const std::string& data_directory,
 }
 
 bool DiskProbe::IsUnreliable() const {
+  if (!part_read_result_.ok()) return true;
   return is_recurrence_ &&
          (IsFailing() || runtime_.clock.GetTime() < recovery_time_ + probation_time_);
 }

@@ -18,9 +18,7 @@ class DiskProbe {
 
   // Why the disk cannot store a part, or OK.
   const Status& GetWriteResult() const { return write_result_; }
-  // An error while the reads of part files hang, or OK.
-  const Status& GetPartReadResult() const { return part_read_result_; }
-  // Whether the disk has failed repeatedly, and has not yet worked for its probation time.
+  // Whether a read of a part file hangs, or the disk is on probation after repeated failures.
   bool IsUnreliable() const;
 
  private:

@@ -20,6 +20,8 @@ constexpr int kMinDownFailureCount = 22;
 constexpr int kMinGatewayFailureCount = 4;
 // Parts need packets of the full size, which a link with a wrong MTU drops. Above a jumbo frame.
 constexpr size_t kReplicaProbePaddingSize = 9 * kKiB;
+// Padding delays the parts on a congested link, so a link that is up gets it only this often.
+constexpr Duration kPaddingInterval = 5s;
 
 }  // namespace
 
@@ -82,10 +84,14 @@ void LinkMonitor::UpdateLinks() {
 
 Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
   const bool is_other_replica = process.role() == proto::ROLE_NODE && process.id() != node_id_;
-  const size_t padding_size = is_other_replica ? kReplicaProbePaddingSize : 0;
+  TimePoint next_padding_time = TimePoint::min();
   for (int failure_count = 0;;) {
     const TimePoint start_time = clock_.GetTime();
-    const Status status = co_await CheckLink(rpc_, process, padding_size);
+    const bool is_padded =
+        is_other_replica && (failure_count > 0 || start_time >= next_padding_time);
+    if (is_padded) next_padding_time = start_time + kPaddingInterval;
+    const Status status =
+        co_await CheckLink(rpc_, process, is_padded ? kReplicaProbePaddingSize : 0);
     if (status.ok() && process.role() == proto::ROLE_COORDINATOR) {
       slowness_.RecordCoordinatorRoundTrip(process.id(), clock_.GetTime() - start_time);
     }

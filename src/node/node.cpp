@@ -306,9 +306,9 @@ class Node::Implementation {
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
     context_->slowness->FillReport(health);
-    Status disk_result = heartbeat.disk().is_full() ? OkStatus() : disk_probe_->GetWriteResult();
-    disk_result.Update(disk_probe_->GetPartReadResult());
-    health.mutable_disk_error()->assign(GetMessage(disk_result));
+    if (!heartbeat.disk().is_full()) {
+      health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetWriteResult()));
+    }
     health.set_is_disk_unreliable(disk_probe_->IsUnreliable());
     context_->is_disk_failed = !health.disk_error().empty();
     context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetWriteResult());

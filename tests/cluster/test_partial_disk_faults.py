@@ -20,6 +20,7 @@ from harness.operations import (
     set_settings,
     submit_operation,
 )
+from harness.single_shard import save_merged_part
 from harness.waiting import wait_until
 
 
@@ -61,8 +62,8 @@ def hang_syncs_twice(cluster, failing_io, name):
 def test_stop_does_not_count_on_a_writer_whose_part_reads_hang(new_cluster, failing_io):
     api = new_cluster.get_api("node-3")
     failing_io.start_hanging("read", "*/node-0/data/parts/*")
-    write_until(api, lambda: "disk_failed" in get_problems(new_cluster), "the problem")
-    assert "node-0 has a failed disk" in get_stop_refusal(new_cluster, "node-1")
+    write_until(api, lambda: "disk_unreliable" in get_problems(new_cluster), "the problem")
+    assert "node-0 has an unreliable disk" in get_stop_refusal(new_cluster, "node-1")
     failing_io.stop_failures()
     wait_until_safe_to_stop(new_cluster, "node-1")
 
@@ -112,3 +113,13 @@ def test_disk_between_hangs_causes_no_outage_and_blocks_no_replacement(new_clust
     new_cluster.kill_processes("node-1")
     wait_for_problems(new_cluster, "node_down", "disk_unreliable")
     run_operation(new_cluster, "node", "replace", "node-1", "node-4")
+
+
+def test_hung_part_read_causes_no_outage_and_blocks_no_replacement(new_cluster, failing_io):
+    save_merged_part(new_cluster)
+    directory = new_cluster.get_data_directory("node-1")
+    (path,) = wait_until(lambda: list((directory / "parts").iterdir()), "the part file")
+    failing_io.start_hanging("read", f"*/node-1/data/parts/{path.name}")
+    new_cluster.kill_processes("node-2")
+    wait_for_problems(new_cluster, "node_down", "disk_unreliable")
+    run_operation(new_cluster, "node", "replace", "node-2", "node-5")

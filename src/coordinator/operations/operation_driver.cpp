@@ -105,8 +105,10 @@ Task<> OperationDriver::RunLoop() {
       run_.next_observation_time = clock.GetTime() + kObservationInterval;
       const NodeTable nodes = MakeView().nodes;
       run_.outage_monitor.ObserveNodes(
-          *state_.GetTopology(), clock.GetTime(),
-          [&](const proto::Process& node) { return nodes[node.id()].IsReliable(); });
+          *state_.GetTopology(), clock.GetTime(), [&](const proto::Process& node) {
+            if (nodes[node.id()].IsReliable()) return NodeAvailability::kUp;
+            return nodes[node.id()].is_up ? NodeAvailability::kUnreliable : NodeAvailability::kDown;
+          });
       RecordLostNodes();
       co_await StartRebuilds();
       co_await StartSurplusRemoval();

@@ -62,11 +62,13 @@ std::string FindSuspensionReason(const absl::btree_map<std::string, HostCounts>&
 
 }  // namespace
 
-void OutageMonitor::ObserveNodes(const Topology& topology, TimePoint now,
-                                 absl::FunctionRef<bool(const proto::Process&)> is_up) {
+void OutageMonitor::ObserveNodes(
+    const Topology& topology, TimePoint now,
+    absl::FunctionRef<NodeAvailability(const proto::Process&)> get_availability) {
   absl::btree_map<NodeId, TimePoint> start_times;
   for (const proto::Process& process : topology.GetMessage().processes()) {
-    if (process.role() != proto::ROLE_NODE || is_up(process)) continue;
+    if (process.role() != proto::ROLE_NODE || get_availability(process) == NodeAvailability::kUp)
+      continue;
     const auto previous = delay_start_times_.find(process.id());
     start_times[process.id()] = previous == delay_start_times_.end() ? now : previous->second;
   }
@@ -76,6 +78,11 @@ void OutageMonitor::ObserveNodes(const Topology& topology, TimePoint now,
   if (delay_start_times_.empty()) return;
 
   const Settings settings = FromProto(topology.GetMessage().settings());
+  if (!FindSuspensionReason(CountHosts(topology, delay_start_times_), settings).empty()) {
+    absl::erase_if(delay_start_times_, [&](const auto& entry) {
+      return get_availability(*topology.FindProcess(entry.first)) == NodeAvailability::kUnreliable;
+    });
+  }
   suspension_reason_ = FindSuspensionReason(CountHosts(topology, delay_start_times_), settings);
   const bool is_suspended = !suspension_reason_.empty() || settings.is_maintenance_mode;
   for (auto entry = delay_start_times_.begin(); entry != delay_start_times_.end();) {

@@ -11,14 +11,17 @@
 
 namespace waybill {
 
+enum class NodeAvailability : uint8_t { kUp, kUnreliable, kDown };
+
 // Decides which nodes have been down for the rebuild delay. The delay counts only the time in
 // which this monitor has seen the node down and rebuilds were not suspended. A drained node has a
-// short delay, which nothing suspends.
+// short delay, which nothing suspends. Unreliable nodes count as down unless that would suspend
+// the rebuilds.
 class OutageMonitor {
  public:
-  // While all nodes are up, this costs one call of is_up for each.
+  // While all nodes are up, this costs one call of get_availability for each.
   void ObserveNodes(const Topology& topology, TimePoint now,
-                    absl::FunctionRef<bool(const proto::Process&)> is_up);
+                    absl::FunctionRef<NodeAvailability(const proto::Process&)> get_availability);
   // Starts the node's delay again.
   void RestartDelay(NodeId id);
 

@@ -17,13 +17,27 @@ class OutageMonitorTest : public testing::Test {
  protected:
   const std::vector<NodeId>& ObserveAt(Duration time, const OperationModel& model) {
     monitor_.ObserveNodes(model.GetTopology(), TimePoint(time), [&](const proto::Process& node) {
-      return !model.down_ids.contains(node.id());
+      if (model.down_ids.contains(node.id())) return NodeAvailability::kDown;
+      return unreliable_ids_.contains(node.id()) ? NodeAvailability::kUnreliable
+                                                 : NodeAvailability::kUp;
     });
     return monitor_.GetLostNodeIds();
   }
 
   OutageMonitor monitor_;
+  std::set<NodeId> unreliable_ids_;
 };
+
+TEST_F(OutageMonitorTest, UnreliableNodeSuspendsOnlyItsOwnRebuild) {
+  OperationModel model(2, 6, 0);
+  model.down_ids = {1};
+  unreliable_ids_ = {4};
+  EXPECT_THAT(ObserveAt(0min, model), IsEmpty());
+  EXPECT_THAT(ObserveAt(30min, model), ElementsAre(1));
+  model.down_ids.clear();
+  EXPECT_THAT(ObserveAt(31min, model), IsEmpty());
+  EXPECT_THAT(ObserveAt(61min, model), ElementsAre(4));
+}
 
 TEST_F(OutageMonitorTest, CountsOnlyUninterruptedDowntime) {
   OperationModel model(4, 12, 0);

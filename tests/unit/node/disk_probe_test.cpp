@@ -21,8 +21,8 @@ class DiskProbeTest : public testing::Test {
     world_.RunFor(duration);
     ASSERT_FALSE(probe_.GetWriteResult().ok());
     process_.GetWorkerOptions().sync_delay = {1ms, 1ms};
-    ASSERT_TRUE(world_.RunUntil(
-        [&] { return probe_.GetWriteResult().ok() && probe_.GetPartReadResult().ok(); }));
+    ASSERT_TRUE(world_.RunUntil([&] { return probe_.GetWriteResult().ok(); }));
+    world_.RunFor(2s);  // For the next read of a part file.
   }
 
   World world_;
@@ -32,7 +32,7 @@ class DiskProbeTest : public testing::Test {
 
 TEST_F(DiskProbeTest, IgnoresAPartFileThatWasRemoved) {
   world_.RunFor(10s);
-  EXPECT_EQ(probe_.GetPartReadResult(), OkStatus());
+  EXPECT_FALSE(probe_.IsUnreliable());
 }
 
 TEST_F(DiskProbeTest, IsUnreliableOnlyAfterARecentRecurrence) {
