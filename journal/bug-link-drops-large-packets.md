@@ -5,7 +5,6 @@
 - **Cause:** The calls that test a link were small, and succeeded after each reconnection.
 - **Fix:** Those to another replica carry 9 KiB of padding, more than a jumbo frame. Older releases skip the field.
   Both ends call, so both directions are tested once both are upgraded.
-- **Regression:** Padding each call lengthened the handover from a writer with a saturated link (`SlowNodeTest`). Now
-  only the first call, one every 5 s and those after a failure are padded.
+  Only the first call, one every 5 s and those after a failure are padded.
 - **Cost:** 9 KiB to each peer every 5 s. An idle link's fault shows after up to 8 s.
 - **Test:** `test_stop_does_not_count_on_a_link_that_drops_large_packets`.
