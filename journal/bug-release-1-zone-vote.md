@@ -16,6 +16,7 @@ Found by an independent model tester, by reading.
   buckets. In that phase each node asks every other once for a zone
   (`test_local_times_are_saved_while_half_of_the_voting_nodes_are_down`).
 - **Third tester.** One release 1 replica gave a majority to both of two upgraded nodes with different `tzdata`. Its
-  abstention now counts only if no other replica is known to disagree, so both refuse the disputed times
-  (`test_release_1_replica_decides_no_dispute`). Two such nodes that never reach each other still store a resent time
-  twice, like any `tzdata` update before cluster version 3.
+  abstention now counts only if no replica of any shard is known to disagree, so both refuse the disputed times
+  (`test_release_1_replica_decides_no_dispute`). A node whose call to the other has failed does not know of the dispute
+  until a later batch has repeated the call. It can then store a resent time twice, like any `tzdata` update before
+  cluster version 3. Waiting for every repetition would delay each batch by 2 s beside one paused node.

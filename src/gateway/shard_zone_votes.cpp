@@ -6,11 +6,23 @@ namespace waybill {
 
 Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
     const TimeCover& times) {
+  const auto is_agreeing = [&](const Vote& vote) {
+    return vote.disputed_times && CheckUndisputed(zone_name_, *vote.disputed_times, times).ok();
+  };
   while (true) {
     const SharedTopology topology = topology_;
     std::vector<HashRange> ranges;
     bool should_wait = false;
     bool is_outvoted = false;
+    bool is_disputed = false;
+    bool is_any_vote_awaited = false;
+    for (const proto::Shard& shard : topology->GetMessage().shards()) {
+      for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+        const Vote& vote = RefreshVote(*topology->FindProcess(replica.node_id()));
+        is_any_vote_awaited |= vote.IsAwaited();
+        is_disputed |= vote.disputed_times && !is_agreeing(vote);
+      }
+    }
     for (const proto::Shard& shard : topology->GetMessage().shards()) {
       int voter_count = 0;
       int agreeing_count = 0;
@@ -20,15 +32,17 @@ Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
       for (const proto::ReplicaAssignment& replica : shard.replicas()) {
         if (replica.state() != proto::REPLICA_STATE_ACTIVE) continue;
         ++voter_count;
-        const Vote& vote = RefreshVote(*topology->FindProcess(replica.node_id()));
-        has_awaited_vote |= vote.is_pending && !vote.was_called;
+        const Vote& vote = votes_.at(replica.node_id());
+        has_awaited_vote |= vote.IsAwaited();
         abstaining_count += vote.is_abstention;
         if (!vote.disputed_times) continue;
-        ++(CheckUndisputed(zone_name_, *vote.disputed_times, times).ok() ? agreeing_count
-                                                                         : disagreeing_count);
+        ++(is_agreeing(vote) ? agreeing_count : disagreeing_count);
       }
       // Abstentions must not stop writes during an upgrade, nor give both sides a majority.
-      if (disagreeing_count == 0 && !has_awaited_vote) agreeing_count += abstaining_count;
+      if (abstaining_count > 0 && !is_disputed) {
+        has_awaited_vote = is_any_vote_awaited;
+        if (!has_awaited_vote) agreeing_count += abstaining_count;
+      }
       if (2 * agreeing_count > voter_count) continue;
       ranges.push_back(FromProto(shard.hash_range()));
       should_wait |= has_awaited_vote;

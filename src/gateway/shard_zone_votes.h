@@ -32,6 +32,8 @@ class ShardZoneVotes {
 
  private:
   struct Vote {
+    bool IsAwaited() const { return is_pending && !was_called; }
+
     LogIndex incarnation = 0;
     std::optional<std::vector<TimeRange>> disputed_times;
     bool is_abstention = false;  // A node of an older release cannot compare.

@@ -219,11 +219,11 @@ def test_concurrent_batches_each_record_their_local_times(new_cluster):
     assert api.count_events() == 12 * len(years)
 
 
-def start_with_other_tzdata_on_node_1(cluster, tmp_path, *upgraded_names):
+def start_with_other_tzdata_on_node_1(cluster, tmp_path, *upgraded_names, shard_count=1):
     zone_path = tmp_path / "zoneinfo" / ZONE
     zone_path.parent.mkdir(parents=True)
     shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
-    upgrades.start_release_1_cluster(cluster, "--shards", 1)
+    upgrades.start_release_1_cluster(cluster, "--shards", shard_count)
     upgrades.restart_processes(cluster, BINARY_PATH, *upgraded_names)
     with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
         upgrades.restart_processes(cluster, BINARY_PATH, "node-1")
@@ -237,8 +237,12 @@ def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
     assert_refused(post_local_time(updated_api, SUMMER_TIME))
 
 
-def test_release_1_replica_decides_no_dispute(new_cluster, tmp_path):
-    for api in start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0"):
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_release_1_replica_decides_no_dispute(new_cluster, tmp_path, shard_count):
+    apis = start_with_other_tzdata_on_node_1(
+        new_cluster, tmp_path, "node-0", shard_count=shard_count
+    )
+    for api in apis * 20:
         post_local_time(api, WINTER_TIME).parse_json()
         assert_refused(post_local_time(api, SUMMER_TIME))
 
