@@ -5,7 +5,8 @@
   complete file then added the whole one.
 - **Cause:** Only the last row of a pipe needed a line end.
 - **Fix:** Before it sends such a row, the command waits until the file has not been modified for a second, and fails if
-  it has grown. Detecting a writer with a file lease was rejected: it needs ownership of the file, and an open file may
+  its size or modification time has changed since it was opened.
+  Detecting a writer with a file lease was rejected: it needs ownership of the file, and an open file may
   be complete.
 - **Cost:** Up to a second for a new file without a last line end.
 - **Still open:** A copy that has stopped for longer. Its bytes are also a complete file, since RFC 4180 makes the last

@@ -81,15 +81,18 @@ def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
         command.wait_for_exit()
 
 
-def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path):
+@pytest.mark.parametrize("padding", ["", "\0\0\0"], ids=["appended", "preallocated"])
+def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, padding):
     path, bodies = tmp_path / "events.csv", []
     # Because of the weight, the command reaches the end of the file before its first request.
     text = "shipment_id,event_time,weight_kg,city\n" + "a,1772716680000,1.125,Bonn\n" * 5
-    path.write_text(text[:-3])
+    path.write_text(text[:-3] + padding)
+    os.utime(path, (0, 0))  # Two writes can fall into one tick of the file system's clock.
 
     def complete_file(_target, body):
         if not bodies:
-            with path.open("a") as file:
+            with path.open("r+") as file:
+                file.seek(len(text) - 3)
                 file.write(text[-3:])
         bodies.append(body)
         return format_response(json.dumps({"inserted": 1, "duplicates": 0, "token": "t"}))

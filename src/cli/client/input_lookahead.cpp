@@ -27,11 +27,20 @@ StatusOr<bool> PollFile(const FileDescriptor& file, std::string_view name, nanos
   return ready_count > 0;
 }
 
+absl::Time GetModificationTime(const FileDescriptor& file) {
+  struct stat status{};
+  return fstat(file.Get(), &status) == 0 ? absl::TimeFromTimespec(status.st_mtim)
+                                         : absl::InfinitePast();
+}
+
 }  // namespace
 
 InputLookahead::InputLookahead(FileDescriptor file, std::string name,
                                std::optional<BatchFormat> format, DecimalMark decimal_mark)
-    : file_(std::move(file)), name_(std::move(name)), decimal_mark_scan_(format, decimal_mark) {
+    : file_(std::move(file)),
+      name_(std::move(name)),
+      initial_modification_time_(GetModificationTime(file_)),
+      decimal_mark_scan_(format, decimal_mark) {
   if (struct stat status{}; fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode)) {
     if (const off_t offset = lseek(file_.Get(), 0, SEEK_CUR); offset >= 0) start_offset_ = offset;
   }
@@ -52,7 +61,10 @@ bool InputLookahead::IsFileGrowing() const {
   if (fstat(file_.Get(), &status) != 0) return false;
   const absl::Duration age = absl::Now() - absl::TimeFromTimespec(status.st_mtim);
   absl::SleepFor(kMaxWriteInterval - absl::AbsDuration(age));
-  return fstat(file_.Get(), &status) == 0 && status.st_size > *start_offset_ + off_t(read_size_);
+  // A preallocated or restarted copy changes without growing.
+  return fstat(file_.Get(), &status) == 0 &&
+         (status.st_size != *start_offset_ + off_t(read_size_) ||
+          absl::TimeFromTimespec(status.st_mtim) != initial_modification_time_);
 }
 
 StatusOr<size_t> InputLookahead::AppendReleasedBytes(std::string& output) {

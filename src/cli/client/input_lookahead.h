@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/strings/cord.h>
+#include <absl/time/time.h>
 #include <sys/types.h>
 
 #include <chrono>
@@ -52,6 +53,7 @@ class InputLookahead {
 
   FileDescriptor file_;
   std::string name_;
+  absl::Time initial_modification_time_;
   std::optional<off_t> start_offset_;  // Of a regular file.
   absl::Cord pipe_bytes_;              // From returned_size_ to read_size_.
   // These prefixes of the input are in ascending order.
