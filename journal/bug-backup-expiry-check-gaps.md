@@ -7,6 +7,8 @@
 - **Fix:** When it checks the lock, an upgraded node records its cutoff in `staging/`, and no manifest may have a
   later one. An inherited backup is always checked. If the cutoff may have moved, it commits on an upgraded
   node, or fails if there is none.
+- **Regression:** After a rollback of all nodes, that commit waited six minutes for an upgraded one, as the
+  mixed-version simulator showed. It now fails at once.
 - **Cost:** Before cluster version 3, a backup writes one more empty file. Without an upgraded node, a takeover
   fails it if the retention has been turned off.
 - **Limit:** Only the clocks cover the time before the lock exists, and a backup that began without an upgraded

@@ -20,6 +20,15 @@ constexpr Duration kCallRetryDelay = 100ms;
 // aborts a backup, and it cannot verify a range.
 bool IsUpgraded(const proto::Process& node) { return !IsOutdated(node, 3); }
 
+// Also counts a node that is down.
+bool HasUpgradedReplica(const ClusterView& view) {
+  return std::ranges::any_of(view.shards, [&](const ShardView& shard) {
+    return std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
+      return IsUpgraded(*view.nodes[replica.GetNodeId()].process);
+    });
+  });
+}
+
 }  // namespace
 
 Task<Status> BackupTaskClient::RunTask(proto::Process node, proto::BackupTaskRequest request,
@@ -62,6 +71,14 @@ Task<StatusOr<proto::BackupTaskResponse>> BackupTaskClient::RunOnListedNodes(
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt > 0) co_await SleepFor(clock_, backoff.GetNextDelay());
     const std::vector<proto::Process> nodes = (this->*list_nodes)();
+    if (list_nodes == &BackupTaskClient::ListUpgradedNodes && !HasUpgradedReplica(MakeView())) {
+      // The abort of release 1 leaves the manifests.
+      co_return MakeError(
+          StatusCode::kFailedPrecondition,
+          "every node that could check the backup has been rolled back; repeat the backup, and if "
+          "this attempt is listed, remove it with `waybill backup delete {} {}`",
+          request.directory(), request.name());
+    }
     proto::BackupTaskResponse response;
     last_error = nodes.empty() ? absl::UnavailableError("no node is up")
                                : co_await RunTask(nodes[(first_index + attempt) % nodes.size()],
