@@ -358,9 +358,11 @@ TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
   ASSERT_EQ(world_.RunTask(GetRouter().CallCoordinator(kAcceptLossMethod, removal)).status(),
             OkStatus());
   // As the gateway does, which salvages only once no replica lists the part.
-  for (size_t attempt = 0; ListParts(index).parts_size() > 0; ++attempt) {
-    ASSERT_LT(attempt, 1000);
-    world_.RunFor(10ms);
+  for (size_t node_index = 0; node_index < 3; ++node_index) {
+    for (size_t attempt = 0; ListParts(node_index).parts_size() > 0; ++attempt) {
+      ASSERT_LT(attempt, 1000);
+      world_.RunFor(10ms);
+    }
   }
   proto::SalvageRequest request;
   *request.add_losses() = list.parts(0).entry();
