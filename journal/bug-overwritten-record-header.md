@@ -4,8 +4,10 @@
 - **Symptom:** With all 64 bytes of the header damaged, `accept-loss` salvaged no event of an intact payload.
 - **Cause:** Only the header's generation or checksum identified a damaged record.
 - **Fix:** The scan also searches the gaps between records for part footers, which give a record's start. It
-  quarantines such a record if it is intact or directly follows another, and an intact one then heals the shard.
+  quarantines such a record if it is intact or precedes a valid one, and an intact one then heals the shard.
   It skips a header that confirms an earlier generation, and a first block of zeros, which is a purged record.
+- **Regression:** A second model tester showed that a damaged part after the last record can remain from an
+  earlier generation, so a healthy node reported corruption. Such a part is skipped again.
 - **Cost:** An overwritten header of an earlier generation, or a write that lost its first sector in a power
   loss, makes a needless quarantine entry. A record whose whole first block reads as zeros is still skipped.
 - **Test:** `test_record_with_an_overwritten_header_heals_the_shard`, `OverwrittenHeaderTest`.

@@ -117,7 +117,7 @@ bool HasKnownGeneration(std::string_view bytes, const SegmentRecord& record) {
 
 // Finds by their part footers the records from gap_offset on whose headers confirm no
 // generation. Skips those that records has already.
-void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset,
+void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset, bool is_last_gap,
                           std::vector<SegmentRecord>& records) {
   for (uint64_t end_offset = gap_offset; end_offset < bytes.size();) {
     const uint64_t search_offset = end_offset;
@@ -143,11 +143,10 @@ void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset,
           HasKnownGeneration(bytes, record)) {
         continue;
       }
-      // Unless it directly follows a record, a damaged part remains from an earlier generation.
-      if (offset != gap_offset && !Part::OpenFromMemory(std::string(payload)).ok()) continue;
+      // After the last record, a damaged part normally remains from an earlier generation.
+      if (is_last_gap && !Part::OpenFromMemory(std::string(payload)).ok()) continue;
       records.push_back(record);
     }
-    gap_offset = RoundUpToBlock(end_offset);
   }
 }
 
@@ -222,7 +221,8 @@ std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t g
           header, bytes.substr(offset, end_offset - offset).substr(kSegmentRecordHeaderBytes));
       records.push_back({header.cluster_id, header.part_id, payload, false, offset});
     }
-    AddHeaderlessRecords(bytes.substr(0, end_offset), start_offset, records);
+    AddHeaderlessRecords(bytes.substr(0, end_offset), start_offset, end_offset == bytes.size(),
+                         records);
   };
   uint64_t gap_offset = kSegmentHeaderBytes;
   for (const SegmentRecord& record : scanned_records) {

@@ -61,6 +61,7 @@ TEST(OverwrittenHeaderTest, FindsTheRecordByItsPartFooter) {
   const std::vector parts = {MakeTestPart(1), MakeTestPart(2), MakeTestPart(3)};
   for (const PartPointer& part : parts) {
     for (const size_t damaged_size : {kSegmentRecordHeaderBytes, size_t{512}}) {
+      if (part == parts.back() && damaged_size > kSegmentRecordHeaderBytes) continue;
       std::string bytes = EncodeParts(parts, kIdentity);
       const size_t offset = bytes.find(part->GetMemoryBytes()) - kSegmentRecordHeaderBytes;
       bytes.replace(offset, damaged_size, damaged_size, '\0');
@@ -71,6 +72,17 @@ TEST(OverwrittenHeaderTest, FindsTheRecordByItsPartFooter) {
       EXPECT_EQ(records[0].payload.size(), part->GetMemoryBytes().size());
     }
   }
+}
+
+TEST(OverwrittenHeaderTest, IgnoresAPartlyOverwrittenPartAfterTheLastRecord) {
+  const PartPointer first_part = MakeTestPart(1);
+  std::string bytes =
+      EncodeParts({first_part, MakeTestPart(2)}, {kTestClusterId, 1, /*generation=*/41});
+  // The block after the current record has the last 40 bytes of an intermediate generation.
+  const std::string later_bytes = EncodeParts({first_part}, kIdentity) + std::string(40, 'x') +
+                                  std::string(kDiskBlockSize - 40, '\0');
+  bytes.replace(0, later_bytes.size(), later_bytes);
+  EXPECT_TRUE(FindDamagedRecords(bytes).empty());
 }
 
 TEST(OverwrittenHeaderTest, IgnoresEarlierGenerationsAndPurgedRecords) {
