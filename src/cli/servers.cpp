@@ -97,17 +97,18 @@ bool WaitForIdleWorkers(const EventLoop& loop) {
   return false;
 }
 
-size_t CountBackupJobs(const std::vector<LaneLoad>& loads) {
-  return loads[size_t(Lane::kBackup)].job_count;
+bool HasBackupJobs(const EventLoop& loop) {
+  return EventLoop::HasDetachedJobs() || loop.ListLaneLoads()[size_t(Lane::kBackup)].job_count > 0;
 }
 
 // For a loop that has stopped. Waits for its jobs, and returns whether only backup jobs remain.
 bool HasOnlyHungBackupJobs(const EventLoop& loop) {
   constexpr int kMaxWaitCount = 60;  // 30 s, for a large merge.
-  for (int count = 0; count < kMaxWaitCount && !WaitForIdleWorkers(loop); ++count) {
-    const std::vector<LaneLoad> loads = loop.ListLaneLoads();
-    if (CountBackupJobs(loads) == 0) return false;
-    if (std::ranges::count_if(loads, &LaneLoad::job_count) == 1) return true;
+  for (int count = 0; count < kMaxWaitCount && HasBackupJobs(loop); ++count) {
+    WaitForIdleWorkers(loop);
+    std::vector<LaneLoad> loads = loop.ListLaneLoads();
+    loads[size_t(Lane::kBackup)].job_count = 0;
+    if (std::ranges::none_of(loads, &LaneLoad::job_count)) return HasBackupJobs(loop);
   }
   return false;
 }
@@ -178,7 +179,7 @@ StatusOr<bool> RunNodeOnLoop(EventLoop& loop, const NodeConfig& config,
   Status restart_cause;
   Node node(rpc_runtime.GetRuntime(), std::move(options), [&](const Status& error) {
     if (is_stopping) ExitOnFatalError(error);
-    if (!absl::IsAborted(error) || CountBackupJobs(loop.ListLaneLoads()) == 0) RestartOrExit(error);
+    if (!absl::IsAborted(error) || !HasBackupJobs(loop)) RestartOrExit(error);
     restart_cause = error;
     loop.RequestStop();
   });

@@ -17,6 +17,8 @@
 namespace waybill {
 namespace {
 
+std::atomic<int> detached_loop_count = 0;
+
 std::mt19937_64 MakeSeededGenerator() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
@@ -109,10 +111,16 @@ std::vector<LaneLoad> EventLoop::ListLaneLoads() const {
   return implementation_->GetWorkers().ListLaneLoads();
 }
 
+bool EventLoop::HasDetachedJobs() { return detached_loop_count > 0; }
+
 void EventLoop::ShutDownWithoutLane(Lane hung_lane) {
   implementation_->StopAllExceptLane(hung_lane);
+  ++detached_loop_count;
   try {
-    std::thread(std::default_delete<Implementation>(), implementation_.release()).detach();
+    std::thread([implementation = implementation_.release()] {
+      std::default_delete<Implementation>()(implementation);
+      --detached_loop_count;
+    }).detach();
   } catch (const std::system_error& error) {
     LogWarning("cannot start a thread, so the files of the hung jobs stay open",
                {{"error", error.what()}});

@@ -47,6 +47,8 @@ class EventLoop {
   // As destruction, but a detached thread waits for the running jobs of hung_lane. They must refer
   // to nothing but their captures and the Runtime's members. Only the destructor may follow.
   void ShutDownWithoutLane(Lane hung_lane);
+  // Whether such a thread is still waiting.
+  static bool HasDetachedJobs();
 
  private:
   class Implementation;

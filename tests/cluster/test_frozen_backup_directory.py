@@ -38,14 +38,16 @@ def test_recover_restarts_a_node_that_writes_to_a_frozen_file_system(new_cluster
                 freeze.callback(run_tool, "fsfreeze", "--unfreeze", directory)
             pid = cluster.get_pids()[name]
             wait_until(lambda: has_uninterruptible_backup_thread(pid), "a blocked write")
-            erase_etcd(cluster)
-            wait_until_etcd_is_healthy(cluster)
-            wait_until(lambda: cluster.get_status()["freeze_reason"], "the freeze of the log")
-            assert cluster.run_json_command("recover")["absent_nodes"] == []
-            cluster.wait_until_healthy()
-            new_events = make_batch(100)
-            cluster.get_api(name).save_events(new_events)
+            for _ in range(2):
+                erase_etcd(cluster)
+                wait_until_etcd_is_healthy(cluster)
+                wait_until(lambda: cluster.get_status()["freeze_reason"], "the freeze of the log")
+                assert cluster.run_json_command("recover")["absent_nodes"] == []
+                cluster.wait_until_healthy()
+                new_events = make_batch(100)
+                cluster.get_api(name).save_events(new_events)
+                events += new_events
         run_operation(cluster, "backup", directory)
         run_waybill("backup", "verify", directory)
     assert cluster.get_pids()[name] == pid
-    assert_stored_once(cluster.get_api(name).export_events(), events + new_events)
+    assert_stored_once(cluster.get_api(name).export_events(), events)
