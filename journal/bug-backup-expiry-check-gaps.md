@@ -10,7 +10,8 @@
 - **Regression:** After a rollback of all nodes, that commit waited six minutes for an upgraded one, as the
   mixed-version simulator showed. It now fails at once.
 - **Cost:** Before cluster version 3, a backup writes one more empty file. Without an upgraded node, a takeover
-  fails it if the retention has been turned off.
+  fails it if the retention is off or was lengthened, unless the successor has seen the cutoff before the backup.
+  A further tester found that exception missing.
 - **Limit:** Only the clocks cover the time before the lock exists, and a backup that began without an upgraded
   node. Failing the latter was tried, but failed each backup across a rolling upgrade with a retention.
 - **Test:** `test_backup_fails_if_an_older_coordinator_has_expired_events` with fast coordinators,

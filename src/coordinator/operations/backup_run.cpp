@@ -19,7 +19,8 @@ constexpr Duration kCheckpointInterval = 2s;
 }  // namespace
 
 BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
-                     const proto::Operation& operation, bool is_inherited)
+                     const proto::Operation& operation, bool is_inherited,
+                     bool is_cutoff_before_backup)
     : clock_(clock),
       spec_(operation.spec()),
       request_id_(operation.request_id()),
@@ -28,6 +29,7 @@ BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> 
       client_(clock, rpc, std::move(make_view)),
       ranges_(clock, client_, operation.backup()),
       is_expiry_held_(!is_inherited && progress_.phase() == proto::BACKUP_PHASE_CHECKING),
+      is_cutoff_before_backup_(is_cutoff_before_backup),
       logged_phase_(progress_.phase()) {
   progress_.clear_ranges();
   progress_.clear_counts();
@@ -155,7 +157,7 @@ Task<Status> BackupRun::RunBackup() {
 
 bool BackupRun::MayCutoffHaveMoved() const {
   const proto::Retention retention = client_.MakeView().GetTopology().GetMessage().retention();
-  if (is_expiry_held_ || !retention.has_cutoff_us()) return false;
+  if (is_expiry_held_ || is_cutoff_before_backup_ || !retention.has_cutoff_us()) return false;
   return retention.duration_us() == 0 ||
          retention.cutoff_us() + retention.duration_us() > start_time_us_;
 }

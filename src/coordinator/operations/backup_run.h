@@ -12,7 +12,7 @@ class BackupRun {
  public:
   // is_inherited says that the operation's last change is not from this run of the appender.
   BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
-            const proto::Operation& operation, bool is_inherited);
+            const proto::Operation& operation, bool is_inherited, bool is_cutoff_before_backup);
 
   // operation is the log's current version. Returns the version that should replace it, if any.
   std::optional<proto::Operation> Advance(const proto::Operation& operation);
@@ -46,7 +46,8 @@ class BackupRun {
   BackupRanges ranges_;
   // False if an appender of an older release may have run a part of the backup.
   bool is_expiry_held_;
-  Status last_error_;  // Of an attempt that is repeated.
+  const bool is_cutoff_before_backup_;  // As in RetentionDriver.
+  Status last_error_;                   // Of an attempt that is repeated.
 
   // The state of the operation for which task_ was started.
   std::optional<proto::OperationState> task_state_;

@@ -44,14 +44,16 @@ void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
 
 OperationDriver::OperationDriver(Runtime& runtime, const LogFollower& follower,
                                  const Appender& appender, const NodeTracker& node_tracker,
-                                 TopologyChanger& topology_changer, RpcClient& rpc)
+                                 TopologyChanger& topology_changer, RpcClient& rpc,
+                                 std::function<bool()> is_cutoff_before_backup)
     : runtime_(runtime),
       follower_(follower),
       state_(follower.GetState()),
       appender_(appender),
       node_tracker_(node_tracker),
       topology_changer_(topology_changer),
-      rpc_(rpc) {}
+      rpc_(rpc),
+      is_cutoff_before_backup_(std::move(is_cutoff_before_backup)) {}
 
 bool OperationDriver::IsAppender() const { return appender_.CanChangeCluster(); }
 
@@ -215,7 +217,8 @@ std::vector<proto::TopologyCommand> OperationDriver::AdvanceBackups() {
       const bool is_inherited =
           state_.GetPositionAt(operation.version()).history_id() != state_.GetHistoryId();
       run = std::make_unique<BackupRun>(
-          runtime_.clock, rpc_, [this] { return MakeView(); }, operation, is_inherited);
+          runtime_.clock, rpc_, [this] { return MakeView(); }, operation, is_inherited,
+          is_cutoff_before_backup_());
     }
     if (const std::optional<proto::Operation> updated = run->Advance(operation)) {
       commands.push_back(MakeCommand(*state_.GetTopology(), *updated));
