@@ -310,6 +310,9 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
   ++task_counts_[node.id()];
   const Status status = co_await client_.RunTask(node, std::move(request), range.report);
   --task_counts_[node.id()];
+  // The task continues on a node that is rolled back between two of its calls.
+  range.may_be_from_release_1 |=
+      RunsRelease1(*client_.MakeView().GetTopology().FindProcess(node.id()));
   range.node_id = 0;
   task_ended_.NotifyAll();
   if (status.ok()) co_return;
