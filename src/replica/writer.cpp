@@ -59,7 +59,8 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
                : error;
   };
   if (Peer* peer = peers_.FindPeer(writer)) {
-    if (request.is_first_attempt() && request.hop_count() == 0 && context_.slowness->IsSlow()) {
+    // Only a gateway's retry may have no other route. A forwarder has usually missed the handover.
+    if ((request.is_first_attempt() || request.hop_count() > 0) && context_.slowness->IsSlow()) {
       co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
                           state_.GetShardId());
     }
