@@ -97,8 +97,8 @@ Status CheckClocks(const Topology& topology, NodeCounts counts, const proto::Ret
   const std::optional<int64_t> majority_time_us = clock.GetMajorityTimeUs();
   RETURN_IF_ERROR(
       CheckPlannedCutoff(topology, planned, majority_time_us.value_or(clock.GetWallTimeUs())));
-  if (!clock.HasOlderAppender() || majority_time_us ||
-      IsRunningMedianSafe(running_count, majority_size)) {
+  if (ReadCutoff(planned) <= topology.GetCutoff() || !clock.HasOlderAppender() ||
+      majority_time_us || IsRunningMedianSafe(running_count, majority_size)) {
     return OkStatus();
   }
   return MakeError(

@@ -44,16 +44,20 @@ Task<> AddNodeSample(Clock& clock, RpcClient& rpc, const proto::Process& node,
 }
 
 // The planned cutoff reveals the lower of the appender's clock and the running nodes' median.
-Task<StatusOr<WallTimeSample>> FetchAppenderSample(Clock& clock, CoordinatorClient& coordinators,
-                                                   uint64_t retention_revision) {
+// Returns nothing if that is the time with which upgraded nodes hold the cutoff, and so no clock.
+Task<StatusOr<std::optional<WallTimeSample>>> FetchAppenderSample(Clock& clock,
+                                                                  CoordinatorClient& coordinators,
+                                                                  uint64_t retention_revision) {
   proto::UpdateRetentionRequest request;
   request.set_is_dry_run(true);
   request.set_duration_us(kMinRetentionUs);
   request.set_expected_revision(retention_revision);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await coordinators.Call(kUpdateRetentionMethod, request));
-  co_return WallTimeSample{response.plan().retention().cutoff_us() + kMinRetentionUs,
-                           clock.GetTime()};
+  const int64_t time_us = response.plan().retention().cutoff_us() + kMinRetentionUs;
+  const proto::Retention& retention = response.retention();
+  if (time_us == retention.cutoff_us() + retention.duration_us()) co_return std::nullopt;
+  co_return WallTimeSample{time_us, clock.GetTime()};
 }
 
 Task<ClockSurvey> SurveyClocks(Clock& clock, RpcClient& rpc, SharedTopology topology,
@@ -96,25 +100,28 @@ Task<> RunClockSurveys(Clock& clock, RpcClient& rpc, CoordinatorClient& coordina
                        const SharedTopology& topology, NodeId node_id) {
   ClusterClock& cluster_clock = coordinators.GetClusterClock();
   std::optional<WallTimeSample> appender_sample;
-  const auto agrees_with_appender = [&] {
-    return appender_sample && AreClocksConsistent({appender_sample->ComputeTimeUs(clock.GetTime())},
-                                                  clock.GetWallTimeUs());
+  TimePoint next_dry_run_time = TimePoint::min();
+  const auto conflicts_with_appender = [&] {
+    return appender_sample &&
+           !AreClocksConsistent({appender_sample->ComputeTimeUs(clock.GetTime())},
+                                clock.GetWallTimeUs());
   };
   while (true) {
     co_await cluster_clock.WaitForOlderAppender();
-    const Duration max_age = agrees_with_appender() ? kDryRunInterval : kConflictDryRunInterval;
-    if (!cluster_clock.HasMedian() &&
-        (!appender_sample || clock.GetTime() >= appender_sample->receive_time + max_age)) {
+    if (!cluster_clock.HasMedian() && clock.GetTime() >= next_dry_run_time) {
       const auto sample = co_await FetchAppenderSample(
           clock, coordinators, topology->GetMessage().retention().revision());
       if (!sample.ok()) {
         co_await SleepFor(clock, kRetryDelay);
         continue;
       }
-      appender_sample = *sample;
+      if (*sample) appender_sample = *sample;
+      const bool is_confirmed = *sample && !conflicts_with_appender();
+      next_dry_run_time =
+          clock.GetTime() + (is_confirmed ? kDryRunInterval : kConflictDryRunInterval);
     }
     ClockSurvey survey = co_await SurveyClocks(clock, rpc, topology, node_id);
-    survey.has_conflict |= !agrees_with_appender();
+    survey.has_conflict |= conflicts_with_appender();
     cluster_clock.ApplySurvey(survey);
     const int process_count = topology->GetMessage().processes_size();
     co_await SleepFor(clock,

@@ -307,7 +307,7 @@ def test_recover_does_without_a_full_node_of_an_older_release(unstarted_cluster,
     cluster.wait_until_healthy()
     fill_disk(cluster, "node-2")
     wait_for_full_nodes(cluster, ["node-2"])
-    save_merged_events(cluster, events[100:])
+    cluster.get_api().save_events(events[100:])
     erase_etcd(cluster)
     assert "shard 1 on node-2" not in cluster.run_command("recover", "--allow-absent").stderr
     assert_stored_once(cluster.get_api().export_events(), events)

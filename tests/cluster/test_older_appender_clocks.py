@@ -16,8 +16,8 @@ from harness.upgrades import restart_processes, start_release_cluster
 from harness.waiting import wait_until
 
 
-def send_duration(api):
-    body = json.dumps({"duration": "30d", "confirm": True})
+def send_duration(api, duration="30d"):
+    body = json.dumps({"duration": duration, "confirm": True})
     return api.send_request("POST", "/v1/retention", body, {"Content-Type": "application/json"})
 
 
@@ -68,3 +68,19 @@ def test_only_upgraded_node_refuses_latest_with_a_wrong_clock(new_cluster, relea
 def test_latest_ignores_a_wrong_clock_under_release_2_coordinators(new_cluster):
     shipment_id = save_planned_event(new_cluster, 2, [f"node-{index}" for index in range(4)])
     assert new_cluster.get_api().get_latest([shipment_id]) == {shipment_id: None}
+
+
+def test_longer_retention_is_accepted_beside_absent_nodes(new_cluster):
+    start_with_fast_minority(new_cluster, upgraded_names=["node-0"], duration="30d")
+    assert send_duration(new_cluster.get_api(), "3650d").status_code == 200
+
+
+def test_held_cutoff_is_no_conflict_between_right_clocks(new_cluster):
+    cluster = new_cluster
+    start_release_cluster(cluster, 2, "--shards=1", "--spare-nodes=1")
+    cluster.run_command("retention", "set", "30d", "--yes")
+    cluster.kill_processes("node-3")
+    time.sleep(62)  # The cutoff then lags by more than the minute by which clocks may differ.
+    for name in ("node-0", "node-1"):
+        restart_processes(cluster, BINARY_PATH, name)
+        assert cluster.get_api(name).get_latest(["A"]) == {"A": None}
