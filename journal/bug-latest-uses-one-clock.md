@@ -29,5 +29,8 @@
   running nodes' median. That time must agree too. It is not adopted, since a fast node beside a right appender gets the
   same answer as a right node beside a slow one. So without a median of upgraded nodes, a wrong clock gives a 503. Each
   upgraded node makes up to 33 calls a second, and a dry run a minute (`test_older_appender_clocks.py`).
+- **Regression of that:** An independent model tester got a 503 with right clocks. The dry run returned the time with which
+  upgraded nodes hold the cutoff. That value is now ignored, so only the upgraded nodes' clocks are compared meanwhile
+  (`test_held_cutoff_is_no_conflict_between_right_clocks`).
 - **No fix:** If every clock that a node can compare has the same error, its inputs equal those of a right cluster at
   another time (`test_latest_ignores_a_slow_clock_that_release_2_coordinators_share`).

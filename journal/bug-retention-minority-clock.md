@@ -16,6 +16,7 @@
   [compare their clocks](bug-latest-uses-one-clock.md). If they are a majority, they report the time that a majority has
   reached. Otherwise, while so many nodes are down that the running median proves no majority, they report the time that
   holds the cutoff, and refuse a `set`. That pause is the cost (`test_older_appender_clocks.py`).
+  A tester found that this also refused a longer duration; a change that does not raise the cutoff now passes.
 - **No fix:** If the fast clocks of older nodes are most of the running ones, they are the median whatever the others
   report, and older replicas delete the parts (`test_minority_of_release_2_clocks_expires_nothing`). Nor does an upgraded
   process see a first `set` that an older node receives. Reporting a time of zero against that was rejected: with right
