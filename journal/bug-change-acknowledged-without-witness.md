@@ -16,4 +16,8 @@ finishes that within 2 s. Two new fields in replies.
 **Limit.** The reply does not wait if the coordinator can call no upgraded node, because a lost admin key must be
 replaceable while the nodes are down.
 
+**Open.** An independent model tester found that a gateway of an older release ignores the failure, which is a new
+field of a successful reply (`test_release_2_node_does_not_acknowledge_an_unstored_operation`). Untried: an error status
+for such callers. kUnavailable would cause a takeover, and kResourceExhausted a 429 for a change that is in effect.
+
 **Tests.** `test_two_members_do_not_resume_without_an_acknowledged_operation`, `AnnouncementFailsOnlyIfNoDiskStoresIt`.

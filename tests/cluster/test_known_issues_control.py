@@ -11,6 +11,7 @@ from harness.etcd import erase_etcd, send_request
 from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
+from harness.failing_io import FailingIo
 from harness.known_issues import mark_known_issue
 from harness.log_rollback import (
     CONTROL_NAMES,
@@ -19,7 +20,12 @@ from harness.log_rollback import (
     roll_back_both_holders,
 )
 from harness.single_shard import NODE_NAMES, save_merged_part
-from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
+from harness.upgrades import (
+    replace_binary,
+    restart_processes,
+    start_release_1_cluster,
+    start_release_cluster,
+)
 from harness.waiting import wait_until
 
 
@@ -134,3 +140,21 @@ def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_
 @mark_known_issue("the settings have no revision before cluster version 3")
 def test_recover_keeps_a_setting_after_a_node_has_stored_the_restored_one(new_cluster):
     assert recover_setting_in_cluster_version_2(new_cluster, copied_value=5) == 7
+
+
+@mark_known_issue("an older gateway ignores witness_error in the coordinator's reply")
+def test_release_2_node_does_not_acknowledge_an_unstored_operation(new_cluster, tmp_path):
+    cluster, faults = new_cluster, FailingIo(tmp_path / "rule")
+    start_release_cluster(cluster, 2, "--shards", 1)
+    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"), "node-0")
+    cluster.kill_processes("node-0")
+    cluster.run_command("local", "start", "node-0", environment=faults.environment)
+    cluster.wait_until_healthy()
+    faults.start_hanging("sync", "*TOPOLOGY*")
+    body, headers = json.dumps({"kind": "rebalance"}), {"Content-Type": "application/json"}
+    status_codes = [
+        cluster.get_api(name).send_request("POST", "/v1/operations", body, headers).status_code
+        for name in ("node-0", "node-1")
+    ]
+    faults.stop_failures()
+    assert status_codes == [503, 503]
