@@ -10,6 +10,8 @@
   directory does not wait for the aborted backups of other paths. The log records a new directory in the
   `activity` field, since cluster version 1 allows no new one. The inference remains for a backup that an older
   coordinator began, and needs all operations since the first.
+- **Regression:** Another model tester found that a backup that was refused before its copy caused that wait too.
+  It no longer counts.
 - **Cost:** After a takeover or an aborted backup, a release 1 host that is silent fails backups after about
   six minutes, until it answers or is forgotten. A backup into an empty directory succeeds without a takeover.
 - **Limit:** A firewall that rejects connections to a paused node looks like a stopped process. A copier is not
