@@ -47,6 +47,14 @@ Task<StatusOr<std::vector<TieGroup>>> QuarantineOrder::ListGroups(const Reinsert
         HasOutdatedNode(*context_.topology)) {
       co_return std::vector<TieGroup>();
     }
+    if (fetched_ties.status().code() == StatusCode::kOutOfRange) {  // They exceed one message.
+      if (allows_reordering_) co_return std::vector<TieGroup>();
+      co_return MakeError(StatusCode::kOutOfRange,
+                          "too many stored events have the shipment and time of a quarantined one "
+                          "to look up their order ({}); pass --allow-reordering to restore the "
+                          "entry without that lookup",
+                          fetched_ties.status());
+    }
     CO_ASSIGN_OR_RETURN(stored_ties, std::move(fetched_ties));
   }
   CO_ASSIGN_OR_RETURN(const TiesByKey ties_by_key, GroupTies(stored_ties));

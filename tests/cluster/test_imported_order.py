@@ -18,7 +18,12 @@ from harness.operations import (
     wait_for_operation,
 )
 from harness.retention import save_merged_events
-from harness.snapshots import recover_cluster, restore_snapshot, save_snapshot
+from harness.snapshots import (
+    quarantine_tie_of_large_group,
+    recover_cluster,
+    restore_snapshot,
+    save_snapshot,
+)
 from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
 
@@ -224,6 +229,12 @@ def test_quarantine_restore_orders_own_events_after_a_resent_one(cluster, tmp_pa
     copy_to_quarantines(cluster, paths, node_count)
     cluster.run_command("quarantine", "restore")
     assert_order(cluster)
+
+
+def test_allow_reordering_restores_an_entry_beside_40_mb_of_ties(cluster, tmp_path):
+    expected_count = quarantine_tie_of_large_group(cluster, tmp_path)
+    cluster.run_command("quarantine", "restore", "--allow-reordering")
+    assert cluster.get_api().count_events() == expected_count
 
 
 def read_segment(cluster, status):

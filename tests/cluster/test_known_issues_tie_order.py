@@ -5,17 +5,25 @@ import shutil
 from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
+from harness.disk_faults import list_part_files
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
-from harness.operations import run_operation
+from harness.operations import list_shard_ids, run_operation
 from harness.retention import save_merged_events
-from harness.snapshots import restore_snapshot, save_snapshot
+from harness.single_shard import NODE_NAMES
+from harness.snapshots import (
+    quarantine_parts,
+    quarantine_tie_of_large_group,
+    restore_snapshot,
+    save_snapshot,
+)
 from harness.upgrades import (
     finalize_upgrade,
     replace_binary,
     restart_processes,
     start_release_cluster,
 )
+from harness.waiting import wait_until
 
 STATUSES = ["picked_up", "delivered"]
 SHIPMENT_IDS = [f"ties-{index}" for index in range(40)]
@@ -89,3 +97,52 @@ def test_backups_of_two_lost_histories_keep_the_tie_order(new_cluster, tmp_path)
     for status in STATUSES:
         run_operation(new_cluster, "restore", tmp_path / status)
     assert_order(new_cluster)
+
+
+@mark_known_issue("a backup does not record the accepted losses of its source")
+def test_restore_keeps_the_tie_order_after_a_rollback_of_an_accepted_loss(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    [shard_id] = list_shard_ids(cluster)
+    save_merged_events(cluster, BATCHES[0])
+    save_snapshot(cluster, tmp_path)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES:
+        for path in list_part_files(cluster.get_data_directory(name)):
+            path.unlink()
+    cluster.start_processes(*NODE_NAMES)
+
+    def try_accept_loss():
+        cluster.run_command("accept-loss", "--shard", shard_id, "--yes", expected_exit_code=None)
+        return not cluster.list_parts(0)
+
+    wait_until(try_accept_loss, "the removal of the lost part")
+    cluster.wait_until_healthy()
+    cluster.get_api().save_events(BATCHES[1])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path)
+    run_operation(cluster, "restore", tmp_path / "backups")
+    assert_order(cluster)
+
+
+@mark_known_issue("a quarantine may lack older ties, so only the order versions decide")
+def test_quarantine_restore_orders_events_before_a_write_after_a_rollback(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    save_snapshot(new_cluster, tmp_path)
+    for write_index in range(200):  # Advances the log.
+        new_cluster.get_api().save_events([make_event("other", write_index)])
+    save_merged_events(new_cluster, BATCHES[0])
+    run_operation(new_cluster, "backup", tmp_path / "backups")
+    restore_snapshot(new_cluster, tmp_path, should_recover=False)
+    new_cluster.get_api().save_events(BATCHES[1])
+    quarantine_parts(new_cluster, list_stored_parts(tmp_path / "backups").values())
+    new_cluster.run_command("quarantine", "restore")
+    assert_order(new_cluster)
+
+
+@mark_known_issue("the stored ties of a batch must fit in one message")
+def test_quarantine_restore_succeeds_beside_40_mb_of_ties(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    expected_count = quarantine_tie_of_large_group(new_cluster, tmp_path)
+    result = new_cluster.run_command("quarantine", "restore", expected_exit_code=None)
+    assert new_cluster.get_api().count_events() == expected_count, result.stderr
