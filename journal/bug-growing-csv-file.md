@@ -13,3 +13,5 @@
   line end optional, so a refusal would refuse valid files.
 - **Tests:** `test_last_row_of_a_growing_csv_file_is_not_sent_truncated`. Expected to fail:
   `test_csv_file_that_is_truncated_in_its_last_cell_stores_no_altered_event`.
+- **Gaps:** A later tester filled a preallocated file out of order, and the NUL bytes joined two partial rows. A row with
+  a NUL byte gets the same check.

@@ -6,3 +6,5 @@
 - **Cause:** A column name could have any characters.
 - **Fix:** Such a header is refused. Repairing the name would store a second copy when a stored file is sent again.
 - **Test:** `test_hidden_characters_do_not_become_part_of_a_column_name`.
+- **Mixed padding:** A later tester passed the check with a space before the no-break space, and with one inside a name.
+  Both are refused too.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <tuple>
@@ -45,6 +46,16 @@ bool HasField(const CsvHeader& header, size_t field_index) {
   return std::ranges::count(header.columns, field_index, &CsvColumn::field_index) > 0;
 }
 
+// The name as it appears on a screen.
+std::string GetVisibleName(std::string_view name) {
+  for (size_t old_size = 0; old_size != name.size();) {
+    old_size = name.size();
+    const absl::string_view trimmed = absl::StripAsciiWhitespace({name.data(), name.size()});
+    name = TrimInvisibleCharacters({trimmed.data(), trimmed.size()});
+  }
+  return absl::StrReplaceAll(std::string(name), {{"\u00a0", " "}});
+}
+
 // Earlier releases stored such names as they are, so repairing one would store a resent row twice.
 Status CheckColumnName(const CsvColumn& column) {
   std::string_view cause;
@@ -53,8 +64,7 @@ Status CheckColumnName(const CsvColumn& column) {
   } else if (RemoveByteOrderMark(column.name).size() < column.name.size()) {
     cause = "a byte order mark (U+FEFF) that does not start the input; remove it";
   } else if (column.field_index == kExtraFieldIndex &&
-             FindEventFieldInAnySpelling(TrimInvisibleCharacters(column.name)) !=
-                 kExtraFieldIndex) {
+             FindEventFieldInAnySpelling(GetVisibleName(column.name)) != kExtraFieldIndex) {
     cause = "an invisible character, such as a no-break space, beside a known name; remove it";
   } else {
     return OkStatus();

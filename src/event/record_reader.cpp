@@ -31,8 +31,13 @@ bool HasYear(std::string_view text) {
 
 // The first cell of a row is joined to the name before it.
 bool EndsWithTime(const CsvColumn& column) {
-  const size_t index = column.name.find_first_of("0123456789");
-  return index != std::string::npos && IsTimeCell(std::string_view(column.name).substr(index));
+  constexpr size_t kMaxTimeSize = 64;
+  const std::string_view name = column.name;
+  for (size_t index = name.size() - std::min(name.size(), kMaxTimeSize); index < name.size();
+       ++index) {
+    if (absl::ascii_isdigit(name[index]) && IsTimeCell(name.substr(index))) return true;
+  }
+  return false;
 }
 
 // Returns whether any text remains. Concatenated files have byte order marks on later lines.

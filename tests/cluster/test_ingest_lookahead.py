@@ -81,7 +81,9 @@ def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
         command.wait_for_exit()
 
 
-@pytest.mark.parametrize("padding", ["", "\0\0\0"], ids=["appended", "preallocated"])
+@pytest.mark.parametrize(
+    "padding", ["", "\0\0\0", "\0\0\n"], ids=["appended", "preallocated", "gap"]
+)
 def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, padding):
     path, bodies = tmp_path / "events.csv", []
     # Because of the weight, the command reaches the end of the file before its first request.

@@ -165,6 +165,9 @@ def test_byte_order_mark_of_a_later_csv_row_is_not_stored(api, cell):
         ("sep=,\n\ufeffevent_id", "a byte order mark"),
         ("\n\ufeffevent_id", "a byte order mark"),
         ("status\u00a0", "an invisible character"),
+        ("status \u00a0", "an invisible character"),
+        ("status\u00a0\u200b", "an invisible character"),
+        ("weight\u00a0kg", "an invisible character"),
         pytest.param(
             tarfile.TarInfo("a.csv").tobuf().decode() + "event_id", "a NUL byte", id="tar"
         ),
@@ -180,6 +183,7 @@ def test_hidden_characters_do_not_become_part_of_a_column_name(api, prefix, expe
 @pytest.mark.parametrize(
     "text",
     [
+        "event_time,shipment_id,address12026-03-05T10:00:00Z,a,x\n",
         "shipment_id,event_time,status a,2026-03-05T13:18:00Z,lost\n",
         "Event Time,Shipment ID,Status\\n2026-03-05T13:18:00Z,a,lost\n\n",
     ],

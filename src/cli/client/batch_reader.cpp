@@ -124,7 +124,11 @@ Status BatchReader::ReadFile(Deadline deadline) {
 // A last quote may be half of an escaped one, and a compressor ends its stream normally then.
 Status BatchReader::CheckRowEnd(const Record& record) const {
   const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
-  if (reader_.GetFormat() != BatchFormat::kCsv || !lacks_line_end) return OkStatus();
+  // The unwritten ranges of a preallocated file read as NUL bytes, which join two partial rows.
+  const bool may_have_gap =
+      input_.IsRegularFile() && record.text.find('\0') != std::string_view::npos;
+  if (reader_.GetFormat() != BatchFormat::kCsv || !(lacks_line_end || may_have_gap))
+    return OkStatus();
   if (input_.IsRegularFile()) {
     if (!input_.IsFileGrowing()) return OkStatus();
     return MakeError(StatusCode::kAborted,
