@@ -14,3 +14,5 @@
 - **Limit:** A hang of a single file shows only when the probe reaches it, and one of a later block only as a stalled
   merge.
 - **Tests:** `test_partial_disk_faults.py`, `ReplacesANodeThatLacksPartsBesideTheMoveThatWaitsForIt`.
+- **Open:** `test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang` shows the second limit. No fix was
+  tried, for lack of time. A random offset would reach the later blocks.

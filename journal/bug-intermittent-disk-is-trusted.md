@@ -15,3 +15,7 @@
 - **Cost:** A stop is refused for that long after a repeated failure. A coordinator of an older release ignores the
   field, and a restart of the node clears it.
 - **Tests:** `test_partial_disk_faults.py`, which also covers both regressions of the failed attempt; `DiskProbeTest`.
+- **Open:** The node that receives `safe-to-stop` decides, so an older one approves the stop, and an upgraded one refuses
+  it even under older coordinators (`test_release_2_node_approves_no_stop_beside_an_unreliable_disk`). An older
+  coordinator starts no rebuild (`test_release_2_coordinator_rebuilds_an_unreliable_disk`). No fix was tried beyond the
+  failed attempt above.

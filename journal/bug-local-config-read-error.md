@@ -5,3 +5,6 @@
 - **Cause:** The file was checked and read several times, and each error meant "absent".
 - **Fix:** It is read once, and any error but "not found" fails the command.
 - **Test:** `test_start_fails_if_it_cannot_read_the_config_file`.
+- **Open:** Another independent model tester showed that a dangling symlink also gives "not found"
+  (`test_start_fails_if_the_config_file_is_a_dangling_symlink`). No fix was tried, for lack of time. `lstat` would
+  distinguish it from an absent file.

@@ -20,3 +20,6 @@ Found by an independent model tester, by reading.
   (`test_release_1_replica_decides_no_dispute`). A node whose call to the other has failed does not know of the dispute
   until a later batch has repeated the call. It can then store a resent time twice, like any `tzdata` update before
   cluster version 3. Waiting for every repetition would delay each batch by 2 s beside one paused node.
+- **Open.** A fourth tester showed that duplicate 10 s after two short pauses, in a healthy cluster: `was_called` ends the
+  wait for the retry, however old the failure is (`test_local_time_is_stored_once_after_a_failed_vote_call`). No fix was
+  tried, for lack of time. A retry in the background would shorten the interval.

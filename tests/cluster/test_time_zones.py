@@ -13,11 +13,16 @@ from harness.api import retry_request
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id
+from harness.time_zones import (
+    SUMMER_TIME,
+    WINTER_TIME,
+    ZONE,
+    post_local_time,
+    retry_other_errors,
+    start_with_other_tzdata_on_node_1,
+)
 from harness.waiting import wait_until
 
-ZONE = "Europe/Berlin"
-WINTER_TIME = "2026-01-15T00:30:00"
-SUMMER_TIME = "2026-07-15T00:30:00"
 FUTURE_SUMMER_TIME = "2099-07-15T00:30:00"
 
 
@@ -37,19 +42,6 @@ def update_tzdata(cluster, tmp_path):
             cluster.wait_until_healthy()
 
     return restart_processes
-
-
-def retry_other_errors(send_request):
-    def send_attempt():
-        response = send_request()
-        return (response.status_code not in (429, 503) or b"tzdata" in response.body) and response
-
-    return wait_until(send_attempt, "an answer, or the refusal of a zone's rules")
-
-
-def post_local_time(api, time, zone=ZONE):
-    event = make_event("a") | {"event_time": time}
-    return retry_other_errors(lambda: api.post_events([event], timezone=zone, on_invalid="report"))
 
 
 def post_query(api, path, query):
@@ -217,17 +209,6 @@ def test_concurrent_batches_each_record_their_local_times(new_cluster):
     with concurrent.futures.ThreadPoolExecutor(32) as executor:
         list(executor.map(save_year, years))
     assert api.count_events() == 12 * len(years)
-
-
-def start_with_other_tzdata_on_node_1(cluster, tmp_path, *upgraded_names, shard_count=1):
-    zone_path = tmp_path / "zoneinfo" / ZONE
-    zone_path.parent.mkdir(parents=True)
-    shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
-    upgrades.start_release_1_cluster(cluster, "--shards", shard_count)
-    upgrades.restart_processes(cluster, BINARY_PATH, *upgraded_names)
-    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
-        upgrades.restart_processes(cluster, BINARY_PATH, "node-1")
-    return cluster.get_api("node-0"), cluster.get_api("node-1")
 
 
 def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):

@@ -1,6 +1,7 @@
 // With LD_PRELOAD, fails the calls that the file in $WAYBILL_FAILING_IO selects, while it exists.
 // The file has three words: "open", "open_direct", "read" or "sync", an errno, and a pattern of
 // paths. With an errno of 0, the calls hang until the file no longer selects them.
+// "read_later_block" selects only the reads that extend beyond the first 4 KiB of a file.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fnmatch.h>
@@ -62,12 +63,20 @@ extern "C" ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_
                            int flags) {
   static const auto kNext = reinterpret_cast<decltype(&preadv2)>(dlsym(RTLD_NEXT, "preadv2"));
   const std::filesystem::path path = GetPath(descriptor);
-  // An event loop reads with this flag, and the kernel then never waits for the disk.
-  if ((flags & RWF_NOWAIT) != 0 && FindError("read", path.c_str()) == 0) {
-    errno = EAGAIN;
+  const auto should_fail = [&](std::string_view call) {
+    // An event loop reads with this flag, and the kernel then never waits for the disk.
+    if ((flags & RWF_NOWAIT) != 0 && FindError(call, path.c_str()) == 0) {
+      errno = EAGAIN;
+      return true;
+    }
+    return ShouldFail(call, path.c_str());
+  };
+  constexpr size_t kBlockSize = 4096;
+  auto end_offset = static_cast<size_t>(offset);
+  for (int index = 0; index < count; ++index) end_offset += buffers[index].iov_len;
+  if (should_fail("read") || (end_offset > kBlockSize && should_fail("read_later_block")))
     return -1;
-  }
-  return ShouldFail("read", path.c_str()) ? -1 : kNext(descriptor, buffers, count, offset, flags);
+  return kNext(descriptor, buffers, count, offset, flags);
 }
 
 extern "C" int fdatasync(int descriptor) {
