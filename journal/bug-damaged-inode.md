@@ -33,3 +33,7 @@ with a damaged segment. `recover` counts a replica with one as not intact.
 
 `test_segment_without_attributes_fails_the_start` required the failure beside healthy replicas, which was the bug.
 It now stops them first.
+
+**Open.** A fourth model tester found two safe refusals, for which no fix was tried. The start needs
+`DescribeLosses`, which release 2 replicas lack (`test_node_skips_a_damaged_segment_beside_release_2_replicas`).
+The survey of `recover` ignores the marker (`test_recover_trusts_a_verified_node_with_a_skipped_segment`).

@@ -11,3 +11,5 @@
 - **Cost:** An overwritten header of an earlier generation, or a write that lost its first sector in a power
   loss, makes a needless quarantine entry. A record whose whole first block reads as zeros is still skipped.
 - **Test:** `test_record_with_an_overwritten_header_heals_the_shard`, `OverwrittenHeaderTest`.
+- **Open:** A zeroed first block, and a last record with damage in header and payload:
+  `test_intact_blocks_of_a_record_without_a_header_are_salvaged`.

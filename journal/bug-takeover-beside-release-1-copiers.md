@@ -17,3 +17,4 @@
 - **Limit:** A firewall that rejects connections to a paused node looks like a stopped process. A copier is not
   asked once its aborted backup has left the log.
 - **Test:** `test_release_1_copiers.py`.
+- **Open:** Both limits: `test_backup_waits_for_an_undetected_release_1_copier`.

@@ -11,9 +11,11 @@ RECORD_MAGIC = b"WBSR"
 RECORD_HEADER_BYTES = 64
 
 
-@pytest.mark.parametrize(("fill_byte", "event_count"), [(0x00, 500), (0xFF, 1)])
-def test_record_with_an_overwritten_header_heals_the_shard(new_cluster, fill_byte, event_count):
-    cluster, events = new_cluster, make_batch(event_count)
+def overwrite_only_record(cluster, events, bytes_by_offset):
+    """Save events in a new cluster, and restart it with one damaged copy of their record.
+
+    The offsets of bytes_by_offset count from the start of the record.
+    """
     cluster.bring_up("--shards", 1)
     cluster.run_command("local", "stop", "node-2")
     api = cluster.get_api("node-0")
@@ -24,10 +26,18 @@ def test_record_with_an_overwritten_header_heals_the_shard(new_cluster, fill_byt
     paths = list_segment_files(cluster.get_data_directory("node-0"))
     [path] = [path for path in paths if RECORD_MAGIC in path.read_bytes()]
     with path.open("r+b") as file:
-        file.seek(file.read().index(RECORD_MAGIC))
-        file.write(bytes([fill_byte]) * RECORD_HEADER_BYTES)
+        record_offset = file.read().index(RECORD_MAGIC)
+        for offset, data in bytes_by_offset.items():
+            file.seek(record_offset + offset)
+            file.write(data)
     cluster.start_processes(*NODE_NAMES)
     wait_until(api.is_ready, "node-0")
+
+
+@pytest.mark.parametrize(("fill_byte", "event_count"), [(0x00, 500), (0xFF, 1)])
+def test_record_with_an_overwritten_header_heals_the_shard(new_cluster, fill_byte, event_count):
+    cluster, events = new_cluster, make_batch(event_count)
+    overwrite_only_record(cluster, events, {0: bytes([fill_byte]) * RECORD_HEADER_BYTES})
     wait_until(lambda: list_entries(cluster, "--node", "node-0"), "the quarantine of the record")
     cluster.wait_until_healthy()
-    assert_stored_once(api.export_events(), events)
+    assert_stored_once(cluster.get_api("node-0").export_events(), events)
