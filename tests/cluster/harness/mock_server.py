@@ -7,12 +7,13 @@ import threading
 
 @contextlib.contextmanager
 def serve_responses(handle_request):
-    """Yield a URL. handle_request(target, body) returns the raw bytes of each response."""
+    """Yield a URL. handle_request(target, body) returns a raw response, whole or in chunks."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def send_scripted_response(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            self.wfile.write(handle_request(self.path, body))
+            response = handle_request(self.path, body)
+            self.wfile.writelines([response] if isinstance(response, bytes) else response)
 
         do_GET = do_POST = send_scripted_response  # noqa: N815
 
