@@ -13,3 +13,6 @@
 - **Test:** `test_record_with_an_overwritten_header_heals_the_shard`, `OverwrittenHeaderTest`.
 - **Open:** A zeroed first block, and a last record with damage in header and payload:
   `test_intact_blocks_of_a_record_without_a_header_are_salvaged`.
+  The latter is the cost of the regression's fix. A third model tester zeroed the first 512 bytes of a last
+  record: `accept-loss` salvaged 0 of 1,500 events, against 1,436 before that fix. The loss is reported.
+  Not tried: keeping such a record if the manifest lists the part id of its footer.

@@ -15,6 +15,7 @@ from test_damaged_segment import damage_segments
 from test_last_copies import wait_for_lost_part
 
 DISK_BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 
 
 @mark_known_issue("the scan takes the record for a purged one, or for one of an earlier generation")
@@ -22,6 +23,7 @@ DISK_BLOCK_BYTES = 4096
     "bytes_by_offset",
     [
         pytest.param({0: bytes(DISK_BLOCK_BYTES)}, id="zeroed_first_block"),
+        pytest.param({0: bytes(SECTOR_BYTES)}, id="zeroed_first_sector"),
         pytest.param({0: b"\xff" * RECORD_HEADER_BYTES, 2000: bytes(64)}, id="header_and_payload"),
     ],
 )
