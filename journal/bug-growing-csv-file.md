@@ -15,3 +15,5 @@
   `test_csv_file_that_is_truncated_in_its_last_cell_stores_no_altered_event`.
 - **Gaps:** A later tester filled a preallocated file out of order, and the NUL bytes joined two partial rows. A row with
   a NUL byte gets the same check.
+  The first version compared the size with the bytes read so far, and refused complete files
+  (`test_complete_csv_file_with_an_early_nul_byte_is_sent`).

@@ -104,3 +104,19 @@ def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, padding)
         result = run_waybill("ingest", path, *flags, expected_exit_code=1)
     assert "line 6: the file is still being written" in result.stderr
     assert all(body.endswith(b"Bonn\n") for body in bodies)
+
+
+def test_complete_csv_file_with_an_early_nul_byte_is_sent(tmp_path):
+    path, bodies = tmp_path / "events.csv", []
+    rows = "a,1772716680000,B\0nn\n" + "a,1772716680000,Bonn\n" * 50_000
+    path.write_text("shipment_id,event_time,city\n" + rows)
+
+    def record_body(_target, body):
+        bodies.append(body)
+        return format_response(
+            json.dumps({"inserted": body.count(b"nn\n"), "duplicates": 0, "token": "t"})
+        )
+
+    with serve_responses(record_body) as url:
+        run_waybill("ingest", path, "--concurrency=1", "--endpoint", url)
+    assert b"".join(body.partition(b"city\n")[2] for body in bodies) == rows.encode()

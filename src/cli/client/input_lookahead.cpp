@@ -27,10 +27,10 @@ StatusOr<bool> PollFile(const FileDescriptor& file, std::string_view name, nanos
   return ready_count > 0;
 }
 
-absl::Time GetModificationTime(const FileDescriptor& file) {
+std::pair<absl::Time, off_t> GetModificationTimeAndSize(const FileDescriptor& file) {
   struct stat status{};
-  return fstat(file.Get(), &status) == 0 ? absl::TimeFromTimespec(status.st_mtim)
-                                         : absl::InfinitePast();
+  if (fstat(file.Get(), &status) != 0) return {};
+  return {absl::TimeFromTimespec(status.st_mtim), status.st_size};
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ InputLookahead::InputLookahead(FileDescriptor file, std::string name,
                                std::optional<BatchFormat> format, DecimalMark decimal_mark)
     : file_(std::move(file)),
       name_(std::move(name)),
-      initial_modification_time_(GetModificationTime(file_)),
+      initial_time_and_size_(GetModificationTimeAndSize(file_)),
       decimal_mark_scan_(format, decimal_mark) {
   if (struct stat status{}; fstat(file_.Get(), &status) == 0 && S_ISREG(status.st_mode)) {
     if (const off_t offset = lseek(file_.Get(), 0, SEEK_CUR); offset >= 0) start_offset_ = offset;
@@ -57,14 +57,10 @@ StatusOr<size_t> InputLookahead::AppendBytes(Deadline deadline, std::string& out
 
 bool InputLookahead::IsFileGrowing() const {
   constexpr absl::Duration kMaxWriteInterval = absl::Seconds(1);
-  struct stat status{};
-  if (fstat(file_.Get(), &status) != 0) return false;
-  const absl::Duration age = absl::Now() - absl::TimeFromTimespec(status.st_mtim);
+  const absl::Duration age = absl::Now() - initial_time_and_size_.first;
   absl::SleepFor(kMaxWriteInterval - absl::AbsDuration(age));
   // A preallocated or restarted copy changes without growing.
-  return fstat(file_.Get(), &status) == 0 &&
-         (status.st_size != *start_offset_ + off_t(read_size_) ||
-          absl::TimeFromTimespec(status.st_mtim) != initial_modification_time_);
+  return GetModificationTimeAndSize(file_) != initial_time_and_size_;
 }
 
 StatusOr<size_t> InputLookahead::AppendReleasedBytes(std::string& output) {

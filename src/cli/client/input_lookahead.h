@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "cli/client/decimal_mark_scan.h"
 #include "cli/system.h"
@@ -39,8 +40,8 @@ class InputLookahead {
   // As DecimalMarkScan::GetStatus.
   const Status& GetDecimalMarkStatus() const { return decimal_mark_scan_.GetStatus(); }
   bool IsRegularFile() const { return start_offset_.has_value(); }
-  // For a regular file that has been read to its end. If it has just been modified, this first
-  // waits up to a second for its writer.
+  // Whether a regular file has changed since it was opened. If it has just been modified, this
+  // first waits up to a second for its writer.
   bool IsFileGrowing() const;
 
  private:
@@ -53,7 +54,7 @@ class InputLookahead {
 
   FileDescriptor file_;
   std::string name_;
-  absl::Time initial_modification_time_;
+  std::pair<absl::Time, off_t> initial_time_and_size_;
   std::optional<off_t> start_offset_;  // Of a regular file.
   absl::Cord pipe_bytes_;              // From returned_size_ to read_size_.
   // These prefixes of the input are in ascending order.
