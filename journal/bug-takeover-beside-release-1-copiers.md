@@ -11,7 +11,8 @@
   `activity` field, since cluster version 1 allows no new one. The inference remains for a backup that an older
   coordinator began, and needs all operations since the first.
 - **Regression:** Another model tester found that a backup that was refused before its copy caused that wait too.
-  It no longer counts.
+  Skipping such backups was undone: older coordinators start copy tasks before they log that phase, so a paused copier
+  damaged a finished backup. `test_refused_path_does_not_make_the_next_backup_wait_for_a_silent_node` is expected to fail.
 - **Cost:** After a takeover or an aborted backup, a release 1 host that is silent fails backups after about
   six minutes, until it answers or is forgotten. A backup into an empty directory succeeds without a takeover.
 - **Limit:** A firewall that rejects connections to a paused node looks like a stopped process. A copier is not

@@ -1,16 +1,23 @@
-"""Known cases in which a backup does not wait for a paused release 1 copier."""
+"""Known bugs of a backup's wait for a paused release 1 copier."""
 
 import contextlib
 import time
 
 import pytest
 
-from harness.backups import find_copier
+from harness.backups import find_copier, get_failure
 from harness.cluster import reserve_cluster
-from harness.commands import run_waybill
+from harness.commands import BINARY_PATH, run_waybill
 from harness.known_issues import mark_known_issue
 from harness.network import Network, enter_network_namespace, format_set
-from harness.operations import cancel_operation, get_operation, limit_transfers, submit_operation
+from harness.operations import (
+    cancel_operation,
+    get_operation,
+    limit_transfers,
+    run_operation,
+    submit_operation,
+)
+from harness.upgrades import restart_processes
 from harness.waiting import wait_until
 from test_backup_safety import start_mixed_cluster
 from test_release_1_copiers import PAUSE_SECONDS, RETAINED_OPERATION_COUNT
@@ -50,3 +57,21 @@ def test_backup_waits_for_an_undetected_release_1_copier(network, tmp_path, caus
     assert state_during_pause != "done", f"the backup finished while {name} could replace a part"
     wait_until(lambda: get_operation(cluster, operation_id)["state"] == "done", "the backup")
     run_waybill("backup", "verify", directory)
+
+
+@mark_known_issue("the log does not show whether an aborted backup has started a copy task")
+def test_refused_path_does_not_make_the_next_backup_wait_for_a_silent_node(new_cluster, tmp_path):
+    cluster = new_cluster
+    start_mixed_cluster(cluster)
+    restart_processes(cluster, BINARY_PATH, "node-0", "node-1")
+    cluster.wait_until_healthy()
+    run_operation(cluster, "backup", tmp_path / "backups")
+    assert "neither empty" in get_failure(cluster, "backup", tmp_path)
+    with cluster.pause_processes("node-2"):
+        wait_until(lambda: cluster.get_replica_state("node-2") == "down", "the timeout of node-2")
+        operation_id = submit_operation(cluster, "backup", tmp_path / "backups")
+        wait_until(
+            lambda: get_operation(cluster, operation_id)["state"] == "done",
+            "the backup",
+            PAUSE_SECONDS,
+        )

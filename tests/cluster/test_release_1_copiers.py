@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness.backups import find_copier, get_failure, list_stored_parts
+from harness.backups import find_copier, list_stored_parts
 from harness.commands import BINARY_PATH, run_waybill
 from harness.disk_faults import flip_bit
 from harness.operations import (
@@ -99,13 +99,3 @@ def test_later_operations_do_not_hide_an_aborted_backup(cluster, tmp_path):
         wait_until(lambda: find_copier(cluster, directory), "a staged part")
         kill_appender(cluster)
     assert "empty directory" in wait_for_operation(cluster, operation_id, "failed")["error"]
-
-
-def test_refused_path_does_not_make_the_next_backup_wait_for_a_silent_node(cluster, tmp_path):
-    restart_processes(cluster, BINARY_PATH, "node-0", "node-1")
-    cluster.wait_until_healthy()
-    run_operation(cluster, "backup", tmp_path / "backups")
-    assert "neither empty" in get_failure(cluster, "backup", tmp_path)
-    with cluster.pause_processes("node-2"):
-        wait_until(lambda: cluster.get_replica_state("node-2") == "down", "the timeout of node-2")
-        run_operation(cluster, "backup", tmp_path / "backups")

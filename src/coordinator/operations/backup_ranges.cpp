@@ -82,8 +82,6 @@ std::vector<uint64_t> ListAbortedBackups(const ClusterView& view, const std::str
   for (const auto& [id, operation] : view.operations) {
     if (operation.spec().kind() != proto::OPERATION_KIND_BACKUP || !HasFinished(operation))
       continue;
-    // It has ended before any node got a range.
-    if (operation.backup().phase() == proto::BACKUP_PHASE_CHECKING) continue;
     const bool has_same_path = operation.spec().directory() == directory;
     if (operation.state() == proto::OPERATION_STATE_DONE) {
       if (has_same_path) request_ids.clear();
