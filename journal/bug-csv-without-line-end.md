@@ -13,3 +13,4 @@ Found by an independent model tester.
   `RowsWithoutLineEndsAreNotAHeader`.
 - **One terminated line.** A later tester's `echo $ROWS` ended the joined rows with a line end, and nothing was saved. A header
   with a time is now refused if no row follows it (`test_rows_on_the_line_of_the_header_are_refused`).
+- **Cost of that check.** A CSV without rows is also refused if a name ends in digits that are a valid epoch time.

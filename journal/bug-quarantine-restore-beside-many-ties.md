@@ -10,3 +10,6 @@
   to try. Skipping the lookup by default would bring back the silent reordering.
 - **Test:** `test_allow_reordering_restores_an_entry_beside_40_mb_of_ties`, and
   `test_quarantine_restore_succeeds_beside_40_mb_of_ties`, which is expected to fail.
+
+A later tester found that an absent last replica hid the size error, so the flag did not help. The search now ends at
+that error (`test_allow_reordering_restores_beside_40_mb_of_ties_and_an_absent_node`).

@@ -56,7 +56,8 @@ Task<StatusOr<proto::FindRowsResponse>> SearchShards(Router& router, std::string
                              "equal times; upgrade it",
                              node.name());
       }
-      if (response.ok()) break;
+      // A response that exceeds one message does so on every replica.
+      if (response.ok() || absl::IsOutOfRange(response.status())) break;
     }
     CO_RETURN_IF_ERROR(response.status());
     sum.set_missing_row_count(sum.missing_row_count() + response->missing_row_count());

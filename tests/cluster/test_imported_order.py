@@ -231,6 +231,17 @@ def test_quarantine_restore_orders_own_events_after_a_resent_one(cluster, tmp_pa
     assert_order(cluster)
 
 
+def test_allow_reordering_restores_beside_40_mb_of_ties_and_an_absent_node(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    expected_count = quarantine_tie_of_large_group(cluster, tmp_path)
+    *running_names, absent_name = cluster.list_replica_nodes(0)
+    cluster.run_command("local", "stop", absent_name)
+    for name in running_names:
+        cluster.run_command("quarantine", "restore", "--node", name, "--allow-reordering")
+    assert cluster.get_api(running_names[0]).count_events() == expected_count
+
+
 def test_allow_reordering_restores_an_entry_beside_40_mb_of_ties(cluster, tmp_path):
     expected_count = quarantine_tie_of_large_group(cluster, tmp_path)
     cluster.run_command("quarantine", "restore", "--allow-reordering")
