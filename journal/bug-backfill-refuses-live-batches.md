@@ -11,3 +11,6 @@ Found by an independent model tester.
 - **Partly late batches.** A later tester's backfill refused 6% of the live batches that had a third of late events, since
   the writer judged by a quarter of the events and the gateway by the first eight. The gateway now sends its verdict, and
   such batches have their own queue (`BackfillDoesNotRefuseALiveBatchWithManyLateRows`).
+- **Open.** `IsLateBatch` judges by the first eight events. A third tester's backfill refused 12 to 17% of such batches if
+  they were in time order (`test_backfill_refuses_no_live_batch_that_starts_with_late_events`), and 22 to 27% if each
+  backfill batch started with a current event. No fix was tried, for lack of time.

@@ -5,8 +5,9 @@ import contextlib
 import pytest
 
 from harness.commands import BINARY_PATH
+from harness.events import make_batch
 from harness.failing_io import FailingIo
-from harness.health import wait_until_safe_to_stop
+from harness.health import get_problems, wait_until_safe_to_stop
 from harness.known_issues import mark_known_issue
 from harness.operations import count_replicas, set_settings
 from harness.single_shard import save_merged_part
@@ -71,5 +72,22 @@ def test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang(new_clus
     wait_until(
         lambda: not get_stop_response(new_cluster, "node-2").parse_json()["safe"],
         "the refusal to stop node-1",
+        TIMEOUT_SECONDS,
+    )
+
+
+@mark_known_issue("only disk_error makes a replica count as unable to write")
+def test_status_reports_an_outage_if_part_reads_hang_on_all_replicas(new_cluster, failing_io):
+    new_cluster.bring_up("--shards=1", "--spare-nodes=1", environment=failing_io.environment)
+    api = new_cluster.get_api("node-3")
+    save_merged_part(new_cluster)
+    failing_io.start_hanging("read", "*/node-[012]/data/parts/*")
+    wait_until(lambda: api.post_events(make_batch(40)).status_code == 503, "a failed write")
+    wait_until(
+        lambda: (
+            "shard_unwritable" in get_problems(new_cluster)
+            or api.post_events(make_batch(40)).status_code == 200
+        ),
+        "shard_unwritable or a successful write",
         TIMEOUT_SECONDS,
     )
