@@ -65,10 +65,16 @@ void FaultInjector::DisableCoordinators() {
   for (Server* server : cluster_.GetCoordinators()) InjectServerFault(kind, *server);
 }
 
+// The list of nodes can have become shorter since the scenario drew its index.
+Server& FaultInjector::GetNodeOrLast(size_t index) const {
+  const std::vector<Server*>& nodes = cluster_.GetNodes();
+  return *nodes[std::min(index, nodes.size() - 1)];
+}
+
 bool FaultInjector::MayLoseData(const Server& node) const {
   const FaultOptions& faults = scenario_.faults;
   if (!has_random_faults_) return true;
-  if (faults.damaged_node_index) return &node == cluster_.GetNodes()[*faults.damaged_node_index];
+  if (faults.damaged_node_index) return &node == &GetNodeOrLast(*faults.damaged_node_index);
   return std::ranges::count(faults.kinds, FaultKind::kCorruption) == 0;
 }
 
@@ -125,7 +131,7 @@ void FaultInjector::InjectFault(FaultKind kind) {
       const std::vector<Server*>& nodes = cluster_.GetNodes();
       const size_t index =
           scenario_.faults.damaged_node_index.value_or(random_.DrawIndex(nodes.size()));
-      return InjectServerFault(kind, *nodes[index]);
+      return InjectServerFault(kind, GetNodeOrLast(index));
     }
     case FaultKind::kCoordinatorOutage:
       return DisableCoordinators();

@@ -33,6 +33,7 @@ class FaultInjector {
   void CutOffServer(Server& server);
 
  private:
+  Server& GetNodeOrLast(size_t index) const;
   void ScheduleNextFault();
   void InjectFault(FaultKind kind);
   void PartitionServers();
