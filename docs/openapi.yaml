@@ -50,6 +50,10 @@ paths:
           in: query
           description: Refuses ids that a spreadsheet has rounded or decorated.
           schema: {type: boolean, default: true}
+        - name: Waybill-Request-Id
+          in: header
+          description: Unique for a request, and the same in each attempt of a proxy. See docs/api.md.
+          schema: {type: string}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
       requestBody:
         required: true

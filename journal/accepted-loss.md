@@ -1,7 +1,7 @@
 # Accepting a loss, and merges that always fail
 
 In release 1 a part without an intact copy blocked exports, backups and releases for good, and a merge that
-always failed was planned again until writes stopped (K17).
+always failed was planned again until writes stopped.
 
 ## Removing the part
 

@@ -1,7 +1,7 @@
 # Backups that restore
 
-Trials of release 1 found that a paused node could destroy a finished backup (K1), and that a backup
-reused a damaged file, after which its restore stopped early with wrong counts (K2).
+Trials of release 1 found that a paused node could destroy a finished backup, and that a backup
+reused a damaged file, after which its restore stopped early with wrong counts.
 
 ## Publishing only verified bytes
 
@@ -63,6 +63,12 @@ as duplicates: 64 of 165,865 in one restore into an empty cluster.
 
 ## Confirmation
 
-The 1% threshold of `retention set` (K8) is gone. A repeated `set` must still succeed for configuration
+The 1% threshold of `retention set` is gone. A repeated `set` must still succeed for configuration
 tools, so without confirmation it leaves a regular step to the driver, and deletes nothing itself.
 `prune --keep` resolves its names before it asks, and deletes exactly those.
+
+## A killed deletion
+
+A tester suspected that a killed `backup delete` leaves its backup listed as if it were whole. The command was killed before each
+of its five removals. Before the first, the backup was listed and passed `backup verify`. Before the second, `backup list` called
+it unreadable and exited with 1, because the descriptor goes first. After that it was not listed.

@@ -13,4 +13,8 @@ Found by an independent model tester.
   `RowsWithoutLineEndsAreNotAHeader`.
 - **One terminated line.** A later tester's `echo $ROWS` ended the joined rows with a line end, and nothing was saved. A header
   with a time is now refused if no row follows it (`test_rows_on_the_line_of_the_header_are_refused`).
-- **Cost of that check.** A CSV without rows is also refused if a name ends in digits that are a valid epoch time.
+- **Names that end in a time.** That check also refused a CSV without rows that had a name such as `field_1772716680000`.
+  Letters can precede a joined row's time only if `event_time` is the first column, and the rest of a row then follows.
+  Other such names now pass (`test_header_without_rows_may_have_a_name_that_ends_in_a_time`). A header that equals a joined
+  row, or has a bare time as a name, is ambiguous and keeps the message.
+  The first version also passed a tester's joined row that lacked a cell, so only names that end in epoch digits pass now.

@@ -24,7 +24,7 @@ stray files were recognized by part id. It is now quarantined at that time, like
 for 5 s.
 
 **Cost.** An older release quarantines a relocated file, and fetches the part again. It does not start
-with a damaged segment. `recover` counts a replica with one as not intact.
+with a damaged segment.
 
 **Test.** `test_part_with_a_damaged_inode_gets_another_file`,
 `test_replaced_file_is_quarantined_once_it_is_accessible`, `test_damaged_segment.py`,
@@ -34,6 +34,5 @@ with a damaged segment. `recover` counts a replica with one as not intact.
 `test_segment_without_attributes_fails_the_start` required the failure beside healthy replicas, which was the bug.
 It now stops them first.
 
-**Open.** A fourth model tester found two safe refusals, for which no fix was tried. The start needs
+**Open.** A fourth model tester found a safe refusal, for which no fix was tried. The start needs
 `DescribeLosses`, which release 2 replicas lack (`test_node_skips_a_damaged_segment_beside_release_2_replicas`).
-The survey of `recover` ignores the marker (`test_recover_trusts_a_verified_node_with_a_skipped_segment`).

@@ -11,3 +11,5 @@ Found by reading, after an independent model tester's report of mishandled flags
   as in a script's first iteration.
 - **Its regression.** A tester's `ÜBERGABE` was refused for the key `übergabe`, because the check folded only ASCII. It now
   matches keys with the code that selects the values (`test_query_fields_match_a_group_key_in_any_letter_case`).
+- **Known names.** An independent model tester's `--group-by Status --fields status` printed empty keys, because a known name was
+  matched exactly. That now holds only for events (`test_query_fields_match_a_known_group_key_in_another_letter_case`).

@@ -6,5 +6,7 @@ Found by an independent model tester.
 - **Cause.** Each error of a writer became a 503.
 - **Fix.** If every call of a batch was refused for full disks before it stored a row, the batch gets a 429.
   Otherwise it keeps the 503 with `unsaved`, since a 429 says that nothing was saved.
-- **Cost.** None.
+- **Its regression.** Another tester got a 429 for a batch that a release 2 writer then stored, since that release gives the
+  same error for a part in flight. The 429 now needs cluster version 3.
+- **Cost.** Until the finalize, such a batch gets a 503, as in release 2.
 - **Test.** `FullDisksRefuseABatchOnlyIfNoRowMayBeStored`.

@@ -17,3 +17,6 @@
   a NUL byte gets the same check.
   The first version compared the size with the bytes read so far, and refused complete files
   (`test_complete_csv_file_with_an_early_nul_byte_is_sent`).
+- **A lagging modification time:** The second counts from that time, so a tester's file whose time lagged by 3 s, as on a file
+  server with a slow clock, got no wait. That is the open case sooner. Always waiting would cost a second for each complete
+  file without a last line end, and was not tried.

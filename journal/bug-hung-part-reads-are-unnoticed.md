@@ -10,13 +10,8 @@
   A drain or replacement also goes first if its node lacks parts, for which the other move would wait.
 - **Regression:** The first fix reported a `disk_error`. An independent model tester showed that one hung file then gave
   a false outage and blocked the replacement of a dead peer.
-- **Cost:** One direct read of 4 KiB a second.
-- **Limit:** A hang of a single file shows only when the probe reaches it, and one of a later block only as a stalled
-  merge.
+- **Second cause:** The probe read only the first block. It now also reads a pseudorandom one. Since samples rarely reach a
+  single bad block, every blocking read registers itself, and one of a part file that is pending for 5 s counts too.
+- **Cost:** Two direct reads of 4 KiB a second, and two short locks for each blocking read.
+- **Limit:** A block that hangs shows only once a request, a merge, the scrub or the probe reads it.
 - **Tests:** `test_partial_disk_faults.py`, `ReplacesANodeThatLacksPartsBesideTheMoveThatWaitsForIt`.
-- **Open:** `test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang` shows the second limit. No fix was
-  tried, for lack of time. A random offset would reach the later blocks.
-- **Open regression:** An independent model tester hung the part reads of all replicas. Writes fail, but `status` has
-  reported no outage since the hang ceased to be a `disk_error`
-  (`test_status_reports_an_outage_if_part_reads_hang_on_all_replicas`). No fix was tried, for lack of time. It could
-  report one if every running replica has hung reads.

@@ -5,6 +5,7 @@
 - **Cause:** The file was checked and read several times, and each error meant "absent".
 - **Fix:** It is read once, and any error but "not found" fails the command.
 - **Test:** `test_start_fails_if_it_cannot_read_the_config_file`.
-- **Open:** Another independent model tester showed that a dangling symlink also gives "not found"
-  (`test_start_fails_if_the_config_file_is_a_dangling_symlink`). No fix was tried, for lack of time. `lstat` would
-  distinguish it from an absent file.
+- **Dangling symlinks:** Another independent model tester showed that one also gives "not found". The same mistake
+  made `local up` replace a linked `cluster.json` with a new cluster's, and the commands skip a linked admin key.
+  `OpenFileDescriptor` now gives a dangling symlink another error
+  (`test_start_fails_if_the_config_file_is_a_dangling_symlink`, `test_up_does_not_replace_a_layout_that_is_a_dangling_symlink`).

@@ -24,9 +24,18 @@ Found by an independent model tester.
   fault (simulator seed 175). Counts beside an older release, and those of a restore, which repeats its rows itself, stay inexact.
 - **Test.** `WriteCountTest`, `RepeatedWriteCountTest`, `UncertainCountTest`,
   `test_new_events_are_not_duplicates_after_their_shard_has_moved`.
+- **Extra replicas.** Among four or five replicas, the quorum that confirms duplicates need not include a holder, so another
+  tester's new events counted as duplicates. There, a repeated write that finds no receipt is now `unsaved`, which costs a
+  retry for a real resend too (`RouterReplicaCountTest`, `test_repeated_write_is_no_duplicate_beside_a_fourth_replica`).
 - **Proxies.** The manual's HAProxy repeated a write whose reply was lost, so its client saw only duplicates. It now repeats
   no batch that it has sent (`test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops`). nginx has no health checks, and
-  needs the repetition to hide restarts. Exact counts there need an id from the client that the receipts keep, which was not
-  built (`test_write_that_nginx_repeats_counts_as_inserted`, expected to fail).
+  needs the repetition to hide restarts. It now sends its `$request_id` as `Waybill-Request-Id`, and every node derives the
+  `write_id` from that and the rows, so the repetition finds the receipts (`test_write_that_nginx_repeats_counts_as_inserted`).
+  That costs a checksum of the rows. The metrics count the repetition as duplicates, since the first node has counted the
+  events, unless the second node had to repeat the write too.
+- **Open.** The repetition may find no receipt beside an extra replica, after 15 s, or if a split, a shard merge or the replacement of the holders' runs
+  lies between the two attempts (`test_write_that_nginx_repeats_after_16_seconds_counts_as_inserted`). A node cannot answer
+  `unsaved` there, as it does for its own repetitions: nginx sends the same bytes in each attempt, so it would have to
+  refuse every resend. Receipts that last for nginx's read timeout would take twenty times the memory, and not cover a split.
 - **Review.** An independent model reviewer found that the test of a moved shard passed on any error, and without a
   repeated write. It now requires a commit before the pause, a moved replica, and every event as inserted or unsaved.

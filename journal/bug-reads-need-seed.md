@@ -15,5 +15,6 @@
 - **Open:** A complete seed is needed, as is a fourth replica. It may have been promoted unknown to the three
   others, if they are cut off from it and from the coordinators. It can then seed and witness a fifth replica,
   and acknowledge writes with it. The three see the same as if it were down, so an answer without it could be
-  stale. A further handshake would only move that moment.
+  stale. A further handshake would only move that moment. An absent fourth replica can do the same
+  (`test_three_of_four_replicas_serve_reads_without_a_coordinator`).
 - **Tests:** `test_reads_without_seed.py`, `PromotesASeedOnlyWhileTheRunOfItsWitnessIsCurrent`.

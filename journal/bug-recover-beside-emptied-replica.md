@@ -19,6 +19,7 @@ A release 1 replica [needed a second fix](bug-recover-trusts-release-1-copy.md).
 
 **No fix.** If both holders are old copies, or the other one is an absent node that joined while every
 answering replica was cut off, the answers equal those of a cluster that never had the write.
+`test_recover_notices_an_absent_holder_that_no_answering_node_knows` shows the second case, and is expected to fail.
 
 **Tests.** `test_recover_notices_an_emptied_holder_beside_an_old_copy`,
 `EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode`, `test_recover_fails_for_a_damaged_part_that_no_restore_reads`.

@@ -17,9 +17,19 @@ Found by an independent model tester, by reading.
   (`test_local_times_are_saved_while_half_of_the_voting_nodes_are_down`).
 - **Third tester.** One release 1 replica gave a majority to both of two upgraded nodes with different `tzdata`. Its
   abstention now counts only if no replica of any shard is known to disagree, so both refuse the disputed times
-  (`test_release_1_replica_decides_no_dispute`). A node whose call to the other has failed does not know of the dispute
-  until a later batch has repeated the call. It can then store a resent time twice, like any `tzdata` update before
-  cluster version 3. Waiting for every repetition would delay each batch by 2 s beside one paused node.
-- **Open.** A fourth tester showed that duplicate 10 s after two short pauses, in a healthy cluster: `was_called` ends the
-  wait for the retry, however old the failure is (`test_local_time_is_stored_once_after_a_failed_vote_call`). No fix was
-  tried, for lack of time. A retry in the background would shorten the interval.
+  (`test_release_1_replica_decides_no_dispute`).
+- **Fourth tester.** A node whose call to the other had failed did not know of the dispute, so both counted the abstention.
+  A retry would only shorten that interval. An abstention now also needs the agreement of most upgraded nodes, spare ones
+  included, and the lowest node id breaks a tie (`test_local_time_is_stored_once_after_a_failed_vote_call`). The test no
+  longer expects a 200 from the node that loses the tie, and also sends the disputed time during the pauses.
+- **Cost of that rule.** While half of the upgraded nodes are down, such as the first of two, a node's first use of a zone
+  can get a 503 for the shards that need an abstention.
+- **Cached votes.** A lead said that a vote outlives its node's restart with other `tzdata`. Votes are kept by incarnation,
+  so it lasts only until the topology with the new registration arrives
+  (`test_vote_of_a_node_is_discarded_when_it_restarts_with_other_tzdata`). A write in that interval is stored as it
+  would have been just before the restart. Its resend is the known issue of a `tzdata` update before cluster version 3,
+  which no vote can prevent.
+- **Open.** A fifth tester showed that the majority changes as nodes are upgraded, so a later node can win the tie against
+  one that has stored the time (`test_local_time_is_stored_once_if_the_first_upgraded_node_is_paused`). Without a tie breaker,
+  two later nodes would still outvote it: only a record of the used offsets helps, which release 1 coordinators cannot keep.
+  `test_local_time_is_saved_while_one_of_two_upgraded_nodes_is_down` shows the rule's cost.

@@ -6,5 +6,5 @@
 - **Cause:** Since ad58b8e a stall counts toward `--timeout`, but only that timeout ended the stalled request.
 - **Fix:** A request ends after a stall of the attempt timeout, and the export resumes on the next endpoint. The limit
   doubles until a line arrives, so a page that is slow everywhere still completes.
-- **Cost:** Such a page is read twice, and its first attempt counts toward `--timeout`.
+- **Cost:** Such a page is read twice. The first request now stays open: see `bug-export-timeouts.md`.
 - **Test:** `SlowExportTest`.

@@ -13,6 +13,8 @@
 - **Regression:** Another model tester found that a backup that was refused before its copy caused that wait too.
   Skipping such backups was undone: older coordinators start copy tasks before they log that phase, so a paused copier
   damaged a finished backup. `test_refused_path_does_not_make_the_next_backup_wait_for_a_silent_node` is expected to fail.
+- **Takeover during the check:** A third model tester found the same assumption for a backup that is inherited in that
+  phase. It now waits too (`test_takeover_during_the_check_waits_for_a_silent_release_1_node`).
 - **Cost:** After a takeover or an aborted backup, a release 1 host that is silent fails backups after about
   six minutes, until it answers or is forgotten. A backup into an empty directory succeeds without a takeover.
 - **Limit:** A firewall that rejects connections to a paused node looks like a stopped process. A copier is not

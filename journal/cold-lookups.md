@@ -3,8 +3,8 @@
 ## Problem
 
 With 37 days of uncached data and 1,000 read IOPS, 625 lookups a second stalled writes for over 20 s,
-and hardly any lookup was answered (K14). With one follower at 10 IOPS, a quarter of the lookups
-failed although two replicas were idle (K15).
+and hardly any lookup was answered. With one follower at 10 IOPS, a quarter of the lookups
+failed although two replicas were idle.
 
 `benchmarks/cluster/cold_lookups.py` reproduces both. It is harsher than the report: it evicts every
 page ten times a second, so the duplicate checks of the live writes need the disk too. A lookup takes
@@ -39,7 +39,7 @@ answer, and the last replica had to accept it, however slow it was. A latency es
 covers the cold replica and the slow one with one rule. The hedge delay follows the next replica's
 estimate, because at a fixed 15 ms every cold lookup asked for a hedge.
 
-## Shards that share a request (K16)
+## Shards that share a request
 
 One request brought all of a node's shards up to date, so one refused snapshot failed them all, and
 was recorded as an outage of the coordinators. The shared request now omits large updates, and such a

@@ -3,7 +3,7 @@
 ## Problem
 
 Events of one shipment with the same time were ordered by a hash, so `latest` could return
-`out_for_delivery` after `delivered` had been acknowledged (K24).
+`out_for_delivery` after `delivered` had been acknowledged.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Resuming with two etcd members
 
-Release 1 waited for all three members after any loss of the quorum (K9: a rack restart while one
+Release 1 waited for all three members after any loss of the quorum (as in a rack restart while one
 control host is away ended writes for good). The reason was sound: a commit may be on the absent A and
 on B, and B may be back on an old disk. The nodes know whether that has happened.
 

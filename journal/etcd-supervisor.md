@@ -2,7 +2,7 @@
 
 ## The election timeout
 
-With syncs of 200 ms on all members, release 1 elected no leader (K18). A candidate syncs its vote and
+With syncs of 200 ms on all members, release 1 elected no leader. A candidate syncs its vote and
 then the voter does, which takes longer than the 100 to 200 ms after which the next round starts. etcd
 reads the timeout only at its start. Only the chosen option was built.
 
@@ -46,7 +46,7 @@ checks the steady state.
 
 ## Versions
 
-K22: the launcher parses etcd's log and snapshot, and checked no version. Debian has 3.4.23 (12), 3.5.16
+The launcher parses etcd's log and snapshot, and checked no version. Debian has 3.4.23 (12), 3.5.16
 (13) and 3.5.30 (unstable); conda-forge ends at 3.4.16 here. No build of 3.6 was available, and it takes the
 membership from its database, so it is refused rather than assumed to work. etcd's upgrade guide asks for
 3.5.26 or later before 3.6, because 3.5.1 to 3.5.19 record a promoted member as a learner in that database.

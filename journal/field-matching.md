@@ -2,9 +2,9 @@
 
 ## Problem
 
-Trials of release 1 got wrong answers without an error: CSV numbers were text in sums and ranges (K23);
-paths, array elements, other letter cases and `week` gave no rows or one null group (K25); and 19.99 +
-4.99 was 24.979999999999997 (K26). The model test passed, because it encoded the same rules. Rows are
+Trials of release 1 got wrong answers without an error: CSV numbers were text in sums and ranges;
+paths, array elements, other letter cases and `week` gave no rows or one null group; and 19.99 +
+4.99 was 24.979999999999997. The model test passed, because it encoded the same rules. Rows are
 frozen, so the fix is in reading.
 
 ## Decisions (reasoned, unless they have numbers)

@@ -2,7 +2,7 @@
 
 ## Replaced files
 
-K5: a volume was mounted over a running node's directory, and the node kept acknowledging writes into
+A volume was mounted over a running node's directory, and the node kept acknowledging writes into
 the segment that it had open, which no restart would find. Any rename or removal has that effect.
 
 | option | outcome |
@@ -24,7 +24,7 @@ segment check first failed at seed 400, too rarely for a mutation test, so a uni
 
 ## Unreadable files
 
-K7: `O_DIRECT` failed with `EINVAL`, and intact parts were quarantined as corrupt. Nearly every errno
+`O_DIRECT` failed with `EINVAL`, and intact parts were quarantined as corrupt. Nearly every errno
 had one status code, and three failures within 200 ms counted as damage. At start-up three immediate
 failures replaced a segment with zeros.
 

@@ -6,12 +6,12 @@ Trials of release 1 found checks that said yes just before an outage:
 
 | fault | what the check trusted |
 |---|---|
-| K9: a rack restart with a dead control host | `healthy` and `safe-to-stop` looked only at replicas. |
-| K10: a node that advertises a closed port | A heartbeat, which proves one direction of one link. `node replace` also released a good replica in favour of such a node. |
-| K11: a node cut off from the cluster | `/readyz` remembered that the node had once caught up. |
-| K12: two processes with one name | The later registration always won, so supervisors made them alternate. |
-| K13: the operator page | A new appender reported silence as "up", and the page had its own copy of the rules. |
-| K34: `verify` on a transient state | Fixed timeouts of 3 s and 5 s. |
+| A rack restart with a dead control host | `healthy` and `safe-to-stop` looked only at replicas. |
+| A node that advertises a closed port | A heartbeat, which proves one direction of one link. `node replace` also released a good replica in favour of such a node. |
+| A node cut off from the cluster | `/readyz` remembered that the node had once caught up. |
+| Two processes with one name | The later registration always won, so supervisors made them alternate. |
+| The operator page | A new appender reported silence as "up", and the page had its own copy of the rules. |
+| `verify` on a transient state | Fixed timeouts of 3 s and 5 s. |
 
 ## Where the evidence comes from
 

@@ -1,6 +1,6 @@
 # Host names
 
-K19: with a lookup of 3 s, or a first address that drops packets, no node ever connected. The RPC client
+With a lookup of 3 s, or a first address that drops packets, no node ever connected. The RPC client
 replaces a silent connection after 2 s, which cancelled the lookup, or began again at the first address.
 
 Longer timeouts in each client would slow failure detection, and only move the limit. Instead the event

@@ -28,7 +28,7 @@ Each release has its own queue of ready coroutines, so every adapter callback en
    power loss its journal lists parts that nobody has. That looks exactly like a deleted file, and
    guessing from unlisted files could hide a real loss, so the refusal stays. The manual gives the
    remedy, `--allow-data-loss`; in 15 such refusals in 600 seeds, it lost no acknowledged event.
-3. **Release 1 under a read outage** quarantines intact parts and segments (3 seeds). That is K7, an
+3. **Release 1 under a read outage** quarantines intact parts and segments (3 seeds). That is an
    I/O error taken for corruption, so this fault now strikes only after the upgrade.
 
 ## Wrong guesses

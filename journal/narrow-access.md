@@ -1,7 +1,7 @@
 # Narrow roles, revocations and file modes
 
-In release 1 the keys of Prometheus and of producers could export every event without a log line (K31).
-Parts and backups had mode 0644, and `keys revoke` exited with 0 while a node still took the key (K32).
+In release 1 the keys of Prometheus and of producers could export every event without a log line.
+Parts and backups had mode 0644, and `keys revoke` exited with 0 while a node still took the key.
 
 **Roles** were compared as numbers, so a new one would outrank `admin` on a release 1 node. The
 coordinator therefore refuses them before cluster version 2, and rights are now an explicit relation.

@@ -47,6 +47,23 @@ Those cores matter when the host takes some. In runs of 15 to 25 s:
 In the last run, nodes reported a slow CPU 104 times. The margin for that was raised afterwards, and
 the three long runs logged no warning, but none of them met a busy host.
 
+## Earlier runs of release 3
+
+`steady_load.py --duration 120` ran 48 x 3 alternately with release 2 and with commit 47fe0ea of release 3,
+and checked every answer and a final export. The machine had 32 AMD EPYC vCPUs and 128 GiB, and release 2 is
+commit f1f50db. Times are in milliseconds, and each value in a cell is one run. A dagger marks a run in which
+the host took 40 core-seconds or more. [Performance](../docs/performance.md#steady-load) has the later runs of
+commit f5427cc.
+
+| release | ack p99 | longest wait | lookup p99 | cores | node MiB |
+|---|---|---|---|---|---|
+| 3 | 48, **60,817**†, 46 | 81, **63,803**†, 102 | 4.0, **30,671**†, 3.7 | 17.5, 14.2†, 17.1 | 65, 65†, 65 |
+| 2 | 48, 52, **24,642**† | 124, 148, **25,297**† | 4.1, 6.2, **18,612**† | 17.4, 16.9, 15.0† | 60, 60, 77† |
+
+**In the bold runs the cluster was overloaded**, because the host took 4,647 and 1,779 core-seconds. Release 3
+then acknowledged 96,000 events/s, and 45,277 of its 60,000 batches failed for good; release 2 acknowledged
+430,000. This is the [known issue](../README.md#known-issues) of a starved cluster.
+
 ## Rolling upgrade
 
 T7 allows a longest wait of 250 ms, and twice the steady worst 10 s p99. The last run has the final code.

@@ -5,7 +5,7 @@
 Format 1 missed three targets: T11 (at most 25 bytes for a merged event), T12 (40 million rows a second
 for an average by status and hour, 400 million for a count for one customer) and T18 (about one disk
 read for each day that holds a shipment, with caches of 1.3% of the data). Rows also needed a commit
-version, for K24 (equal event times in commit order) and a change feed.
+version, for equal event times in commit order and a change feed.
 
 Its blocks have 64 rows, so every dictionary and Zstandard frame starts from nothing, index and filters
 are 2.8% of the data, and a scan reads and checksums every column.

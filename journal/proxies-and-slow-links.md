@@ -1,7 +1,7 @@
 # Proxies, load balancers and slow links
 
-Trials of release 1 found that an upload over 8 Mbit/s saved nothing (K20), and that graceful restarts
-behind HAProxy failed 14 of 2,571 requests while nginx got a 505 for exports (K21).
+Trials of release 1 found that an upload over 8 Mbit/s saved nothing, and that graceful restarts
+behind HAProxy failed 14 of 2,571 requests while nginx got a 505 for exports.
 
 ## Progress of an upload
 

@@ -1,7 +1,7 @@
 # Evidence in a recovery
 
-Trials of release 1 found two faults. K3: with one holder stopped and one part file deleted on the
-other, `recover` exited with 0 and 9,501 events were gone. K4: one flipped bit on a lagging replica
+Trials of release 1 found two faults. First, with one holder stopped and one part file deleted on the
+other, `recover` exited with 0 and 9,501 events were gone. Second, one flipped bit on a lagging replica
 stalled it. Both have one cause: it trusted a stored "intact" flag and file sizes, and dropped from
 the manifest whatever nobody had as a file.
 
@@ -29,7 +29,7 @@ A committed part had two holders, so one of them answers. It has the part, or ha
 merge, and then its journal is newer. So each part of the newest journal must have a copy: a file, a
 segment record or a quarantine entry. An older journal that had reached the part's last insert may
 substitute its own parts. Only the parts that some replica lacks are read, so the cost follows the
-lag. The selector sees only those verified files, which fixes K4. After the restores, `recover`
+lag. The selector sees only those verified files, which fixes the second fault. After the restores, `recover`
 verifies the reinserted parts again, to notice damage in between.
 
 The argument needs "deleted implies a newer journal", which was false: edits were never synced, so
@@ -51,5 +51,5 @@ would ignore the flag and insert.
 
 ## Wrong guesses
 
-The first process test for K4 used a split, and passed on release 1: the journals did not tie, because
+The first process test for the second fault used a split, and passed on release 1: the journals did not tie, because
 the selector estimates the rows of a straddling part. Merging the halves again gives the exact tie.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-Trials of release 1 stored `1.250` kg from a German file as 1.25 (K27), stored rounded ids in all but
-one spelling (K28), and ingested `query --csv` as altered copies (K29). Reading the parser showed one
+Trials of release 1 stored `1.250` kg from a German file as 1.25, stored rounded ids in all but
+one spelling, and ingested `query --csv` as altered copies. Reading the parser showed one
 more: the epoch time `1.77272E+12` was accepted, almost an hour off. Respelling the sample files
 afterwards showed no further misread number, id or event time. The options were reasoned, not measured.
 

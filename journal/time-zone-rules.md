@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two nodes with different tzdata stored one local time as two events (K30). The test for it also showed
+Two nodes with different tzdata stored one local time as two events. The test for it also showed
 release 1 splitting one day's 50 events between two buckets, since each replica used its own rules.
 
 ## Options (reasoned, not measured)

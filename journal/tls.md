@@ -127,7 +127,7 @@ at each rotation would cause 20,000 handshakes and fail the calls in flight.
 
 ## Intermediate CAs
 
-K33: OpenSSL ends a chain only at a self-signed certificate, so an intermediate needed its root in
+OpenSSL ends a chain only at a self-signed certificate, so an intermediate needed its root in
 `ca.pem`, which admitted everything under that root. There are three verifiers. Ours sets
 `X509_V_FLAG_PARTIAL_CHAIN`. gRPC 1.51 has no such option, but reads `TRUSTED CERTIFICATE` blocks, whose
 explicit trust has the same effect. Go trusts any certificate in its pool.

@@ -107,6 +107,7 @@ class RangeBackup {
       });
       if (missing == snapshot.parts.end()) {
         cutoff_us_ = state->GetCutoff();
+        losses_ = state->GetManifest().GetLosses();
         co_return QueueSnapshot(snapshot);
       }
       if (clock_.GetTime() >= deadline) {
@@ -227,6 +228,7 @@ class RangeBackup {
     ToProto(hash_range_, manifest.mutable_hash_range());
     manifest.set_version(version_);
     manifest.set_cutoff_us(cutoff_us_);
+    for (const ManifestEntry& loss : losses_) ToProto(loss, manifest.add_losses());
     CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({.first = cutoff_us_}));
     manifest.set_row_count(row_count);
     proto::BackupCounts& counts = *response_.mutable_counts();
@@ -261,6 +263,7 @@ class RangeBackup {
   LogIndex version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   std::vector<ManifestEntry> entries_;
+  std::vector<ManifestEntry> losses_;
 };
 
 }  // namespace

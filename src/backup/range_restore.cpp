@@ -57,6 +57,8 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
+      CO_ASSIGN_OR_RETURN(const size_t shifted_count, co_await order.RemoveShiftedRows(batch.rows));
+      counts_.set_shifted_count(counts_.shifted_count() + shifted_count);
       CO_ASSIGN_OR_RETURN(const size_t omitted_count, co_await order.ImportRows(batch.rows));
       ReportOmittedRows(omitted_count);
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "backup/offset_import.h"
 #include "backup/task_context.h"
 #include "repair/tie_order.h"
 
@@ -22,7 +23,13 @@ class RestoreOrder {
   // of the backup during the restore. The result is that of ImportOrderVersions.
   Task<StatusOr<size_t>> ImportRows(ReinsertedRows& rows);
 
+  // Removes the rows that a client has sent again as local times, which this cluster has converted
+  // with other offsets than the backup's source. Returns their number.
+  Task<StatusOr<size_t>> RemoveShiftedRows(ReinsertedRows& rows);
+
  private:
+  Task<StatusOr<std::vector<TieGroup>>> CompleteGroups(std::vector<TieGroup> groups,
+                                                       std::vector<VisiblePart> stored_parts);
   Task<StatusOr<std::vector<VisiblePart>>> PinStoredParts(std::vector<RowView> rows);
 
   const BackupTaskContext& context_;
@@ -30,6 +37,9 @@ class RestoreOrder {
   const bool allows_reordering_;
   const RowOrigin origin_;
   const std::shared_ptr<BackupTieReader> reader_;
+  const proto::UsedOffsets backup_offsets_;
+  std::vector<TimeShift> shifts_;
+  LogIndex offsets_version_ = 0;  // Of the cluster's record that shifts_ reflects.
 };
 
 }  // namespace waybill

@@ -188,7 +188,10 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await connection->RunExchange(request, options_, progress.has_streamed);
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
-  if (response.ok()) endpoint.avoid_until = TimePoint::min();
+  if (response.ok()) {
+    endpoint.avoid_until = TimePoint::min();
+    response->endpoint_address = endpoint.address;
+  }
   const bool has_hung = !response.ok() && !progress.has_streamed &&
                         runtime_.clock.GetTime() - start_time >= kMinHangDuration;
   if (has_hung || absl::IsDeadlineExceeded(response.status())) {
@@ -231,7 +234,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
     tls_reload_time_ = clock.GetTime() + kTlsReloadInterval;
     options_.reload_tls();
   }
-  CallProgress progress;
+  CallProgress progress{.deadline = request.retry_deadline};
   std::optional<StatusOr<HttpResponse>> last_trusted_response;
   for (Endpoint* endpoint = &SelectEndpoint(nullptr, progress);;) {
     const auto credentials = options_.tls != nullptr ? options_.tls->GetSnapshot() : nullptr;

@@ -16,6 +16,7 @@ namespace waybill {
 struct HttpResponse {
   unsigned status_code = 0;
   std::string body;
+  std::string endpoint_address;  // The HOST:PORT that answered.
 };
 
 struct HttpRequest {
@@ -32,7 +33,8 @@ struct HttpRequest {
   std::function<void(std::string_view, std::string_view)> on_header;
   // Called with the result of each attempt.
   std::function<void(const StatusOr<HttpResponse>&)> on_attempt;
-  bool accepts_progress = false;  // As in ServerRequest.
+  bool accepts_progress = false;            // As in ServerRequest.
+  std::optional<TimePoint> retry_deadline;  // Replaces HttpClientOptions::total_timeout.
 };
 
 enum class EndpointSelection : uint8_t {

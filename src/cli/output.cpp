@@ -3,6 +3,7 @@
 #include <absl/strings/cord.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -29,7 +30,44 @@ constexpr std::string_view kEraseLine = "\r\x1b[K";
 
 std::atomic<bool> is_progress_line_visible = false;
 
-void WriteStandardError(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
+std::atomic<int> output_errno = 0;
+
+// Unlike stdio, waits for an inherited O_NONBLOCK descriptor. Returns the errno of a failure, or 0.
+int WriteToDescriptor(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (const ssize_t result = write(descriptor, bytes.data(), bytes.size()); result >= 0) {
+      bytes.remove_prefix(result);
+    } else if (errno == EAGAIN) {
+      pollfd request{.fd = descriptor, .events = POLLOUT};
+      poll(&request, 1, /*timeout=*/-1);
+    } else if (errno != EINTR) {
+      return errno;
+    }
+  }
+  return 0;
+}
+
+// Unlike stdout, it keeps the cause of a failure.
+ssize_t WriteStandardOutput(void* /*cookie*/, const char* bytes, size_t size) {
+  if (output_errno == 0) output_errno = WriteToDescriptor(STDOUT_FILENO, {bytes, size});
+  return output_errno == 0 ? ssize_t(size) : 0;
+}
+
+std::FILE* GetOutputFile() {
+  static std::FILE* const kFile = [] {
+    std::FILE* const file = fopencookie(nullptr, "w", {.write = WriteStandardOutput});
+    WAYBILL_CHECK(file != nullptr);
+    if (isatty(STDOUT_FILENO) != 0) setlinebuf(file);
+    return file;
+  }();
+  return kFile;
+}
+
+void WriteStandardError(std::string_view text) {
+  flockfile(stderr);  // Keeps other threads' text out from between partial writes.
+  WriteToDescriptor(STDERR_FILENO, text);
+  funlockfile(stderr);
+}
 
 bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }
 
@@ -125,7 +163,7 @@ std::string FormatCount(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
+void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), GetOutputFile()); }
 
 void PrintJson(const Json& value) {
   PrintText(value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
@@ -144,8 +182,9 @@ void PrintCsvRow(CsvRow cells) {
 }
 
 Status FlushOutput() {
-  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return OkStatus();
-  return MakeError(StatusCode::kInternal, "cannot write the output: {}", std::strerror(errno));
+  if (std::fflush(GetOutputFile()) == 0 && output_errno == 0) return OkStatus();
+  return MakeError(StatusCode::kInternal, "cannot write the output: {}",
+                   std::strerror(output_errno));
 }
 
 void PrintDiagnostic(std::string_view text) {

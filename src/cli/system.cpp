@@ -26,8 +26,13 @@ Status MakeSystemError(std::string_view operation, std::string_view object) {
 
 StatusOr<FileDescriptor> OpenFileDescriptor(const std::string& path, int flags, mode_t mode) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);
-  if (descriptor < 0) return MakeSystemError("open", path);
-  return FileDescriptor(descriptor);
+  if (descriptor >= 0) return FileDescriptor(descriptor);
+  Status status = MakeSystemError("open", path);
+  if (std::error_code error; absl::IsNotFound(status) && std::filesystem::is_symlink(path, error)) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "cannot open {}: it is a symbolic link whose target does not exist", path);
+  }
+  return status;
 }
 
 StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view name, size_t max_size,

@@ -15,7 +15,8 @@ namespace waybill {
 // Describes errno. It is kNotFound for a missing file, and otherwise kInternal.
 Status MakeSystemError(std::string_view operation, std::string_view object);
 
-// flags and mode are those of open(2). O_CLOEXEC is added.
+// flags and mode are those of open(2). O_CLOEXEC is added. A dangling symlink is not kNotFound,
+// which callers take for the absence of an optional file.
 StatusOr<FileDescriptor> OpenFileDescriptor(const std::string& path, int flags, mode_t mode = 0666);
 
 // Appends the result of one read(2) of up to max_size bytes to output. Returns its size, which is

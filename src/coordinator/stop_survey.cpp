@@ -13,6 +13,8 @@ namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 2s;
+// Outlasts the node's own calls.
+constexpr Duration kCheckLinksTimeout = 4s;
 
 // Replaces the entries of a status with the present answers of the processes.
 class StatusUpdater {
@@ -36,7 +38,22 @@ class StatusUpdater {
     }
   }
 
+  // A node's periodic checks take up to 8 s to report a link that has failed.
+  Task<> UpdateLinks(std::vector<const proto::Process*> processes) {
+    std::erase_if(processes,
+                  [](const auto* process) { return process->role() != proto::ROLE_NODE; });
+    proto::CheckLinksRequest request;
+    for (const proto::Process* process : processes) request.add_node_ids(process->id());
+    TaskGroup calls;
+    for (const proto::Process* process : processes) calls.Spawn(UpdateNodeLinks(*process, request));
+    co_await calls.WaitForAll();
+  }
+
  private:
+  proto::NodeStatus& GetNodeStatus(const proto::Process& process) {
+    return *std::ranges::find(*status_.mutable_nodes(), process.id(), &proto::NodeStatus::node_id);
+  }
+
   // Fails unless the run that the status describes answers, and is not stopping.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallProcess(Method<Request, Response> method,
@@ -55,14 +72,29 @@ class StatusUpdater {
   }
 
   Task<> UpdateNode(const proto::Process& process) {
-    proto::NodeStatus& node =
-        *std::ranges::find(*status_.mutable_nodes(), process.id(), &proto::NodeStatus::node_id);
+    proto::NodeStatus& node = GetNodeStatus(process);
     const auto response = co_await CallProcess(kNodeStatusMethod, process);
     if (response.ok()) {
       *node.mutable_reports() = response->reports();
       *node.mutable_disk() = response->disk();
     } else {
       node.set_is_up(false);
+    }
+  }
+
+  Task<> UpdateNodeLinks(const proto::Process& process, const proto::CheckLinksRequest& request) {
+    proto::NodeStatus& node = GetNodeStatus(process);
+    const auto response = co_await CallWithReconnect(clock_, rpc_, kCheckLinksMethod, process,
+                                                     request, kCheckLinksTimeout);
+    if (!response.ok()) {
+      // Releases 1 and 2 lack the method.
+      if (!absl::IsUnimplemented(response.status())) node.set_is_up(false);
+      co_return;
+    }
+    for (const proto::LinkReport& failed_link : response->failed_links()) {
+      for (proto::LinkReport& link : *node.mutable_health()->mutable_links()) {
+        if (link.process_id() == failed_link.process_id()) link = failed_link;
+      }
     }
   }
 
@@ -127,7 +159,10 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
     }
   }
   StatusUpdater updater(clock, rpc, status);
-  co_await updater.UpdateProcesses(std::move(processes));
+  co_await updater.UpdateProcesses(processes);
+  if (cached_obstacles.empty() && ListStopObstacles(ClusterHealth(status), request).empty()) {
+    co_await updater.UpdateLinks(std::move(processes));
+  }
   // The answers give the present reasons, but never lift a refusal.
   std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);
   for (std::string& obstacle : obstacles) absl::StrReplaceAll(corrections, &obstacle);

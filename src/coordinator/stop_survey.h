@@ -14,7 +14,7 @@ inline constexpr std::string_view kEtcdMemberUpMetricName = "waybill_etcd_member
 
 // Returns why the stop would end writes, or nothing if it is safe. status may be two seconds old,
 // in which the caller may have stopped other processes. So this first calls each process that must
-// remain, at its advertised address.
+// remain, at its advertised address, and has the remaining replicas call each other.
 Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
                                                    proto::ClusterStatusResponse status,
                                                    StopRequest request);

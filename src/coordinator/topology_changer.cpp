@@ -1,6 +1,7 @@
 #include "coordinator/topology_changer.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "runtime/signal.h"
@@ -10,7 +11,7 @@ namespace {
 
 // The replicas that have answered are paused meanwhile, so a slow follower is not awaited.
 constexpr Duration kFollowerPauseTimeout = 50ms;
-// The writer answers once its parts in flight have committed, which they cannot after the cutover.
+// The writer answers once its parts in flight have committed, which they cannot after the change.
 constexpr Duration kWriterPauseTimeout = 1s;
 // By then the node's periodic sync has fetched the topology.
 constexpr Duration kAnnouncementTimeout = 200ms;
@@ -37,6 +38,15 @@ std::vector<NodeId> ListNodeIds(const Topology& topology, const proto::ShardChan
   }
   if (change.kind() == proto::SHARD_CHANGE_KIND_ADD) node_ids.push_back(change.node_id());
   return node_ids;
+}
+
+// Whether change retires replica while it may have insert parts in flight.
+bool NeedsPause(const proto::ShardChange& change, const proto::ReplicaAssignment& replica) {
+  if (change.kind() == proto::SHARD_CHANGE_KIND_RELEASE) {
+    return replica.node_id() == change.node_id() && replica.state() == proto::REPLICA_STATE_LEAVING;
+  }
+  return change.kind() == proto::SHARD_CHANGE_KIND_SPLIT ||
+         change.kind() == proto::SHARD_CHANGE_KIND_MERGE;
 }
 
 template <typename Response>
@@ -77,11 +87,12 @@ Task<StatusOr<uint64_t>> TopologyChanger::SubmitCommand(proto::TopologyCommand c
   CO_RETURN_IF_ERROR(CheckIsAppender());
   const proto::ShardChange& change = command.shard_change();
   const std::vector<NodeId> node_ids = ListNodeIds(*state_.GetTopology(), change);
-  const bool is_cutover = change.kind() == proto::SHARD_CHANGE_KIND_SPLIT ||
-                          change.kind() == proto::SHARD_CHANGE_KIND_MERGE;
+  const proto::Shard* const shard = state_.GetTopology()->FindShard(change.shard_id());
   // A command that will be refused must not pause the shard.
   const bool should_pause =
-      is_cutover && RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok();
+      shard != nullptr &&
+      std::ranges::any_of(shard->replicas(), std::bind_front(NeedsPause, std::cref(change))) &&
+      RecordBuilder(state_).AddTopologyCommand(command).value_or(0).ok();
   if (should_pause) {
     co_await PauseCommits(change, /*should_resume=*/false);
     // One shard's pause may have run out while the other's writer finished its commit.
@@ -131,8 +142,11 @@ Task<> TopologyChanger::PauseCommits(const proto::ShardChange& change, bool shou
     request.set_should_resume(should_resume);
     const NodeId writer_id = state_.FindShard(shard->id())->GetManifest().GetHead().GetCreator();
     for (const proto::ReplicaAssignment& replica : shard->replicas()) {
-      const Duration timeout =
-          replica.node_id() == writer_id ? kWriterPauseTimeout : kFollowerPauseTimeout;
+      if (!NeedsPause(change, replica)) continue;
+      // A leaving replica may be in a takeover, and waiting for it pauses no other replica.
+      const bool may_be_writer =
+          replica.node_id() == writer_id || change.kind() == proto::SHARD_CHANGE_KIND_RELEASE;
+      const Duration timeout = may_be_writer ? kWriterPauseTimeout : kFollowerPauseTimeout;
       auto call = CallNode(rpc_, *state_.GetTopology(), replica.node_id(), kPauseCommitsMethod,
                            request, timeout);
       if (call) calls.push_back(*std::move(call));

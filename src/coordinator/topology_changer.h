@@ -8,8 +8,9 @@
 namespace waybill {
 
 // Appends topology commands, and tells the affected nodes. Before a cutover (a split or a shard
-// merge) it has the replicas pause their commits, because an insert part in flight could not commit
-// and would end in quarantine. Safety depends only on the calls of AnnouncePosition.
+// merge) or the release of a leaving replica, it has the retiring replicas pause their commits,
+// because an insert part in flight could not commit and would end in quarantine. Safety depends
+// only on the calls of AnnouncePosition.
 class TopologyChanger {
  public:
   TopologyChanger(const ClusterState& state, Appender& appender, RpcClient& rpc)

@@ -8,6 +8,7 @@
 #include "common/large_buffer.h"
 #include "event/csv_cells.h"
 #include "event/event_limits.h"
+#include "event/event_parser.h"
 #include "event/joined_events.h"
 #include "event/json_text.h"
 #include "event/utf8.h"
@@ -29,13 +30,26 @@ bool HasYear(std::string_view text) {
   return !std::ranges::search_n(text, kYearSize, true, {}, absl::ascii_isdigit).empty();
 }
 
-// The first cell of a row is joined to the name before it.
-bool EndsWithTime(const CsvColumn& column) {
+// Whether column can be the time of a row on the header's line. A row's first cell is joined to the
+// last name, so only there can letters precede the time, and the row's other cells then follow.
+bool IsTimeOfJoinedRow(const CsvHeader& header, const CsvColumn& column) {
   constexpr size_t kMaxTimeSize = 64;
   const std::string_view name = column.name;
+  const size_t id_index =
+      std::ranges::find(header.columns, kShipmentIdIndex, &CsvColumn::field_index)->cell_index;
+  const size_t row_size = header.columns.size() - column.cell_index;
+  const bool can_start_row = header.time_index == 0 && id_index < column.cell_index && row_size > 1;
+  const auto is_letter = [](unsigned char byte) {
+    return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
+  };
   for (size_t index = name.size() - std::min(name.size(), kMaxTimeSize); index < name.size();
        ++index) {
-    if (absl::ascii_isdigit(name[index]) && IsTimeCell(name.substr(index))) return true;
+    if (!IsTimeCell(name.substr(index))) continue;
+    const bool is_numbered_name = std::ranges::any_of(name.substr(0, index), is_letter) &&
+                                  std::ranges::all_of(name.substr(index), absl::ascii_isdigit);
+    // The row may lack cells, but no tool joins lines with an underscore.
+    return !is_numbered_name ||
+           (can_start_row && (row_size > column.cell_index || name[index - 1] != '_'));
   }
   return false;
 }
@@ -77,7 +91,14 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
       if (TrimLine(record)) return true;
       continue;
     }
-    const StatusOr<bool> is_event = ClassifyCsvRecord(record);
+    StatusOr<bool> is_event = ClassifyCsvRecord(record);
+    // Earlier releases stored the byte, so removing it would store a resent row twice.
+    if (is_event.value_or(false) && record.text.size() > 1 && record.text.ends_with('\x1a') &&
+        IsAtEnd() && GetUnreadSize() == 0) {
+      is_event = absl::InvalidArgumentError(
+          "the input ends with Ctrl-Z (0x1A), as from the Windows copy command; remove it, or "
+          "append a line end if it belongs to the cell");
+    }
     if (!is_event.ok()) {
       failed_line_ = record.position.line;
       return AddContext(is_event.status(), record.position.FormatText());
@@ -86,7 +107,9 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
     if (*is_event) return true;
   }
   if (is_at_end_ && csv_header_ && !has_csv_row_ &&
-      std::ranges::any_of(csv_header_->columns, EndsWithTime)) {
+      std::ranges::any_of(csv_header_->columns, [&](const CsvColumn& column) {
+        return IsTimeOfJoinedRow(*csv_header_, column);
+      })) {
     failed_line_ = 1;
     return absl::InvalidArgumentError(
         "line 1: the CSV has no row, but its header contains a time; put each row on its own line");

@@ -142,8 +142,8 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
 }
 
 void CountEvents(const ParsedBatch& batch, const WriteResult& result, RequestMetrics& metrics) {
-  metrics.inserted_event_count += result.inserted_count;
-  metrics.duplicate_event_count += result.duplicate_count;
+  metrics.inserted_event_count += result.inserted_count - result.repeated_count;
+  metrics.duplicate_event_count += result.duplicate_count + result.repeated_count;
   metrics.unsaved_event_count += result.unsaved_indexes.size();
   metrics.rejected_event_count += batch.rejected.size();
 }
@@ -154,6 +154,11 @@ Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(
 
 EndpointResult IngestEvents(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(BatchOptions options, GetBatchOptions(call));
+  // HTTP defines such a body as empty, so a 200 would acknowledge events that were never read.
+  if (call.request.lacks_body_length) {
+    co_return absl::InvalidArgumentError(
+        "a batch needs Content-Length or Transfer-Encoding: chunked");
+  }
   OffsetRecorder& offset_recorder = call.router.GetOffsetRecorder();
   if (options.time_zone) {
     options.changed_times = co_await offset_recorder.FetchChangedTimes(*options.time_zone);
@@ -180,7 +185,8 @@ EndpointResult IngestEvents(EndpointCall& call) {
   }
   WriteResult result;
   if (batch->row_count > 0) {
-    result = co_await call.router.WriteRows(std::move(batch->rows), {}, std::move(exclusion));
+    result = co_await call.router.WriteRows(std::move(batch->rows), {}, std::move(exclusion),
+                                            call.request.request_id);
   }
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);

@@ -39,15 +39,17 @@ struct ServerRequest {
   std::string target;
   std::string content_type;
   std::string content_encoding;
-  std::string token;  // The Waybill-Token header.
+  std::string token;       // The Waybill-Token header.
+  std::string request_id;  // The Waybill-Request-Id header.
   std::string authorization;
   std::string host;
   std::string origin;
-  std::string fetch_site;         // The Sec-Fetch-Site header.
-  std::string fetch_destination;  // The Sec-Fetch-Dest header.
-  bool expects_continue = false;  // The client waits for "100 Continue" to send the body.
-  bool is_from_command = false;   // Its User-Agent is kCommandUserAgent.
-  bool accepts_progress = false;  // It has the header kProgressHeaderName.
+  std::string fetch_site;          // The Sec-Fetch-Site header.
+  std::string fetch_destination;   // The Sec-Fetch-Dest header.
+  bool expects_continue = false;   // The client waits for "100 Continue" to send the body.
+  bool is_from_command = false;    // Its User-Agent is kCommandUserAgent.
+  bool accepts_progress = false;   // It has the header kProgressHeaderName.
+  bool lacks_body_length = false;  // It has neither Content-Length nor Transfer-Encoding.
   std::string body;
   Reservation body_reservation;
 };

@@ -27,8 +27,8 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
     : options_(options), body_budget_(body_budget), request_(request), check_header_(check_header) {
   for (std::string* const text :
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
-        &request.token, &request.authorization, &request.host, &request.origin, &request.fetch_site,
-        &request.fetch_destination, &request.body}) {
+        &request.token, &request.request_id, &request.authorization, &request.host, &request.origin,
+        &request.fetch_site, &request.fetch_destination, &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.expects_continue = false;
@@ -95,6 +95,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
+  } else if (iequals(name, "Waybill-Request-Id")) {
+    AppendHeaderValue(value, request_.request_id);
   } else if (iequals(name, kProgressHeaderName)) {
     request_.accepts_progress = true;
   } else if (iequals(name, "Sec-Fetch-Site")) {
@@ -111,6 +113,7 @@ void HttpRequestParser::on_header_impl(ErrorCode&) {
                                                   QuoteText(transfer_encoding_)));
     return;
   }
+  request_.lacks_body_length = !content_length() && !chunked();
   const uint64_t size = content_length().value_or(0);
   if (check_header_ != nullptr) refusal_ = (*check_header_)(request_, size > 0 || chunked());
   if (!refusal_ && size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);

@@ -76,8 +76,9 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                    WriteExclusion exclusion) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(exclusion));
+                                    WriteExclusion exclusion, std::string request_id) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(exclusion),
+                           std::move(request_id));
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

@@ -4,9 +4,11 @@
 #include <numeric>
 #include <utility>
 
+#include "common/hash.h"
 #include "common/late_events.h"
 #include "event/expiry.h"
 #include "manifest/holder_digest.h"
+#include "manifest/quorum.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -42,8 +44,8 @@ bool IsFullDiskRefusal(const Status& status) {
          GetMessage(status).starts_with("too few replicas of shard");
 }
 
-// An older replica gives the same errors after a forward whose outcome is unknown.
-constexpr Feature kQueueRefusalFeature{"a 429 for the full queue of a writer", 3};
+// An older replica gives both refusals also after a forward or a commit of unknown outcome.
+constexpr Feature kQueueRefusalFeature{"a 429 for the full queue or disks of a writer", 3};
 
 // The unchanged errors of Writer::CheckCapacity and of a full backfill queue, which also precede
 // the storing of any row.
@@ -74,12 +76,27 @@ void AddError(const Status& error, WriteResult& result) {
 
 void AddResult(const WriteResult& source, WriteResult& result) {
   result.inserted_count += source.inserted_count;
+  result.repeated_count += source.repeated_count;
   result.duplicate_count += source.duplicate_count;
   result.has_client_writes |= source.has_client_writes;
   AddToken(source.token_index, source.token_history_id, result);
   AddError(source.error, result);
   result.unsaved_indexes.insert(result.unsaved_indexes.end(), source.unsaved_indexes.begin(),
                                 source.unsaved_indexes.end());
+}
+
+// Every node computes the same id, and so finds the receipt of another node's attempt. It covers
+// the rows, so that another batch with the same request_id finds none.
+uint64_t ComputeWriteId(std::string_view request_id, const PartitionedBatch& batch,
+                        const PartitionedBatch::Piece& piece, HashRange hash_range) {
+  std::vector<uint32_t> indexes;
+  batch.AppendRowIndexes(piece, hash_range, indexes);
+  // The seed distinguishes pieces with equal rows.
+  uint64_t write_id = ComputeChecksum(request_id, /*seed=*/indexes.front());
+  for (const uint32_t index : indexes) {
+    write_id = ComputeChecksum(batch.GetRows()[index].GetBytes(), write_id);
+  }
+  return write_id;
 }
 
 Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::string rows,
@@ -100,9 +117,8 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 struct WriteRouter::ShardWrite {
   void RecordCallEnd(const Status& status, const Topology& topology, TimePoint now) {
     --call_count;
-    may_have_saved_rows |=
-        !IsFullDiskRefusal(status) &&
-        !(IsFullQueueRefusal(status) && topology.HasFeature(kQueueRefusalFeature));
+    may_have_saved_rows |= !topology.HasFeature(kQueueRefusalFeature) ||
+                           !(IsFullDiskRefusal(status) || IsFullQueueRefusal(status));
     if (status.ok()) {
       ++saved_piece_count;
       last_progress_time = now;
@@ -124,6 +140,7 @@ struct WriteRouter::ShardWrite {
   }
 
   HashRange hash_range;
+  std::string_view request_id;
   std::span<const PartitionedBatch::Piece> unsent_pieces;
   TimePoint last_progress_time;
   bool is_live = false;
@@ -165,7 +182,7 @@ int64_t WriteRouter::GetClusterTimeUs() const {
 }
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                         WriteExclusion exclusion) {
+                                         WriteExclusion exclusion, std::string request_id) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
@@ -185,6 +202,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
   size_t bytes_since_yield = 0;
   for (ShardWrite& shard : batch.shards) {
+    shard.request_id = request_id;
     shard.last_progress_time = runtime_.clock.GetTime();
     for (size_t count = 0; count < kMaxPiecesInFlight && !shard.unsent_pieces.empty(); ++count) {
       bytes_since_yield += shard.unsent_pieces.front().byte_count;
@@ -301,7 +319,10 @@ Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
 
 Task<> WriteRouter::WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
                                WriteResult& result) {
-  WriteAttempts attempts{.write_id = runtime_.random() | 1,
+  const uint64_t write_id = shard.request_id.empty() ? runtime_.random()
+                                                     : ComputeWriteId(shard.request_id, batch,
+                                                                      rows.piece, rows.hash_range);
+  WriteAttempts attempts{.write_id = write_id | 1,
                          .first_topology = topology_.GetTopology(),
                          .start_time = runtime_.clock.GetTime()};
   const auto response = co_await SendRows(batch, rows, shard, attempts);
@@ -310,6 +331,10 @@ Task<> WriteRouter::WritePiece(const PartitionedBatch& batch, ShardWrite& shard,
     status = CheckCounts(*response, attempts, rows.hash_range.first);
     if (status.ok()) {
       result.inserted_count += response->inserted_count();
+      if (!shard.request_id.empty() && response->earlier_inserted_count() > 0 &&
+          !attempts.has_failure && !response->was_repeated()) {
+        result.repeated_count += response->inserted_count();
+      }
       result.duplicate_count += response->duplicate_count();
       result.has_client_writes |= response->has_client_writes();
       AddToken(response->version(), response->history_id(), result);
@@ -374,7 +399,11 @@ Status WriteRouter::CheckCounts(const proto::WriteResponse& response, const Writ
   const uint64_t first_digest = ComputeHolderDigest(topology, shard);
   // Beside an older release, a refusal would fail resends at each step of a rolling upgrade.
   if (first_digest == 0 || response.holder_digest() == 0) return OkStatus();
-  if (runtime_.clock.GetTime() - attempts.start_time < kReceiptLifetime &&
+  // With an extra replica, the quorum that confirms duplicates may include no holder of a receipt.
+  const size_t active_count = std::ranges::count(shard.replicas(), proto::REPLICA_STATE_ACTIVE,
+                                                 &proto::ReplicaAssignment::state);
+  if (active_count <= kReplicasPerShard &&
+      runtime_.clock.GetTime() - attempts.start_time < kReceiptLifetime &&
       response.holder_digest() == first_digest) {
     return OkStatus();
   }

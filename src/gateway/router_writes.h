@@ -23,6 +23,8 @@ struct WriteResult {
   bool was_refused = false;
   bool has_client_writes = false;  // As in proto::WriteResponse, for any shard.
   uint64_t token_history_id = 0;   // Of the record at token_index, or 0.
+  // The part of inserted_count that an earlier call with the same request_id has inserted.
+  uint64_t repeated_count = 0;
 };
 
 // The shards that overlap hash_ranges get no rows. Theirs are unsaved, with error.
@@ -44,9 +46,10 @@ class WriteRouter {
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
               const ClusterClock* cluster_clock = nullptr);
 
-  // order_versions is as in proto::WriteRequest.
+  // order_versions is as in proto::WriteRequest. Calls with the same rows and the same nonempty
+  // request_id, on any node, count as attempts of one write.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              WriteExclusion exclusion = {});
+                              WriteExclusion exclusion = {}, std::string request_id = {});
   // Whether WriteRows may refuse a batch now.
   bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count

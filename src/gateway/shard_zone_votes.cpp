@@ -3,26 +3,20 @@
 #include "manifest/proto_conversion.h"
 
 namespace waybill {
+namespace {
+
+constexpr ClusterVersion kFirstNodeVotingRelease = 3;
+
+}  // namespace
 
 Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
     const TimeCover& times) {
-  const auto is_agreeing = [&](const Vote& vote) {
-    return vote.disputed_times && CheckUndisputed(zone_name_, *vote.disputed_times, times).ok();
-  };
   while (true) {
     const SharedTopology topology = topology_;
     std::vector<HashRange> ranges;
     bool should_wait = false;
     bool is_outvoted = false;
-    bool is_disputed = false;
-    bool is_any_vote_awaited = false;
-    for (const proto::Shard& shard : topology->GetMessage().shards()) {
-      for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-        const Vote& vote = RefreshVote(*topology->FindProcess(replica.node_id()));
-        is_any_vote_awaited |= vote.IsAwaited();
-        is_disputed |= vote.disputed_times && !is_agreeing(vote);
-      }
-    }
+    const NodeTally tally = TallyNodes(*topology, times);
     for (const proto::Shard& shard : topology->GetMessage().shards()) {
       int voter_count = 0;
       int agreeing_count = 0;
@@ -36,12 +30,12 @@ Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
         has_awaited_vote |= vote.IsAwaited();
         abstaining_count += vote.is_abstention;
         if (!vote.disputed_times) continue;
-        ++(is_agreeing(vote) ? agreeing_count : disagreeing_count);
+        ++(IsAgreeing(vote, times) ? agreeing_count : disagreeing_count);
       }
       // Abstentions must not stop writes during an upgrade, nor give both sides a majority.
-      if (abstaining_count > 0 && !is_disputed) {
-        has_awaited_vote = is_any_vote_awaited;
-        if (!has_awaited_vote) agreeing_count += abstaining_count;
+      if (abstaining_count > 0 && !tally.is_disputed) {
+        has_awaited_vote = tally.has_awaited_vote;
+        if (!has_awaited_vote && tally.has_upgraded_majority) agreeing_count += abstaining_count;
       }
       if (2 * agreeing_count > voter_count) continue;
       ranges.push_back(FromProto(shard.hash_range()));
@@ -56,6 +50,31 @@ Task<StatusOr<std::vector<HashRange>>> ShardZoneVotes::ListUnconfirmedRanges(
       co_return ranges;
     }
   }
+}
+
+bool ShardZoneVotes::IsAgreeing(const Vote& vote, const TimeCover& times) const {
+  return vote.disputed_times && CheckUndisputed(zone_name_, *vote.disputed_times, times).ok();
+}
+
+ShardZoneVotes::NodeTally ShardZoneVotes::TallyNodes(const Topology& topology,
+                                                     const TimeCover& times) {
+  NodeTally tally;
+  int margin = 0;
+  std::optional<NodeId> lowest_id;
+  for (const proto::Process& node : topology.GetMessage().processes()) {
+    if (node.role() != proto::ROLE_NODE) continue;
+    const Vote& vote = RefreshVote(node);
+    const bool is_agreeing = IsAgreeing(vote, times);
+    tally.has_awaited_vote |= vote.IsAwaited();
+    tally.is_disputed |= vote.disputed_times && !is_agreeing;
+    if (node.max_cluster_version() < kFirstNodeVotingRelease) continue;
+    margin += is_agreeing ? 1 : -1;  // A node that has not answered may disagree.
+    lowest_id = std::min(lowest_id.value_or(node.id()), node.id());
+  }
+  // The lowest id breaks a tie, so that exactly one of two halves continues.
+  tally.has_upgraded_majority =
+      margin > 0 || (margin == 0 && lowest_id && IsAgreeing(votes_.at(*lowest_id), times));
+  return tally;
 }
 
 const ShardZoneVotes::Vote& ShardZoneVotes::RefreshVote(const proto::Process& node) {

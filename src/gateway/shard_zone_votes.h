@@ -42,6 +42,16 @@ class ShardZoneVotes {
     TimePoint retry_time = TimePoint::min();
   };
 
+  // The votes of all nodes, which decide whether an abstention counts as agreement.
+  struct NodeTally {
+    bool has_awaited_vote = false;
+    bool is_disputed = false;
+    bool has_upgraded_majority = false;  // Among the nodes whose release can vote.
+  };
+
+  bool IsAgreeing(const Vote& vote, const TimeCover& times) const;
+  // Also requests the missing votes.
+  NodeTally TallyNodes(const Topology& topology, const TimeCover& times);
   const Vote& RefreshVote(const proto::Process& node);
   Task<> FetchVote(proto::Process node);
 

@@ -164,7 +164,11 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
         return replica.report->is_merge_backlog_full() &&
                (has_stalled_merge || replica.report->unmergeable_part_count() > 0);
       });
-  health.is_writable = CanAppend() && !health.is_blocked_by_merges &&
+  const bool has_stalled_writer =
+      std::ranges::any_of(health.replicas, [](const ReplicaHealth& replica) {
+        return replica.CanHoldNewParts() && replica.report->is_stalled_writer();
+      });
+  health.is_writable = CanAppend() && !health.is_blocked_by_merges && !has_stalled_writer &&
                        shard.restoring_replica_ids().empty() && HasConnectedQuorum(health.replicas);
   return health;
 }

@@ -97,6 +97,7 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   ShardGroup unconfirmed;
   bool can_recover = true;  // A restore needs two holders for each commit.
   ShardGroup unwritable;
+  ShardGroup stalled;
   ShardGroup incomplete;
   ShardGroup unmergeable;
   for (const ShardHealth& shard : health.GetShards()) {
@@ -109,7 +110,7 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
                               replica.node->status->is_up();
                      }) > 1;
     } else if (!shard.is_writable && !shard.is_blocked_by_merges && health.CanAppend()) {
-      unwritable.AddShard(shard);
+      (health.HasConnectedQuorum(shard.replicas) ? stalled : unwritable).AddShard(shard);
     }
     if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
           return !replica.report->unavailable_parts().empty();
@@ -147,14 +148,20 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
                  ? " If that is impossible, run `waybill recover --force --allow-data-loss`."
                  : "")});
   }
-  if (!unwritable.ids.empty()) {
+  const auto add_unwritable = [&](const ShardGroup& group, std::string_view cause,
+                                  std::string_view default_remedy) {
+    if (group.ids.empty()) return;
     problems.push_back({"shard_unwritable", Severity::kOutage,
-                        fmt::format("writes fail on {} of {}", unwritable.ids.size(),
+                        fmt::format("writes fail on {} of {}", group.ids.size(),
                                     FormatQuantity(health.GetShards().size(), "shard")),
-                        FormatShardIds(unwritable.ids) +
-                            ": no two replicas are ready, have disk space and reach each other.",
-                        unwritable.FormatRemedy(kNetworkRemedy)});
-  }
+                        fmt::format("{}: {}.", FormatShardIds(group.ids), cause),
+                        group.FormatRemedy(default_remedy)});
+  };
+  add_unwritable(unwritable, "no two replicas are ready, have disk space and reach each other",
+                 kNetworkRemedy);
+  add_unwritable(
+      stalled, "the writer's check for duplicates has stalled, and no other replica can take over",
+      "Check the disks of the replicas for hung reads.");
   if (!incomplete.ids.empty()) {
     problems.push_back(
         {"parts_unavailable", Severity::kOutage,

@@ -35,11 +35,6 @@ bool HasSameOffset(const Period& left, const Period& right) {
   return left.offset_seconds() == right.offset_seconds() && left.time_zone() == right.time_zone();
 }
 
-TimeRange ShiftTimes(TimeRange times, int64_t seconds) {
-  const int64_t shift_us = seconds * kMicrosecondsPerSecond;
-  return {times.first + shift_us, times.last + shift_us};
-}
-
 // Cuts times at each change of the offset, and omits those whose offset is unknown.
 std::vector<OffsetRange> SplitByOffset(const proto::ZoneOffsets& table, TimeRange times) {
   const auto& periods = table.periods();
@@ -77,6 +72,11 @@ void JoinPeriods(int64_t max_gap_us, proto::UsedOffsets& used) {
 }
 
 }  // namespace
+
+TimeRange ShiftTimes(TimeRange times, int64_t seconds) {
+  const int64_t shift_us = seconds * kMicrosecondsPerSecond;
+  return {times.first + shift_us, times.last + shift_us};
+}
 
 void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& table,
                        TimeRange times, proto::UsedOffsets& used) {

@@ -21,6 +21,8 @@ inline constexpr Feature kUsedOffsetsFeature{"recording the offsets of local tim
 // Each change logs the whole record.
 inline constexpr int kMaxUsedPeriodCount = 2048;
 
+TimeRange ShiftTimes(TimeRange times, int64_t seconds);
+
 // Appends the offsets that table has for times. Call MergeUsedOffsets to restore the order.
 void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& table,
                        TimeRange times, proto::UsedOffsets& used);

@@ -60,6 +60,12 @@ Task<StatusOr<std::optional<WallTimeSample>>> FetchAppenderSample(Clock& clock,
   co_return WallTimeSample{time_us, clock.GetTime()};
 }
 
+// The appender's clock alone, which no node can hold.
+Task<StatusOr<WallTimeSample>> FetchStatusSample(Clock& clock, CoordinatorClient& coordinators) {
+  CO_ASSIGN_OR_RETURN(const auto status, co_await coordinators.Call(kClusterStatusMethod, {}));
+  co_return WallTimeSample{status.time_us(), clock.GetTime()};
+}
+
 Task<ClockSurvey> SurveyClocks(Clock& clock, RpcClient& rpc, SharedTopology topology,
                                NodeId node_id) {
   NodeSamples samples;
@@ -100,11 +106,12 @@ Task<> RunClockSurveys(Clock& clock, RpcClient& rpc, CoordinatorClient& coordina
                        const SharedTopology& topology, NodeId node_id) {
   ClusterClock& cluster_clock = coordinators.GetClusterClock();
   std::optional<WallTimeSample> appender_sample;
+  std::optional<WallTimeSample> status_sample;  // Used while no dry run has revealed a time.
   TimePoint next_dry_run_time = TimePoint::min();
   const auto conflicts_with_appender = [&] {
-    return appender_sample &&
-           !AreClocksConsistent({appender_sample->ComputeTimeUs(clock.GetTime())},
-                                clock.GetWallTimeUs());
+    const auto& sample = appender_sample ? appender_sample : status_sample;
+    return sample &&
+           !AreClocksConsistent({sample->ComputeTimeUs(clock.GetTime())}, clock.GetWallTimeUs());
   };
   while (true) {
     co_await cluster_clock.WaitForOlderAppender();
@@ -116,6 +123,14 @@ Task<> RunClockSurveys(Clock& clock, RpcClient& rpc, CoordinatorClient& coordina
         continue;
       }
       if (*sample) appender_sample = *sample;
+      if (!appender_sample && (!status_sample || conflicts_with_appender())) {
+        const auto fetched_sample = co_await FetchStatusSample(clock, coordinators);
+        if (!fetched_sample.ok()) {
+          co_await SleepFor(clock, kRetryDelay);
+          continue;
+        }
+        status_sample = *fetched_sample;
+      }
       const bool is_confirmed = *sample && !conflicts_with_appender();
       next_dry_run_time =
           clock.GetTime() + (is_confirmed ? kDryRunInterval : kConflictDryRunInterval);

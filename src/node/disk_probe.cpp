@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <utility>
 
+#include "common/hash.h"
 #include "common/log.h"
+#include "runtime/pending_reads.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 
@@ -43,12 +46,21 @@ Status ProbeDisk(FileSystem& file_system, const std::string& path, ProbeFile& fi
 }
 
 // Only its duration counts. The file may have been merged away, and a damaged one is replaced.
-Status ProbePartFile(FileSystem& file_system, const std::string& path) {
+Status ProbePartFile(FileSystem& file_system, const std::string& path, uint64_t seed) {
   if (path.empty()) return OkStatus();
   const auto file = file_system.OpenFile(path, OpenMode::kReadDirect);
-  std::array<char, 1> first_byte{};
-  if (file.ok()) (*file)->ReadAt(0, first_byte, ReadMode::kBlocking).IgnoreError();
+  if (!file.ok()) return OkStatus();
+  const uint64_t size = std::max<uint64_t>((*file)->GetSize().value_or(0), 1);
+  std::array<char, 1> byte{};
+  for (const uint64_t offset : {uint64_t{0}, ComputeChecksum(path, seed) % size}) {
+    (*file)->ReadAt(offset, byte, ReadMode::kBlocking).IgnoreError();
+  }
   return OkStatus();
+}
+
+Status MakeProbeTimeoutError(std::string_view description) {
+  return MakeError(StatusCode::kDeadlineExceeded, "{} has not finished after {} s", description,
+                   kTimeoutIntervalCount * kProbeInterval / 1s);
 }
 
 }  // namespace
@@ -57,7 +69,8 @@ DiskProbe::DiskProbe(Runtime& runtime, const std::string& data_directory,
                      std::function<std::string()> select_part_file)
     : runtime_(runtime) {
   tasks_.Spawn(RunWriteProbes(JoinPath(JoinPath(data_directory, kStagingDirectoryName), "probe")));
-  tasks_.Spawn(RunPartReadProbes(std::move(select_part_file)));
+  tasks_.Spawn(RunPartReadProbes(JoinPath(data_directory, kPartsDirectoryName),
+                                 std::move(select_part_file)));
 }
 
 bool DiskProbe::IsUnreliable() const {
@@ -77,12 +90,24 @@ Task<> DiskProbe::RunWriteProbes(std::string path) {
   }
 }
 
-Task<> DiskProbe::RunPartReadProbes(std::function<std::string()> select_part_file) {
-  while (true) {
+Task<> DiskProbe::RunPartReadProbes(std::string parts_directory,
+                                    std::function<std::string()> select_part_file) {
+  std::optional<PendingRead> oldest_read;
+  int pending_interval_count = 0;
+  for (uint64_t probe_index = 0;; ++probe_index) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
+    // The samples may never reach the block at which a request, a merge or the scrub hangs.
+    const auto previous_read = std::exchange(oldest_read, FindOldestPendingRead(parts_directory));
+    pending_interval_count =
+        oldest_read && oldest_read == previous_read ? pending_interval_count + 1 : 0;
+    if (oldest_read && pending_interval_count >= kTimeoutIntervalCount) {
+      SetResult(MakeProbeTimeoutError("a read of " + oldest_read->path), part_read_result_);
+      continue;
+    }
     const std::string path = select_part_file();
-    co_await RunProbe(std::bind_front(ProbePartFile, std::ref(runtime_.file_system), path),
-                      "a read of " + path, part_read_result_);
+    co_await RunProbe(
+        std::bind_front(ProbePartFile, std::ref(runtime_.file_system), path, probe_index),
+        "a read of " + path, part_read_result_);
   }
 }
 
@@ -100,9 +125,7 @@ Task<> DiskProbe::ReportTimeout(std::string description, Status& last_result) {
   for (int count = 0; count < kTimeoutIntervalCount; ++count) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
   }
-  SetResult(MakeError(StatusCode::kDeadlineExceeded, "{} has not finished after {} s", description,
-                      kTimeoutIntervalCount * kProbeInterval / 1s),
-            last_result);
+  SetResult(MakeProbeTimeoutError(description), last_result);
 }
 
 void DiskProbe::SetResult(Status result, Status& last_result) {

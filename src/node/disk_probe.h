@@ -8,8 +8,9 @@
 namespace waybill {
 
 // Creates a file, and syncs and reads a block, in the data directory once a second. So a disk that
-// is read-only, unreadable or hung is noticed without any request from a client. It also reads a
-// block of a part file each second, because a writer may not read one until it has to merge.
+// is read-only, unreadable or hung is noticed without any request from a client. It also reads
+// the first and a pseudorandom block of a part file each second, because a writer may not read one
+// until it has to merge, and it times the other threads' reads of part files.
 class DiskProbe {
  public:
   // select_part_file returns the path of the next part file to read, or an empty string.
@@ -23,7 +24,8 @@ class DiskProbe {
 
  private:
   Task<> RunWriteProbes(std::string path);
-  Task<> RunPartReadProbes(std::function<std::string()> select_part_file);
+  Task<> RunPartReadProbes(std::string parts_directory,
+                           std::function<std::string()> select_part_file);
   Task<> RunProbe(std::function<Status()> probe, std::string description, Status& last_result);
   Task<> ReportTimeout(std::string description, Status& last_result);
   void SetResult(Status result, Status& last_result);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/process_probe.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -22,6 +23,8 @@ constexpr int kMinGatewayFailureCount = 4;
 constexpr size_t kReplicaProbePaddingSize = 9 * kKiB;
 // Padding delays the parts on a congested link, so a link that is up gets it only this often.
 constexpr Duration kPaddingInterval = 5s;
+// For a requested check. A peer that has missed one probe is unreachable for a moment.
+constexpr Duration kRetryWindow = 750ms;
 
 }  // namespace
 
@@ -51,6 +54,34 @@ void LinkMonitor::FillReport(proto::HealthReport& report) const {
     entry.set_process_id(run.first);
     entry.set_incarnation(run.second);
   }
+}
+
+Task<proto::CheckLinksResponse> LinkMonitor::CheckLinks(proto::CheckLinksRequest request) {
+  proto::CheckLinksResponse response;
+  TaskGroup calls;
+  for (const auto& [id, link] : links_) {
+    if (id == node_id_ || std::ranges::count(request.node_ids(), id) == 0) continue;
+    if (const proto::Process* const process = topology_->FindProcess(id)) {
+      calls.Spawn(AddLinkIfFailed(*process, response));
+    }
+  }
+  co_await calls.WaitForAll();
+  co_return response;
+}
+
+Task<> LinkMonitor::AddLinkIfFailed(proto::Process process, proto::CheckLinksResponse& response) {
+  const TimePoint deadline = clock_.GetTime() + kRetryWindow;
+  Status status;
+  while (true) {
+    status = co_await CheckLink(rpc_, process, kReplicaProbePaddingSize);
+    if (status.ok()) co_return;
+    if (clock_.GetTime() >= deadline) break;
+    co_await SleepFor(clock_, kRetryDelay);
+  }
+  proto::LinkReport& entry = *response.add_failed_links();
+  entry.set_process_id(process.id());
+  entry.set_incarnation(process.incarnation());
+  entry.mutable_error()->assign(GetMessage(status));
 }
 
 Task<> LinkMonitor::FollowTopology(Signal& topology_changed) {

@@ -22,6 +22,7 @@ class LinkMonitor {
               Signal& topology_changed, NodeId node_id, SlownessMonitor& slowness);
 
   void FillReport(proto::HealthReport& report) const;
+  Task<proto::CheckLinksResponse> CheckLinks(proto::CheckLinksRequest request);
 
  private:
   struct Link {
@@ -34,6 +35,7 @@ class LinkMonitor {
   void UpdateLinks();
   Task<> MonitorLink(proto::Process process, Link& link);
   Task<> MonitorGatewayLinks();
+  Task<> AddLinkIfFailed(proto::Process process, proto::CheckLinksResponse& response);
 
   Clock& clock_;
   RpcClient& rpc_;

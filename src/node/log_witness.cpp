@@ -16,8 +16,9 @@ constexpr Duration kRefreshInterval = 100ms;
 }  // namespace
 
 void LogWitness::AddMethods(RpcServer& server) {
-  server.AddMethod(kLogEvidenceMethod,
-                   [this](const proto::LogEvidenceRequest&) { return HandleRequest(); });
+  server.AddMethod(kLogEvidenceMethod, [this](const proto::LogEvidenceRequest& request) {
+    return HandleRequest(request.should_describe_parts());
+  });
   server.AddMethod(kReportEndedRunMethod, [this](proto::LogEvidence evidence) {
     return HandleEndedRun(std::move(evidence));
   });
@@ -83,7 +84,7 @@ Task<Status> LogWitness::StorePosition(proto::LogPosition position, LogIndex top
   co_return absl::ResourceExhaustedError("the write of TOPOLOGY has not finished");
 }
 
-Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest() {
+Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest(bool should_describe_parts) {
   if (context_ != nullptr) {
     proto::LogEvidence evidence = CollectLiveEvidence();
     for (const auto& [id, run] : ended_runs_) *evidence.add_ended_runs() = run;
@@ -108,6 +109,15 @@ Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest() {
     for (const PartId id : journal.retired_parts) part_ids.erase(id);
   }
   for (const PartId id : part_ids) ToProto(id, evidence.add_undecided_part_ids());
+  if (!should_describe_parts || part_ids.empty()) co_return evidence;
+
+  auto describe_parts = [&file_system = runtime_.file_system, path = data_directory_, part_ids] {
+    return DescribeStoredParts(file_system, path, part_ids);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<PartInfo> parts,
+      co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(describe_parts)));
+  for (const PartInfo& part : parts) ToProto(MakeEntry(part), evidence.add_undecided_parts());
   co_return evidence;
 }
 

@@ -32,7 +32,7 @@ class LogWitness {
   Task<> ReportEndOfRun();
 
  private:
-  Task<StatusOr<proto::LogEvidence>> HandleRequest();
+  Task<StatusOr<proto::LogEvidence>> HandleRequest(bool should_describe_parts);
   Task<StatusOr<proto::ReportEndedRunResponse>> HandleEndedRun(proto::LogEvidence evidence);
   Task<Status> StorePosition(proto::LogPosition position, LogIndex topology_version);
   proto::LogEvidence CollectLiveEvidence() const;

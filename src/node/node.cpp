@@ -123,6 +123,9 @@ class Node::Implementation {
     run_identity_.set_registration_nonce(runtime_.random() | 1);
     AddIdentifyMethod(server_, run_identity_);
     AddWallTimeMethod(server_, runtime_.clock);
+    server_.AddMethod(kCheckLinksMethod, [this](proto::CheckLinksRequest request) {
+      return HandleCheckLinks(std::move(request));
+    });
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -180,6 +183,11 @@ class Node::Implementation {
     if (context_) AddStorageMetrics(*context_, replicas_, metrics);
     queries_.AddMetrics(metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
+  }
+
+  Task<StatusOr<proto::CheckLinksResponse>> HandleCheckLinks(proto::CheckLinksRequest request) {
+    if (!link_monitor_) co_return absl::UnavailableError("this node is starting");
+    co_return co_await link_monitor_->CheckLinks(std::move(request));
   }
 
   Task<> RunStartUp() {

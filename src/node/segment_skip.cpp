@@ -68,8 +68,9 @@ Task<StatusOr<bool>> SkipDamagedSegments(Runtime& runtime, Router& router,
     }
     co_await SleepFor(runtime.clock, kPollInterval);
   }
-  const auto write_markers = [&file_system = runtime.file_system, data_directory, paths = *paths] {
-    return WriteSkipMarkers(file_system, data_directory, paths);
+  const auto write_markers = [&file_system = runtime.file_system, data_directory, paths = *paths,
+                              incarnation] {
+    return WriteSkipMarkers(file_system, data_directory, paths, incarnation);
   };
   CO_RETURN_IF_ERROR(co_await RunStartUpJob(runtime, write_markers));
   co_return true;

@@ -38,8 +38,8 @@ class ClusterSurvey {
   Status CheckAbsentReplicas(const CurrentRanges& current_ranges) const;
   // Treats the node as absent.
   void RemoveNode(const std::string& name) { nodes_.erase(name); }
-  // The same for a node whose journals list all of its parts. They show what the others lack, so
-  // those need not be known to be current.
+  // The same for a node whose journals list each of its parts of which no restoring node has a
+  // copy. They show what the others lack, so those need not be known to be current.
   void MarkAsWitness(const std::string& name) { witnesses_.insert(nodes_.extract(name)); }
   // The witnesses that are intact for any hash in range.
   std::vector<proto::Process> ListWitnesses(HashRange range) const;

@@ -108,7 +108,8 @@ class ManifestVerifier {
     co_return MakeError(StatusCode::kDataLoss,
                         "no running replica has an intact copy of {}; start the absent replicas, "
                         "or run `waybill verify` and then copy the parts from a backup or run "
-                        "`waybill accept-loss`",
+                        "`waybill accept-loss`; `waybill recover --force --allow-data-loss` "
+                        "goes on without their damaged events",
                         fmt::join(losses, ", and of "));
   }
 

@@ -1,8 +1,11 @@
 #include "recovery/node_survey.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
+
+#include "manifest/manifest.h"
 
 namespace waybill {
 namespace {
@@ -35,7 +38,7 @@ class NodeSurvey {
       const Status status = CheckReplicas(survey_, options_.allows_data_loss);
       const Duration limit = status.ok() ? options_.grace_period : options_.timeout;
       if (tasks_.IsEmpty() || HasEveryNodeAnswered() || clock_.GetTime() >= start_time + limit) {
-        if (status.ok()) co_return SkipFullNodes();
+        if (status.ok()) co_return co_await SkipFullNodes();
         co_return MakeError(status.code(), "{}{}", status, DescribeErrors());
       }
       if (options_.on_wait && clock_.GetTime() >= start_time + options_.grace_period) {
@@ -46,6 +49,8 @@ class NodeSurvey {
   }
 
  private:
+  using PartMap = std::map<PartId, PartInfo>;
+
   Status CheckReplicas(const ClusterSurvey& survey, bool allows_data_loss) const {
     RETURN_IF_ERROR(survey.CheckIntactReplicas(allows_data_loss));
     if (allows_data_loss || options_.allows_absent_nodes) return OkStatus();
@@ -53,21 +58,58 @@ class NodeSurvey {
   }
 
   // Such a node could not restore its parts. It inserts their rows later, as an absent one does.
-  ClusterSurvey SkipFullNodes() const {
-    ClusterSurvey survey = survey_;
-    for (const proto::Process& process : survey_.GetTopology().processes()) {
-      const proto::SurveyNodeResponse* node = survey_.FindNode(process);
+  Task<ClusterSurvey> SkipFullNodes() {
+    // A late answer can change survey_ while this coroutine is suspended.
+    const ClusterSurvey snapshot = survey_;
+    ClusterSurvey survey = snapshot;
+    for (const proto::Process& process : snapshot.GetTopology().processes()) {
+      const proto::SurveyNodeResponse* node = snapshot.FindNode(process);
       if (!options_.should_skip_full_nodes || node == nullptr || !node->is_disk_full()) continue;
       ClusterSurvey reduced = survey;
       reduced.RemoveNode(process.name());
       if (!CheckReplicas(reduced, /*allows_data_loss=*/false).ok() &&
-          witness_names_.contains(process.name())) {
+          undecided_parts_.contains(process.name())) {
+        if (!co_await HasRestorableCopies(snapshot, undecided_parts_.at(process.name()))) continue;
         reduced = survey;
         reduced.MarkAsWitness(process.name());
       }
       if (CheckReplicas(reduced, /*allows_data_loss=*/false).ok()) survey = std::move(reduced);
     }
-    return survey;
+    co_return survey;
+  }
+
+  // Whether each of parts has an intact copy on a node that will restore all of its hashes.
+  Task<bool> HasRestorableCopies(const ClusterSurvey& survey, PartMap parts) {
+    for (const proto::Process& process : survey.GetTopology().processes()) {
+      const proto::SurveyNodeResponse* node = survey.FindNode(process);
+      if (process.role() != proto::ROLE_NODE || node == nullptr || node->is_disk_full()) continue;
+      const HashRangeSet intact_ranges(node->intact_ranges());
+      proto::VerifyCopiesRequest request;
+      for (const auto& [id, part] : parts) {
+        if (intact_ranges.Contains(part.hash_range)) ToProto(MakeEntry(part), request.add_parts());
+      }
+      if (request.parts().empty()) continue;
+      const auto copies = co_await rpc_.Call(
+          kVerifyCopiesMethod, {node->rpc_address(), process.id()}, request, kCallTimeout);
+      if (!copies.ok()) continue;
+      for (const proto::PartId& id : copies->file_ids()) parts.erase(FromProto(id));
+      for (const proto::PartId& id : copies->other_ids()) parts.erase(FromProto(id));
+    }
+    const bool has_all_copies = parts.empty();
+    co_return has_all_copies;
+  }
+
+  Task<> FetchUndecidedParts(std::string address, std::string node_name) {
+    proto::LogEvidenceRequest request;
+    request.set_should_describe_parts(true);
+    const auto evidence = co_await rpc_.Call(kLogEvidenceMethod, {address}, request, kCallTimeout);
+    if (!evidence.ok() || evidence->undecided_parts_size() != evidence->undecided_part_ids_size()) {
+      co_return;
+    }
+    PartMap& parts = undecided_parts_[node_name];
+    for (const proto::ManifestEntry& entry : evidence->undecided_parts()) {
+      parts.emplace(FromProto(entry.id()), FromProto(entry).part);
+    }
   }
 
   bool HasEveryNodeAnswered() const {
@@ -109,10 +151,7 @@ class NodeSurvey {
       if (full_older_names_.contains(node.node_name())) {
         node.set_is_disk_full(true);
       } else if (node.is_disk_full()) {
-        const auto evidence = co_await rpc_.Call(kLogEvidenceMethod, {address}, {}, kCallTimeout);
-        if (evidence.ok() && evidence->undecided_part_ids().empty()) {
-          witness_names_.insert(node.node_name());
-        }
+        co_await FetchUndecidedParts(address, node.node_name());
       }
       const bool is_last_request = should_fence == options_.should_fence;
       const Status status =
@@ -148,7 +187,8 @@ class NodeSurvey {
   CurrentRanges& current_ranges_;
   ClusterSurvey survey_;
   std::map<std::string, Status> errors_;  // The last result for each address.
-  std::set<std::string> witness_names_;   // Of the full nodes whose journals list all their parts.
+  // By name, for each full node that could describe all of them, the parts that its journals lack.
+  std::map<std::string, PartMap> undecided_parts_;
   std::set<std::string> full_older_names_;
   Status seed_error_;
   TaskScope tasks_;

@@ -115,7 +115,7 @@ bool PartCensus::AddSubstitutes(const ManifestEntry& entry, HashRange range, con
 }
 
 std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles(
-    const std::map<PartId, PartInfo>& needed_parts) const {
+    const std::map<PartId, PartInfo>& needed_parts, bool includes_presumed_parts) const {
   std::vector<proto::SurveyReplicaResponse> replicas = replicas_;
   for (proto::SurveyReplicaResponse& replica : replicas) {
     auto& files = *replica.mutable_files();
@@ -125,7 +125,8 @@ std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles(
     files.erase(std::remove_if(files.begin(), files.end(), is_unverified), files.end());
   }
   for (const auto& [id, part] : needed_parts) {
-    if (!presumed_ids_.contains(id)) continue;
+    if (!other_ids_.contains(id)) continue;
+    if (presumed_ids_.contains(id) && !includes_presumed_parts) continue;
     proto::PartFile& file = *replicas.front().add_files();
     ToProto(id, file.mutable_id());
     file.set_byte_count(part.byte_count);

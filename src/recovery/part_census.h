@@ -35,9 +35,10 @@ class PartCensus {
 
   PartAccount AccountForParts() const;
   // The answers without the files that are not known to be intact. Those of needed_parts that are
-  // only presumed intact are added as files, so that the new manifest lists them.
+  // only in segments or quarantines are added as files, so that the new manifest lists them.
   std::vector<proto::SurveyReplicaResponse> ListIntactFiles(
-      const std::map<PartId, PartInfo>& needed_parts = {}) const;
+      const std::map<PartId, PartInfo>& needed_parts = {},
+      bool includes_presumed_parts = true) const;
   const std::vector<proto::SurveyReplicaResponse>& GetReplicas() const { return replicas_; }
 
  private:

@@ -47,6 +47,12 @@ LogIndex FindHighestJournalVersion(const PartCensus& census, HashRange range) {
   return version;
 }
 
+bool ContainsEveryReplica(const std::vector<proto::Process>& nodes, const proto::Shard& shard) {
+  return std::ranges::all_of(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
+    return std::ranges::count(nodes, replica.node_id(), &proto::Process::id) > 0;
+  });
+}
+
 Task<> StoreCensus(Task<StatusOr<PartCensus>> census, Future<StatusOr<PartCensus>> result) {
   result.SetValue(co_await std::move(census));
 }
@@ -117,14 +123,15 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     CO_ASSIGN_OR_RETURN(const PartCensus census, co_await censuses.at(shard.id()).TakeValue());
     PartAccount account = census.AccountForParts();
     // The replicas report a part of the manifest that has no copy, even if this run is interrupted.
-    selector.AddShard(range, allows_data_loss_ ? census.ListIntactFiles()
-                                               : census.ListIntactFiles(account.needed_parts));
+    selector.AddShard(range,
+                      census.ListIntactFiles(account.needed_parts,
+                                             /*includes_presumed_parts=*/!allows_data_loss_));
     std::vector<proto::Process> census_nodes = nodes;
     std::ranges::copy(survey.ListWitnesses(range), std::back_inserter(census_nodes));
     DescribeLosses(topology, shard, census_nodes, census, account, plan.losses);
     parts = std::move(account.needed_parts);
     // ClusterSurvey::CheckAbsentReplicas has decided on a shard with an absent or emptied replica.
-    if (nodes.size() < size_t(shard.replicas_size())) continue;
+    if (!ContainsEveryReplica(census_nodes, shard)) continue;
     CO_ASSIGN_OR_RETURN(
         const std::vector<PartInfo> missing_parts,
         co_await FindMissingInserts(range, topology.GetCutoff(), nodes, census, last_inserts));

@@ -5,6 +5,7 @@
 #include "common/bytes.h"
 #include "manifest/retention.h"
 #include "recovery/copy_verifier.h"
+#include "storage/damaged_segments.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -13,12 +14,22 @@ namespace {
 // Each part that moves to the quarantine needs a record there.
 constexpr uint64_t kMinAvailableBytes = 4 * kMiB;
 
+// Of the journals that overlap range.
+LogIndex FindLowestJournalIndex(const std::vector<RecoveredJournal>& journals, HashRange range) {
+  LogIndex index = UINT64_MAX;
+  for (const RecoveredJournal& journal : journals) {
+    if (!journal.identity.hash_range.Overlaps(range)) continue;
+    index = std::min(index, journal.position.index());
+  }
+  return index;
+}
+
 // Blocks.
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
-                                                     const std::string& data_directory) {
+                                                     const std::string& data_directory,
+                                                     LogIndex journal_index) {
   proto::SurveyReplicaResponse response;
-  const auto segments = file_system.ListDirectory(JoinPath(data_directory, kSegmentsDirectoryName));
-  response.set_has_lost_segments(!segments.ok() || segments->empty());
+  response.set_has_lost_segments(HasLostSegments(file_system, data_directory, journal_index));
   const auto entries =
       file_system.ListDirectoryWithErrors(JoinPath(data_directory, kPartsDirectoryName));
   if (absl::IsNotFound(entries.status())) return response;
@@ -106,9 +117,11 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   LogIndex highest_index = stored.topology().version();
   if (journals_ != nullptr) {
     for (const RecoveredJournal& journal : *journals_) {
-      // A restore after a rollback can raise the commit version to a later epoch.
-      highest_index = std::max(
-          {highest_index, journal.manifest.GetVersion(), journal.manifest.GetHeadCommitVersion()});
+      // A restore after a rollback can raise the commit version to a later epoch. Its other bits
+      // are no log index.
+      const uint64_t commit_epoch = GetEpoch(journal.manifest.GetHeadCommitVersion());
+      highest_index =
+          std::max({highest_index, journal.manifest.GetVersion(), commit_epoch << kEpochShift});
       // A peer can pass on a cutoff that the node has not stored with its topology.
       if (journal.identity.cluster_id == response.cluster_id() &&
           journal.manifest.GetCutoff() != kNoCutoff) {
@@ -124,14 +137,15 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
 Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
     proto::SurveyReplicaRequest request) {
   CO_RETURN_IF_ERROR(CheckSurvey(true));
-  CO_ASSIGN_OR_RETURN(
-      proto::SurveyReplicaResponse response,
-      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
-                           [&file_system = runtime_.file_system, path = directory_->GetPath()] {
-                             return ListPartFiles(file_system, path);
-                           }));
-  CO_RETURN_IF_ERROR(CheckSurvey(true));
   const HashRange range = FromProto(request.hash_range());
+  const LogIndex journal_index = FindLowestJournalIndex(*journals_, range);
+  CO_ASSIGN_OR_RETURN(proto::SurveyReplicaResponse response,
+                      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                                           [&file_system = runtime_.file_system,
+                                            path = directory_->GetPath(), journal_index] {
+                                             return ListPartFiles(file_system, path, journal_index);
+                                           }));
+  CO_RETURN_IF_ERROR(CheckSurvey(true));
   if (!keeper_.IsIntactWithin(range)) {
     co_return MakeError(StatusCode::kFailedPrecondition,
                         "node {:?} has no intact replica for hashes [{:#x}, {:#x}]", node_name_,

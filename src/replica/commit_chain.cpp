@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/clock_version.h"
+
 namespace waybill {
 namespace {
 
@@ -37,6 +39,11 @@ CommitChain::LinkHandle CommitChain::AddLink() {
     link.expected_head = previous.id;
     link.identity.commit_version =
         std::max(link.identity.commit_version, previous.commit_version + 1);
+  }
+  if (context_.topology->HasFeature(kClockVersionFeature)) {
+    uint64_t& version = link.identity.commit_version;
+    version = std::max(
+        version, ComputeClockVersion(GetEpoch(version), context_.runtime.clock.GetWallTimeUs()));
   }
   return links_.insert(links_.end(), std::move(link));
 }

@@ -11,6 +11,15 @@ namespace {
 // An unreadable part is quarantined only after this many attempts.
 constexpr int kMaxAssignmentAttempts = 3;
 
+// Whether a manifest lists the part, and the node has no copy of it, not even a damaged one.
+bool IsListedWithoutCopy(const NodeContext& context, PartId id) {
+  return !context.store.HasPart(id) &&
+         std::ranges::any_of(context.shard_states, [&](const ShardState* state) {
+           const LivePart* part = state->GetIndex().FindPart(id);
+           return part != nullptr && !context.store.FindDamagedCopy(part->entry.part);
+         });
+}
+
 }  // namespace
 
 RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals)
@@ -23,6 +32,8 @@ RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<Recovered
 
 Task<> RecoveredParts::AssignParts() {
   ++attempt_count_;
+  context_.store.QuarantineAmbiguousRecords(
+      [this](PartId id) { return IsListedWithoutCopy(context_, id); });
   for (const PartId id : std::exchange(unassigned_parts_, {})) {
     if (IsKnownPart(context_, id)) continue;
     const Status status = co_await AssignPart(id);

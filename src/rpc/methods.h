@@ -113,6 +113,7 @@ inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecover
 inline constexpr Method<proto::RevokedKeysRequest, proto::RevokedKeysResponse> kRevokedKeysMethod{
     411};
 inline constexpr Method<proto::WallTimeRequest, proto::WallTimeResponse> kWallTimeMethod{489};
+inline constexpr Method<proto::CheckLinksRequest, proto::CheckLinksResponse> kCheckLinksMethod{497};
 inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};
 inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
     kSurveyReplicaMethod{361};

@@ -19,6 +19,7 @@
 
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/pending_reads.h"
 #include "runtime/read_priority.h"
 #include "runtime/slow_reads.h"
 
@@ -137,7 +138,11 @@ class BufferedFile : public File {
  protected:
   // May read less than output holds.
   StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
-    if (mode == ReadMode::kBlocking) internal::ReadPriority::WaitForUrgentJobs();
+    std::optional<PendingReadScope> pending_read;
+    if (mode == ReadMode::kBlocking) {
+      internal::ReadPriority::WaitForUrgentJobs();
+      pending_read.emplace(path_);
+    }
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
     const auto start_time = std::chrono::steady_clock::now();

@@ -1,5 +1,7 @@
 #include "storage/damaged_segments.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "storage/file_operations.h"
@@ -16,6 +18,13 @@ bool HasMarker(const std::vector<DirectoryEntry>& entries, std::string_view name
 bool HasDamagedInode(FileSystem& file_system, const std::string& directory,
                      const DirectoryEntry& entry) {
   return !entry.status.ok() || !CheckInode(file_system, JoinPath(directory, entry.name)).ok();
+}
+
+// Whether the segment's marker shows that none of its records committed after index.
+bool IsSkippedBefore(FileSystem& file_system, const std::string& segment_path, LogIndex index) {
+  const auto text = ReadFileContents(file_system, segment_path + std::string(kSkipMarkerSuffix));
+  LogIndex incarnation = 0;
+  return text.ok() && absl::SimpleAtoi(*text, &incarnation) && incarnation <= index;
 }
 
 }  // namespace
@@ -42,11 +51,30 @@ StatusOr<std::vector<std::string>> ListDamagedSegments(FileSystem& file_system,
 }
 
 Status WriteSkipMarkers(FileSystem& file_system, const std::string& data_directory,
-                        const std::vector<std::string>& paths) {
+                        const std::vector<std::string>& paths, LogIndex incarnation) {
   for (const std::string& path : paths) {
-    RETURN_IF_ERROR(WriteAndSyncFile(file_system, path + std::string(kSkipMarkerSuffix), ""));
+    RETURN_IF_ERROR(WriteAndSyncFile(file_system, path + std::string(kSkipMarkerSuffix),
+                                     std::to_string(incarnation)));
   }
   return file_system.SyncDirectory(JoinPath(data_directory, kSegmentsDirectoryName));
+}
+
+bool HasLostSegments(FileSystem& file_system, const std::string& data_directory,
+                     LogIndex journal_index) {
+  const std::string directory = JoinPath(data_directory, kSegmentsDirectoryName);
+  const auto entries = file_system.ListDirectoryWithErrors(directory);
+  if (!entries.ok()) return true;
+  bool has_accessible_segment = false;
+  for (const DirectoryEntry& entry : *entries) {
+    if (!ParseSegmentFileName(entry.name) || entry.is_directory) continue;
+    if (!HasDamagedInode(file_system, directory, entry)) {
+      has_accessible_segment = true;
+    } else if (!IsSkippedBefore(file_system, JoinPath(directory, entry.name), journal_index)) {
+      return true;
+    }
+  }
+  // A node always keeps one.
+  return !has_accessible_segment;
 }
 
 }  // namespace waybill

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/ids.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -21,8 +22,13 @@ bool IsSkippedSegment(FileSystem& file_system, const std::string& directory,
 // The paths of the segments that have a damaged inode and no marker.
 StatusOr<std::vector<std::string>> ListDamagedSegments(FileSystem& file_system,
                                                        const std::string& data_directory);
-// paths is the result of ListDamagedSegments.
+// paths is the result of ListDamagedSegments. Their records can have committed only before
+// incarnation.
 Status WriteSkipMarkers(FileSystem& file_system, const std::string& data_directory,
-                        const std::vector<std::string>& paths);
+                        const std::vector<std::string>& paths, LogIndex incarnation);
+
+// Whether the node may have lost the record of a part that committed after journal_index.
+bool HasLostSegments(FileSystem& file_system, const std::string& data_directory,
+                     LogIndex journal_index);
 
 }  // namespace waybill

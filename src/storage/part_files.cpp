@@ -356,6 +356,10 @@ Task<bool> PartFiles::WaitForQuarantineMoves(TimePoint deadline) {
 }
 
 Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
+  // Each directory check reports a file without a part id again, until it has been moved.
+  const bool is_unnamed_file = !request.bytes && request.part_id == PartId{};
+  const std::string path = is_unnamed_file ? JoinPath(request.directory, request.file_name) : "";
+  if (is_unnamed_file && !pending_unnamed_paths_.insert(path).second) co_return;
   const uint64_t request_number = ++last_request_number_;
   pending_request_numbers_.insert(request_number);
   // Only moving a file conflicts with the other operations on the id.
@@ -381,6 +385,7 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
   }
   pending_request_numbers_.erase(request_number);
+  pending_unnamed_paths_.erase(path);
   request_completed_.NotifyAll();
 }
 

@@ -137,6 +137,7 @@ class PartFiles {
   absl::btree_map<ShardId, uint64_t> entry_counts_;
   uint64_t last_request_number_ = 0;
   absl::btree_set<uint64_t> pending_request_numbers_;
+  absl::btree_set<std::string> pending_unnamed_paths_;  // Of the requests with the part id zero.
   Signal request_completed_;
   TaskScope tasks_;
 };

@@ -105,10 +105,21 @@ void PartStore::AdoptSegment(RecoveredSegment segment) {
     request.retained_source = pin;
     files_->ScheduleQuarantine(std::move(request));
   }
+  for (QuarantineRequest& request : segment.ambiguous_records) {
+    request.retained_source = pin;
+    ambiguous_records_.push_back(std::move(request));
+  }
+}
+
+void PartStore::QuarantineAmbiguousRecords(const std::function<bool(PartId)>& is_needed) {
+  for (QuarantineRequest& request : std::exchange(ambiguous_records_, {})) {
+    if (is_needed(request.part_id)) files_->ScheduleQuarantine(std::move(request));
+  }
 }
 
 void PartStore::StartMaintenance() {
   if (std::exchange(is_maintenance_started_, true)) return;
+  ambiguous_records_.clear();
   segments_->StartMaintenance();
   files_->StartMaintenance();
   disk_space_.StartPolling();

@@ -58,6 +58,7 @@ struct FileDifferences {
 
 class PartFiles;
 class SegmentLog;
+struct QuarantineRequest;
 struct RecoveredSegment;
 struct RecoveredStore;
 
@@ -82,6 +83,9 @@ class PartStore {
   // damage that Open found. Call it once a coordinator has answered. AddPart, PublishParts,
   // DeletePart and QuarantinePart also start it; until then the store changes no file.
   void StartMaintenance();
+  // Quarantines those RecoveredSegment::ambiguous_records whose part id satisfies is_needed.
+  // StartMaintenance discards the others, so call this first.
+  void QuarantineAmbiguousRecords(const std::function<bool(PartId)>& is_needed);
   bool IsMaintenanceStarted() const { return is_maintenance_started_; }
   // observer, unless it is null, receives the time that each append to a segment took to be
   // durable.
@@ -241,6 +245,7 @@ class PartStore {
   // A MemoryCopy refers to memory_bytes_ and segments_, so its owners are declared after them.
   std::unique_ptr<SegmentLog> segments_;
   std::unique_ptr<PartFiles> files_;
+  std::vector<QuarantineRequest> ambiguous_records_;  // They pin their segments.
   absl::btree_map<PartId, Entry> entries_;
   // The entries that have a memory copy, with the time at which they were added.
   absl::btree_set<std::pair<TimePoint, PartId>> spill_queue_;

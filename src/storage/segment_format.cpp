@@ -118,7 +118,8 @@ bool HasKnownGeneration(std::string_view bytes, const SegmentRecord& record) {
 // Finds by their part footers the records from gap_offset on whose headers confirm no
 // generation. Skips those that records has already.
 void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset, bool is_last_gap,
-                          std::vector<SegmentRecord>& records) {
+                          std::vector<SegmentRecord>& records,
+                          std::vector<SegmentRecord>* ambiguous_records) {
   for (uint64_t end_offset = gap_offset; end_offset < bytes.size();) {
     const uint64_t search_offset = end_offset;
     const std::optional<PartFooter> footer = FindFooter(bytes.substr(search_offset));
@@ -132,10 +133,7 @@ void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset, bool is_l
     if (size_before_footer > footer->offset) continue;
     const uint64_t offset = search_offset + footer->offset - size_before_footer;
     const std::string_view block = bytes.substr(offset, kDiskBlockSize);
-    // A purge fills the first block of a record with zeros.
-    if (offset % kDiskBlockSize != 0 || block.find_first_not_of('\0') == std::string_view::npos) {
-      continue;
-    }
+    if (offset % kDiskBlockSize != 0) continue;
     const auto payload = bytes.substr(0, end_offset).substr(offset + kSegmentRecordHeaderBytes);
     const SegmentRecord record{description.cluster_id, description.info.id, payload, false, offset};
     if (std::ranges::count(records, offset, &SegmentRecord::offset) == 0) {
@@ -143,9 +141,15 @@ void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset, bool is_l
           HasKnownGeneration(bytes, record)) {
         continue;
       }
-      // After the last record, a damaged part normally remains from an earlier generation.
-      if (is_last_gap && !Part::OpenFromMemory(std::string(payload)).ok()) continue;
-      records.push_back(record);
+      // A purge fills the first block of a record with zeros. After the last record, a damaged part
+      // normally remains from an earlier generation.
+      const bool is_ambiguous = block.find_first_not_of('\0') == std::string_view::npos ||
+                                (is_last_gap && !Part::OpenFromMemory(std::string(payload)).ok());
+      if (!is_ambiguous) {
+        records.push_back(record);
+      } else if (ambiguous_records != nullptr) {
+        ambiguous_records->push_back(record);
+      }
     }
   }
 }
@@ -199,7 +203,8 @@ StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_
 }
 
 std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
-                                              std::span<const SegmentRecord> scanned_records) {
+                                              std::span<const SegmentRecord> scanned_records,
+                                              std::vector<SegmentRecord>* ambiguous_records) {
   std::vector<SegmentRecord> records;
   const auto search_gap = [&](uint64_t start_offset, uint64_t end_offset) {
     const size_t first_index = records.size();
@@ -222,7 +227,7 @@ std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t g
       records.push_back({header.cluster_id, header.part_id, payload, false, offset});
     }
     AddHeaderlessRecords(bytes.substr(0, end_offset), start_offset, end_offset == bytes.size(),
-                         records);
+                         records, ambiguous_records);
   };
   uint64_t gap_offset = kSegmentHeaderBytes;
   for (const SegmentRecord& record : scanned_records) {

@@ -61,9 +61,11 @@ StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes
 StatusOr<std::vector<SegmentRecord>> ScanSegment(std::string_view bytes, uint64_t generation);
 // The records of generation that ScanSegment has skipped for a damaged header, none of them intact.
 // A payload ends at the next record unless its checksum or its part's footer gives its size.
-// If nothing is left of a header, the record may be of an earlier generation.
-std::vector<SegmentRecord> FindDamagedHeaders(std::string_view bytes, uint64_t generation,
-                                              std::span<const SegmentRecord> scanned_records);
+// If nothing is left of a header, the record may be of an earlier generation. One whose bytes a
+// purge or a recycling can also produce is added to ambiguous_records instead, unless that is null.
+std::vector<SegmentRecord> FindDamagedHeaders(
+    std::string_view bytes, uint64_t generation, std::span<const SegmentRecord> scanned_records,
+    std::vector<SegmentRecord>* ambiguous_records = nullptr);
 // As ScanSegment, for a file that has lost its name: it returns the records of every generation.
 // The bytes between them become records that are not intact. Those have the part id zero unless
 // they begin with a damaged header, since they are normally the remainder of an overwritten record.

@@ -186,13 +186,7 @@ class StoreScanner {
                    is_foreign ? QuarantineReason::kForeign : QuarantineReason::kCorrupt,
                    GetMessage(part.status()), segment);
     }
-    for (const SegmentRecord& record : FindDamagedHeaders(bytes, generation, records)) {
-      const auto part = Part::OpenFromMemory(std::string(record.payload));
-      const PartId id = part.ok() ? (*part)->GetInfo().id : record.part_id;
-      segment.part_ids.push_back(id);
-      RejectRecord(id, record.payload, QuarantineReason::kCorrupt, "the record's header is damaged",
-                   segment);
-    }
+    RejectDamagedHeaders(bytes, records, segment);
     if (io_error.ok() && !segment.parts.empty()) {
       io_error = PersistRecords(file_system_, path, bytes, records.back());
     }
@@ -206,6 +200,24 @@ class StoreScanner {
         io_error.ok() && segment.rejected_records.empty() && bytes.starts_with(segment_header_);
     store_.segments.push_back(std::move(segment));
     return OkStatus();
+  }
+
+  void RejectDamagedHeaders(std::string_view bytes, std::span<const SegmentRecord> scanned_records,
+                            RecoveredSegment& segment) const {
+    constexpr std::string_view kDetail = "the record's header is damaged";
+    std::vector<SegmentRecord> ambiguous_records;
+    for (const SegmentRecord& record :
+         FindDamagedHeaders(bytes, segment.generation, scanned_records, &ambiguous_records)) {
+      const auto part = Part::OpenFromMemory(std::string(record.payload));
+      const PartId id = part.ok() ? (*part)->GetInfo().id : record.part_id;
+      segment.part_ids.push_back(id);
+      RejectRecord(id, record.payload, QuarantineReason::kCorrupt, kDetail, segment);
+    }
+    for (const SegmentRecord& record : ambiguous_records) {
+      if (record.cluster_id != cluster_id_) continue;
+      segment.ambiguous_records.push_back(MakeQuarantineRequest(
+          record.part_id, record.payload, QuarantineReason::kCorrupt, kDetail, segment.generation));
+    }
   }
 
   StatusOr<std::shared_ptr<const Part>> OpenRecord(const SegmentRecord& record) const {
@@ -263,13 +275,19 @@ class StoreScanner {
     return false;
   }
 
+  static QuarantineRequest MakeQuarantineRequest(PartId id, std::string_view payload,
+                                                 QuarantineReason reason, std::string_view detail,
+                                                 uint64_t generation) {
+    const std::string segment_name = FormatSegmentFileName(generation);
+    return {.part_id = id,
+            .cause = {.reason = reason, .detail = fmt::format("{}: {}", segment_name, detail)},
+            .bytes = std::make_shared<const std::string>(payload)};
+  }
+
   static void RejectRecord(PartId id, std::string_view payload, QuarantineReason reason,
                            std::string_view detail, RecoveredSegment& segment) {
-    const std::string segment_name = FormatSegmentFileName(segment.generation);
     segment.rejected_records.push_back(
-        {.part_id = id,
-         .cause = {.reason = reason, .detail = fmt::format("{}: {}", segment_name, detail)},
-         .bytes = std::make_shared<const std::string>(payload)});
+        MakeQuarantineRequest(id, payload, reason, detail, segment.generation));
   }
 
   FileSystem& file_system_;
@@ -295,6 +313,26 @@ Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory,
       store.partial_files.emplace(*id, entry.size);
     } else {
       RETURN_IF_ERROR(file_system.RemoveFile(JoinPath(directory, entry.name)));
+    }
+  }
+  return OkStatus();
+}
+
+// Calls visit_file with the id and the path of each part file.
+Status VisitStoredParts(FileSystem& file_system, const std::string& data_directory,
+                        absl::FunctionRef<void(PartId, const std::string&)> visit_file,
+                        absl::FunctionRef<void(const SegmentRecord&)> visit_record) {
+  for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
+    const std::string directory = JoinPath(data_directory, name);
+    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
+    for (const DirectoryEntry& entry : entries) {
+      const std::string path = JoinPath(directory, entry.name);
+      if (const auto id = ParseAnyPartFileName(entry.name)) visit_file(*id, path);
+      const auto generation = ParseSegmentFileName(entry.name);
+      if (!generation || IsSkippedSegment(file_system, directory, entries, entry.name)) continue;
+      ASSIGN_OR_RETURN(const std::string bytes, ReadSegmentFile(file_system, path));
+      ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
+      for (const SegmentRecord& record : records) visit_record(record);
     }
   }
   return OkStatus();
@@ -331,20 +369,31 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
 StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
                                              const std::string& data_directory) {
   std::set<PartId> ids;
-  for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
-    const std::string directory = JoinPath(data_directory, name);
-    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
-    for (const DirectoryEntry& entry : entries) {
-      if (const auto id = ParseAnyPartFileName(entry.name)) ids.insert(*id);
-      const auto generation = ParseSegmentFileName(entry.name);
-      if (!generation || IsSkippedSegment(file_system, directory, entries, entry.name)) continue;
-      ASSIGN_OR_RETURN(const std::string bytes,
-                       ReadSegmentFile(file_system, JoinPath(directory, entry.name)));
-      ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
-      for (const SegmentRecord& record : records) ids.insert(record.part_id);
-    }
-  }
+  RETURN_IF_ERROR(VisitStoredParts(
+      file_system, data_directory, [&](PartId id, const std::string& /*path*/) { ids.insert(id); },
+      [&](const SegmentRecord& record) { ids.insert(record.part_id); }));
   return ids;
+}
+
+StatusOr<std::vector<PartInfo>> DescribeStoredParts(FileSystem& file_system,
+                                                    const std::string& data_directory,
+                                                    std::set<PartId> ids) {
+  std::vector<PartInfo> parts;
+  const auto add_part = [&](PartId id, const PartInfo& part) {
+    if (part.id == id && ids.erase(id) > 0) parts.push_back(part);
+  };
+  const auto describe_file = [&](PartId id, const std::string& path) {
+    if (!ids.contains(id)) return;
+    const auto description = Part::DescribeFile(file_system, path);
+    if (description.ok()) add_part(id, description->info);
+  };
+  const auto describe_record = [&](const SegmentRecord& record) {
+    if (!record.is_intact || !ids.contains(record.part_id)) return;
+    const auto part = Part::OpenFromMemory(std::string(record.payload));
+    if (part.ok()) add_part(record.part_id, (*part)->GetInfo());
+  };
+  RETURN_IF_ERROR(VisitStoredParts(file_system, data_directory, describe_file, describe_record));
+  return parts;
 }
 
 }  // namespace waybill

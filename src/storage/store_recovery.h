@@ -31,6 +31,8 @@ struct RecoveredSegment {
   std::vector<RecoveredRecord> parts;
   // The segment must be kept until these are complete.
   std::vector<QuarantineRequest> rejected_records;
+  // As in FindDamagedHeaders. Only a manifest shows whether they are damaged or obsolete.
+  std::vector<QuarantineRequest> ambiguous_records;
 };
 
 // Each part id appears once, in file_sizes or in the parts of one segment.
@@ -57,5 +59,10 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
 // The ids of the part files and of the segments' records. Changes nothing. Blocks.
 StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
                                              const std::string& data_directory);
+// Describes those of ids that have an intact segment record, or a file with an intact footer.
+// Changes nothing. Blocks.
+StatusOr<std::vector<PartInfo>> DescribeStoredParts(FileSystem& file_system,
+                                                    const std::string& data_directory,
+                                                    std::set<PartId> ids);
 
 }  // namespace waybill

@@ -1,13 +1,23 @@
 """The client commands when a request or a stream fails."""
 
 import json
+import os
+import select
 import subprocess
+import threading
+import time
 import urllib.parse
 
 import pytest
 
 from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
-from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
+from harness.events import (
+    assert_stored_once,
+    decode_ndjson,
+    encode_ndjson,
+    make_batch,
+    make_timeline,
+)
 from harness.mock_server import format_response, serve_responses
 from harness.relay import relay_connections
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -72,6 +82,46 @@ def test_export_fails_if_it_makes_no_progress():
     assert "the export failed after 0 events" in result.stderr
 
 
+def test_export_waits_for_a_page_that_takes_most_of_its_timeout():
+    def stream_slow_page(_target, _body):
+        yield b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\nConnection: close\r\n\r\n\t"
+        for _ in range(4):
+            time.sleep(5)  # The interval of a node's progress bytes.
+            yield b"\t"
+        yield b"{}\n\r"
+
+    with serve_responses(stream_slow_page) as url:
+        run_waybill("export", "--endpoint", url, "--attempt-timeout-ms=15000", "--timeout=25")
+
+
+def test_export_sends_no_request_long_after_its_timeout():
+    targets = []
+
+    def refuse_request(target, _body):
+        targets.append(target)
+        return format_response("{}", 503)
+
+    with serve_responses(refuse_request) as url:
+        run_waybill("export", "--endpoint", url, "--timeout=4", expected_exit_code=1)
+    assert 1 <= len(targets) <= 41, "retries are at least 100 ms apart"
+
+
+def test_export_retries_if_one_attempt_takes_its_whole_timeout():
+    exit_event = threading.Event()
+
+    def withhold_reply(_offset, _data):
+        exit_event.wait(TIMEOUT_SECONDS)
+
+    with (
+        serve_responses(lambda _target, _body: format_response("{}\n")) as node_url,
+        relay_connections(node_url, transform_reply=withhold_reply) as url,
+    ):
+        result = run_waybill("export", "--endpoint", url, "--timeout=10")
+        exit_event.set()
+    assert result.stdout == "{}\n"
+    assert "resuming after 0 events" in result.stderr
+
+
 def test_export_refuses_an_empty_response_of_a_proxy():
     with serve_responses(lambda _target, _body: format_response("")) as url:
         result = run_waybill("export", "--endpoint", url, "--timeout=0.3", expected_exit_code=1)
@@ -128,6 +178,59 @@ def test_query_fields_match_a_group_key_in_any_letter_case(shared_cluster, api, 
     flags = f"--where=shipment_id={event['shipment_id']}", "--consistency=strong", "--csv"
     result = shared_cluster.run_command("query", *flags, "--group-by=übergabe", "--fields", field)
     assert "dock" in result.stdout
+
+
+def test_query_fields_match_a_known_group_key_in_another_letter_case(shared_cluster, api):
+    [event] = make_batch(1)
+    api.save_events([event])
+    flags = f"--where=shipment_id={event['shipment_id']}", "--consistency=strong", "--csv"
+    result = shared_cluster.run_command("query", *flags, "--group-by=Status", "--fields=status")
+    assert result.stdout.split() == ["status", event["status"]]
+
+
+def test_export_waits_for_a_full_nonblocking_pipe():
+    text = encode_ndjson(make_batch(5000))
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    with (
+        serve_responses(lambda _target, _body: format_response(text)) as url,
+        subprocess.Popen(
+            [BINARY_PATH, "export", "--endpoint", url], stdout=write_descriptor
+        ) as process,
+        open(read_descriptor) as pipe,
+    ):
+        wait_until(lambda: not select.select([], [write_descriptor], [], 0)[1], "a full pipe")
+        os.close(write_descriptor)
+        output = pipe.read()
+    assert process.returncode == 0
+    assert output == text
+
+
+def test_ingest_lists_every_rejection_on_a_slow_nonblocking_pipe(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    path = tmp_path / "events.csv"
+    path.write_text("shipment_id,event_time\n" + "a,x\n" * 5000)
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    arguments = [BINARY_PATH, "ingest", path, "--on-invalid=report", "--dir", new_cluster.directory]
+    with subprocess.Popen(arguments, stderr=write_descriptor), open(read_descriptor) as pipe:
+        wait_until(lambda: not select.select([], [write_descriptor], [], 0)[1], "a full pipe")
+        os.close(write_descriptor)
+        assert sum(line.startswith("rejected: ") for line in pipe) == 5000
+
+
+def test_large_table_names_the_cause_of_an_output_error(new_cluster):
+    new_cluster.bring_up("--shards", 1, "--secure")  # OpenSSL resets errno.
+    api = new_cluster.get_api()
+    events = [event | {"description": "0" * 500} for event in make_timeline(2000)]
+    api.save_events(events)
+    flags = "--consistency=strong", "--dir", new_cluster.directory
+    with open("/dev/full", "w") as output:
+        arguments = [BINARY_PATH, "get", events[0]["shipment_id"], *flags]
+        result = subprocess.run(
+            arguments, stdout=output, stderr=subprocess.PIPE, timeout=TIMEOUT_SECONDS
+        )
+    assert b"cannot write the output: No space left on device" in result.stderr
 
 
 def test_export_reports_a_full_output_device():

@@ -1,14 +1,19 @@
 """The only copy of a part is a segment record whose header is overwritten."""
 
+import os
+
 import pytest
 
 from harness.disk_faults import list_segment_files
-from harness.events import assert_stored_once, make_batch
+from harness.events import assert_stored_once, make_batch, make_event, make_shipment_id
 from harness.single_shard import NODE_NAMES, list_entries
 from harness.waiting import wait_until
+from test_last_copies import wait_for_lost_part
 
 RECORD_MAGIC = b"WBSR"
 RECORD_HEADER_BYTES = 64
+DISK_BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 
 
 def overwrite_only_record(cluster, events, bytes_by_offset):
@@ -41,3 +46,22 @@ def test_record_with_an_overwritten_header_heals_the_shard(new_cluster, fill_byt
     wait_until(lambda: list_entries(cluster, "--node", "node-0"), "the quarantine of the record")
     cluster.wait_until_healthy()
     assert_stored_once(cluster.get_api("node-0").export_events(), events)
+
+
+@pytest.mark.parametrize(
+    "bytes_by_offset",
+    [
+        pytest.param({0: bytes(DISK_BLOCK_BYTES)}, id="zeroed_first_block"),
+        pytest.param({0: bytes(SECTOR_BYTES)}, id="zeroed_first_sector"),
+        pytest.param({0: b"\xff" * RECORD_HEADER_BYTES, 2000: bytes(64)}, id="header_and_payload"),
+    ],
+)
+def test_intact_blocks_of_a_record_without_a_header_are_salvaged(new_cluster, bytes_by_offset):
+    # Enough bytes for several blocks of one insert part.
+    events = [
+        make_event(make_shipment_id(), index, description=os.urandom(256).hex())
+        for index in range(1000)
+    ]
+    overwrite_only_record(new_cluster, events, bytes_by_offset)
+    wait_for_lost_part(new_cluster)
+    assert new_cluster.run_json_command("accept-loss", "--shard=1", "--yes")["salvaged_events"] > 0

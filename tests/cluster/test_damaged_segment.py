@@ -2,7 +2,10 @@
 
 import os
 
-from harness.disk_faults import list_part_files, list_segment_files
+import pytest
+
+from harness.disk_faults import copy_directory, list_part_files, list_segment_files
+from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch
 from harness.operations import add_node_beside, run_operation
 from harness.single_shard import NODE_NAMES
@@ -17,6 +20,17 @@ def damage_segments(cluster, directory):
         path.rename(directory / path.name)
         os.symlink(path, path)
     return paths
+
+
+def restart_with_damaged_segments(cluster, output_directory):
+    """Restart node-0 with segments whose events its peers have, and assert that it runs."""
+    api = cluster.get_api("node-0")
+    api.save_events(make_batch(100))
+    cluster.kill_processes("node-0")
+    damage_segments(cluster, output_directory)
+    cluster.start_processes("node-0")
+    wait_until(lambda: "node-0" not in cluster.get_pids() or api.is_ready(), "the end of the start")
+    assert "node-0" in cluster.get_pids(), cluster.read_log("node-0")[-1000:]
 
 
 def test_node_starts_without_a_segment_whose_events_a_peer_has(new_cluster, tmp_path):
@@ -75,3 +89,40 @@ def test_segment_of_a_released_replica_with_the_only_copy_is_not_skipped(new_clu
     cluster.start_processes("node-0", *replica_names)
     wait_until(lambda: "node-0" not in cluster.get_pids(), "the exit of node-0")
     assert "may hold the only copy" in cluster.read_log("node-0")
+
+
+def test_recover_trusts_a_verified_node_with_a_skipped_segment(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    restart_with_damaged_segments(cluster, tmp_path)
+    cluster.wait_until_healthy()
+    cluster.get_api().save_events(make_batch(100))
+    cluster.run_command("verify")
+    cluster.kill_processes("node-2")
+    erase_etcd(cluster)
+    cluster.run_command("recover", "--timeout", 15)
+
+
+@pytest.mark.parametrize("fault", ["only_markers", "journal_before_the_skip"])
+def test_recover_distrusts_a_node_with_lost_and_skipped_segments(new_cluster, tmp_path, fault):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    data_directory = cluster.get_data_directory("node-0")
+    cluster.run_command("local", "stop", "node-0")
+    copy_directory(data_directory / "manifests", tmp_path / "manifests")
+    cluster.bring_up()
+    restart_with_damaged_segments(cluster, tmp_path)
+    cluster.wait_until_healthy()
+    cluster.get_api().save_events(make_batch(100))
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    if fault == "only_markers":
+        for path in (data_directory / "segments").iterdir():
+            if path.suffix == ".segment":
+                path.unlink()
+    else:
+        copy_directory(tmp_path / "manifests", data_directory / "manifests")
+    erase_etcd(cluster)
+    cluster.start_processes("node-0", "node-1")
+    flags = ("--grace=1", "--timeout=10", "--allow-absent")
+    result = cluster.run_command("recover", *flags, expected_exit_code=1)
+    assert "node-0 is not intact (its segment files are missing)" in result.stderr

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import json
 import os
 import random
 import re
@@ -15,9 +16,10 @@ import pytest
 
 from harness import disk_faults
 from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import make_batch, sort_events
+from harness.mock_server import format_response, serve_responses
 from harness.operations import forget_node
 from harness.recorded_load import record_load
 from harness.releases import get_release_binary
@@ -34,6 +36,9 @@ from harness.upgrades import (
 )
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from harness.workload import compute_checksum
+
+UNKNOWN_PATH_RESPONSE = format_response('{"error": {"message": "unknown path"}}', 404)
+CURRENT_UPGRADE_RESPONSE = format_response('{"target_version": 3}')
 
 
 @pytest.fixture
@@ -169,6 +174,51 @@ def test_either_finalize_or_a_rollback_wins(cluster, tmp_path, name):
             restart_processes(cluster, BINARY_PATH, name)
         assert "version 3" in wait_for_refusal(cluster, name)
         cluster.bring_up("--binary", BINARY_PATH)
+
+
+def format_status_response(cluster_version, binary_version):
+    nodes = [{"name": "node-1", "binary_version": binary_version}]
+    return format_response(json.dumps({"cluster_version": cluster_version, "nodes": nodes}))
+
+
+@pytest.mark.parametrize(
+    "upgrade_response",
+    [UNKNOWN_PATH_RESPONSE, format_response('{"target_version": 2}'), CURRENT_UPGRADE_RESPONSE],
+    ids=["release_1", "release_2", "release_1_at_second_request"],
+)
+def test_finalize_names_an_old_node_that_answers_before_it_registers(upgrade_response):
+    responses = {
+        "/v1/upgrade": [upgrade_response],
+        "/v1/upgrade/finalize": [UNKNOWN_PATH_RESPONSE],
+        "/v1/cluster": [format_status_response(1, text) for text in ("3.0.0", "3.0.0", "0.1.0")],
+    }
+    with serve_responses(lambda target, _: responses[target].pop(0)) as url:
+        result = run_waybill("upgrade", "finalize", "--endpoint", url, expected_exit_code=1)
+    assert result.stderr.endswith("older binary: node-1\n")
+
+
+def test_committed_finalize_succeeds_although_its_retry_reaches_an_old_node():
+    success_response = format_response('{"cluster_version": 3, "unconfirmed_nodes": []}')
+    responses = {
+        "/v1/upgrade": [CURRENT_UPGRADE_RESPONSE] * 2,
+        "/v1/upgrade/finalize": [b"", UNKNOWN_PATH_RESPONSE, success_response],
+        "/v1/cluster": [format_status_response(version, "3.0.0") for version in (1, 3)],
+    }
+    with serve_responses(lambda target, _: responses[target].pop(0)) as url:
+        result = run_waybill("upgrade", "finalize", "--endpoint", url)
+    assert result.stdout == "The cluster version is 3.\n"
+    assert not any(responses.values())
+
+
+def test_finalize_names_the_address_of_an_old_node_that_never_registers():
+    responses = {
+        "/v1/upgrade": UNKNOWN_PATH_RESPONSE,
+        "/v1/cluster": format_status_response(1, "3.0.0"),
+    }
+    with serve_responses(lambda target, _: responses[target]) as url:
+        flags = ("--endpoint", url, "--timeout", 1)
+        result = run_waybill("upgrade", "finalize", *flags, expected_exit_code=1)
+    assert f"the node at {url.removeprefix('http://')} runs an older binary" in result.stderr
 
 
 def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, seed):

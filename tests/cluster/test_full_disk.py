@@ -6,11 +6,13 @@ import os
 
 import pytest
 
+from harness import disk_faults
 from harness.cluster import reserve_cluster
 from harness.commands import run_tool
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, sort_events
 from harness.health import wait_for_problems
+from harness.log_rollback import roll_back_both_holders
 from harness.operations import (
     add_node_beside,
     assert_settled,
@@ -23,8 +25,9 @@ from harness.operations import (
     wait_for_replica_state,
 )
 from harness.power_loss import find_skip_reason, mount_file_system
-from harness.retention import DAY, make_aged_events, save_merged_events
+from harness.retention import DAY, make_aged_events
 from harness.scenarios import wait_for_empty_directories
+from harness.single_shard import merge_insert_parts, save_merged_part
 from harness.units import MIB
 from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
@@ -37,14 +40,20 @@ DISK_BYTES = 100 * MIB
 RESERVE_BYTES = 16 * MIB
 
 
-@pytest.fixture
-def unstarted_cluster(tmp_path):
-    """Each node's data directory is a file system of DISK_BYTES."""
+@contextlib.contextmanager
+def reserve_cluster_with_small_disks(tmp_path, node_names):
+    """The data directory of each of node_names is a file system of DISK_BYTES."""
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
-        for name in NODE_NAMES:
+        for name in node_names:
             stack.enter_context(mount_file_system(cluster.directory / name / "data", DISK_BYTES))
         stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
+        yield cluster
+
+
+@pytest.fixture
+def unstarted_cluster(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, NODE_NAMES) as cluster:
         yield cluster
 
 
@@ -191,7 +200,10 @@ def test_nodes_restart_on_full_disks_and_serve_reads(cluster):
 @pytest.mark.parametrize("should_restart", [False, True])
 def test_expiry_needs_no_free_space_and_writes_resume(cluster, should_restart):
     # These free more than the reserve.
-    save_merged_events(cluster, make_aged_events(3000, 20 * DAY, random_byte_count=5 * 1024))
+    for _ in range(2):
+        cluster.get_api().save_events(make_aged_events(1500, 20 * DAY, random_byte_count=5 * 1024))
+    # They form several parts, and a merge may start just before the last one commits.
+    merge_insert_parts(cluster, lambda: make_aged_events(1, 20 * DAY))
     events = make_aged_events(100, DAY)
     cluster.get_api().save_events(events)
     cluster.run_command("verify")
@@ -310,6 +322,13 @@ def test_recover_does_without_a_full_node_of_an_older_release(unstarted_cluster,
     cluster.get_api().save_events(events[100:])
     erase_etcd(cluster)
     assert "shard 1 on node-2" not in cluster.run_command("recover", "--allow-absent").stderr
+
+    # A restore can end between two progress lines, but each one is logged.
+    def has_restored(name):
+        return '"restored the quarantine"' in cluster.read_log(name)
+
+    wait_until(lambda: all(map(has_restored, NODE_NAMES[:2])), "the log lines of the restores")
+    assert not has_restored("node-2")
     assert_stored_once(cluster.get_api().export_events(), events)
     free_disk(cluster, "node-2")
     cluster.wait_until_healthy()
@@ -331,6 +350,16 @@ def test_journal_records_edits_on_a_disk_without_a_free_block(cluster):
     wait_until(has_grown, "three more blocks of edits", poll_interval_seconds=0)
 
 
+def test_recover_notices_two_old_copies_beside_a_full_node(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, ["node-2"]) as cluster:
+        cluster.bring_up("--shards", 1)
+        roll_back_both_holders(cluster, tmp_path)
+        fill_disk(cluster, "node-2")
+        erase_etcd(cluster)
+        cluster.start_processes(*NODE_NAMES)
+        assert "old copies" in cluster.run_command("recover", expected_exit_code=1).stderr
+
+
 def test_recover_waits_for_a_full_node_that_has_the_only_copy(cluster, tmp_path):
     cluster.get_api().save_events(make_batch(1))
     cluster.run_command("local", "stop", "node-0", "node-1")
@@ -346,12 +375,72 @@ def test_recover_waits_for_a_full_node_that_has_the_only_copy(cluster, tmp_path)
     run_tool("cp", "--archive", f"{old_directory}/.", cluster.get_data_directory("node-0"))
     erase_etcd(cluster)
     cluster.start_processes(*NODE_NAMES)
+    assert_recover_waits_for_node_2(cluster, 1 + len(events))
+
+
+def assert_recover_waits_for_node_2(cluster, expected_event_count):
     # The node may free enough space for its restore by itself.
     result = cluster.run_command("recover", "--timeout=8", expected_exit_code=None)
     if result.returncode == 0:
-        assert f"Recovered {1 + len(events)} events" in result.stdout
+        assert f"Recovered {expected_event_count} events" in result.stdout
 
     free_disk(cluster, "node-2")
     cluster.run_command("recover", expected_exit_code=None)  # The restore may have ended already.
     cluster.wait_until_healthy()
-    assert cluster.get_api().count_events() == 1 + len(events)
+    assert cluster.get_api().count_events() == expected_event_count
+
+
+def save_unjournaled_parts(cluster, copy_directory):
+    """Stop the nodes, and return all events. node-1 and the journal of node-2 lack the later ones.
+
+    node-0 and node-2 have those in two segment records and in a merged file.
+    """
+    holder_names = ["node-0", "node-2"]
+    journal_directory = cluster.get_data_directory("node-2") / "manifests"
+    first_events, _ = save_merged_part(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    disk_faults.copy_directory(journal_directory, copy_directory)
+    cluster.start_processes(*holder_names)
+    for name in holder_names:
+        wait_until(cluster.get_api(name).is_ready, f"the readiness of {name}")
+    events, _ = save_merged_part(cluster, holder_names)
+    cluster.run_command("local", "stop", *holder_names)
+    disk_faults.copy_directory(copy_directory, journal_directory)
+    return first_events + events
+
+
+def test_recover_completes_beside_a_full_holder_and_a_lagging_replica(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, ["node-2"]) as cluster:
+        cluster.bring_up("--shards", 1)
+        events = save_unjournaled_parts(cluster, tmp_path / "manifests")
+        # After a change of the writer or merger, only node-2 may have the part of a failed commit.
+        for name in ("segments", "parts"):
+            disk_faults.copy_directory(
+                cluster.get_data_directory("node-2") / name,
+                cluster.get_data_directory("node-0") / name,
+            )
+        fill_disk(cluster, "node-2")
+        erase_etcd(cluster)
+        cluster.start_processes(*NODE_NAMES)
+        assert "shard 1 on node-2" not in cluster.run_command("recover").stderr
+        assert_stored_once(cluster.get_api().export_events(), events)
+        free_disk(cluster, "node-2")
+        assert_recovers(cluster, events)
+
+
+def test_recover_waits_for_the_only_copy_of_an_unjournaled_part_on_a_full_node(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, ["node-2"]) as cluster:
+        cluster.bring_up("--shards", 1)
+        events, _ = save_merged_part(cluster)
+        cluster.run_command("local", "stop", "node-0")
+        disk_faults.copy_directory(cluster.get_data_directory("node-0"), tmp_path / "old")
+        cluster.bring_up()
+        events += save_unjournaled_parts(cluster, tmp_path / "manifests")
+        disk_faults.copy_directory(tmp_path / "old", cluster.get_data_directory("node-0"))
+        fill_disk(cluster, "node-2")
+        # A running coordinator would also show that the other replicas lack the last insert.
+        coordinator_names = list(cluster.list_processes("coordinator"))
+        cluster.kill_processes(*coordinator_names)
+        erase_etcd(cluster)
+        cluster.start_processes(*coordinator_names, *NODE_NAMES)
+        assert_recover_waits_for_node_2(cluster, len(events))

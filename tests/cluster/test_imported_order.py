@@ -18,6 +18,7 @@ from harness.operations import (
     wait_for_operation,
 )
 from harness.retention import save_merged_events
+from harness.single_shard import merge_insert_parts
 from harness.snapshots import (
     quarantine_tie_of_large_group,
     recover_cluster,
@@ -39,13 +40,7 @@ MANY_TIES = [make_event("many-ties", TIME_INDEX, status=f"step-{index}") for ind
 
 
 def wait_for_insert_merges(cluster):
-    def is_merged():
-        insert_part_count = [part["level"] for part in cluster.list_parts(0)].count(0)
-        if insert_part_count == 1:  # A single insert part is not merged.
-            cluster.get_api().save_events([make_event(make_shipment_id(), TIME_INDEX)])
-        return insert_part_count == 0
-
-    wait_until(is_merged, "the merge")
+    merge_insert_parts(cluster, lambda: [make_event(make_shipment_id(), TIME_INDEX)])
 
 
 @pytest.fixture(scope="module")

@@ -3,6 +3,8 @@
 import concurrent.futures
 import contextlib
 import json
+import socket
+import urllib.parse
 
 import pytest
 
@@ -154,3 +156,14 @@ def test_overload_is_retryable(api):
         api.post_body(body).parse_error(429)
         assert api.get_timeline(events[0]["shipment_id"])["events"] == []
     assert retry_request(lambda: api.post_body(body)).parse_json()["inserted"] == 1
+
+
+def test_batch_without_a_body_length_is_refused(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    address = urllib.parse.urlsplit(new_cluster.get_api().url)
+    header = "POST /v1/events HTTP/1.0\r\nContent-Type: application/x-ndjson\r\n\r\n"
+    with socket.create_connection((address.hostname, address.port), timeout=60) as client:
+        client.sendall((header + json.dumps(make_event("a"))).encode())
+        response = client.makefile("rb").read()
+    assert response.split()[1] == b"400"
+    assert b"a batch needs Content-Length" in response

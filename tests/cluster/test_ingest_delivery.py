@@ -7,8 +7,8 @@ import subprocess
 
 import pytest
 
-from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
-from harness.events import assert_stored_once, encode_ndjson, make_batch
+from harness.commands import BINARY_PATH, run_waybill, run_waybill_json, start_waybill
+from harness.events import assert_stored_once, encode_ndjson, make_batch, make_shipment_id
 from harness.manual import read_code_blocks
 from harness.mock_server import format_response, serve_responses
 from harness.waiting import wait_until
@@ -126,3 +126,26 @@ def test_pipeline_of_the_manual_survives_invalid_lines_and_restarts(new_cluster,
             finally:
                 os.killpg(shell.pid, signal.SIGKILL)
     assert_stored_once(api.export_events(), events)
+
+
+def test_csv_row_after_the_hole_of_a_truncated_file_is_rejected(api):
+    shipment_id, cells = make_shipment_id(), ["E0", "\0\0\0E1", '"\0E2"', "E3"]
+    rows = "".join(f"{cell},{shipment_id},2026-03-05T10:00:00Z\n" for cell in cells)
+    arguments = "ingest", "-", "--format=csv", "--on-invalid=report", "--endpoint", api.url
+    result = run_waybill(
+        *arguments, input_text="event_id,shipment_id,event_time\n" + rows, expected_exit_code=None
+    )
+    events = api.get_timeline(shipment_id)["events"]
+    assert {event["event_id"] for event in events} == {"E0", "\0E2", "E3"}
+    assert "line 3: the row starts with a NUL byte" in result.stderr
+
+
+def test_file_is_saved_while_a_later_fifo_has_no_producer(api, tmp_path):
+    events, paths = make_batch(2), [tmp_path / "file.jsonl", tmp_path / "fifo.jsonl"]
+    paths[0].write_text(encode_ndjson(events[:1]))
+    os.mkfifo(paths[1])
+    with start_waybill(tmp_path / "ingest", "ingest", *paths, "--endpoint", api.url) as command:
+        wait_until(lambda: api.get_timeline(events[0]["shipment_id"])["events"], "the first event")
+        paths[1].write_text(encode_ndjson(events[1:]))
+        command.wait_for_exit()
+    assert api.get_timeline(events[1]["shipment_id"])["events"]

@@ -62,6 +62,54 @@ def test_grouped_digits_are_not_stored_as_a_fraction(api, tmp_path, source, enco
     assert [event["weight_kg"] for event in api.get_timeline(shipment_id)["events"]] == [2]
 
 
+def ingest_from_cat(api, path):
+    arguments = [BINARY_PATH, "ingest", "-", "--json", "--endpoint", api.url]
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE, pipesize=4096) as producer:
+        return subprocess.run(
+            arguments,
+            stdin=producer.stdout,
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+
+
+@pytest.mark.parametrize("encoding", FILE_SUFFIXES)
+def test_live_pipe_stores_every_withheld_event(api, tmp_path, encoding):
+    events = [
+        event | {"weight_kg": 1.125, "note": os.urandom(100).hex() + "x"}
+        for event in make_timeline(900)
+    ]
+    path = tmp_path / "events"
+    path.write_bytes(compress_bytes(encode_events(events, "csv").encode(), encoding))
+    result = ingest_from_cat(api, path)
+    assert result.returncode == 0, result.stderr
+    token = json.loads(result.stdout)["token"]
+    assert api.get_timeline(events[0]["shipment_id"], token=token)["events"] == events
+
+
+def test_live_pipe_fails_at_a_wrong_checksum(api, tmp_path):
+    """Which events are stored depends on the speed of cat, but the failure does not."""
+    text = encode_ndjson([event | {"city": "Bonn"} for event in make_timeline(2000)])
+    path = tmp_path / "events"
+    path.write_bytes(gzip.compress(text.encode(), compresslevel=0).replace(b"Bonn", b"Conn", 1))
+    result = ingest_from_cat(api, path)
+    assert result.returncode == 1
+    assert "invalid gzip data: a checksum does not match" in result.stderr
+
+
+def test_decimal_comma_fails_a_slow_pipe_after_grouped_digits_were_sent(api, tmp_path):
+    shipment_id = make_shipment_id()
+    row = f"{shipment_id},1772716680000,"
+    with start_waybill(tmp_path / "ingest", "ingest", "-", "--endpoint", api.url) as command:
+        command.process.stdin.write(f"shipment_id,event_time,weight_kg\n{row}1.250\n".encode())
+        command.process.stdin.flush()
+        wait_until(lambda: api.get_timeline(shipment_id)["events"], "the first event")
+        command.process.communicate(f'{row}"12,5"\n'.encode(), timeout=TIMEOUT_SECONDS)
+        assert command.process.returncode == 1
+        assert '"1.250" is ambiguous' in command.read_stderr()
+
+
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
     events = [event | {"weight_kg": 1.125} for event in make_timeline(3)]
@@ -82,20 +130,22 @@ def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
 
 
 @pytest.mark.parametrize(
-    "padding", ["", "\0\0\0", "\0\0\n"], ids=["appended", "preallocated", "gap"]
+    ("offset", "padding"),
+    [(-3, ""), (-3, "\0\0\0"), (-3, "\0\0\n"), (-27, "\0" * 27)],
+    ids=["appended", "preallocated", "gap", "preallocated_row"],
 )
-def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, padding):
+def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, offset, padding):
     path, bodies = tmp_path / "events.csv", []
     # Because of the weight, the command reaches the end of the file before its first request.
     text = "shipment_id,event_time,weight_kg,city\n" + "a,1772716680000,1.125,Bonn\n" * 5
-    path.write_text(text[:-3] + padding)
+    path.write_text(text[:offset] + padding)
     os.utime(path, (0, 0))  # Two writes can fall into one tick of the file system's clock.
 
     def complete_file(_target, body):
         if not bodies:
             with path.open("r+") as file:
-                file.seek(len(text) - 3)
-                file.write(text[-3:])
+                file.seek(len(text) + offset)
+                file.write(text[offset:])
         bodies.append(body)
         return format_response(json.dumps({"inserted": 1, "duplicates": 0, "token": "t"}))
 
@@ -120,3 +170,31 @@ def test_complete_csv_file_with_an_early_nul_byte_is_sent(tmp_path):
     with serve_responses(record_body) as url:
         run_waybill("ingest", path, "--concurrency=1", "--endpoint", url)
     assert b"".join(body.partition(b"city\n")[2] for body in bodies) == rows.encode()
+
+
+@pytest.mark.parametrize(
+    ("mode", "row_count"),
+    [("w", 100_000), ("w", 1), ("a", 1)],
+)
+def test_file_that_is_overwritten_during_ingest_gives_no_joined_event(tmp_path, mode, row_count):
+    path, rows = tmp_path / "events.csv", set()
+    header, old_row, new_row = (
+        "shipment_id,event_time,city\n",
+        "a,1772716680000,Bonn",
+        "b,1883827791111,Kiel",
+    )
+    path.write_text(header + f"{old_row}\n" * 100_000)
+
+    def change_file(_target, body):
+        if not rows:
+            with path.open(mode) as file:
+                file.write(header + f"{new_row}\n" * row_count)
+        lines = body.decode().partition(header)[2].splitlines()
+        rows.update(lines)
+        return format_response(json.dumps({"inserted": len(lines), "duplicates": 0, "token": "t"}))
+
+    with serve_responses(change_file) as url:
+        flags = "--batch-size=1000", "--concurrency=1", "--endpoint", url
+        result = run_waybill("ingest", path, *flags, expected_exit_code=int(mode == "w"))
+    assert ("while it was read" in result.stderr) == (mode == "w")
+    assert rows == ({old_row} if mode == "w" else {old_row, new_row})

@@ -2,46 +2,63 @@
 
 import concurrent.futures
 import contextlib
+import gzip
 import time
+import uuid
 
-from harness.events import encode_ndjson, make_batch
+from harness.api import NDJSON_CONTENT_TYPE
+from harness.backfill import post_beside_backfill
+from harness.events import encode_ndjson, make_event
 from harness.known_issues import mark_known_issue
 
+BACKFILL_CLIENT_COUNT = 16
 
-def encode_aged_batch(ages_seconds):
-    events = [
-        event | {"event_time": int((time.time() - age_seconds) * 1000)}
-        for event, age_seconds in zip(make_batch(len(ages_seconds)), ages_seconds, strict=True)
-    ]
-    return encode_ndjson(events).encode()
+
+@mark_known_issue("a compressed batch shares parse_budget with the backfill")
+def test_backfill_refuses_no_compressed_live_batch(new_cluster):
+    new_cluster.bring_up("--shards=1", "--spare-nodes=1")
+    api, replica_names = new_cluster.get_api("node-3"), new_cluster.list_replica_nodes(0)
+    template = encode_ndjson(
+        [
+            make_event(f"PREFIX-{index}", note="x" * 250) | {"event_time": 1772716680000}
+            for index in range(10_000)
+        ]
+    )
+    deadline, refusals = time.monotonic() + 15, []
+
+    def should_continue():
+        return not refusals and time.monotonic() < deadline
+
+    def send_backfill():
+        while should_continue():
+            with contextlib.suppress(OSError):
+                api.post_body(template.replace("PREFIX", uuid.uuid4().hex).encode())
+            time.sleep(0.1)
+
+    def send_live_batches():
+        headers = {"Content-Type": NDJSON_CONTENT_TYPE, "Content-Encoding": "gzip"}
+        while should_continue():
+            text = encode_ndjson([make_event("a") | {"event_time": int(time.time() * 1000)}])
+            response = api.post_body(gzip.compress(text.encode()), headers=headers)
+            if b"other large batches" in response.body:
+                refusals.append(response.body)
+
+    with concurrent.futures.ThreadPoolExecutor(BACKFILL_CLIENT_COUNT + 1) as executor:
+        clients = [executor.submit(send_backfill) for _ in range(BACKFILL_CLIENT_COUNT)]
+        clients.append(executor.submit(send_live_batches))
+        while should_continue():  # The replicas get a fifth of their CPU time.
+            with new_cluster.pause_processes(*replica_names):
+                time.sleep(0.04)
+            time.sleep(0.01)
+    for client in clients:
+        client.result()
+    assert not refusals
 
 
 @mark_known_issue("the gateway classifies a batch by its first eight events")
 def test_backfill_refuses_no_live_batch_that_starts_with_late_events(new_cluster):
-    new_cluster.bring_up("--shards=1", "--spare-nodes=1")
-    replica_names = new_cluster.list_replica_nodes(0)
-    api = new_cluster.get_api("node-3")
-    backfill_bodies = [encode_aged_batch([86400] * 2500) for _ in range(8)]
-    live_ages_seconds = [600] * 100 + [0] * 200
-    api.post_body(backfill_bodies.pop())
-    with concurrent.futures.ThreadPoolExecutor(8) as executor:
-        # The gateway takes a reply that it reads after WriteWindow::kStallDelay for a queue delay.
-        with contextlib.ExitStack() as gateway_pause:
-            with new_cluster.pause_processes(*replica_names):
-                delayed_write = executor.submit(api.post_body, backfill_bodies.pop())
-                time.sleep(0.15)
-                gateway_pause.enter_context(new_cluster.pause_processes("node-3"))
-            time.sleep(1.3)
-        delayed_write.result()
-        # The pause fills the congested window without a CPU overload.
-        with new_cluster.pause_processes(*replica_names):
-            for body in backfill_bodies:
-                executor.submit(api.post_body, body)
-            time.sleep(0.2)
-            live_writes = [
-                executor.submit(api.post_body, encode_aged_batch(ages_seconds))
-                for ages_seconds in (live_ages_seconds, live_ages_seconds[::-1])
-            ]
-            time.sleep(0.2)
-    ascending_status, descending_status = (write.result().status_code for write in live_writes)
+    ages_seconds = [600] * 100 + [0] * 200
+    ascending_status, descending_status = post_beside_backfill(
+        new_cluster, [86400] * 2500, ages_seconds, ages_seconds[::-1]
+    )
     assert ascending_status != 429 or descending_status == 429

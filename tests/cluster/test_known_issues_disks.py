@@ -1,13 +1,14 @@
-"""Faulty disks that count as healthy. The README's known issues describe each."""
+"""Open bugs beside faulty disks. The README's known issues describe each."""
 
 import contextlib
+import os
 
 import pytest
 
 from harness.commands import BINARY_PATH
-from harness.events import make_batch
+from harness.events import make_event, make_shipment_id
 from harness.failing_io import FailingIo
-from harness.health import get_problems, wait_until_safe_to_stop
+from harness.health import wait_until_safe_to_stop
 from harness.known_issues import mark_known_issue
 from harness.operations import count_replicas, set_settings
 from harness.single_shard import save_merged_part
@@ -26,10 +27,10 @@ def failing_io(new_cluster, tmp_path):
         control.stop_failures()
 
 
-def hang_part_reads_on_node_0(cluster, failing_io, call):
+def hang_part_reads_on_node_0(cluster, failing_io):
     save_merged_part(cluster, event_count=5000)
     wait_until_safe_to_stop(cluster, "node-1")
-    failing_io.start_hanging(call, "*/node-0/data/parts/*")
+    failing_io.start_hanging("read", "*/node-0/data/parts/*")
 
 
 def get_stop_response(cluster, gateway_name):
@@ -49,7 +50,7 @@ def mixed_cluster(new_cluster, failing_io):
         "local", "start", "node-0", "--binary", BINARY_PATH, environment=failing_io.environment
     )
     new_cluster.wait_until_healthy()
-    hang_part_reads_on_node_0(new_cluster, failing_io, "read")
+    hang_part_reads_on_node_0(new_cluster, failing_io)
     wait_until(lambda: is_disk_reported(new_cluster), "the unreliable disk")
     return new_cluster
 
@@ -65,29 +66,11 @@ def test_release_2_coordinator_rebuilds_an_unreliable_disk(mixed_cluster):
     wait_until(lambda: count_replicas(mixed_cluster)["node-3"], "the rebuild", TIMEOUT_SECONDS)
 
 
-@mark_known_issue("the disk probe reads only the first block of a part")
-def test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang(new_cluster, failing_io):
-    new_cluster.bring_up("--shards=1", environment=failing_io.environment)
-    hang_part_reads_on_node_0(new_cluster, failing_io, "read_later_block")
-    wait_until(
-        lambda: not get_stop_response(new_cluster, "node-2").parse_json()["safe"],
-        "the refusal to stop node-1",
-        TIMEOUT_SECONDS,
-    )
-
-
-@mark_known_issue("only disk_error makes a replica count as unable to write")
-def test_status_reports_an_outage_if_part_reads_hang_on_all_replicas(new_cluster, failing_io):
-    new_cluster.bring_up("--shards=1", "--spare-nodes=1", environment=failing_io.environment)
-    api = new_cluster.get_api("node-3")
-    save_merged_part(new_cluster)
-    failing_io.start_hanging("read", "*/node-[012]/data/parts/*")
-    wait_until(lambda: api.post_events(make_batch(40)).status_code == 503, "a failed write")
-    wait_until(
-        lambda: (
-            "shard_unwritable" in get_problems(new_cluster)
-            or api.post_events(make_batch(40)).status_code == 200
-        ),
-        "shard_unwritable or a successful write",
-        TIMEOUT_SECONDS,
-    )
+@mark_known_issue("insert parts stay in memory until a merge, so the writer limits their size")
+def test_shard_accepts_writes_while_all_merges_fail(new_cluster, failing_io):
+    new_cluster.bring_up("--shards", 1, environment=failing_io.environment)
+    api = new_cluster.get_api()
+    failing_io.start_failures("open", "EIO", "*/data/staging/0*")
+    for _ in range(150):
+        events = [make_event(make_shipment_id(), text=os.urandom(100_000).hex()) for _ in range(10)]
+        assert b"waiting for a merge" not in api.post_events(events).body

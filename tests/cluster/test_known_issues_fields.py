@@ -1,9 +1,6 @@
 """Open bugs in the values of fields and their matching. The README lists them."""
 
-import shutil
-
 from harness.api import retry_request
-from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
@@ -33,19 +30,3 @@ def test_csv_file_that_is_truncated_in_its_last_cell_stores_no_altered_event(new
     path.write_text("shipment_id,event_time,city\na,1772716680000,Bonn\n"[:-3])
     new_cluster.run_command("ingest", path, expected_exit_code=None)
     assert "Bo" not in [event["city"] for event in new_cluster.get_api().export_events()]
-
-
-@mark_known_issue("a row does not show that its time was a local one")
-def test_restore_after_a_resend_with_other_tzdata_stores_a_local_time_once(new_cluster, tmp_path):
-    events = [make_event("a") | {"event_time": "2026-07-15T00:30:00"}]
-    zone_path = tmp_path / "zoneinfo/Europe/Berlin"
-    zone_path.parent.mkdir(parents=True)
-    shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
-    new_cluster.bring_up("--shards", 1)
-    new_cluster.get_api().save_events(events, timezone="Europe/Berlin")
-    new_cluster.run_command("backup", tmp_path / "backups", "--wait")
-    with reserve_cluster(tmp_path / "target") as target:
-        target.bring_up("--shards", 1, environment={"TZDIR": str(tmp_path / "zoneinfo")})
-        target.get_api().save_events(events, timezone="Europe/Berlin")
-        target.run_command("restore", tmp_path / "backups", "--wait", expected_exit_code=None)
-        assert target.get_api().count_events() == 1

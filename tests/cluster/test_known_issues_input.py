@@ -4,7 +4,6 @@ import contextlib
 import gzip
 import json
 import os
-import re
 import shutil
 import socket
 import subprocess
@@ -15,9 +14,8 @@ from harness.api import Api, build_timeline_path, retry_request
 from harness.commands import run_waybill, start_waybill
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
-from harness.manual import read_code_blocks
 from harness.network import start_isolated_cluster
-from harness.proxies import start_proxy
+from harness.proxies import start_nginx_with_lost_reply, start_proxy
 from harness.relay import relay_connections
 from harness.releases import get_release_binary
 from harness.upgrades import (
@@ -121,19 +119,14 @@ def test_grouped_digits_from_a_slow_pipe_are_not_stored_as_a_fraction(new_cluste
     assert 1.25 not in [event["weight_kg"] for event in api.export_events()]
 
 
-@mark_known_issue("a node cannot tell a proxy's repetition from a client's resend")
-def test_write_that_nginx_repeats_counts_as_inserted(new_cluster, tmp_path, base_port):
+@mark_known_issue("the receipt has expired, and nginx does not mark a request as a repetition")
+def test_write_that_nginx_repeats_after_16_seconds_counts_as_inserted(
+    new_cluster, tmp_path, base_port
+):
     new_cluster.bring_up("--shards", 1)
-    with relay_connections(new_cluster.get_api().url, transform_reply=lambda *_: b"") as url:
-        recipe = re.sub(r".*ssl_.*", "", read_code_blocks("load-balancers.md", "nginx"))
-        recipe = re.sub(r"10\.0\.\d\.2:7400", url.removeprefix("http://"), recipe)
-        recipe = recipe.replace("443 ssl", f"127.0.0.1:{base_port}").replace("https:", "http:")
-        recipe = recipe.replace("location /", "location /readyz { return 200; } location /")
-        with start_proxy("nginx", tmp_path, recipe):
-            api = Api(f"http://127.0.0.1:{base_port}")
-            wait_until(api.is_ready, "nginx")
-            response = api.post_events([make_event("a")])
-    assert b'"duplicates":1' not in response.body
+    urls = [new_cluster.get_api(name).url for name in ("node-0", "node-1")]
+    with start_nginx_with_lost_reply(tmp_path, base_port, *urls, delay_seconds=16) as api:
+        assert b'"duplicates":1' not in api.post_events([make_event("a")]).body
 
 
 @mark_known_issue("release 1 reads the marker as an ordinary column")
@@ -194,3 +187,19 @@ def test_isolated_node_refuses_its_metrics_to_a_revoked_key(isolated_cluster):
         path = build_timeline_path("a")
         wait_until(lambda: b"revoked" in api.send_request("GET", path).body, "a refusal of reads")
         assert api.send_request("GET", "/metrics").status_code != 200
+
+
+@mark_known_issue("08 is no JSON number, so it is a string beside the number 11")
+def test_zero_padded_number_does_not_silently_leave_a_range(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    api = new_cluster.get_api()
+    api.save_events([make_event("a", dock=text) for text in ("08", "11", "12")])
+    query = {"where": {"dock": {"lt": 12}}, "aggregates": ["count"]}
+    response = retry_request(lambda: api.run_query("/v1/query", query, consistency="strong"))
+    assert response.status_code == 400 or response.parse_json()["rows"] == [{"count": 2}]
+
+
+@mark_known_issue("dock= is also a padded base64 value")
+def test_where_refuses_a_second_condition_without_a_value(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    new_cluster.run_command("query", "--where=status=lost,dock=", expected_exit_code=1)

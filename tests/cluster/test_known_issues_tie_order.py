@@ -5,17 +5,24 @@ import shutil
 from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH
-from harness.disk_faults import list_part_files
-from harness.events import make_event
+from harness.events import make_batch
 from harness.known_issues import mark_known_issue
-from harness.operations import list_shard_ids, run_operation
+from harness.operations import run_operation
 from harness.retention import save_merged_events
-from harness.single_shard import NODE_NAMES
 from harness.snapshots import (
-    quarantine_parts,
     quarantine_tie_of_large_group,
+    recover_cluster,
     restore_snapshot,
     save_snapshot,
+)
+from harness.tie_order import (
+    BATCHES,
+    SHIPMENT_IDS,
+    accept_loss_of_all_parts,
+    assert_order,
+    restore_quarantine_of_lost_history,
+    restore_two_lost_histories,
+    roll_back_accepted_loss,
 )
 from harness.upgrades import (
     finalize_upgrade,
@@ -24,10 +31,6 @@ from harness.upgrades import (
     start_release_cluster,
 )
 from harness.waiting import wait_until
-
-STATUSES = ["picked_up", "delivered"]
-SHIPMENT_IDS = [f"ties-{index}" for index in range(40)]
-BATCHES = [[make_event(name, status=status) for name in SHIPMENT_IDS] for status in STATUSES]
 
 
 def create_backup(cluster, tmp_path):
@@ -41,12 +44,6 @@ def create_foreign_backup(tmp_path):
     with reserve_cluster(tmp_path / "source") as source:
         start_release_cluster(source, 2, "--shards", 1)
         return create_backup(source, tmp_path)
-
-
-def assert_order(cluster):
-    for shipment_id in SHIPMENT_IDS:
-        events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
-        assert [event["status"] for event in events] == STATUSES
 
 
 @mark_known_issue("a release 2 coordinator does not prefer upgraded replicas")
@@ -84,59 +81,29 @@ def test_quarantine_restore_by_a_release_2_node_keeps_the_tie_order(new_cluster,
     assert_order(new_cluster)
 
 
-@mark_known_issue("a reinserted row can have the versions of a write after the rollback")
-def test_backups_of_two_lost_histories_keep_the_tie_order(new_cluster, tmp_path):
-    new_cluster.bring_up("--shards", 1)
-    save_snapshot(new_cluster, tmp_path)
-    for index, batch in enumerate(BATCHES):
-        for write_index in range(200 * index):  # Advances the log.
-            new_cluster.get_api().save_events([make_event("other", write_index)])
-        new_cluster.get_api().save_events(batch)
-        run_operation(new_cluster, "backup", tmp_path / STATUSES[index])
-        restore_snapshot(new_cluster, tmp_path, should_recover=False)
-    for status in STATUSES:
-        run_operation(new_cluster, "restore", tmp_path / status)
+@mark_known_issue("before cluster version 3, no version tells which history was the later one")
+def test_backups_of_two_lost_histories_keep_the_tie_order_in_version_2(new_cluster, tmp_path):
+    start_release_cluster(new_cluster, 2, "--shards", 1)
+    replace_binary(new_cluster)
+    restore_two_lost_histories(new_cluster, tmp_path)
     assert_order(new_cluster)
 
 
-@mark_known_issue("a backup does not record the accepted losses of its source")
-def test_restore_keeps_the_tie_order_after_a_rollback_of_an_accepted_loss(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    [shard_id] = list_shard_ids(cluster)
-    save_merged_events(cluster, BATCHES[0])
-    save_snapshot(cluster, tmp_path)
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    for name in NODE_NAMES:
-        for path in list_part_files(cluster.get_data_directory(name)):
-            path.unlink()
-    cluster.start_processes(*NODE_NAMES)
-
-    def try_accept_loss():
-        cluster.run_command("accept-loss", "--shard", shard_id, "--yes", expected_exit_code=None)
-        return not cluster.list_parts(0)
-
-    wait_until(try_accept_loss, "the removal of the lost part")
-    cluster.wait_until_healthy()
-    cluster.get_api().save_events(BATCHES[1])
-    run_operation(cluster, "backup", tmp_path / "backups")
-    restore_snapshot(cluster, tmp_path)
-    run_operation(cluster, "restore", tmp_path / "backups")
-    assert_order(cluster)
+@mark_known_issue("a backup of release 2 does not record the accepted losses of its source")
+def test_release_2_backup_keeps_the_tie_order_after_a_rollback_of_a_loss(new_cluster, tmp_path):
+    start_release_cluster(new_cluster, 2, "--shards", 1)
+    roll_back_accepted_loss(new_cluster, tmp_path)
+    replace_binary(new_cluster)
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    assert_order(new_cluster)
 
 
 @mark_known_issue("a quarantine may lack older ties, so only the order versions decide")
-def test_quarantine_restore_orders_events_before_a_write_after_a_rollback(new_cluster, tmp_path):
+def test_quarantine_restore_orders_events_of_a_lost_epoch_before_a_write(new_cluster, tmp_path):
     new_cluster.bring_up("--shards", 1)
     save_snapshot(new_cluster, tmp_path)
-    for write_index in range(200):  # Advances the log.
-        new_cluster.get_api().save_events([make_event("other", write_index)])
-    save_merged_events(new_cluster, BATCHES[0])
-    run_operation(new_cluster, "backup", tmp_path / "backups")
-    restore_snapshot(new_cluster, tmp_path, should_recover=False)
-    new_cluster.get_api().save_events(BATCHES[1])
-    quarantine_parts(new_cluster, list_stored_parts(tmp_path / "backups").values())
-    new_cluster.run_command("quarantine", "restore")
+    recover_cluster(new_cluster)
+    restore_quarantine_of_lost_history(new_cluster, tmp_path)
     assert_order(new_cluster)
 
 
@@ -146,3 +113,35 @@ def test_quarantine_restore_succeeds_beside_40_mb_of_ties(new_cluster, tmp_path)
     expected_count = quarantine_tie_of_large_group(new_cluster, tmp_path)
     result = new_cluster.run_command("quarantine", "restore", expected_exit_code=None)
     assert new_cluster.get_api().count_events() == expected_count, result.stderr
+
+
+@mark_known_issue("a regained tie is no lower bound for the order version of a restored one")
+def test_restore_orders_a_lost_epoch_between_a_regained_tie_and_a_write(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    save_merged_events(new_cluster, BATCHES[0])
+    save_snapshot(new_cluster, tmp_path)
+    recover_cluster(new_cluster)
+    accept_loss_of_all_parts(new_cluster)
+    new_cluster.get_api().save_events([event | {"status": "in_transit"} for event in BATCHES[0]])
+    run_operation(new_cluster, "backup", tmp_path / "backups")
+    restore_snapshot(new_cluster, tmp_path, should_recover=False)
+    new_cluster.get_api().save_events(BATCHES[1])
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    for shipment_id in SHIPMENT_IDS:
+        events = new_cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
+        assert [event["status"] for event in events] == ["picked_up", "in_transit", "delivered"]
+
+
+@mark_known_issue("RemoveRegainedTies recognizes only the lost part, not the inputs of its merge")
+def test_restore_keeps_the_tie_order_if_a_merge_precedes_the_undone_loss(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    new_cluster.get_api().save_events(BATCHES[0])
+    save_snapshot(new_cluster, tmp_path)
+    new_cluster.get_api().save_events(make_batch(2))
+    wait_until(lambda: all(part["level"] for part in new_cluster.list_parts(0)), "an insert merge")
+    accept_loss_of_all_parts(new_cluster)
+    new_cluster.get_api().save_events(BATCHES[1])
+    run_operation(new_cluster, "backup", tmp_path / "backups")
+    restore_snapshot(new_cluster, tmp_path)
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    assert_order(new_cluster)

@@ -1,15 +1,13 @@
 """Known bugs of clusters in which some processes still run an older release."""
 
 import json
-import time
 
-from harness.clocks import WRONG_CLOCK_PATH, restart_with_wrong_clocks, start_with_fast_minority
+from harness.clocks import restart_with_wrong_clocks, start_with_fast_minority
 from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.retention import DAY, make_aged_events
 from harness.upgrades import restart_processes, start_release_cluster
-from harness.waiting import wait_until
 
 
 def start_with_one_upgraded_node(cluster, release):
@@ -35,37 +33,6 @@ def test_latest_ignores_a_slow_clock_that_release_2_coordinators_share(new_clust
     api.save_events([event])
     restart_with_wrong_clocks(new_cluster, "node-0", "node-1", "node-2")
     assert api.get_latest([event["shipment_id"]])[event["shipment_id"]] is not None
-
-
-@mark_known_issue("an older appender does not reveal its clock while nodes hold the cutoff")
-def test_latest_ignores_a_fast_clock_while_the_cutoff_is_held(new_cluster):
-    cluster = new_cluster
-    start_release_cluster(cluster, 2, "--shards=1", "--spare-nodes=1")
-    api, [event] = cluster.get_api(), make_aged_events(1, -200 * DAY)
-    api.save_events([event])
-    cluster.run_command("retention", "set", "30d", "--yes")
-    cluster.kill_processes("node-2", "node-3")
-    wait_until(
-        lambda: sum(node["state"] == "down" for node in cluster.get_status()["nodes"]) == 2,
-        "two absent nodes",
-    )
-    cluster.kill_processes("node-0")
-    cluster.run_command(
-        "local",
-        "start",
-        "node-0",
-        "--binary",
-        BINARY_PATH,
-        environment={"LD_PRELOAD": WRONG_CLOCK_PATH},
-    )
-    wait_until(api.is_ready, "the readiness of node-0")
-    body = json.dumps({"shipment_ids": [event["shipment_id"]]})
-    for _ in range(5):
-        response = api.send_request(
-            "POST", "/v1/shipments/latest", body, {"Content-Type": "application/json"}
-        )
-        assert b"event_time" not in response.body
-        time.sleep(1)
 
 
 @mark_known_issue("a release 1 replica cannot look for a name in another letter case")

@@ -217,8 +217,16 @@ def test_copies_that_are_damaged_in_different_blocks_heal_without_a_command(clus
 
 def test_copies_that_are_damaged_in_different_blocks_complete_each_other(cluster):
     events, paths = save_merged_part(cluster, event_count=5000)
-    damage_copies(cluster, paths, [1, 1, 3])  # Most copies have the same wrong bit.
-    cluster.run_command("verify", expected_exit_code=1)
+    contents = paths[0].read_bytes()
+
+    def damage_and_verify():
+        damage_copies(cluster, paths, [1, 1, 3])  # Most copies have the same wrong bit.
+        exit_code = cluster.run_command("verify", expected_exit_code=None).returncode
+        if exit_code == 0:  # A transfer can combine the intact ranges of its donors.
+            assert [path.read_bytes() for path in paths] == [contents] * len(paths)
+        return exit_code
+
+    assert wait_until(damage_and_verify, "a part that does not heal") == 1
     wait_for_lost_part(cluster)
 
     assert cluster.run_json_command("accept-loss", "--shard=1", "--yes")["lost_events"] == 0

@@ -17,7 +17,7 @@ from harness.credentials import CREDENTIALS_BY_URL
 from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
 from harness.manual import read_code_blocks
 from harness.mock_server import format_response, serve_responses
-from harness.proxies import start_proxy
+from harness.proxies import start_nginx_with_lost_reply, start_proxy
 from harness.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -124,6 +124,25 @@ def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
             wait_until(api.is_ready, "haproxy")
             response = api.send_request("POST", path, generate_late_body(), {"Content-Length": "2"})
             assert response.status_code == expected_status
+
+
+def test_write_that_nginx_repeats_counts_as_inserted(new_cluster, tmp_path, base_port):
+    new_cluster.bring_up("--shards", 2)
+    apis, events = [new_cluster.get_api(name) for name in NODE_NAMES[:2]], make_batch(50)
+    apis[0].save_events(events[:10])
+    with start_nginx_with_lost_reply(tmp_path, base_port, apis[0].url, apis[1].url) as api:
+        counts = api.post_events(events).parse_json()
+        assert (counts["inserted"], counts["duplicates"]) == (40, 10)
+        assert api.post_events(events).parse_json()["duplicates"] == 50
+
+
+def test_request_id_of_another_batch_does_not_change_the_counts(api):
+    batches = make_batch(20), make_batch(20)
+    api.save_events(batches[1])
+    headers = {"Content-Type": "application/x-ndjson", "Waybill-Request-Id": "a"}
+    for events, expected_count in zip(batches, (20, 0), strict=True):
+        response = api.post_body(encode_ndjson(events).encode(), headers=headers)
+        assert response.parse_json()["inserted"] == expected_count
 
 
 def test_restarts_behind_a_default_haproxy_fail_no_request(new_cluster, base_port):

@@ -11,6 +11,7 @@ import pytest
 from harness.commands import BINARY_PATH, start_waybill
 from harness.events import assert_stored_once, make_batch
 from harness.ports import RANGE_SIZE, is_port_free, listen_on_port
+from harness.upgrades import start_release_cluster
 from harness.waiting import wait_until
 
 
@@ -188,6 +189,34 @@ def test_start_fails_if_it_cannot_read_the_config_file(cluster):
     (cluster.directory / "node.toml").symlink_to("node.toml")
     result = cluster.run_command("local", "start", "node-0", expected_exit_code=1)
     assert "node.toml: Too many levels of symbolic links" in result.stderr
+
+
+def test_start_fails_if_the_config_file_is_a_dangling_symlink(cluster):
+    cluster.run_command("local", "stop", "node-0")
+    (cluster.directory / "node.toml").symlink_to("absent/node.toml")
+    result = cluster.run_command("local", "start", "node-0", expected_exit_code=1)
+    assert "node.toml: it is a symbolic link whose target does not exist" in result.stderr
+
+
+def test_upgrade_stops_no_process_if_the_config_file_is_a_dangling_symlink(new_cluster):
+    start_release_cluster(new_cluster, 2, "--shards", 1)
+    expected_pids = new_cluster.get_pids()
+    for role in ("etcd", "coordinator", "node"):
+        (new_cluster.directory / f"{role}.toml").symlink_to("absent/config.toml")
+    arguments = "local", "upgrade", "--binary", BINARY_PATH
+    result = new_cluster.run_command(*arguments, expected_exit_code=1)
+    assert ".toml: it is a symbolic link whose target does not exist" in result.stderr
+    assert new_cluster.get_pids() == expected_pids
+
+
+def test_up_does_not_replace_a_layout_that_is_a_dangling_symlink(new_cluster):
+    new_cluster.directory.mkdir(exist_ok=True)
+    layout_path = new_cluster.directory / "cluster.json"
+    layout_path.symlink_to("absent/cluster.json")
+    flags = "--shards=1", "--base-port", new_cluster.base_port
+    result = new_cluster.run_command("local", "up", *flags, expected_exit_code=1)
+    assert "cluster.json: it is a symbolic link whose target does not exist" in result.stderr
+    assert layout_path.is_symlink()
 
 
 @pytest.mark.parametrize("last_started_name", ["etcd-0", "coordinator-2", "node-2"])

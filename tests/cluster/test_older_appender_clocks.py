@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.clocks import (
+    WRONG_CLOCK_PATH,
     assert_latest_is_refused,
     restart_with_wrong_clocks,
     start_with_fast_minority,
@@ -84,3 +85,28 @@ def test_held_cutoff_is_no_conflict_between_right_clocks(new_cluster):
     for name in ("node-0", "node-1"):
         restart_processes(cluster, BINARY_PATH, name)
         assert cluster.get_api(name).get_latest(["A"]) == {"A": None}
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_latest_ignores_a_fast_clock_while_the_cutoff_is_held(new_cluster, release):
+    cluster = new_cluster
+    start_release_cluster(cluster, release, "--shards=1", "--spare-nodes=1")
+    api, [event] = cluster.get_api(), make_aged_events(1, -200 * DAY)
+    api.save_events([event])
+    cluster.run_command("retention", "set", "30d", "--yes")
+    cluster.kill_processes("node-2", "node-3")
+    wait_until(
+        lambda: sum(node["state"] == "down" for node in cluster.get_status()["nodes"]) == 2,
+        "two absent nodes",
+    )
+    cluster.kill_processes("node-0")
+    cluster.run_command(
+        "local",
+        "start",
+        "node-0",
+        "--binary",
+        BINARY_PATH,
+        environment={"LD_PRELOAD": WRONG_CLOCK_PATH},
+    )
+    wait_until(api.is_ready, "the readiness of node-0")
+    assert_latest_is_refused(api, event["shipment_id"])

@@ -123,3 +123,70 @@ def test_hung_part_read_causes_no_outage_and_blocks_no_replacement(new_cluster, 
     new_cluster.kill_processes("node-2")
     wait_for_problems(new_cluster, "node_down", "disk_unreliable")
     run_operation(new_cluster, "node", "replace", "node-2", "node-5")
+
+
+def test_status_reports_an_outage_if_part_reads_hang_on_all_replicas(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    save_merged_part(new_cluster)
+    failing_io.start_hanging("read", "*/node-[012]/data/parts/*")
+    wait_until(lambda: api.post_events(make_batch(40)).status_code == 503, "a failed write")
+    write_until(api, lambda: "shard_unwritable" in get_problems(new_cluster), "the outage")
+    assert "hung reads" in get_problems(new_cluster)["shard_unwritable"]["remedy"]
+    assert not new_cluster.get_status()["shards"][0]["writable"]
+    failing_io.stop_failures()
+    wait_until(lambda: "shard_unwritable" not in get_problems(new_cluster), "the end of the outage")
+    api.save_events(make_batch(40))
+
+
+def test_stalled_duplicate_check_is_no_outage_after_a_takeover(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    save_merged_part(new_cluster)
+    failing_io.start_hanging("read", "*/node-0/data/parts/*")
+    deadline = time.monotonic() + 8  # A stall is reported after 5 s.
+    while time.monotonic() < deadline:
+        api.save_events(make_batch(40))
+        assert "shard_unwritable" not in get_problems(new_cluster)
+        time.sleep(0.2)
+
+
+def test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    save_merged_part(new_cluster, event_count=5000)
+    wait_until_safe_to_stop(new_cluster, "node-1")
+    failing_io.start_hanging("read_later_block", "*/node-0/data/parts/*")
+    wait_until(lambda: "disk_unreliable" in get_problems(new_cluster), "the problem")
+    assert not is_safe_to_stop(api, "node-1")
+
+
+def test_stop_does_not_count_on_a_node_with_a_hung_read_that_no_probe_repeats(
+    new_cluster, failing_io
+):
+    save_merged_part(new_cluster)
+    failing_io.start_hanging("read_buffered", "*/data/parts/*")  # The probe's reads are direct.
+    api = new_cluster.get_api("node-3")
+    write_until(api, lambda: "disk_unreliable" in get_problems(new_cluster), "the problem")
+    assert not all(is_safe_to_stop(api, name) for name in ("node-0", "node-1"))
+    failing_io.stop_failures()
+    wait_until_safe_to_stop(new_cluster, "node-1")
+
+
+def test_two_unreliable_nodes_of_one_rack_are_rebuilt(new_cluster, tmp_path):
+    failing_io = FailingIo(tmp_path / "rule")
+    new_cluster.bring_up("--shards=2", "--spare-nodes=1", environment=failing_io.environment)
+    set_settings(new_cluster, rebuild_delay="3s", maintenance_mode="on")
+    api, names = new_cluster.get_api("node-1"), ["node-0", "node-3"]
+    assert len({get_nodes(new_cluster)[name]["rack"] for name in names}) == 1
+
+    def are_both_unreliable():
+        problem = str(get_problems(new_cluster).get("disk_unreliable"))
+        return all(name in problem for name in names)
+
+    failing_io.start_hanging("read", "*/node-[03]/data/parts/*")
+    try:
+        write_until(api, are_both_unreliable, "two unreliable disks")
+        set_settings(new_cluster, maintenance_mode="off")
+        wait_until(
+            lambda: not any(count_replicas(new_cluster)[name] for name in names), "both rebuilds"
+        )
+    finally:
+        failing_io.stop_failures()

@@ -40,3 +40,13 @@ def test_stop_does_not_count_on_a_link_that_drops_large_packets(tmp_path):
                 get_stop_refusal(cluster, "node-0")
                 api.save_events(make_batch(40))
         wait_until_safe_to_stop(cluster, "node-0")
+
+
+def test_stop_does_not_count_on_a_link_that_has_just_failed(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
+        names = ["node-1", "node-2"]
+        wait_until_safe_to_stop(cluster, "node-0")
+        matches = cluster.network.build_one_way_matches(names, names)
+        with cluster.network.drop_packets(matches, "meta length > 1500"):
+            assert "shard 1" in get_stop_refusal(cluster, "node-0")
+        wait_until_safe_to_stop(cluster, "node-0")

@@ -1,6 +1,7 @@
 """`waybill recover` with replicas that are damaged, lagging or late."""
 
 import collections
+import os
 import re
 import shutil
 
@@ -10,8 +11,11 @@ from harness import disk_faults
 from harness.commands import start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch
+from harness.health import get_problems
+from harness.interrupted_recovery import interrupt_recovery
 from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
 from harness.slow_processes import delay_syncs
+from harness.unmerged_parts import FIRST_RECORD_OFFSET, save_unmerged_part
 from harness.waiting import wait_until
 
 HOLDER_NAMES = NODE_NAMES[:2]
@@ -157,3 +161,17 @@ def test_recover_combines_replicas_that_each_lack_another_part(cluster):
     cluster.wait_until_healthy()
     events = [event for part_events, _ in parts for event in part_events]
     assert_stored_once(cluster.get_api().export_events(), events)
+
+
+@pytest.mark.parametrize("flags", [(), ("--force",)], ids=["resumed", "forced"])
+def test_repeated_recover_reports_damage_after_the_first_survey(cluster, flags):
+    save_unmerged_part(cluster)
+    interrupt_recovery(cluster)
+    for path in cluster.directory.glob("*/data/segments/*.segment"):
+        os.truncate(path, FIRST_RECORD_OFFSET)
+    cluster.start_processes(*NODE_NAMES)
+    wait_until(lambda: "parts_unavailable" in get_problems(cluster), "the report of the part")
+    cluster.run_command("recover", "--timeout", 5, *flags, expected_exit_code=1)
+    result = cluster.run_command("recover", "--force", "--allow-data-loss")
+    assert "accepting a loss" in result.stderr
+    cluster.wait_until_healthy()

@@ -209,6 +209,11 @@ def test_recover_fails_for_a_damaged_part_that_no_restore_reads(cluster):
     cluster.start_processes(*NODE_NAMES)
     result = cluster.run_command("recover", expected_exit_code=1)
     assert path.stem in result.stderr and "the log is recovered" in result.stderr
+    assert "recover --force --allow-data-loss" in result.stderr
+
+    result = cluster.run_command("recover", "--force", "--allow-data-loss")
+    assert "accepting a loss" in result.stderr
+    cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("has_intact_copy", [False, True])

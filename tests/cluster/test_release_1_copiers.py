@@ -8,6 +8,7 @@ import pytest
 from harness.backups import find_copier, list_stored_parts
 from harness.commands import BINARY_PATH, run_waybill
 from harness.disk_faults import flip_bit
+from harness.failing_io import FailingIo
 from harness.operations import (
     cancel_operation,
     get_operation,
@@ -64,6 +65,30 @@ def test_backup_waits_for_an_unknown_copier_beyond_its_lease(cluster, tmp_path, 
         assert get_operation(cluster, operation_id)["state"] == "running"
     wait_for_operation(cluster, operation_id)
     wait_until(lambda: not find_copier(cluster, directory), "the end of the superseded task")
+    run_waybill("backup", "verify", directory)
+
+
+def test_takeover_during_the_check_waits_for_a_silent_release_1_node(cluster, tmp_path):
+    """An older coordinator starts copy tasks before it logs the end of the check."""
+    directory, failing_io = tmp_path / "backups", FailingIo(tmp_path / "rule")
+    names = "node-0", "node-1"
+    cluster.run_command("local", "stop", *names)
+    cluster.run_command(
+        "local", "start", *names, "--binary", BINARY_PATH, environment=failing_io.environment
+    )
+    cluster.wait_until_healthy()
+    with cluster.pause_processes("node-2"):
+        wait_until(lambda: cluster.get_replica_state("node-2") == "down", "the timeout of node-2")
+        failing_io.start_hanging("sync", f"{directory}*")
+        try:
+            operation_id = submit_operation(cluster, "backup", directory)
+            kill_appender(cluster)
+        finally:
+            failing_io.stop_failures()
+        wait_until(lambda: list_stored_parts(directory), "a finished part")
+        time.sleep(3)
+        assert get_operation(cluster, operation_id)["state"] == "running"
+    wait_for_operation(cluster, operation_id)
     run_waybill("backup", "verify", directory)
 
 

@@ -183,6 +183,10 @@ def test_hidden_characters_do_not_become_part_of_a_column_name(api, prefix, expe
 @pytest.mark.parametrize(
     "text",
     [
+        "event_time,shipment_id,status 1772716680000,a,lost\n",
+        "shipment_id,event_time,status a,1772716680000,lost b,1772716680001,found\n",
+        "event_time,shipment_id,status,city 2026-03-05T10:00:00Z,a,lost\n",
+        "event_time,shipment_id,status,city 1772716680000,a,lost\n",
         "event_time,shipment_id,address12026-03-05T10:00:00Z,a,x\n",
         "shipment_id,event_time,status a,2026-03-05T13:18:00Z,lost\n",
         "Event Time,Shipment ID,Status\\n2026-03-05T13:18:00Z,a,lost\n\n",
@@ -193,3 +197,27 @@ def test_rows_on_the_line_of_the_header_are_refused(shared_cluster, api, text):
     result = shared_cluster.run_command("ingest", "-", input_text=text, expected_exit_code=1)
     assert "has no row" in result.stderr
     shared_cluster.run_command("ingest", "-", input_text="shipment_id,event_time,sales_2026\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "shipment_id,event_time,field_1772716680000\n",
+        "shipment_id,event_time,field_1772716680000,city,status\n",
+        "event_time,shipment_id,field_1772716680000,city\n",
+        "event_time,field_1772716680000,shipment_id,city\n",
+    ],
+)
+def test_header_without_rows_may_have_a_name_that_ends_in_a_time(shared_cluster, api, text):
+    assert api.post_body(text.encode(), "text/csv").parse_json()["inserted"] == 0
+    shared_cluster.run_command("ingest", "-", input_text=text)
+
+
+def test_final_ctrl_z_is_not_stored_in_the_last_cell(shared_cluster, api, tmp_path):
+    path = tmp_path / "events.csv"
+    body = f"shipment_id,event_time,status\n{make_shipment_id()},1772716680000,lost\x1a".encode()
+    path.write_bytes(body)
+    result = shared_cluster.run_command("ingest", path, expected_exit_code=1)
+    assert "line 2: the input ends with Ctrl-Z" in result.stderr
+    assert "Ctrl-Z" in api.post_body(body, "text/csv").parse_error(400)["message"]
+    assert api.post_body(body + b"\n", "text/csv").parse_json()["inserted"] == 1

@@ -228,6 +228,37 @@ def test_release_1_replica_decides_no_dispute(new_cluster, tmp_path, shard_count
         assert_refused(post_local_time(api, SUMMER_TIME))
 
 
+@pytest.mark.parametrize("first_time", [WINTER_TIME, SUMMER_TIME], ids=["agreed", "disputed"])
+def test_local_time_is_stored_once_after_a_failed_vote_call(new_cluster, tmp_path, first_time):
+    apis = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0")
+    with new_cluster.pause_processes("node-1"):
+        wait_until(lambda: post_local_time(apis[0], first_time).status_code == 200, "a write")
+    new_cluster.wait_until_healthy()
+    with new_cluster.pause_processes("node-0"):
+        post_local_time(apis[1], first_time)
+    new_cluster.wait_until_healthy()
+    assert apis[0].count_events() == 1
+    for api in apis:
+        post_local_time(api, SUMMER_TIME)
+    wait_until(
+        lambda: all(post_local_time(api, WINTER_TIME).status_code == 200 for api in apis),
+        "the retries of the vote calls",
+    )
+    assert apis[0].count_events() <= 2, "SUMMER_TIME is stored with two offsets"
+
+
+def test_vote_of_a_node_is_discarded_when_it_restarts_with_other_tzdata(new_cluster, tmp_path):
+    api, _ = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0")
+    new_cluster.run_command("local", "stop", "node-1")
+    new_cluster.start_processes("node-1")
+    wait_until(lambda: post_local_time(api, SUMMER_TIME).status_code == 200, "an agreeing vote")
+    new_cluster.run_command("local", "stop", "node-1")
+    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
+        new_cluster.start_processes("node-1")
+    wait_until(lambda: post_local_time(api, SUMMER_TIME).status_code == 503, "a refusal")
+    assert_refused(post_local_time(api, SUMMER_TIME))
+
+
 def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
     cluster = new_cluster
     upgrades.start_release_1_cluster(cluster, "--shards", 2)

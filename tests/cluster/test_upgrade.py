@@ -1,13 +1,14 @@
 """Rolling upgrades from the earlier releases, and rollbacks to them."""
 
 import json
+import re
 import shutil
 
 import pytest
 
 from harness import disk_faults
 from harness.commands import BINARY_PATH, run_tool, start_waybill
-from harness.operations import limit_transfers, wait_for_operation
+from harness.operations import limit_transfers, list_shard_ids, wait_for_operation
 from harness.power_loss import find_skip_reason, mount_disks
 from harness.recorded_load import record_load
 from harness.releases import get_release_binary
@@ -31,11 +32,30 @@ from harness.upgrades import (
 from harness.waiting import wait_until
 
 RETENTION_DAYS = 20_000  # The recorded load's events are younger.
+PART_CREATOR_SHIFT = 44  # The second half of a part id starts with the id of its node.
 SKIP_REASON = find_skip_reason()
 
 
 def list_quarantine_entries(cluster):
     return cluster.run_json_command("quarantine", "list")["entries"]
+
+
+def get_node_id(cluster, name):
+    return int(re.search(r'"registered as a node","node_id":(\d+)', cluster.read_log(name))[1])
+
+
+def is_part_of_released_writer(entry, shard_id, released_node_ids):
+    """Releases 1 and 2 release a leaving writer without waiting for its parts in flight."""
+    return (
+        entry["shard"] == shard_id
+        and "can no longer commit" in entry["detail"]
+        and int(entry["part"].split("-")[1], 16) >> PART_CREATOR_SHIFT in released_node_ids
+    )
+
+
+def is_part_of_split_shard(entry):
+    """Release 1 resumes a shard's commits after 150 ms, even if its split takes longer."""
+    return "not in the last known manifest of the replaced shard" in entry["detail"]
 
 
 def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_version):
@@ -56,23 +76,35 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_ve
         # On a slow machine, a takeover during that large write leaves an uncommitted part.
         wait_until_verified(cluster)
         initial_ids = {entry["id"] for entry in list_quarantine_entries(cluster)}
+        released_names = set()
         for index, (restart, expected_outdated_names) in enumerate(phases):
             load.add_note(f"phase {index}")
             expired_events = make_aged_events(50, (RETENTION_DAYS - index + 0.5) * DAY)
             cluster.get_api().save_events(expired_events)
             cluster.run_command("retention", "set", f"{RETENTION_DAYS - index}d", "--yes")
+            replica_names = set(cluster.list_replica_nodes(0))
             with limit_transfers(cluster, "256KiB/s"):
                 operation_ids = submit_maintenance(cluster, backup_directory / str(index))
                 restart()
             for operation_id in operation_ids:
                 wait_for_operation(cluster, operation_id)
             wait_for_insert_merges(cluster, 0)
+            released_names |= replica_names - set(cluster.list_replica_nodes(0))
             assert list_outdated_processes(cluster) == expected_outdated_names
             if expected_outdated_names:
                 cluster.run_command("upgrade", "finalize", expected_exit_code=1)
             assert list_part_formats(cluster) == {old_version}
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
+
+        moved_shard_id = list_shard_ids(cluster)[0]
+        released_node_ids = {get_node_id(cluster, name) for name in released_names}
+        expected_ids = initial_ids | {
+            entry["id"]
+            for entry in list_quarantine_entries(cluster)
+            if is_part_of_released_writer(entry, moved_shard_id, released_node_ids)
+            or (old_version == 1 and is_part_of_split_shard(entry))
+        }
 
         pids = cluster.get_pids()
         with limit_transfers(cluster, "256KiB/s"):
@@ -83,7 +115,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_ve
         run_tool(BINARY_PATH, "backup", "verify", backup_directory / "finalize")
         wait_until(lambda: 2 in list_part_formats(cluster), "a part of format 2")
         assert cluster.get_pids() == pids
-        assert {entry["id"] for entry in list_quarantine_entries(cluster)} == initial_ids
+        assert {entry["id"] for entry in list_quarantine_entries(cluster)} == expected_ids
 
 
 def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster, old_version):

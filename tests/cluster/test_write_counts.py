@@ -10,6 +10,7 @@ import time
 from harness.api import NDJSON_CONTENT_TYPE
 from harness.commands import run_waybill
 from harness.events import encode_ndjson, make_batch, make_shipment_id
+from harness.network import start_isolated_cluster
 from harness.recorded_load import record_load
 from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
@@ -70,3 +71,21 @@ def test_new_events_are_not_duplicates_after_their_shard_has_moved(isolated_clus
     assert list_nodes_with_replicas(cluster) != replica_names
     assert counts["duplicates"] == 0, counts
     assert counts["inserted"] + len(counts.get("unsaved", [])) == EVENT_COUNT, counts
+
+
+def test_repeated_write_is_no_duplicate_beside_a_fourth_replica(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1, "--spare-nodes=2") as cluster:
+        cluster.run_command("replica", "add", "--shard", 1, "--node", "node-3", "--wait")
+        api = cluster.get_api("node-4")
+        for _ in range(5):
+            cluster.wait_until_healthy()
+            api.save_events(make_batch(1))
+            writer_name, *other_names = list_replicas_writer_first(cluster, 0)
+            holder_name = "node-1" if writer_name == "node-2" else "node-2"
+            other_names.remove(holder_name)
+            with (
+                cluster.network.delay_packets([holder_name], other_names, 0.004),
+                cluster.network.partition_one_way([writer_name], [*other_names, "node-4"]),
+            ):
+                counts = json.loads(api.post_events(make_batch(10)).body)
+            assert counts.get("duplicates", 0) == 0, counts

@@ -1,7 +1,8 @@
 // With LD_PRELOAD, fails the calls that the file in $WAYBILL_FAILING_IO selects, while it exists.
 // The file has three words: "open", "open_direct", "read" or "sync", an errno, and a pattern of
 // paths. With an errno of 0, the calls hang until the file no longer selects them.
-// "read_later_block" selects only the reads that extend beyond the first 4 KiB of a file.
+// "read_later_block" selects only the reads that extend beyond the first 4 KiB of a file, and
+// "read_buffered" only those without O_DIRECT.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fnmatch.h>
@@ -74,7 +75,8 @@ extern "C" ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_
   constexpr size_t kBlockSize = 4096;
   auto end_offset = static_cast<size_t>(offset);
   for (int index = 0; index < count; ++index) end_offset += buffers[index].iov_len;
-  if (should_fail("read") || (end_offset > kBlockSize && should_fail("read_later_block")))
+  if (should_fail("read") || (end_offset > kBlockSize && should_fail("read_later_block")) ||
+      ((fcntl(descriptor, F_GETFL) & O_DIRECT) == 0 && should_fail("read_buffered")))
     return -1;
   return kNext(descriptor, buffers, count, offset, flags);
 }

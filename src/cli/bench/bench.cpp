@@ -6,6 +6,7 @@
 
 #include "cli/bench/load_driver.h"
 #include "cli/client/export_stream.h"
+#include "cli/output.h"
 #include "common/ids.h"
 #include "runtime/event_loop.h"
 
@@ -359,8 +360,7 @@ class BenchRun {
   template <typename... Arguments>
   void PrintProgress(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!options_.should_print_progress) return;
-    const std::string line = fmt::format(format, std::forward<Arguments>(arguments)...) + '\n';
-    std::fputs(line.c_str(), stderr);
+    PrintDiagnostic(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
   BenchOptions options_;

@@ -76,13 +76,15 @@ Status BatchReader::FillBatch(InputBatch& batch) {
   while (!IsBatchFull(batch)) {
     RETURN_IF_ERROR(ReadRecord(deadline));
     if (!record_) break;
-    if (record_->text.empty()) {
+    // The unwritten range of a growing file must end the input instead of being one rejection.
+    if (!record_->text.empty()) RETURN_IF_ERROR(CheckRowEnd(*record_));
+    if (const Status status = ValidateRecord(*record_); !status.ok()) {
       if (!batch.body.empty()) break;
       batch.positions.AddRecord(1, record_->position);
-      batch.size_error = std::exchange(record_, std::nullopt)->MakeSizeError();
+      batch.event_error = status;
+      record_.reset();
       break;
     }
-    RETURN_IF_ERROR(CheckRowEnd(*record_));
     RETURN_IF_ERROR(CheckDecimalMarks(*record_));
     AppendRecord(*record_, batch);
     record_.reset();
@@ -117,6 +119,18 @@ Status BatchReader::ReadFile(Deadline deadline) {
   ASSIGN_OR_RETURN(const size_t size, input_.AppendBytes(deadline, bytes_));
   undecoded_bytes_ = bytes_;
   read_byte_count_ += size;
+  return OkStatus();
+}
+
+Status BatchReader::ValidateRecord(const Record& record) const {
+  if (record.text.empty()) return record.MakeSizeError();
+  // A producer without O_APPEND leaves a hole before its first row after a truncation.
+  if (record.text.starts_with('\0') && reader_.GetFormat() == BatchFormat::kCsv &&
+      !reader_.GetCsvHeader().marker_index) {
+    return absl::InvalidArgumentError(
+        "the row starts with a NUL byte, as after a copytruncate rotation; remove those bytes, or "
+        "quote the cell to store them");
+  }
   return OkStatus();
 }
 

@@ -27,7 +27,7 @@ class PositionMap {
   std::vector<std::pair<uint64_t, RecordPosition>> entries_;
 };
 
-// Either a request body, or one event that is too large to send, or nothing.
+// Either a request body, or one event that the reader rejects with event_error, or nothing.
 struct InputBatch {
   // Removes the second half of the events, and returns it. There are at least two events.
   InputBatch SplitOffHalf();
@@ -37,7 +37,7 @@ struct InputBatch {
   bool is_marked_csv = false;
   PositionMap positions;
   std::vector<size_t> record_offsets;  // In body.
-  Status size_error;
+  Status event_error;
 };
 
 // Cuts a file or a pipe of any size into request bodies. It recognizes compression by its first
@@ -67,6 +67,8 @@ class BatchReader {
   Status ReadRecord(Deadline deadline);
   // Reads once, unless no input arrives before deadline.
   Status ReadFile(Deadline deadline);
+  // The error rejects only this record, and does not end the input.
+  Status ValidateRecord(const Record& record) const;
   Status CheckRowEnd(const Record& record) const;
   Status CheckDecimalMarks(const Record& record);
   void AppendRecord(const Record& record, InputBatch& batch);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <list>
 #include <optional>
 
 #include "event/event_limits.h"
 #include "gateway/cursor.h"
 #include "gateway/http_message.h"
+#include "runtime/signal.h"
 
 namespace waybill {
 namespace {
@@ -18,15 +20,11 @@ constexpr int kMaxRepeatedScanCount = 5;
 // A progress byte after this long a silence shows only that the node still waits for a page.
 constexpr Duration kMinStallDuration = kMaxSilenceDuration - 500ms;
 
-// Passes on the complete lines of a stream, and remembers the last one.
+// Passes on the complete lines of one response.
 class LineSplitter {
  public:
-  LineSplitter(const Clock& clock, Duration attempt_timeout, Duration progress_timeout,
-               std::function<Status(std::string_view)> on_lines)
-      : clock_(clock),
-        attempt_timeout_(attempt_timeout),
-        stall_timeout_(std::max(progress_timeout, attempt_timeout)),
-        on_lines_(std::move(on_lines)) {}
+  explicit LineSplitter(std::function<Status(std::string_view)> on_lines)
+      : on_lines_(std::move(on_lines)) {}
 
   void AddHeader(std::string_view name, std::string_view value) {
     needs_end_byte_ |= boost::iequals(name, kProgressHeaderName);
@@ -34,20 +32,6 @@ class LineSplitter {
   }
 
   Status AddBytes(std::string_view bytes) {
-    if (bytes.empty()) return OkStatus();
-    const TimePoint now = clock_.GetTime();
-    const TimePoint previous_time = std::exchange(receive_time_, now);
-    if (has_started_ && bytes.size() == 1 && bytes[0] == kProgressByte &&
-        now - previous_time >= kMinStallDuration) {
-      // The measured time could include that of a blocked on_lines_.
-      stall_duration_ += kMaxSilenceDuration;
-      stream_stall_duration_ += kMaxSilenceDuration;
-      if (!HasStalled() && stream_stall_duration_ < stream_stall_timeout_) return OkStatus();
-      stream_stall_timeout_ *= 2;  // The page may be as slow on the next endpoint.
-      return MakeError(StatusCode::kDeadlineExceeded, "the node has read no page for {} s",
-                       stall_duration_ / 1s);
-    }
-    if (has_started_ || bytes.size() > 1) stall_duration_ = stream_stall_duration_ = 0s;
     // An older release sends neither byte.
     if (!std::exchange(has_started_, true)) needs_end_byte_ = bytes.starts_with(kProgressByte);
     if (bytes.ends_with(kEndByte)) {
@@ -62,19 +46,11 @@ class LineSplitter {
     return AddText(bytes);
   }
 
-  // Discards an incomplete line, and returns whether the stream was complete.
-  bool FinishStream() {
-    const bool is_complete = pending_.empty() && !needs_end_byte_ && (has_started_ || is_ndjson_);
-    pending_.clear();
-    has_started_ = needs_end_byte_ = is_ndjson_ = false;
-    stream_stall_duration_ = 0s;
-    return is_complete;
+  bool IsComplete() const {
+    return pending_.empty() && !needs_end_byte_ && (has_started_ || is_ndjson_);
   }
-
-  bool HasStalled() const { return stall_duration_ >= stall_timeout_; }
-  uint64_t GetLineCount() const { return line_count_; }
+  bool HasStarted() const { return has_started_; }
   uint64_t GetProgressByteCount() const { return progress_byte_count_; }
-  const std::string& GetLastLine() const { return last_line_; }
 
  private:
   Status AddText(std::string_view bytes) {
@@ -83,10 +59,6 @@ class LineSplitter {
       pending_ += bytes.substr(0, last_newline + 1);
       bytes.remove_prefix(last_newline + 1);
       RETURN_IF_ERROR(on_lines_(pending_));
-      line_count_ += std::ranges::count(pending_, '\n');
-      stream_stall_timeout_ = attempt_timeout_;
-      pending_.pop_back();
-      last_line_.assign(pending_, pending_.rfind('\n') + 1);
       pending_.clear();
     }
     pending_ += bytes;
@@ -96,75 +68,189 @@ class LineSplitter {
     return OkStatus();
   }
 
-  const Clock& clock_;
-  Duration attempt_timeout_;
-  Duration stall_timeout_;
-  Duration stream_stall_timeout_ = attempt_timeout_;
   std::function<Status(std::string_view)> on_lines_;
-  TimePoint receive_time_;
-  Duration stall_duration_{};  // Since the last progress, over all streams.
-  Duration stream_stall_duration_{};
   std::string pending_;
-  std::string last_line_;
-  uint64_t line_count_ = 0;
   uint64_t progress_byte_count_ = 0;
   bool has_started_ = false;
   bool needs_end_byte_ = false;
   bool is_ndjson_ = false;
 };
 
-Task<Status> ReceiveStream(HttpClient& client, const ReadParameters& read, LineSplitter& splitter) {
-  std::string cursor;
-  if (splitter.GetLineCount() > 0) {
-    CO_ASSIGN_OR_RETURN(cursor, ComputeExportCursor(splitter.GetLastLine()));
+// Opens a new stream when the latest one fails or stalls. A stalled stream stays open, since its
+// page may be as slow on every endpoint. The first stream that delivers a line cancels the others.
+class ExportReceiver {
+ public:
+  ExportReceiver(Clock& clock, HttpClient& client, ExportStreamOptions options)
+      : clock_(clock), client_(client), options_(std::move(options)) {}
+
+  Task<Status> ReceiveExport() {
+    while (true) {
+      streams_.remove_if(std::mem_fn(&Stream::has_ended));
+      Stream& stream = streams_.emplace_back();
+      stream.task.Spawn(RunStream(stream));
+      while (!result_ && resume_cause_.ok()) co_await changed_.Wait();
+      if (result_) co_return *result_;
+      options_.on_resume(fmt::format("resuming after {} events: {}", line_count_,
+                                     EscapeText(GetMessage(resume_cause_))));
+      co_await SleepFor(clock_, kResumeDelay);
+      if (result_) co_return *result_;
+      resume_cause_ = OkStatus();
+    }
   }
-  HttpRequest request{
-      .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), read),
-                                   {{"cursor", cursor}}),
-      .on_body = [&splitter](std::string_view bytes) { return splitter.AddBytes(bytes); },
-      .on_header = std::bind_front(&LineSplitter::AddHeader, &splitter),
-      .accepts_progress = true};
-  const Status status = (co_await client.FetchBody(std::move(request))).status();
-  if (!splitter.FinishStream() && status.ok()) {
-    // A proxy may turn a broken stream into a complete response.
-    co_return absl::UnavailableError("the response has ended, but its body is incomplete");
+
+ private:
+  struct Stream {
+    void RecordAttempt(const StatusOr<HttpResponse>& response) {
+      // The timeouts of a connect and of a handshake are kUnavailable.
+      const bool is_timeout = absl::IsDeadlineExceeded(response.status()) ||
+                              GetMessage(response.status()).ends_with("timed out");
+      timeout_count += is_timeout;
+      is_after_first_timeout = is_timeout && timeout_count == 1;
+    }
+
+    TimePoint receive_time;
+    Duration stall_duration{};
+    int timeout_count = 0;
+    bool is_after_first_timeout = false;
+    bool has_ended = false;
+    TaskScope task;
+  };
+
+  Task<> RunStream(Stream& stream) {
+    const TimePoint start_time = clock_.GetTime();
+    LineSplitter splitter([&](std::string_view lines) { return AddLines(stream, lines); });
+    Status status = co_await FetchStream(stream, splitter);
+    // Until a body starts, the client itself retries for the rest of the timeout. One paused node
+    // may have used it up, so the first attempt that times out is not the last.
+    const bool has_timed_out =
+        !status.ok() && !splitter.HasStarted() && !stream.is_after_first_timeout;
+    if (status.ok() && !splitter.IsComplete()) {
+      // A proxy may turn a broken stream into a complete response.
+      status = absl::UnavailableError("the response has ended, but its body is incomplete");
+    }
+    const bool was_latest = FindLatestStream() == &stream;
+    stream.has_ended = true;
+    if (status.ok() || !IsRetryable(status) || HasStalled()) co_return FinishExport(status);
+    if (!was_latest) co_return;
+    const TimePoint now = clock_.GetTime();
+    // The first progress byte precedes the scan.
+    const bool was_long_scan =
+        splitter.GetProgressByteCount() > 1 && now - start_time >= options_.progress_timeout / 2;
+    if (!retry_deadline_ || (was_long_scan && ++repeated_scan_count_ <= kMaxRepeatedScanCount)) {
+      retry_deadline_ = now + options_.progress_timeout - stall_duration_;
+    }
+    if (!has_timed_out && now < *retry_deadline_) {
+      RequestResume(status);
+    } else if (FindLatestStream() == nullptr) {
+      FinishExport(status);
+    }
   }
-  co_return status;
-}
+
+  Task<Status> FetchStream(Stream& stream, LineSplitter& splitter) {
+    std::string cursor;
+    if (line_count_ > 0) {
+      CO_ASSIGN_OR_RETURN(cursor, ComputeExportCursor(last_line_));
+    }
+    HttpRequest request{
+        .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), options_.read),
+                                     {{"cursor", cursor}}),
+        .on_body = [&](std::string_view bytes) { return AddBytes(stream, splitter, bytes); },
+        .on_header = std::bind_front(&LineSplitter::AddHeader, &splitter),
+        .on_attempt = std::bind_front(&Stream::RecordAttempt, &stream),
+        .accepts_progress = true,
+        // Beside a stalled stream, HasStalled ends the export instead.
+        .retry_deadline = streams_.size() == 1 ? retry_deadline_ : std::nullopt};
+    co_return (co_await client_.FetchBody(std::move(request))).status();
+  }
+
+  Status AddBytes(Stream& stream, LineSplitter& splitter, std::string_view bytes) {
+    if (bytes.empty()) return OkStatus();
+    const TimePoint now = clock_.GetTime();
+    const TimePoint previous_time = std::exchange(stream.receive_time, now);
+    if (splitter.HasStarted() && bytes.size() == 1 && bytes[0] == kProgressByte &&
+        now - previous_time >= kMinStallDuration) {
+      return RecordStall(stream);
+    }
+    if (splitter.HasStarted() || bytes.size() > 1) stall_duration_ = stream.stall_duration = 0s;
+    return splitter.AddBytes(bytes);
+  }
+
+  // Adds a fixed duration, since a measured one could include that of a blocked on_lines.
+  Status RecordStall(Stream& stream) {
+    stream.stall_duration += kMaxSilenceDuration;
+    if (const TimePoint now = clock_.GetTime(); now >= next_stall_time_) {
+      stall_duration_ += kMaxSilenceDuration;
+      next_stall_time_ = now + kMinStallDuration;
+    }
+    Status error = MakeError(StatusCode::kDeadlineExceeded, "the node has read no page for {} s",
+                             std::max(stall_duration_, stream.stall_duration) / 1s);
+    if (HasStalled()) return error;
+    if (FindLatestStream() == &stream && stream.stall_duration >= stream_stall_timeout_) {
+      stream_stall_timeout_ *= 2;  // Bounds the number of open streams.
+      RequestResume(error);
+    }
+    return OkStatus();
+  }
+
+  Status AddLines(const Stream& stream, std::string_view lines) {
+    streams_.remove_if([&](const Stream& other) { return &other != &stream; });
+    RETURN_IF_ERROR(options_.on_lines(lines));
+    line_count_ += std::ranges::count(lines, '\n');
+    lines.remove_suffix(1);
+    last_line_ = lines.substr(lines.rfind('\n') + 1);
+    stream_stall_timeout_ = client_.GetAttemptTimeout();
+    retry_deadline_.reset();
+    repeated_scan_count_ = 0;
+    return OkStatus();
+  }
+
+  // Returns null if every stream has ended.
+  const Stream* FindLatestStream() const {
+    const auto stream =
+        std::ranges::find(streams_.rbegin(), streams_.rend(), false, &Stream::has_ended);
+    return stream == streams_.rend() ? nullptr : &*stream;
+  }
+
+  bool HasStalled() const {
+    return stall_duration_ >= std::max(options_.progress_timeout, client_.GetAttemptTimeout());
+  }
+
+  void RequestResume(const Status& cause) {
+    resume_cause_ = cause;
+    changed_.NotifyAll();
+  }
+
+  void FinishExport(const Status& status) {
+    if (result_) return;
+    result_ =
+        status.ok()
+            ? status
+            : AddContext(status, fmt::format("the export failed after {} events", line_count_));
+    changed_.NotifyAll();
+  }
+
+  Clock& clock_;
+  HttpClient& client_;
+  ExportStreamOptions options_;
+  std::string last_line_;
+  uint64_t line_count_ = 0;
+  Duration stream_stall_timeout_ = client_.GetAttemptTimeout();
+  Duration stall_duration_{};                     // Since the last progress of any stream.
+  TimePoint next_stall_time_ = TimePoint::min();  // Concurrent stalls count once.
+  // Set by the first failure since the last line, or since a long scan without a match.
+  std::optional<TimePoint> retry_deadline_;
+  int repeated_scan_count_ = 0;
+  Status resume_cause_;
+  std::optional<Status> result_;
+  Signal changed_;
+  std::list<Stream> streams_;  // The open ones all continue after last_line_.
+};
 
 }  // namespace
 
 Task<Status> StreamExport(Clock& clock, HttpClient& client, ExportStreamOptions options) {
-  LineSplitter splitter(clock, client.GetAttemptTimeout(), options.progress_timeout,
-                        std::move(options.on_lines));
-  // The first failure since the last line, or since a long scan without a match.
-  std::optional<TimePoint> failure_time;
-  int repeated_scan_count = 0;
-  while (true) {
-    const uint64_t previous_line_count = splitter.GetLineCount();
-    const uint64_t previous_progress_count = splitter.GetProgressByteCount();
-    const TimePoint start_time = clock.GetTime();
-    const Status status = co_await ReceiveStream(client, options.read, splitter);
-    if (status.ok()) co_return status;
-    const TimePoint now = clock.GetTime();
-    // The first progress byte precedes the scan.
-    const bool was_long_scan = splitter.GetProgressByteCount() > previous_progress_count + 1 &&
-                               now - start_time >= options.progress_timeout / 2;
-    if (!failure_time || splitter.GetLineCount() > previous_line_count) {
-      failure_time = now;
-      repeated_scan_count = 0;
-    } else if (was_long_scan && ++repeated_scan_count <= kMaxRepeatedScanCount) {
-      failure_time = now;
-    }
-    if (!IsRetryable(status) || splitter.HasStalled() ||
-        now - *failure_time >= options.progress_timeout) {
-      co_return AddContext(
-          status, fmt::format("the export failed after {} events", splitter.GetLineCount()));
-    }
-    options.on_resume(fmt::format("resuming after {} events: {}", splitter.GetLineCount(),
-                                  EscapeText(GetMessage(status))));
-    co_await SleepFor(clock, kResumeDelay);
-  }
+  ExportReceiver receiver(clock, client, std::move(options));
+  co_return co_await receiver.ReceiveExport();
 }
 
 }  // namespace waybill

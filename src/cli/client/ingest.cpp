@@ -114,7 +114,10 @@ class Ingester {
   // Advances position to the first line that has not been sent.
   Task<Status> SendInput(InputPosition& position) {
     const std::string& path = options_.paths[position.file_index];
-    CO_ASSIGN_OR_RETURN(FileDescriptor file, OpenInput(path));
+    // The open of a FIFO blocks until it has a producer.
+    CO_ASSIGN_OR_RETURN(
+        FileDescriptor file,
+        co_await RunOnWorker(runtime_.workers, Lane::kRead, [&path] { return OpenInput(path); }));
     const auto reader = std::make_shared<BatchReader>(std::move(file), GetInputName(path),
                                                       SelectFormat(options_, path),
                                                       options_.batch_size, options_.decimal_mark);
@@ -131,9 +134,9 @@ class Ingester {
       while (!CanSendBatch(keys)) co_await completion_.Wait();
       if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
       if (report_.HasFailed()) break;
-      if (!batch.size_error.ok()) {
-        report_.AddInvalidEvent({position.file_index, std::move(batch.positions)}, batch.size_error,
-                                options_.on_invalid == "report");
+      if (!batch.event_error.ok()) {
+        report_.AddInvalidEvent({position.file_index, std::move(batch.positions)},
+                                batch.event_error, options_.on_invalid == "report");
       } else if (!batch.body.empty()) {
         scope_.Spawn(SendBatch(position.file_index, std::move(batch), std::move(keys)));
       }

@@ -50,6 +50,7 @@ StatusOr<size_t> InputLookahead::AppendBytes(Deadline deadline, std::string& out
   if (returned_size_ == released_size_ && !is_scan_finished_) {
     ASSIGN_OR_RETURN(const bool is_readable, WaitForInput(deadline));
     if (is_readable) RETURN_IF_ERROR(ScanNextChunk());
+    if (is_scan_finished_) RETURN_IF_ERROR(CheckNotOverwritten());
     if (wait_duration_ >= kMaxPipeWaitDuration && !is_scan_finished_) ReleaseBytes(read_size_);
   }
   return returned_size_ < released_size_ ? AppendReleasedBytes(output) : 0;
@@ -64,23 +65,41 @@ bool InputLookahead::IsFileGrowing() const {
 }
 
 StatusOr<size_t> InputLookahead::AppendReleasedBytes(std::string& output) {
-  size_t size = std::min<uint64_t>(released_size_ - returned_size_, kReadSize);
+  const size_t size = std::min<uint64_t>(released_size_ - returned_size_, kReadSize);
   if (start_offset_) {
-    const size_t old_size = output.size();
-    output.resize(old_size + size);
-    const ssize_t result = TEMP_FAILURE_RETRY(
-        pread(file_.Get(), &output[old_size], size, *start_offset_ + off_t(returned_size_)));
-    if (result < 0) return MakeSystemError("read", name_);
-    if (result == 0)
-      return MakeError(StatusCode::kAborted, "{} was truncated while it was read", name_);
-    size = result;
-    output.resize(old_size + size);
+    ASSIGN_OR_RETURN(const std::string bytes, ReadRange(returned_size_, size));
+    RETURN_IF_ERROR(CheckNotOverwritten());
+    output += bytes;
+    last_bytes_.erase(0, last_bytes_.size() - std::min(last_bytes_.size(), kReadSize - size));
+    last_bytes_ += bytes;
   } else {
     output += std::string(pipe_bytes_.Subcord(0, size));
     pipe_bytes_.RemovePrefix(size);
   }
   returned_size_ += size;
   return size;
+}
+
+StatusOr<std::string> InputLookahead::ReadRange(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  for (size_t index = 0; index < size;) {
+    const ssize_t result =
+        TEMP_FAILURE_RETRY(pread(file_.Get(), &bytes[index], size - index,
+                                 start_offset_.value_or(0) + off_t(offset + index)));
+    if (result < 0) return MakeSystemError("read", name_);
+    if (result == 0)
+      return MakeError(StatusCode::kAborted, "{} was truncated while it was read", name_);
+    index += result;
+  }
+  return bytes;
+}
+
+Status InputLookahead::CheckNotOverwritten() const {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   ReadRange(returned_size_ - last_bytes_.size(), last_bytes_.size()));
+  if (bytes == last_bytes_) return OkStatus();
+  return MakeError(StatusCode::kAborted,
+                   "{} was overwritten while it was read; ingest it again from its start", name_);
 }
 
 StatusOr<bool> InputLookahead::WaitForInput(Deadline deadline) {

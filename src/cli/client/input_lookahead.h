@@ -46,6 +46,10 @@ class InputLookahead {
 
  private:
   StatusOr<size_t> AppendReleasedBytes(std::string& output);
+  // Of a regular file. Fails if it has fewer than size bytes at offset.
+  StatusOr<std::string> ReadRange(uint64_t offset, size_t size) const;
+  // Fails if the file no longer has last_bytes_, so that its next bytes would not continue them.
+  Status CheckNotOverwritten() const;
   // Returns whether file_ is readable.
   StatusOr<bool> WaitForInput(Deadline deadline);
   Status ScanNextChunk();
@@ -57,6 +61,7 @@ class InputLookahead {
   std::pair<absl::Time, off_t> initial_time_and_size_;
   std::optional<off_t> start_offset_;  // Of a regular file.
   absl::Cord pipe_bytes_;              // From returned_size_ to read_size_.
+  std::string last_bytes_;             // Of a regular file. They end at returned_size_.
   // These prefixes of the input are in ascending order.
   uint64_t returned_size_ = 0;
   uint64_t released_size_ = 0;

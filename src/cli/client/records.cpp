@@ -99,13 +99,15 @@ void RecordPrinter::PrintHeader() {
 }
 
 std::optional<std::string> RecordPrinter::FindText(std::span<const Member> members,
-                                                   std::string_view name) {
+                                                   std::string_view name) const {
   if (const auto member = std::ranges::find(members, name, &Member::name);
       member != members.end()) {
     return member->json == "null" ? std::nullopt : std::optional(std::string(member->text));
   }
-  if (FindEventField(name) != kExtraFieldIndex) return std::nullopt;
-  if (const size_t index = FindEventFieldInAnySpelling(name); index != kExtraFieldIndex) {
+  if (FindEventField(name) != kExtraFieldIndex) {
+    // In an event, another spelling is an extra field. A group's key is spelled as in the query.
+    if (array_name_ == "events") return std::nullopt;
+  } else if (const size_t index = FindEventFieldInAnySpelling(name); index != kExtraFieldIndex) {
     if (auto text = FindText(members, kFieldNames[index])) return text;
   }
   std::string members_json;

@@ -45,8 +45,7 @@ class RecordPrinter {
   void PrintHeader();
   void PrintMembers(std::span<const Member> members);
   // Resolves name as a query does.
-  static std::optional<std::string> FindText(std::span<const Member> members,
-                                             std::string_view name);
+  std::optional<std::string> FindText(std::span<const Member> members, std::string_view name) const;
   CsvRow SelectCells(std::span<const Member> members) const;
 
   bool is_json_;

@@ -1,6 +1,8 @@
 #include "cli/client/upgrade_commands.h"
 
+#include <chrono>
 #include <nlohmann/json.hpp>
+#include <thread>
 #include <vector>
 
 #include "cli/client/json_members.h"
@@ -10,6 +12,8 @@
 
 namespace waybill {
 namespace {
+
+constexpr Duration kRegistrationPollInterval = 100ms;
 
 // A node of release 1 has no upgrade routes, and one of release 2 may not know this binary's
 // version. The cluster status of both has the binary versions.
@@ -34,6 +38,46 @@ StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& conne
 bool IsFromOlderBinary(const StatusOr<Json>& status) {
   return status.ok() ? GetCount(*status, "target_version") < kMaxClusterVersion
                      : absl::IsNotFound(status.status());
+}
+
+// Fails with kNotFound if an older binary answers. Sets endpoint_address to the last that answered.
+StatusOr<Json> RequestFinalize(const ConnectionOptions& connection, std::string& endpoint_address) {
+  const auto send_request = [&](HttpRequest request) {
+    request.on_attempt = [&](const StatusOr<HttpResponse>& response) {
+      if (response.ok()) endpoint_address = response->endpoint_address;
+    };
+    return FetchJsonObject(connection, request);
+  };
+  const StatusOr<Json> status = send_request({.target = "/v1/upgrade"});
+  if (IsFromOlderBinary(status)) return absl::NotFoundError("the endpoint runs an older binary");
+  RETURN_IF_ERROR(status.status());
+  // This request may reach another endpoint.
+  return send_request(MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
+}
+
+// A node answers before it registers. So after the answer of an older binary, the outcome is open
+// until the cluster status has either that registration or the new cluster version.
+StatusOr<Json> FinalizeClusterVersion(const ConnectionOptions& connection) {
+  std::string endpoint_address;
+  StatusOr<Json> result = RequestFinalize(connection, endpoint_address);
+  const auto deadline = std::chrono::steady_clock::now() + connection.total_timeout;
+  while (absl::IsNotFound(result.status())) {
+    ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(connection));
+    const ClusterVersion target_version = GetTargetVersion(topology);
+    RETURN_IF_ERROR(CheckFinalize(topology, target_version));
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "cannot finalize: the node at {} runs an older binary, with which it has "
+                       "not registered; upgrade or stop it. The cluster version is {}",
+                       endpoint_address, topology.cluster_version());
+    }
+    std::this_thread::sleep_for(kRegistrationPollInterval);
+    // Only a committed finalize is repeated, because a new one could overtake the rollback.
+    if (topology.cluster_version() >= target_version) {
+      result = RequestFinalize(connection, endpoint_address);
+    }
+  }
+  return result;
 }
 
 std::string FormatClusterVersion(const Json& status) {
@@ -86,21 +130,8 @@ Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
 }
 
 Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {
-  StatusOr<Json> result = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
-  bool is_endpoint_older = IsFromOlderBinary(result);
-  if (result.ok() && !is_endpoint_older) {
-    // This request may reach another endpoint.
-    result = FetchJsonObject(options.connection,
-                             MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
-    is_endpoint_older = absl::IsNotFound(result.status());
-  }
-  if (is_endpoint_older) {
-    ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
-    RETURN_IF_ERROR(CheckFinalize(topology, GetTargetVersion(topology)));
-    return absl::FailedPreconditionError("cannot finalize: the endpoint runs an older binary");
-  }
-  RETURN_IF_ERROR(result.status());
-  format == OutputFormat::kJson ? PrintJson(*result) : PrintText(FormatFinalizeResult(*result));
+  ASSIGN_OR_RETURN(const Json result, FinalizeClusterVersion(options.connection));
+  format == OutputFormat::kJson ? PrintJson(result) : PrintText(FormatFinalizeResult(result));
   return OkStatus();
 }
 

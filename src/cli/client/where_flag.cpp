@@ -55,6 +55,30 @@ std::vector<std::string> SplitValues(std::string_view text) {
   return values;
 }
 
+// Whether operand has an unescaped operator after a conjunction or a known field's name, as in
+// lost,dock=7. Other operators are part of a value, such as a URL or padded base64.
+bool HasSecondCondition(std::string_view operand) {
+  constexpr auto kConjunctions = std::to_array<std::string_view>({",", " and ", " or ", "&&"});
+  const std::string lower_operand = absl::AsciiStrToLower(std::string(operand));
+  const std::string_view text = lower_operand;
+  bool has_conjunction = false;
+  for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {
+    const std::string_view suffix = text.substr(index);
+    has_conjunction |= std::ranges::any_of(
+        kConjunctions, [&](std::string_view word) { return suffix.starts_with(word); });
+    const bool is_padding = suffix == "=" || suffix.starts_with("==") || suffix.starts_with("=,");
+    if (is_padding || suffix.substr(0, 1).find_first_of("<>=") != 0) continue;
+    if (has_conjunction) return true;
+    const std::string_view prefix = TrimSpaces(text.substr(0, index));
+    const size_t separator_index = prefix.find_last_of(" ;");
+    if (separator_index == std::string_view::npos) continue;
+    const StatusOr<Field> field =
+        Field::FromName(prefix.substr(separator_index + 1), proto::FIELD_MATCHING_LITERAL);
+    if (field.ok() && field->kind != FieldKind::kExtra) return true;
+  }
+  return false;
+}
+
 // False for text such as the hexadecimal id 53e1234567890, whose exponent no event can store.
 bool IsStorableNumber(std::string_view text) {
   const auto number = ParseJsonNumber(text);
@@ -108,6 +132,10 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
     if (!condition.values.empty()) {
       return absl::InvalidArgumentError(
           "the field already has values; write FIELD=A,B to match any of several");
+    }
+    if (HasSecondCondition(operand)) {
+      return absl::InvalidArgumentError(
+          R"(write one condition in each --where; within a value, write \=, \< or \>)");
     }
     for (const std::string& value : SplitValues(operand)) {
       AddValue(field.kind, TrimSpaces(value), condition.values);

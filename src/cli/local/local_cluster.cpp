@@ -242,6 +242,12 @@ StatusOr<std::vector<std::string>> LocalCluster::ListEndpoints() const {
                    "no node of {} is running; start them with `waybill local up`", directory_);
 }
 
+Status LocalCluster::CheckStartPrerequisites(LocalProcess process,
+                                             const std::string& binary_path) const {
+  process.binary_path = binary_path;
+  return BuildSpawnOptions(process).status();
+}
+
 Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOptions& options) {
   const std::string& binary_path = options.binary_path;
   // Everything is checked before anything starts.

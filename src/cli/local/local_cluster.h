@@ -73,6 +73,9 @@ class LocalCluster {
   StatusOr<ProcessList> SelectByName(const std::vector<std::string>& names) const;
   // The URLs of the nodes that are running and not paused. Fails if there is none.
   StatusOr<std::vector<std::string>> ListEndpoints() const;
+  // Fails if process needs a missing executable or an unreadable configuration file to start with
+  // binary_path. The process may be running.
+  Status CheckStartPrerequisites(LocalProcess process, const std::string& binary_path) const;
 
   // These four need Access::kExclusive, and skip the processes that are already in the requested
   // state.

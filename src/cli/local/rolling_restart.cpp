@@ -178,6 +178,9 @@ class RollingRestart {
   }
 
   Status RestartBatch(LocalCluster& cluster, ProcessList batch, LogIndex topology_version) {
+    for (const LocalProcess& process : batch) {
+      RETURN_IF_ERROR(cluster.CheckStartPrerequisites(process, binary_path_));
+    }
     const std::vector<std::string> names = ListNames(batch);
     PrintDiagnostic(EscapeText(fmt::format("Restarting {}", fmt::join(names, ", "))));
     for (LocalProcess& process : batch) process.binary_path = cluster.FindCurrentBinary(process);

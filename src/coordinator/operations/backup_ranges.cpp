@@ -109,11 +109,12 @@ bool HasAllOperations(const ClusterView& view) {
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
-                           const proto::BackupProgress& progress)
+                           const proto::BackupProgress& progress, bool is_inherited)
     : clock_(clock),
       client_(client),
       file_errors_(progress.file_errors()),
       is_resumed_(progress.phase() != proto::BACKUP_PHASE_CHECKING),
+      may_have_earlier_tasks_(is_resumed_ || is_inherited),
       is_directory_new_(progress.activity() == kNewDirectoryActivity) {
   const auto& ranges = progress.ranges();
   if (ranges.empty()) ToProto(HashRange(), ranges_[0].report.mutable_range()->mutable_hash_range());
@@ -143,7 +144,7 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
   if (!error_.ok() || !is_backup) co_return error_;
-  if (is_resumed_) {
+  if (may_have_earlier_tasks_) {
     CO_RETURN_IF_ERROR(
         co_await DrainRelease1Nodes(std::vector(1, request.request_id()), last_error));
   }

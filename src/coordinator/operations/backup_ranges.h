@@ -16,8 +16,9 @@ class BackupRanges {
  public:
   using FileErrors = google::protobuf::RepeatedPtrField<std::string>;
 
-  // If progress has no ranges, it starts from the beginning.
-  BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress);
+  // If progress has no ranges, it starts from the beginning. is_inherited is that of BackupRun.
+  BackupRanges(Clock& clock, BackupTaskClient& client, const proto::BackupProgress& progress,
+               bool is_inherited);
 
   // Precedes the task that begins a backup, which creates the directory. Fails if release 1 would
   // reuse the files of a finished backup, and no node could verify them.
@@ -70,8 +71,10 @@ class BackupRanges {
   std::map<NodeId, int> task_counts_;
   // The nodes that may still run a task of this backup which nobody polls.
   std::set<NodeId> abandoned_node_ids_;
-  // Whether an earlier appender may have left such a task on any node.
-  const bool is_resumed_;
+  const bool is_resumed_;  // Whether an earlier appender has logged the end of the check.
+  // Whether an earlier appender may have left a task on any node. Those of releases 1 and 2 start
+  // tasks before they log the end of the check.
+  const bool may_have_earlier_tasks_;
   bool is_directory_new_;  // False if that is unknown.
   ShardId unavailable_shard_id_ = 0;
   Status error_;

@@ -27,7 +27,7 @@ BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> 
       start_time_us_(operation.start_time_us()),
       progress_(operation.backup()),
       client_(clock, rpc, std::move(make_view)),
-      ranges_(clock, client_, operation.backup()),
+      ranges_(clock, client_, operation.backup(), is_inherited),
       is_expiry_held_(!is_inherited && progress_.phase() == proto::BACKUP_PHASE_CHECKING),
       is_cutoff_before_backup_(is_cutoff_before_backup),
       logged_phase_(progress_.phase()) {
@@ -216,9 +216,19 @@ Status BackupRun::CheckRestoreIsComplete() const {
   const uint64_t read_count = CountRestoredEvents(progress.counts());
   const uint64_t expected_count = progress.totals().row_count();
   const uint64_t omitted_count = progress.counts().omitted_count();
-  Status order_error = omitted_count == 0 ? OkStatus() : MakeReorderingError(omitted_count);
-  if (read_count + omitted_count == expected_count && progress.file_errors().empty()) {
-    return order_error;
+  const uint64_t shifted_count = progress.counts().shifted_count();
+  std::string omissions;
+  if (omitted_count > 0) omissions = GetMessage(MakeReorderingError(omitted_count));
+  if (shifted_count > 0) {
+    omissions += fmt::format(
+        "{}{} events were omitted, because the cluster has the same events with their local times "
+        "converted by other tzdata; if they are not resends, restore the backup into an empty "
+        "cluster, and ingest them from its export",
+        omissions.empty() ? "" : "; ", shifted_count);
+  }
+  if (read_count + omitted_count + shifted_count == expected_count &&
+      progress.file_errors().empty()) {
+    return omissions.empty() ? OkStatus() : absl::FailedPreconditionError(omissions);
   }
   std::string message = fmt::format(
       "backup {} is damaged or unreadable: {} of its {} events were restored, and `waybill backup "
@@ -226,7 +236,7 @@ Status BackupRun::CheckRestoreIsComplete() const {
       "every such file",
       progress.name(), read_count, expected_count);
   for (const std::string& error : progress.file_errors()) message.append("; ").append(error);
-  if (!order_error.ok()) message.append("; ").append(GetMessage(order_error));
+  if (!omissions.empty()) message.append("; ").append(omissions);
   return absl::DataLossError(message);
 }
 

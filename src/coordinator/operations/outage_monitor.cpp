@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+#include <utility>
+
 #include "manifest/settings.h"
 
 namespace waybill {
@@ -78,12 +81,24 @@ void OutageMonitor::ObserveNodes(
   if (delay_start_times_.empty()) return;
 
   const Settings settings = FromProto(topology.GetMessage().settings());
-  if (!FindSuspensionReason(CountHosts(topology, delay_start_times_), settings).empty()) {
-    absl::erase_if(delay_start_times_, [&](const auto& entry) {
-      return get_availability(*topology.FindProcess(entry.first)) == NodeAvailability::kUnreliable;
-    });
+  const auto find_suspension_reason = [&] {
+    return FindSuspensionReason(CountHosts(topology, delay_start_times_), settings);
+  };
+  if (!find_suspension_reason().empty()) {
+    // The oldest delays continue. The others start once rebuilds have emptied those nodes.
+    std::set<std::pair<TimePoint, NodeId>> unreliable_nodes;
+    for (const auto& [id, start_time] : delay_start_times_) {
+      if (get_availability(*topology.FindProcess(id)) == NodeAvailability::kUnreliable) {
+        unreliable_nodes.emplace(start_time, id);
+      }
+    }
+    for (const auto& [start_time, id] : unreliable_nodes) delay_start_times_.erase(id);
+    for (const auto& [start_time, id] : unreliable_nodes) {
+      delay_start_times_[id] = start_time;
+      if (!find_suspension_reason().empty()) delay_start_times_.erase(id);
+    }
   }
-  suspension_reason_ = FindSuspensionReason(CountHosts(topology, delay_start_times_), settings);
+  suspension_reason_ = find_suspension_reason();
   const bool is_suspended = !suspension_reason_.empty() || settings.is_maintenance_mode;
   for (auto entry = delay_start_times_.begin(); entry != delay_start_times_.end();) {
     const auto [id, start_time] = *entry;

@@ -15,11 +15,17 @@ class FailingIo:
         self.rule_path = rule_path
         self.environment = {"LD_PRELOAD": LIBRARY_PATH, "WAYBILL_FAILING_IO": rule_path}
 
+    def write_rule(self, call, error_number, pattern):
+        """Replace the rule atomically, because an empty file would release every hung call."""
+        temporary_path = self.rule_path.with_suffix(".tmp")
+        temporary_path.write_text(f"{call} {error_number} {pattern}\n")
+        temporary_path.replace(self.rule_path)
+
     def start_failures(self, call, error_name, pattern):
-        self.rule_path.write_text(f"{call} {getattr(errno, error_name)} {pattern}\n")
+        self.write_rule(call, getattr(errno, error_name), pattern)
 
     def start_hanging(self, call, pattern):
-        self.rule_path.write_text(f"{call} 0 {pattern}\n")
+        self.write_rule(call, 0, pattern)
 
     def stop_failures(self):
         self.rule_path.unlink()

@@ -1,10 +1,16 @@
 """Debian's HAProxy and nginx, in the foreground on loopback."""
 
 import contextlib
+import re
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from harness.api import Api
 from harness.commands import start_command
+from harness.manual import read_code_blocks
+from harness.relay import relay_connections
+from harness.waiting import wait_until
 
 HAPROXY_DEFAULTS = """
 global
@@ -41,3 +47,24 @@ def start_proxy(program: str, directory: Path, configuration: str) -> Iterator[N
             yield
         finally:
             print(proxy.read_stderr()[-4000:])  # pytest shows it if the test failed.
+
+
+@contextlib.contextmanager
+def start_nginx_with_lost_reply(directory, port, first_url, second_url, delay_seconds=0):
+    """Yield an Api for the manual's nginx, which loses first_url's first reply."""
+
+    def drop_reply(_offset, _data):
+        time.sleep(delay_seconds)
+
+    with relay_connections(first_url, transform_reply=drop_reply) as relay_url:
+        recipe = re.sub(r".*ssl_.*", "", read_code_blocks("load-balancers.md", "nginx"))
+        recipe = recipe.replace("10.0.1.2:7400", relay_url.removeprefix("http://"))
+        recipe = re.sub(
+            r"10\.0\.\d\.2:7400", second_url.removeprefix("http://") + " backup", recipe
+        )
+        recipe = recipe.replace("443 ssl", f"127.0.0.1:{port}").replace("https:", "http:")
+        recipe = recipe.replace("location /", "location /readyz { return 200; } location /")
+        with start_proxy("nginx", directory, recipe):
+            api = Api(f"http://127.0.0.1:{port}")
+            wait_until(api.is_ready, "nginx")
+            yield api

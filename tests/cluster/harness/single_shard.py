@@ -28,5 +28,17 @@ def save_merged_part(cluster, node_names=NODE_NAMES, event_count=1000):
     ]
 
 
+def merge_insert_parts(cluster, make_extra_events):
+    """Wait until no insert part is left. A single one needs make_extra_events() to be merged."""
+
+    def is_merged():
+        insert_part_count = [part["level"] for part in cluster.list_parts(0)].count(0)
+        if insert_part_count == 1:
+            cluster.get_api().save_events(make_extra_events())
+        return insert_part_count == 0
+
+    wait_until(is_merged, "insert merges")
+
+
 def list_entries(cluster, *flags):
     return cluster.run_json_command("quarantine", "list", *flags)["entries"]

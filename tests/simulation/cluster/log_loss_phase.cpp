@@ -127,19 +127,15 @@ bool NamesAbsentNode(const Status& status, const Server& node) {
 // lost. Returns whether status names such an input, of a shard with a replica that ran release 1.
 bool NamesInputOfRelease1(SimulationRun& run, const Status& status, Duration start_time) {
   const std::string message(GetMessage(status));
-  if (!absl::StrContains(message, "have no intact copy")) return false;
-  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" ,"));
+  if (!absl::StrContains(message, "have no intact copy") &&
+      !absl::StrContains(message, "no running replica has an intact copy")) {
+    return false;
+  }
+  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" ,;"));
   return std::ranges::any_of(words, [&](const std::string& word) {
     const PartId id = ParsePartId(word).value_or(PartId{});
     const CommittedPart* const part = run.manifest_checker.FindCommittedPart(id);
-    return part != nullptr && std::ranges::any_of(part->events, [&](const ModelEvent* event) {
-             const ShardModel& shard =
-                 run.manifest_checker.GetShardForHash(event->GetRow().GetHash());
-             return event->part_ids.back() != id &&
-                    std::ranges::any_of(shard.ListNodes(), [&](const Server* node) {
-                      return node->HasRunRelease1Since(start_time);
-                    });
-           });
+    return part != nullptr && run.manifest_checker.IsInputOfRelease1(*part, start_time);
   });
 }
 
@@ -167,6 +163,7 @@ Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
   if (!state.has_lost_holders && NamesInputOfRelease1(run, status, state.phase_start_time)) {
     spdlog::info("recover: {}", status.ToString());
     run.world.IncrementCounter("recovery.outdated_release_1_journal");
+    options.should_force = absl::StrContains(status.message(), "--force --allow-data-loss");
     options.allows_data_loss = true;
     options.grace_period = 5s;
     status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();

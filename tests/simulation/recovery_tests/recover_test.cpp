@@ -297,7 +297,7 @@ TEST_P(RecoverTest, FailsIfTheOnlyCopiesAreRemovedAfterTheSurvey) {
   const Status status = world_.RunTask(StartRecovery(options)).status();
   // In some seeds every part has a file of its own.
   if (!status.ok()) {
-    EXPECT_THAT(GetMessage(status), HasSubstr("during the recovery"));
+    EXPECT_THAT(GetMessage(status), HasSubstr("no running replica has an intact copy"));
     StartServer(*replicas[2]);
     RunFor(10s);
   }

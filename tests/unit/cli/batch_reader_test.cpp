@@ -74,7 +74,7 @@ std::vector<std::string> ListBatches(BatchReader& reader) {
   std::vector<std::string> listing;
   while (!reader.IsAtEnd()) {
     const StatusOr<InputBatch> batch = reader.ReadBatch();
-    const Status error = batch.ok() ? batch->size_error : batch.status();
+    const Status error = batch.ok() ? batch->event_error : batch.status();
     const std::string_view text = error.ok() ? batch->body : GetMessage(error);
     if (!text.empty()) listing.emplace_back(text);
     if (!batch.ok()) break;

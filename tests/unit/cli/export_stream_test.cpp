@@ -97,7 +97,8 @@ class ExportStreamTest : public testing::Test {
                    std::vector<std::string> endpoints = {"node:80"}) {
     Runtime& runtime = world_.AddProcess("client").GetRuntime();
     const auto client = HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
-                                                     .selection = EndpointSelection::kUntilFailure})
+                                                     .selection = EndpointSelection::kUntilFailure,
+                                                     .total_timeout = progress_timeout})
                             .value();
     return world_.RunTask(
         StreamExport(runtime.clock, *client,
@@ -175,6 +176,18 @@ TEST_F(ExportStreamTest, FailsWhenOnePageOutlastsTheTimeout) {
   EXPECT_EQ(resume_count_, 0);
 }
 
+TEST_F(ExportStreamTest, AsksAThirdEndpointAfterARefusalAndATimeout) {
+  max_body_size_ = SIZE_MAX;
+  SimulatedProcess& process = world_.AddProcess("paused");
+  HttpServer server(process.GetRuntime(),
+                    [this](ServerRequest& request) { return HandleRequest(request); });
+  ASSERT_EQ(server.Listen("paused:80"), OkStatus());
+  process.Pause();
+  EXPECT_EQ(RunExport(10s, {"node:1", "paused:80", "node:80"}), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 1);
+}
+
 class SlowExportTest : public ExportStreamTest {
  protected:
   SlowExportTest() { WAYBILL_CHECK(slow_server_.Listen("node:81").ok()); }
@@ -198,6 +211,20 @@ TEST_F(SlowExportTest, ResumesOnAnotherEndpointAfterAStall) {
 TEST_F(SlowExportTest, WaitsLongerForAPageThatIsSlowOnEveryEndpoint) {
   page_duration_ = 20s;
   EXPECT_EQ(RunExport(30s, {"node:81"}), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+}
+
+TEST_F(SlowExportTest, KeepsAStalledStreamOpenAndDeliversEachLineOnce) {
+  page_duration_ = 28s;
+  EXPECT_EQ(RunExport(30s, {"node:81"}), OkStatus());
+  EXPECT_EQ(received_, MakeLines(0));
+  EXPECT_EQ(resume_count_, 1);
+}
+
+TEST_F(SlowExportTest, StalledStreamCompletesBesideAnEndpointWhoseStreamsBreak) {
+  page_duration_ = 28s;
+  max_body_size_ = 10;
+  EXPECT_EQ(RunExport(30s, {"node:81", "node:80"}), OkStatus());
   EXPECT_EQ(received_, MakeLines(0));
 }
 

@@ -14,7 +14,7 @@ TEST(WhereFlagTest, TypesEachValueByItsField) {
 }
 
 TEST(WhereFlagTest, CombinesValuesAndBounds) {
-  EXPECT_EQ(FormatWhereJson(Flags{R"(city = a\,"b", c=d,)"}).value(),
+  EXPECT_EQ(FormatWhereJson(Flags{R"(city = a\,"b", c\=d,)"}).value(),
             R"({"city":["a,\"b\"","c=d",null]})");
   EXPECT_EQ(FormatWhereJson(Flags{"x>=1", "x<2.5", "city>1", "city<=b"}).value(),
             R"({"city":{"gt":"1","lte":"b"},"x":{"gte":1,"lt":2.5}})");

@@ -33,6 +33,25 @@ class EtcdLogTest : public testing::Test {
     co_return false;
   }
 
+  // One attempt times out after 600 ms, which a slow sync can exceed. No other error is retried.
+  auto CallWithRetries(auto make_call) {
+    const TimePoint deadline = clock_.GetTime() + kTestTimeout;
+    while (true) {
+      auto result = loop_.RunTask(make_call());
+      const bool is_timeout = GetMessage(result.status()).starts_with("etcd did not complete");
+      if (!is_timeout || clock_.GetTime() >= deadline) return std::move(result).value();
+    }
+  }
+  Checkpoint ReadCheckpoint() {
+    return CallWithRetries([&] { return log_.ReadCheckpoint(); });
+  }
+  std::vector<StoredRecord> ReadRecords(LogIndex first_index) {
+    return CallWithRetries([&] { return log_.ReadRecords(first_index); });
+  }
+  AppendResult SendAppend(const LogAppend& append) {
+    return CallWithRetries([&] { return log_.Append(append); });
+  }
+
   LogAppend MakeAppend(std::vector<CheckpointPage> pages = {}) const {
     return {head_, head_.index + 1, MakeRecord(head_.index + 1), std::move(pages)};
   }
@@ -85,9 +104,9 @@ class EtcdLogTest : public testing::Test {
 };
 
 TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
-  EXPECT_EQ(loop_.RunTask(log_.ReadCheckpoint()).value().head, LogHead{});
-  EXPECT_TRUE(loop_.RunTask(log_.ReadRecords(1)).value().empty());
-  const AppendResult early = loop_.RunTask(log_.Append({{1, 1}, 2, "early"})).value();
+  EXPECT_EQ(ReadCheckpoint().head, LogHead{});
+  EXPECT_TRUE(ReadRecords(1).empty());
+  const AppendResult early = SendAppend({{1, 1}, 2, "early"});
   EXPECT_FALSE(early.is_appended);
   EXPECT_EQ(early.head, LogHead{});
 
@@ -97,11 +116,11 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
   const LogHead forked_head{head_.index, head_.record_checksum + 1};
   for (LogAppend append : {LogAppend{{}, 1, "new log"}, repeated, {forked_head, 3, "fork"}}) {
     append.pages = {{"key", "value"}};
-    const AppendResult result = loop_.RunTask(log_.Append(append)).value();
+    const AppendResult result = SendAppend(append);
     EXPECT_FALSE(result.is_appended);
     EXPECT_EQ(result.head, head_);
   }
-  EXPECT_TRUE(loop_.RunTask(log_.ReadCheckpoint()).value().pages.empty());
+  EXPECT_TRUE(ReadCheckpoint().pages.empty());
   ExpectRecordsFrom(1);
 }
 
@@ -110,13 +129,13 @@ TEST_F(EtcdLogTest, ReadsInBoundedStepsAndTrims) {
   loop_.RunTask(AppendRecord({{}, first_index, MakeRecord(first_index)}));
   AppendRecords(100);
   ExpectRecordsFrom(first_index);
-  EXPECT_LT(loop_.RunTask(log_.ReadRecords(0)).value().size(), 100);
+  EXPECT_LT(ReadRecords(0).size(), 100);
 
   LogAppend append = MakeAppend();
   append.trim_before = first_index + 90;
   loop_.RunTask(AppendRecord(append));
   ExpectRecordsFrom(append.trim_before);
-  EXPECT_EQ(loop_.RunTask(log_.ReadRecords(0)).value().at(0).index, append.trim_before);
+  EXPECT_EQ(ReadRecords(0).at(0).index, append.trim_before);
 }
 
 TEST_F(EtcdLogTest, StoresAndDeletesBinaryPagesUpToTheAppendLimits) {
@@ -134,7 +153,7 @@ TEST_F(EtcdLogTest, StoresAndDeletesBinaryPagesUpToTheAppendLimits) {
   loop_.RunTask(AppendRecord(MakeAppend({{expected_pages.begin()->first, ""}})));
   expected_pages.erase(expected_pages.begin());
 
-  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  const Checkpoint checkpoint = ReadCheckpoint();
   EXPECT_EQ(checkpoint.head, head_);
   EXPECT_EQ(checkpoint.pages.size(), expected_pages.size());
   for (const auto& [key, value] : checkpoint.pages) ASSERT_TRUE(expected_pages.at(key) == value);
@@ -156,7 +175,7 @@ TEST_F(EtcdLogTest, ReadsEveryPageOfARangeThatItDivides) {
     }
     loop_.RunTask(AppendRecord(append));
   }
-  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  const Checkpoint checkpoint = ReadCheckpoint();
   EXPECT_TRUE(std::ranges::equal(checkpoint.pages, expected_pages, [](auto& page, auto& expected) {
     return page.key == expected.first && page.value == expected.second;
   }));
@@ -165,7 +184,7 @@ TEST_F(EtcdLogTest, ReadsEveryPageOfARangeThatItDivides) {
 TEST_F(EtcdLogTest, DeletesThePagesWithAPrefix) {
   loop_.RunTask(AppendRecord(MakeAppend({{"s/1/0", "a"}, {"s/1/99", "b"}, {"s/10/0", "c"}})));
   loop_.RunTask(AppendRecord(MakeAppend({{"s/1/", ""}, {"s/11/0", "d"}})));
-  const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+  const Checkpoint checkpoint = ReadCheckpoint();
   ASSERT_EQ(checkpoint.pages.size(), 2);
   EXPECT_EQ(checkpoint.pages[0].key, "s/10/0");
   EXPECT_EQ(checkpoint.pages[1].key, "s/11/0");
@@ -179,7 +198,7 @@ TEST_F(EtcdLogTest, ReadsACheckpointAtOneRevisionDuringAppends) {
   TaskScope appender;
   appender.Spawn(AppendPageUpdates(kPageCount));
   while (head_.index < kPageCount + 100 && !HasFailure()) {
-    const Checkpoint checkpoint = loop_.RunTask(log_.ReadCheckpoint()).value();
+    const Checkpoint checkpoint = ReadCheckpoint();
     if (checkpoint.head.index == kPageCount) continue;
     ASSERT_EQ(checkpoint.pages.size(), kPageCount);
     ASSERT_EQ(checkpoint.pages.front().value, std::to_string(checkpoint.head.index));
@@ -234,10 +253,9 @@ TEST_F(EtcdLogTest, FailsWithoutAQuorumAndRecovers) {
 
   cluster_.StartMember(1);
   ASSERT_TRUE(loop_.RunTask(WaitForLeader()));
-  const StatusOr<AppendResult> settled = loop_.RunTask(log_.Append(MakeAppend()));
-  ASSERT_TRUE(settled.ok()) << settled.status();
-  EXPECT_EQ(settled->head.index, 4);
-  head_ = settled->head;
+  const AppendResult settled = SendAppend(MakeAppend());
+  EXPECT_EQ(settled.head.index, 4);
+  head_ = settled.head;
   ExpectRecordsFrom(1);
 }
 

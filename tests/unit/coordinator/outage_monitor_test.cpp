@@ -39,6 +39,16 @@ TEST_F(OutageMonitorTest, UnreliableNodeSuspendsOnlyItsOwnRebuild) {
   EXPECT_THAT(ObserveAt(61min, model), ElementsAre(4));
 }
 
+TEST_F(OutageMonitorTest, UnreliableNodesOfOneRackAreRebuiltInTurn) {
+  OperationModel model(2, 6, 0);
+  unreliable_ids_ = {4};
+  EXPECT_THAT(ObserveAt(0min, model), IsEmpty());
+  unreliable_ids_ = {1, 4};
+  EXPECT_THAT(ObserveAt(10min, model), IsEmpty());
+  EXPECT_THAT(ObserveAt(30min, model), ElementsAre(4));
+  EXPECT_THAT(ObserveAt(60min, model), ElementsAre(4));
+}
+
 TEST_F(OutageMonitorTest, CountsOnlyUninterruptedDowntime) {
   OperationModel model(4, 12, 0);
   model.down_ids = {1, 2};

@@ -428,6 +428,19 @@ TEST_F(HttpServerTest, CancelsRequestsOnDestruction) {
   EXPECT_EQ(answered_count_, 0);
 }
 
+TEST(HttpRequestParserTest, KeepsNoRequestIdOfThePreviousRequest) {
+  const Budget budget(kMiB);
+  ServerRequest request;
+  const auto parse_request_id = [&](std::string_view header_lines) {
+    HttpRequestParser parser(kOptions, budget, request);
+    parser.ParseBytes(fmt::format("GET /a HTTP/1.1\r\n{}\r\n", header_lines));
+    return request.request_id;
+  };
+  EXPECT_EQ(parse_request_id("Waybill-Request-Id: a\r\n"), "a");
+  EXPECT_EQ(parse_request_id("Waybill-Request-Id: b\r\n"), "b");
+  EXPECT_EQ(parse_request_id(""), "");
+}
+
 TEST(HttpRequestParserTest, GivesTheSameRequestForAnyFragmentation) {
   EXPECT_TRUE(rc::check([](const std::vector<std::string>& chunks, bool has_trailer) {
     std::string bytes =

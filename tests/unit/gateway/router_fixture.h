@@ -71,6 +71,8 @@ class FakeReplica {
   Duration delay{};
   Status error;
   bool has_backlog = true;
+  uint64_t holder_digest = 0;
+  std::map<uint64_t, uint64_t> inserted_counts_by_write_id;
   size_t request_count = 0;
   size_t pending_count = 0;
   size_t max_pending_count = 0;
@@ -109,9 +111,13 @@ class FakeReplica {
       EXPECT_TRUE(FromProto(request.hash_range()).Contains(row.GetHash()));
       rows_.emplace(row.GetBytes());
     }
-    response.set_inserted_count(rows_.size() - old_size);
+    uint64_t& inserted_count = inserted_counts_by_write_id[request.write_id()];
+    response.set_earlier_inserted_count(inserted_count);
+    inserted_count += rows_.size() - old_size;
+    response.set_inserted_count(std::min<uint64_t>(inserted_count, rows.size()));
     response.set_duplicate_count(rows.size() - response.inserted_count());
     response.set_version(100 - GetShardIndex(range_.first));
+    response.set_holder_digest(holder_digest);
     response.set_writer_node_id(writer_node_id);
     if (!has_backlog) response.set_service_time_us(delay / 1us);
   }

@@ -1,3 +1,4 @@
+#include "manifest/holder_digest.h"
 #include "support/event_count.h"
 #include "unit/gateway/router_fixture.h"
 
@@ -15,6 +16,12 @@ TEST_F(RouterTest, WritesEachShardsRowsToItsFirstReplica) {
   EXPECT_EQ(result.inserted_count, 30);
   EXPECT_EQ(result.duplicate_count, 100);
   EXPECT_EQ(WriteRows("").error, OkStatus());
+}
+
+TEST_F(RouterTest, RepetitionWithARequestIdReportsTheRowsOfTheFirstCall) {
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "a")).repeated_count, 0);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "a")).repeated_count, 100);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "b")).duplicate_count, 100);
 }
 
 TEST_F(RouterTest, WritesFollowTheReplicaThatCommitted) {
@@ -44,6 +51,27 @@ TEST_F(RouterTest, WriteFailsOverFromAPausedWriter) {
   ExpectSaved(MakeRows(300));
   EXPECT_LT(elapsed_, 10ms);
 }
+
+class RouterReplicaCountTest : public RouterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RouterReplicaCountTest, RepeatedWriteWithoutAReceiptIsUnsavedBesideAnExtraReplica) {
+  proto::Shard& shard = *message_.mutable_shards(0);
+  for (int id = 4; id <= GetParam(); ++id) shard.add_replicas()->set_node_id(id);
+  for (proto::Process& node : *message_.mutable_processes()) node.set_max_cluster_version(3);
+  PublishTopology();
+  for (FakeReplica& replica : replicas_)
+    replica.holder_digest = ComputeHolderDigest(*topology_, shard);
+  ExpectSaved(batch_);
+  EXPECT_EQ(WriteRows(batch_).duplicate_count, 100);
+
+  replicas_[0].process.Pause();
+  const WriteResult result = WriteRows(batch_);
+  const size_t unsaved_count = GetParam() == 3 ? 0 : ListRowIndexes(batch_, 0).size();
+  EXPECT_EQ(result.unsaved_indexes.size(), unsaved_count);
+  EXPECT_EQ(result.duplicate_count, 100 - unsaved_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, RouterReplicaCountTest, testing::Values(3, 4, 5));
 
 TEST_F(RouterTest, SlowWriterIsNotAbandoned) {
   replicas_[0].delay = 2s;
@@ -129,6 +157,9 @@ TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
   for (FakeReplica& replica : replicas_) {
     replica.error = absl::ResourceExhaustedError("too few replicas of shard 1 have space");
   }
+  EXPECT_FALSE(WriteRows(batch_).was_refused) << "an older writer may have a part in flight";
+  message_.set_cluster_version(kMaxClusterVersion);
+  PublishTopology();
   EXPECT_TRUE(WriteRows(batch_).was_refused);
   replicas_[0].error = absl::UnavailableError("the commit timed out");
   const WriteResult result = WriteRows(batch_);

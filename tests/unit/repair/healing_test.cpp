@@ -346,10 +346,14 @@ TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
   world_.RunFor(20s);
   const auto list = world_.RunTask(GetRouter(index + 1).ListParts(1, "")).value();
   ASSERT_EQ(list.parts_size(), 1);
-  for (const size_t other : {index + 1, index + 2}) GetDisk(other).EraseFile(list.parts(0).path());
-  world_.RunFor(10s);
-  cluster_.StartServer(GetNode(index));
+  // A running node could still send the erased file, through an open descriptor.
+  for (const size_t other : {index + 1, index + 2}) {
+    GetNode(other).process.Crash();
+    GetDisk(other).EraseFile(list.parts(0).path());
+  }
+  for (Server* node : cluster_.GetNodes()) cluster_.StartServer(*node);
   WaitUntilReady();
+  ASSERT_EQ(ReadFile(index, list.parts(0).path()), "");
 
   proto::AcceptLossRequest removal;
   removal.set_shard_id(GetShardId());
@@ -369,6 +373,7 @@ TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
   const proto::SalvageResponse response = RunSalvage(kSalvageLossMethod, index, request);
   EXPECT_EQ(response.error(), "");
   EXPECT_EQ(response.inserted_count(), kRowCount);
+  EXPECT_EQ(CountQuarantineEntries(index), kRowCount);  // One for each input.
 }
 
 TEST_F(HealingTest, RestoreFailsForAnUnreadableEntry) {

@@ -219,6 +219,18 @@ TEST_F(PartStoreRepairTest, UnsyncedFileKeepsItsBytesInTheQuarantine) {
   EXPECT_EQ(disk.GetDurableFiles().at(ListQuarantine().at(0).path), "contents");
 }
 
+TEST_F(PartStoreRepairTest, StrayFileHasOnePendingQuarantineMove) {
+  for (const char* contents : {"first", "second"}) {
+    ASSERT_OK(WriteAndSyncFile(disk, "/data/parts/notes", contents));
+    const StrayFile file = world.RunTask(store->CompareFiles()).value().stray_files.at(0);
+    store->QuarantineStrayFile(file, {});
+    store->QuarantineStrayFile(file, {});
+    EXPECT_EQ(store->GetPendingQuarantineMoveCount(), 1U);
+    world.RunFor(1s);
+  }
+  EXPECT_THAT(ListQuarantine(), SizeIs(2));
+}
+
 TEST_F(PartStoreRepairTest, FailedSyncOfAStagedFileIsFatal) {
   store->StartMaintenance();
   world.RunFor(1s);

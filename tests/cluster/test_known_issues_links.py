@@ -1,0 +1,52 @@
+"""Link faults that stop a cluster. The README's known issues describe them."""
+
+import time
+
+from harness.etcd import EtcdMembers
+from harness.events import make_batch
+from harness.health import wait_until_safe_to_stop
+from harness.known_issues import mark_known_issue
+from harness.network import start_isolated_cluster
+from harness.waiting import wait_until
+
+
+@mark_known_issue("the leader's heartbeats arrive, so no election starts")
+def test_writes_continue_if_the_etcd_leader_drops_large_packets(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 2) as cluster:
+        time.sleep(5)  # The appender first moves the leader to its own host.
+        api, leader_name = cluster.get_api(), EtcdMembers(cluster).find_leader()
+        follower_names = [name for name in cluster.list_processes("etcd") if name != leader_name]
+        matches = cluster.network.build_one_way_matches([leader_name], follower_names)
+        # The log records of two shards are smaller than a real MTU.
+        with cluster.network.drop_packets(matches, "meta length > 300"):
+            for _ in range(100):
+                wait_until(
+                    lambda: api.post_events(make_batch(40)).status_code == 200, "a write", 20
+                )
+
+
+@mark_known_issue("etcd reports a link as active until its read timeout of 5 s")
+def test_safe_to_stop_does_not_rely_on_an_etcd_link_that_was_just_cut(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
+        leader_name = EtcdMembers(cluster).find_leader()
+        first_name, second_name = cluster.list_processes("etcd").keys() - {leader_name}
+        wait_until_safe_to_stop(cluster, leader_name)
+        with cluster.network.partition_two_way([first_name], [second_name]):
+            cluster.run_command("node", "safe-to-stop", leader_name, expected_exit_code=1)
+
+
+@mark_known_issue("duplicates need a sync that was sent within a second, and do not wait for one")
+def test_resend_is_acknowledged_while_etcd_is_slow(tmp_path):
+    with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
+        api, events = cluster.get_api(), make_batch(5)
+        api.save_events(events)
+        names = [list(cluster.list_processes(role)) for role in ("etcd", "coordinator")]
+        with cluster.network.delay_packets(*names, 1.1):
+            wait_until(
+                lambda: all(api.post_events(make_batch(1)).status_code == 200 for _ in range(3)),
+                "three consecutive acknowledgements",
+                60,
+            )
+            for _ in range(3):
+                response = api.post_events(events)
+                assert response.status_code == 200, response.body
