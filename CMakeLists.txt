@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT CMAKE_CXX_COMPILER)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(Waybill VERSION 3.0.0 LANGUAGES CXX)
+project(Waybill VERSION 4.0.0 LANGUAGES CXX)
 
 option(WAYBILL_BUILD_TESTS "Build the tests and micro-benchmarks" ON)
 set(WAYBILL_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")

@@ -10,7 +10,7 @@
 
 namespace waybill {
 
-inline constexpr Feature kClockVersionFeature{"commit versions that follow the clock", 3};
+inline constexpr Feature kClockVersionFeature{"commit versions that follow the clock", 4};
 
 // The version in epoch whose index is the number of milliseconds from 2026 to wall_time_us. A time
 // before 2026, or over 26 years later, gives the first version.
