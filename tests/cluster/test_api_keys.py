@@ -14,9 +14,8 @@ import pytest
 from harness import disk_faults
 from harness.api import build_timeline_path, retry_request
 from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH, run_waybill, run_waybill_json
+from harness.commands import run_waybill, run_waybill_json
 from harness.events import assert_stored_once, encode_ndjson, make_batch
-from harness.releases import get_release_binary
 from harness.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -172,15 +171,6 @@ def test_narrow_roles_do_their_job_and_read_no_event(secured_cluster):
         narrow_api.run_query("/v1/shipments/latest", {"shipment_ids": [shipment_id]}).parse_error(
             403
         )
-
-
-def test_narrow_roles_need_cluster_version_2(new_cluster):
-    new_cluster.bring_up("--shards", 1, "--secure", "--binary", get_release_binary(1))
-    new_cluster.run_command("local", "down")
-    new_cluster.bring_up("--binary", BINARY_PATH)
-    for role in ("metrics", "ingest"):
-        refusal = new_cluster.run_command("keys", "create", "--role", role, expected_exit_code=1)
-        assert "finalize" in refusal.stderr
 
 
 def test_every_export_and_admin_call_is_logged_with_its_key(secured_cluster):

@@ -2,11 +2,9 @@
 
 import pytest
 
-from harness.commands import BINARY_PATH
 from harness.disk_faults import copy_directory, describe_directory
 from harness.events import make_batch
 from harness.health import read_arguments, start_with_flags
-from harness.upgrades import restart_processes, start_release_1_cluster
 from harness.waiting import wait_until
 
 
@@ -47,31 +45,6 @@ def test_running_node_keeps_its_name(shared_cluster, base_port, tmp_path, is_clo
 def test_running_coordinators_keep_their_names(shared_cluster, base_port, tmp_path):
     for name in shared_cluster.list_processes("coordinator"):
         assert_refused(shared_cluster, name, tmp_path / name, listen=f"127.0.0.1:{base_port}")
-
-
-def test_running_node_of_release_1_keeps_its_name(new_cluster, base_port, tmp_path):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    names = list(new_cluster.list_processes("coordinator"))
-    new_cluster.run_command("local", "stop", *names)
-    new_cluster.run_command("local", "start", *names, "--binary", BINARY_PATH)
-    new_cluster.wait_until_healthy()
-    flags = make_node_flags(base_port, tmp_path / "data")
-    assert_refused(new_cluster, "node-1", tmp_path / "duplicate", **flags)
-
-
-def test_running_coordinator_of_release_1_keeps_its_name(new_cluster, base_port, tmp_path):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    restart_processes(new_cluster, BINARY_PATH, "coordinator-1", "coordinator-2")
-    # The appender makes the check, so it must be a current one.
-    new_cluster.run_command("local", "stop", "coordinator-0")
-    new_cluster.get_api().save_events(make_batch(10))
-    new_cluster.start_processes("coordinator-0")
-    wait_until(
-        lambda: new_cluster.read_log("coordinator-0").count("registered as") == 2, "a registration"
-    )
-    assert_refused(
-        new_cluster, "coordinator-0", tmp_path / "other", listen=f"127.0.0.1:{base_port}"
-    )
 
 
 def test_name_of_a_killed_node_is_free_at_once(cluster, base_port, tmp_path):

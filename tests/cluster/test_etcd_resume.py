@@ -7,7 +7,6 @@ import pytest
 from harness.etcd import EtcdMembers
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
-from harness.upgrades import replace_binary, start_release_cluster
 from harness.waiting import wait_until
 
 PROOF_MESSAGE = "the log lacks nothing acknowledged"
@@ -138,14 +137,9 @@ def test_positions_alone_are_no_proof(cluster, members):
     assert_cluster_stores(cluster, events)
 
 
-@pytest.mark.parametrize("cluster_version", [1, 3])
-def test_two_members_do_not_resume_without_an_acknowledged_operation(new_cluster, cluster_version):
+def test_two_members_do_not_resume_without_an_acknowledged_operation(new_cluster):
     cluster = new_cluster
-    if cluster_version == 1:
-        start_release_cluster(cluster, 1, "--shards", 1)
-        replace_binary(cluster)
-    else:
-        cluster.bring_up("--shards", 1)
+    cluster.bring_up("--shards", 1)
     members = EtcdMembers(cluster)
     old_directory = members.save_directory("etcd-1")
     cluster.kill_processes("etcd-2")

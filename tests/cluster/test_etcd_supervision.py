@@ -1,4 +1,4 @@
-"""The launcher as etcd's parent: slow disks, exits, etcd's versions and release 1's launcher."""
+"""The launcher as etcd's parent: slow disks, exits, etcd's versions and older launchers."""
 
 import contextlib
 import os
@@ -172,13 +172,13 @@ def test_exit_status(shared_cluster, target, signal_number, expected_exit_code):
 
 
 @pytest.mark.parametrize("old_names", [["etcd-0"], ["etcd-1", "etcd-2"]])
-def test_launchers_of_release_1_take_part_in_a_cold_start(cluster, members, old_names):
+def test_launchers_of_release_3_take_part_in_a_cold_start(cluster, members, old_names):
     member_ids = [members.get_member_id(name) for name in members.list_names()]
     with record_load(cluster) as load:
         cluster.kill_processes(*members.list_names())
         with contextlib.ExitStack() as launchers:
             for name in old_names:
-                launchers.enter_context(restart_member(cluster, name, get_release_binary(1)))
+                launchers.enter_context(restart_member(cluster, name, get_release_binary(3)))
             cluster.start_processes(*set(members.list_names()) - set(old_names))
             for name in members.list_names():
                 call_method(members.get_url(name), "put", "test/marker", name)

@@ -7,10 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.commands import BINARY_PATH, run_tool, run_waybill
+from harness.commands import run_waybill
 from harness.disk_faults import copy_directory
 from harness.events import make_batch
-from harness.releases import get_release_binary
 
 
 @contextlib.contextmanager
@@ -54,17 +53,16 @@ def test_group_keeps_a_backup_directory_that_the_umask_shares(new_cluster, tmp_p
     assert list_paths_with_rights(0o007, new_cluster.directory) == []
 
 
-def test_files_of_release_1_are_restricted(new_cluster, tmp_path):
+def test_files_with_the_modes_of_release_1_are_restricted(new_cluster, tmp_path):
     backup_directory = tmp_path / "backup"
     roots = (new_cluster.directory, backup_directory)
     with set_umask(0o022):
-        run_tool(
-            *(get_release_binary(1), "local", "up", "--shards=1", "--secure"),
-            *("--dir", new_cluster.directory, "--base-port", new_cluster.base_port),
-        )
+        new_cluster.bring_up("--shards", 1, "--secure")
         back_up_and_stop(new_cluster, backup_directory)
-        assert all(list_paths_with_rights(0o007, root) for root in roots)
-        new_cluster.bring_up("--binary", BINARY_PATH)
+        for path in list_paths_with_rights(0o400, *roots):
+            if path.is_dir() or path.suffix != ".key":
+                path.chmod(0o755 if path.is_dir() else 0o644)
+        new_cluster.bring_up()
     back_up_and_stop(new_cluster, backup_directory)
     assert list_paths_with_rights(0o077, *roots) == []
     run_waybill("backup", "verify", backup_directory)

@@ -310,10 +310,9 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("release", [1, 2])
-def test_recover_does_without_a_full_node_of_an_older_release(unstarted_cluster, release):
+def test_recover_does_without_a_full_node_of_the_previous_release(unstarted_cluster):
     cluster = unstarted_cluster
-    start_release_cluster(cluster, release, "--shards", 1)
+    start_release_cluster(cluster, 3, "--shards", 1)
     events = make_batch(200)
     cluster.get_api().save_events(events[:100])
     cluster.wait_until_healthy()

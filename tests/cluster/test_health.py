@@ -155,9 +155,9 @@ def test_disk_that_hangs_or_refuses_writes_on_an_idle_cluster(tmp_path):
 
 
 @pytest.mark.parametrize("upgraded_role", ["node", "coordinator"])
-def test_checks_pass_beside_release_1(new_cluster, upgraded_role):
+def test_checks_pass_beside_the_previous_release(new_cluster, upgraded_role):
     cluster = new_cluster
-    cluster.bring_up("--shards=1", "--binary", get_release_binary(1))
+    cluster.bring_up("--shards=1", "--binary", get_release_binary(3))
     names = ["node-0", *(cluster.list_processes("coordinator") if upgraded_role != "node" else [])]
     cluster.run_command("local", "stop", *names)
     cluster.run_command("local", "start", *names, "--binary", BINARY_PATH)

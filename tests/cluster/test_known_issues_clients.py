@@ -111,7 +111,7 @@ def test_failed_ingest_exits_while_a_later_fifo_has_no_producer(api, tmp_path):
 
 @mark_known_issue("only the started process checks the keys of its config file")
 def test_upgrade_leaves_no_process_down_beside_an_unknown_config_key(new_cluster):
-    start_release_cluster(new_cluster, 2, "--shards", 1)
+    start_release_cluster(new_cluster, 3, "--shards", 1)
     expected_names = set(new_cluster.get_pids())
     for role in ("etcd", "coordinator", "node"):
         (new_cluster.directory / f"{role}.toml").write_text("unknown_key = 1\n")

@@ -5,27 +5,18 @@ import time
 
 from harness.api import build_timeline_path
 from harness.certificates import connect_to, is_etcd_answering, issue_expiring_identity
-from harness.commands import BINARY_PATH
 from harness.credentials import Credentials
 from harness.etcd import erase_etcd, send_request
 from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
-from harness.failing_io import FailingIo
 from harness.known_issues import mark_known_issue
 from harness.log_rollback import (
     CONTROL_NAMES,
     lose_write_without_a_witness,
-    recover_setting_in_cluster_version_2,
     roll_back_both_holders,
 )
 from harness.single_shard import NODE_NAMES, save_merged_part
-from harness.upgrades import (
-    replace_binary,
-    restart_processes,
-    start_release_1_cluster,
-    start_release_cluster,
-)
 from harness.waiting import wait_until
 
 
@@ -64,7 +55,7 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
     cluster = new_cluster
     cluster.directory.mkdir(parents=True, exist_ok=True)
     (cluster.directory / "node.toml").write_text("merge_fan_in = 2\n")
-    start_release_1_cluster(cluster, "--shards", 1)
+    cluster.bring_up("--shards", 1)
     _, paths = save_merged_part(cluster)
     cluster.run_command("local", "stop", *NODE_NAMES)
     journals = {path: path.read_bytes() for path in cluster.directory.glob("*/data/manifests/*")}
@@ -72,12 +63,12 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
     for event_count in (1, 999):
         cluster.get_api().save_events(make_batch(event_count))
     wait_until(lambda: not any(path.exists() for path in paths), "the next merge")
-    # Release 1 has not synced the journals, so a power loss can undo their last edits.
+    # The state that a power loss left of release 1, which did not sync its journals.
     cluster.kill_processes(*NODE_NAMES)
     for path, contents in journals.items():
         path.write_bytes(contents)
     erase_etcd(cluster)
-    cluster.run_command("local", "start", *NODE_NAMES, "--binary", BINARY_PATH)
+    cluster.start_processes(*NODE_NAMES)
     cluster.run_command("recover")
 
 
@@ -114,18 +105,6 @@ def test_connection_of_an_etcd_client_ends_when_its_certificate_expires(new_clus
         wait_until(lambda: not is_etcd_answering(stream), "the connection's end", timeout_seconds)
 
 
-@mark_known_issue("older releases refuse a token with a history id")
-def test_token_of_a_lost_write_is_refused_in_cluster_version_2(new_cluster):
-    cluster = new_cluster
-    start_release_cluster(cluster, 2, "--shards", 1)
-    replace_binary(cluster)
-    events, token = lose_write_without_a_witness(cluster)
-    api, path = cluster.get_api(), build_timeline_path(events[0]["shipment_id"])
-    wait_until(lambda: api.save_events(make_batch(1))["token"] > token, "a later log index")
-    response = api.send_request("GET", path, token=token)
-    assert response.status_code != 200 or len(response.parse_json()["events"]) == len(events)
-
-
 @mark_known_issue("the disks equal those of a cluster that never had the write")
 def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_cluster, tmp_path):
     cluster = new_cluster
@@ -135,26 +114,3 @@ def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_
     erase_etcd(cluster)
     cluster.start_processes(*CONTROL_NAMES[3:], *NODE_NAMES)
     assert cluster.run_command("recover", expected_exit_code=None).returncode == 1
-
-
-@mark_known_issue("the settings have no revision before cluster version 3")
-def test_recover_keeps_a_setting_after_a_node_has_stored_the_restored_one(new_cluster):
-    assert recover_setting_in_cluster_version_2(new_cluster, copied_value=5) == 7
-
-
-@mark_known_issue("an older gateway ignores witness_error in the coordinator's reply")
-def test_release_2_node_does_not_acknowledge_an_unstored_operation(new_cluster, tmp_path):
-    cluster, faults = new_cluster, FailingIo(tmp_path / "rule")
-    start_release_cluster(cluster, 2, "--shards", 1)
-    restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"), "node-0")
-    cluster.kill_processes("node-0")
-    cluster.run_command("local", "start", "node-0", environment=faults.environment)
-    cluster.wait_until_healthy()
-    faults.start_hanging("sync", "*TOPOLOGY*")
-    body, headers = json.dumps({"kind": "rebalance"}), {"Content-Type": "application/json"}
-    status_codes = [
-        cluster.get_api(name).send_request("POST", "/v1/operations", body, headers).status_code
-        for name in ("node-0", "node-1")
-    ]
-    faults.stop_failures()
-    assert status_codes == [503, 503]

@@ -1,10 +1,8 @@
 """Open bugs of outdated etcd launchers and settings. The README's known issues describe each."""
 
-from harness.commands import BINARY_PATH, start_waybill
+from harness.commands import start_waybill
 from harness.disk_faults import wipe_directory
-from harness.events import make_batch
 from harness.known_issues import mark_known_issue
-from harness.upgrades import restart_processes, start_release_cluster
 from harness.waiting import wait_until
 from test_coordinator_replacement import build_launcher_arguments, replace_host
 
@@ -27,18 +25,3 @@ def test_empty_member_that_waits_for_a_replaced_host_names_the_setting(new_clust
     with start_waybill(tmp_path / "launcher", *outdated_arguments):
         warning = wait_until(find_warning, f"a warning that names {removed_address}")
     assert "`members`" in warning or "--members" in warning
-
-
-@mark_known_issue("etcd launchers do not register, so finalize cannot check their release")
-def test_two_etcd_members_resume_after_a_finalize_beside_release_2_launchers(new_cluster):
-    cluster = new_cluster
-    start_release_cluster(cluster, 2, "--shards", 1)
-    names = [*cluster.list_processes("node"), *cluster.list_processes("coordinator")]
-    restart_processes(cluster, BINARY_PATH, *names)
-    cluster.run_command("upgrade", "finalize", expected_exit_code=None)
-    cluster.run_command("local", "stop", "etcd-2")
-    api = cluster.get_api()
-    api.save_events(make_batch(10))  # Both remaining members then have every record.
-    cluster.run_command("local", "stop", "etcd-0", "etcd-1")
-    cluster.start_processes("etcd-0", "etcd-1")
-    wait_until(lambda: api.post_events(make_batch(1)).status_code == 200, "a write", 20)

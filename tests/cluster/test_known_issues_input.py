@@ -11,17 +11,14 @@ import time
 import unittest.mock
 
 from harness.api import Api, build_timeline_path, retry_request
-from harness.commands import run_waybill, start_waybill
+from harness.commands import start_waybill
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
-from harness.network import start_isolated_cluster
 from harness.proxies import start_nginx_with_lost_reply, start_proxy
 from harness.relay import relay_connections
-from harness.releases import get_release_binary
 from harness.upgrades import (
     finalize_upgrade,
     replace_binary,
-    start_release_1_cluster,
     start_release_cluster,
 )
 from harness.waiting import wait_until
@@ -81,19 +78,6 @@ def test_export_that_breaks_at_a_line_end_shows_over_http_1_0(new_cluster, tmp_p
     assert b" 200 " not in header or not body.endswith(b"\n") or body.count(b"\n") == 2
 
 
-@mark_known_issue("release 2 names no write, so no replica recognizes its repetition")
-def test_release_2_node_counts_a_repeated_write_as_inserted(tmp_path):
-    flags = "--spare-nodes=1", "--binary", get_release_binary(2)
-    with start_isolated_cluster(tmp_path / "cluster", 1, *flags) as cluster:
-        api = cluster.get_api("node-3")
-        api.save_events([make_event("a")])
-        with cluster.network.drop_replies(
-            [cluster.get_status()["shards"][0]["writer"]], ["node-3"]
-        ):
-            counts = json.loads(api.post_events([make_event("b")]).body)
-    assert counts.get("duplicates", 0) == 0, counts
-
-
 def ingest_from_slow_pipe(api, log_prefix, first_bytes, last_bytes):
     with start_waybill(log_prefix, "ingest", "-", "--endpoint", api.url) as command:
         command.process.stdin.write(first_bytes)
@@ -127,16 +111,6 @@ def test_write_that_nginx_repeats_after_16_seconds_counts_as_inserted(
     urls = [new_cluster.get_api(name).url for name in ("node-0", "node-1")]
     with start_nginx_with_lost_reply(tmp_path, base_port, *urls, delay_seconds=16) as api:
         assert b'"duplicates":1' not in api.post_events([make_event("a")]).body
-
-
-@mark_known_issue("release 1 reads the marker as an ordinary column")
-def test_release_1_node_stores_no_altered_copy_from_marked_csv(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    api = new_cluster.get_api()
-    api.save_events([make_event("a", description="-20 C")])
-    text = run_waybill("get", "a", "--csv", "--consistency=strong", "--endpoint", api.url).stdout
-    api.post_body(text.encode(), headers={"Content-Type": "text/csv"})
-    assert api.count_events() == 1
 
 
 @mark_known_issue("etcd misses its heartbeats, so nothing commits")

@@ -1,20 +1,10 @@
 """Known faults with damaged segments."""
 
-from harness.commands import BINARY_PATH
 from harness.etcd import erase_etcd
 from harness.known_issues import mark_known_issue
 from harness.single_shard import NODE_NAMES, list_entries
 from harness.unmerged_parts import FIRST_RECORD_OFFSET, save_unmerged_part
-from harness.upgrades import restart_processes, start_release_cluster
 from test_damaged_record_header import SECTOR_BYTES
-from test_damaged_segment import restart_with_damaged_segments
-
-
-@mark_known_issue("release 2 replicas cannot describe their accepted losses")
-def test_node_skips_a_damaged_segment_beside_release_2_replicas(new_cluster, tmp_path):
-    start_release_cluster(new_cluster, 2, "--shards", 1)
-    restart_processes(new_cluster, BINARY_PATH, "node-0")
-    restart_with_damaged_segments(new_cluster, tmp_path)
 
 
 @mark_known_issue("the new manifest omits the part, so its record counts as obsolete")

@@ -1,4 +1,4 @@
-"""How queries match names and values, in cluster version 2 and before it."""
+"""How queries match names and values."""
 
 import decimal
 import json
@@ -7,14 +7,7 @@ import uuid
 import pytest
 
 from harness.api import retry_request
-from harness.commands import BINARY_PATH
 from harness.events import format_time, make_shipment_id
-from harness.upgrades import (
-    finalize_upgrade,
-    replace_binary,
-    restart_processes,
-    start_release_1_cluster,
-)
 
 
 class CustomerEvents:
@@ -182,118 +175,6 @@ def test_query_command_matches_alike(shared_cluster, events):
     flags = ["--consistency=strong", f"--where=customer_id={events.customer_id}", "--where=N>=5"]
     output = shared_cluster.run_command("query", *flags, "--fields=Status,to.zip,x").stdout
     assert output.split() == ["STATUS", "TO.ZIP", "X", "lost", 'a"b', "-"]
-
-
-def test_version_1_answers_as_release_1_or_refuses(new_cluster):
-    cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 2)
-    cluster.run_command("local", "stop", "node-0")
-    cluster.run_command("local", "start", "node-0", "--binary", BINARY_PATH)
-    cluster.wait_until_healthy()
-    events = CustomerEvents(cluster.get_api("node-0"))
-    events.save_fields(
-        {"n": "9", "price": 19.99, "to": {"zip": 1}, "a.b": 1, "month": 3, "status": "lost"},
-        {"n": 20, "price": 4.99, "level": 1},
-    )
-    assert events.get_rows(aggregates=["max:n", "sum:price"]) == [
-        ["9", decimal.Decimal("24.979999999999997")]
-    ]
-    assert events.get_rows(where={"level": 1}, aggregates=["sum:n"]) == [[20]]
-    assert events.get_rows(group_by=["month", "a.b"]) == [[None, None, 1], [3, 1, 1]]
-    assert events.count_matches({"a.b": 2}) == events.count_matches({"Unknown": 1}) == 0
-    for members in (
-        {"where": {"to.zip": 1}},
-        {"where": {"Status": "lost"}, "aggregates": ["count"]},
-        {"aggregates": ["sum:Level"]},
-        {"aggregates": ["sum:n"]},
-        {"group_by": ["week"]},
-    ):
-        assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
-
-
-def test_version_1_refuses_to_skip_a_number_in_a_string(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    restart_processes(new_cluster, BINARY_PATH, "node-0")
-    events = CustomerEvents(new_cluster.get_api("node-0"))
-    events.save_fields(
-        {"event_time": format_time(0), "n": 20, "price": 1, "fee": 1},
-        {"event_time": format_time(1), "n": 21, "price": "+5", "fee": "none"},
-        {"event_time": format_time(2), "n": "9", "price": "EUR 5", "status": "lost"},
-    )
-    for members in (
-        {"aggregates": ["sum:price"], "where": {"n": 21}},
-        {"aggregates": ["avg:price"], "where": {"status": "lost"}},
-        {"aggregates": ["count"], "where": {"n": {"gt": 5}}},
-        {"where": {"n": {"gt": 5}}},
-        {"where": {"n": [9, 20]}},
-        {"where": {"n": {"gt": 5}}, "order": "desc", "limit": 1},
-    ):
-        assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
-    assert events.get_rows(aggregates=["sum:fee"]) == [[1]]
-    assert events.count_matches({"n": {"gt": 10}}) == events.count_matches({"n": [9, "9", 20]}) == 2
-    # A page is checked only as far as it reaches.
-    page = events.send_query({"n": {"gt": 5}}, limit=1).parse_json()
-    response = events.send_query({"n": {"gt": 5}}, cursor=page["next_cursor"])
-    assert '"9"' in response.parse_error(400)["message"]
-
-
-def test_version_1_skips_no_number_among_more_strings_than_a_query_has_groups(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    restart_processes(new_cluster, BINARY_PATH, "node-0")
-    events = CustomerEvents(new_cluster.get_api("node-0"))
-    for first_id in range(0, 110_000, 10_000):
-        events.save_fields(*({"order": str(first_id + index)} for index in range(10_000)))
-    events.save_fields(*({"order": 7, "hour": value} for value in (1, "-", "5", "n/a")))
-    events.save_fields({"order": 12.5}, {"order": "12.50"})
-    assert events.count_matches({"order": "9"}) == 1
-    # The refusal is a known issue, whose expected failure would also hide a wrong count.
-    response = events.send_query(where={"order": [9, "9"]}, aggregates=["count"])
-    if response.status_code == 200:
-        assert response.parse_json()["rows"] == [{"count": 1}]
-    else:
-        assert "upgrade finalize" in response.parse_error(400)["message"]
-    filters = [{"where": {"order": number}} for number in (7, 12.5)]
-    for members in *filters, {"aggregates": ["sum:hour"]}:
-        assert "upgrade finalize" in events.send_query(**members).parse_error(400)["message"]
-
-
-def test_version_1_finds_a_number_among_more_strings_than_a_query_has_groups(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    replace_binary(new_cluster)
-    events = CustomerEvents(new_cluster.get_api())
-    for first_id in range(0, 110_000, 10_000):
-        order_ids = map(str, range(first_id, first_id + 10_000))
-        events.save_fields(*({"order": order_id, "day": order_id} for order_id in order_ids))
-    events.save_fields({"order": "12.50", "day": "12.50"})
-    for field in "order", "day":
-        assert events.count_matches({field: [9, "9"]}) == 1
-        error = events.send_query({field: [9, "9", 12.5, "12.5"]}).parse_error(400)
-        assert '"12.50"' in error["message"]
-
-
-def test_version_1_compares_a_field_with_the_name_of_a_time_bucket(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    restart_processes(new_cluster, BINARY_PATH, "node-0")
-    events = CustomerEvents(new_cluster.get_api("node-0"))
-    events.save_fields({"day": "5", "hour": 5}, {"day": "6", "hour": "12:30"})
-    assert events.count_matches({"day": [5, "5"]}) == events.count_matches({"hour": 5}) == 1
-    assert '"6"' in events.send_query({"day": [5, "5", 6]}).parse_error(400)["message"]
-
-
-def test_a_scan_keeps_its_matching_across_finalize(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    events = CustomerEvents(new_cluster.get_api())
-    values = [1, "1", 1]
-    events.save_fields(
-        *({"event_time": format_time(index), "n": n} for index, n in enumerate(values))
-    )
-    old_cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
-    replace_binary(new_cluster)
-    finalize_upgrade(new_cluster)
-    new_cursor = events.send_query({"n": 1}, limit=1).parse_json()["next_cursor"]
-    for cursor, expected_values in (old_cursor, [1]), (new_cursor, ["1", 1]):
-        page = events.send_query({"n": 1}, cursor=cursor).parse_json()
-        assert [event["n"] for event in page["events"]] == expected_values
 
 
 @pytest.mark.parametrize("function", ["sum", "avg", "min", "max"])

@@ -6,14 +6,13 @@ import pytest
 
 from harness import disk_faults
 from harness.api import build_timeline_path
-from harness.commands import BINARY_PATH, run_waybill, start_command, start_waybill
+from harness.commands import run_waybill, start_command, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, make_timeline
 from harness.health import get_problems
 from harness.log_rollback import (
     CONTROL_NAMES,
     lose_write_without_a_witness,
-    recover_setting_in_cluster_version_2,
     restore_etcd,
     roll_back_both_holders,
     save_etcd,
@@ -21,7 +20,6 @@ from harness.log_rollback import (
 from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
-from harness.upgrades import replace_binary, start_release_1_cluster, start_release_cluster
 from harness.waiting import wait_until
 
 JOURNAL_SYNC_TIMEOUT_SECONDS = 5
@@ -48,12 +46,6 @@ def wait_for_freeze(cluster):
 @pytest.mark.parametrize("should_start_empty", [False, True])
 def test_one_replica_does_not_serve_a_restored_log(cluster, should_start_empty):
     assert_restored_log_is_not_served(cluster, should_start_empty)
-
-
-def test_one_replica_does_not_serve_a_restored_log_of_cluster_version_1(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
-    replace_binary(new_cluster)
-    assert_restored_log_is_not_served(new_cluster, should_start_empty=False)
 
 
 def assert_restored_log_is_not_served(cluster, should_start_empty):
@@ -216,51 +208,6 @@ def test_recover_fails_for_a_damaged_part_that_no_restore_reads(cluster):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("has_intact_copy", [False, True])
-def test_recover_verifies_the_copy_of_a_release_1_node(new_cluster, has_intact_copy):
-    cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
-    damaged_names = NODE_NAMES[1:] if has_intact_copy else NODE_NAMES
-    events, path = lose_etcd_and_damage_a_part(cluster, damaged_names)
-    cluster.start_processes(NODE_NAMES[0])
-    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    if has_intact_copy:
-        cluster.run_command("recover")
-        assert_stored_once(cluster.get_api().export_events(), events)
-    else:
-        assert path.stem in cluster.run_command("recover", expected_exit_code=1).stderr
-
-
-@pytest.mark.parametrize("has_intact_copy", [False, True])
-def test_recover_verifies_an_unmerged_part_of_a_release_1_node(new_cluster, has_intact_copy):
-    cluster, events = new_cluster, make_batch(100)
-    start_release_1_cluster(cluster, "--shards", 1)
-    cluster.get_api().save_events(events)
-
-    def has_part(name):
-        return [part["missing"] for part in cluster.list_parts(0, name)] == [False]
-
-    wait_until(lambda: all(map(has_part, NODE_NAMES)), "three copies of the part")
-    [part] = cluster.list_parts(0)
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    for name in NODE_NAMES[1:] if has_intact_copy else NODE_NAMES:
-        # After some seconds, a node moves a single insert part from its segment to a file.
-        for path in disk_faults.list_part_files(cluster.get_data_directory(name)):
-            disk_faults.flip_bit(path, 300)
-        for path in cluster.get_data_directory(name).glob("segments/*"):
-            if any(path.read_bytes()[4096:8192]):
-                disk_faults.flip_bit(path, 4096 + 300)  # In the payload of the first record.
-    erase_etcd(cluster)
-    cluster.start_processes(NODE_NAMES[0])
-    cluster.run_command("local", "start", *NODE_NAMES[1:], "--binary", BINARY_PATH)
-    exit_code = 0 if has_intact_copy else 1
-    result = cluster.run_command("recover", "--timeout", 20, expected_exit_code=exit_code)
-    if has_intact_copy:
-        assert_stored_once(cluster.get_api().export_events(), events)
-    else:
-        assert part["id"] in result.stderr
-
-
 def test_recover_notices_that_both_holders_are_old_copies(cluster, tmp_path):
     roll_back_both_holders(cluster, tmp_path)
     erase_etcd(cluster)
@@ -290,36 +237,6 @@ def test_recover_accepts_the_loss_of_a_part_that_only_its_final_read_finds(clust
     cluster.get_api().save_events(new_events)
     stored_ids = {event["shipment_id"] for event in cluster.get_api().export_events()}
     assert stored_ids >= {event["shipment_id"] for event in new_events}
-
-
-def test_lost_setting_of_cluster_version_1_freezes_the_log(new_cluster):
-    cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
-    replace_binary(cluster)
-    save_etcd(cluster)
-    cluster.wait_until_healthy()
-    for _ in range(20):  # Each read appends a record, so that the copy is not the latest state.
-        cluster.get_api().get_response(build_timeline_path("absent"), consistency="strong")
-    paths = [
-        path
-        for name in NODE_NAMES
-        for pattern in ("TOPOLOGY", "manifests/*[0-9]")
-        for path in cluster.get_data_directory(name).glob(pattern)
-    ]
-    old_contents = [path.read_bytes() for path in paths]
-    cluster.run_command("settings", "set", "max_concurrent_seeds", 7)
-    for path, contents in zip(paths, old_contents, strict=True):
-        wait_until(lambda path=path, old=contents: path.read_bytes() != old, f"a new {path}")
-    restore_etcd(cluster)
-    cluster.start_processes(*NODE_NAMES)
-    wait_for_freeze(cluster)
-    cluster.run_command("recover")
-    assert cluster.run_json_command("settings", "get")["max_concurrent_seeds"] == 7
-
-
-@pytest.mark.parametrize("should_finalize", [False, True])
-def test_recover_keeps_a_lost_setting_of_cluster_version_2(new_cluster, should_finalize):
-    assert recover_setting_in_cluster_version_2(new_cluster, should_finalize=should_finalize) == 7
 
 
 def test_lost_change_of_an_idle_cluster_freezes_the_log(cluster):
@@ -418,12 +335,6 @@ def test_operation_ids_are_not_reused_after_a_recovery(cluster):
     assert_operation_ids_are_not_reused(cluster)
 
 
-def test_older_coordinators_reuse_no_operation_id_after_a_recovery(new_cluster, old_version):
-    start_release_cluster(new_cluster, old_version, "--shards", 1)
-    assert_operation_ids_are_not_reused(new_cluster)
-    new_cluster.run_command("operations", "wait", 1_000_000_000, expected_exit_code=1)
-
-
 def assert_operation_ids_are_not_reused(cluster):
     old_id = cluster.run_json_command("shard", "split", 1, "--wait")["id"]
     erase_etcd(cluster)
@@ -457,7 +368,7 @@ def test_recover_forgets_a_coordinator_that_a_new_host_replaces(cluster, tmp_pat
 
 
 def test_recover_of_an_older_release_does_not_freeze_the_log(cluster):
-    command_line = [get_release_binary(2), "recover", "--force", "--dir", cluster.directory]
+    command_line = [get_release_binary(3), "recover", "--force", "--dir", cluster.directory]
     with start_command(cluster.directory.parent / "recover", command_line) as command:
         command.wait_for_exit(1)
     assert not cluster.get_status()["freeze_reason"]

@@ -5,8 +5,6 @@ import json
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import disk_faults
 from harness.commands import BINARY_PATH, run_on_terminal, start_waybill
 from harness.etcd import erase_etcd
@@ -21,7 +19,6 @@ from harness.retention import (
     make_aged_events,
     save_merged_events,
 )
-from harness.upgrades import restart_processes, start_release_cluster
 from harness.waiting import wait_until
 
 # Puts the wall clock of a process 400 days ahead.
@@ -284,32 +281,3 @@ def test_set_does_not_succeed_while_a_shard_serves_expired_events(tmp_path):
         wait_until(lambda: send_confirmed_duration(api, "1d").status_code == 200, "the success")
         response = api.run_query("/v1/query", {"aggregates": ["count"]})
         assert response.parse_json()["rows"] == [{"count": 0}]
-
-
-@pytest.mark.parametrize(
-    ("fast_names", "down_names", "expected_text"),
-    [
-        (["node-1", "node-2"], ["node-3", "node-4"], "correct the clocks"),
-        (["node-0", "node-1"], ["node-2", "node-3", "node-4"], "needs the clocks of 3 nodes"),
-    ],
-)
-def test_upgraded_node_refuses_the_cutoff_of_a_minority_of_clocks(
-    new_cluster, fast_names, down_names, expected_text
-):
-    cluster = new_cluster
-    start_release_cluster(cluster, 2, "--shards=1", "--spare-nodes=2")
-    restart_processes(cluster, BINARY_PATH, "node-0")
-    api = cluster.get_api()
-    api.save_events(make_aged_events(100, DAY))
-    restart_with_wrong_clocks(cluster, [*fast_names, *cluster.list_processes("coordinator")])
-    cluster.kill_processes(*down_names)
-
-    def list_down_nodes():
-        return [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "down"]
-
-    def is_refused():
-        return expected_text in send_confirmed_duration(api, "30d").parse_error(503)["message"]
-
-    wait_until(lambda: sorted(list_down_nodes()) == down_names, "the absence of the nodes")
-    wait_until(is_refused, "a refusal that names the clocks")
-    assert api.count_events() == 100

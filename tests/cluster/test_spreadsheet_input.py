@@ -11,7 +11,6 @@ import pytest
 
 from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id
-from harness.upgrades import start_release_1_cluster
 
 ID_FIELDS = ["shipment_id", "event_id", "customer_id"]
 DAMAGED_IDS = ["9.400111899223197e+21", "9.40011E+21", '="007"', "'007", "1,234,567", "12345.0"]
@@ -126,20 +125,6 @@ def test_an_unmarked_file_is_not_decoded(api):
     event = make_event(make_shipment_id(), description="'-late", extra_fields='{"n":1}')
     api.post_body(format_csv([event | {"city": ""}]), "text/csv").parse_json()
     assert api.get_timeline(event["shipment_id"], consistency="strong")["events"] == [event]
-
-
-def test_a_marked_file_is_refused_in_cluster_version_1(new_cluster, tmp_path):
-    cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
-    path = tmp_path / "output.csv"
-    path.write_bytes(format_csv([make_event("a", city="'-x", waybill_csv_v1="")]))
-    cluster.run_command("ingest", path, expected_exit_code=1)
-    cluster.run_command("local", "stop", "node-0")
-    cluster.run_command("local", "start", "node-0", "--binary", BINARY_PATH)
-    cluster.wait_until_healthy()
-    api = cluster.get_api("node-0")
-    assert "finalize" in api.post_body(path.read_bytes(), "text/csv").parse_error(400)["message"]
-    assert api.count_events() == 0
 
 
 @pytest.mark.parametrize("cell", ["lost", '"lost"', ""])

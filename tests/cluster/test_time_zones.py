@@ -11,15 +11,13 @@ import pytest
 from harness import disk_faults, upgrades
 from harness.api import retry_request
 from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH
-from harness.events import make_event, make_shipment_id
+from harness.events import make_event
 from harness.time_zones import (
     SUMMER_TIME,
     WINTER_TIME,
     ZONE,
     post_local_time,
     retry_other_errors,
-    start_with_other_tzdata_on_node_1,
 )
 from harness.waiting import wait_until
 
@@ -179,24 +177,6 @@ def test_restored_local_time_is_stored_once(new_cluster, updated_environment, tm
         assert_resends_store_nothing(target.get_api())
 
 
-def test_restore_of_local_times_needs_a_cluster_that_records_offsets(
-    new_cluster, updated_environment, tmp_path
-):
-    new_cluster.bring_up("--shards", 1)
-    save_local_times(new_cluster.get_api())
-    new_cluster.run_command("backup", tmp_path / "backups", "--wait")
-    with reserve_cluster(tmp_path / "target") as target:
-        upgrades.start_release_cluster(target, 2, "--shards", 1)
-        with unittest.mock.patch.dict(os.environ, updated_environment):
-            upgrades.replace_binary(target)
-        result = target.run_command("restore", tmp_path / "backups", "--wait", expected_exit_code=1)
-        assert "upgrade finalize" in result.stderr
-        assert target.get_api().count_events() == 0
-        upgrades.finalize_upgrade(target)
-        target.run_command("restore", tmp_path / "backups", "--wait")
-        assert_resends_store_nothing(target.get_api())
-
-
 def test_concurrent_batches_each_record_their_local_times(new_cluster):
     new_cluster.bring_up("--shards", 1)
     api = new_cluster.get_api()
@@ -209,88 +189,6 @@ def test_concurrent_batches_each_record_their_local_times(new_cluster):
     with concurrent.futures.ThreadPoolExecutor(32) as executor:
         list(executor.map(save_year, years))
     assert api.count_events() == 12 * len(years)
-
-
-def test_nodes_vote_for_coordinators_of_release_1(new_cluster, tmp_path):
-    api, updated_api = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0", "node-2")
-    post_local_time(api, SUMMER_TIME).parse_json()
-    post_local_time(updated_api, WINTER_TIME).parse_json()
-    assert_refused(post_local_time(updated_api, SUMMER_TIME))
-
-
-@pytest.mark.parametrize("shard_count", [1, 2])
-def test_release_1_replica_decides_no_dispute(new_cluster, tmp_path, shard_count):
-    apis = start_with_other_tzdata_on_node_1(
-        new_cluster, tmp_path, "node-0", shard_count=shard_count
-    )
-    for api in apis * 20:
-        post_local_time(api, WINTER_TIME).parse_json()
-        assert_refused(post_local_time(api, SUMMER_TIME))
-
-
-@pytest.mark.parametrize("first_time", [WINTER_TIME, SUMMER_TIME], ids=["agreed", "disputed"])
-def test_local_time_is_stored_once_after_a_failed_vote_call(new_cluster, tmp_path, first_time):
-    apis = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0")
-    with new_cluster.pause_processes("node-1"):
-        wait_until(lambda: post_local_time(apis[0], first_time).status_code == 200, "a write")
-    new_cluster.wait_until_healthy()
-    with new_cluster.pause_processes("node-0"):
-        post_local_time(apis[1], first_time)
-    new_cluster.wait_until_healthy()
-    assert apis[0].count_events() == 1
-    for api in apis:
-        post_local_time(api, SUMMER_TIME)
-    wait_until(
-        lambda: all(post_local_time(api, WINTER_TIME).status_code == 200 for api in apis),
-        "the retries of the vote calls",
-    )
-    assert apis[0].count_events() <= 2, "SUMMER_TIME is stored with two offsets"
-
-
-def test_vote_of_a_node_is_discarded_when_it_restarts_with_other_tzdata(new_cluster, tmp_path):
-    api, _ = start_with_other_tzdata_on_node_1(new_cluster, tmp_path, "node-0")
-    new_cluster.run_command("local", "stop", "node-1")
-    new_cluster.start_processes("node-1")
-    wait_until(lambda: post_local_time(api, SUMMER_TIME).status_code == 200, "an agreeing vote")
-    new_cluster.run_command("local", "stop", "node-1")
-    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
-        new_cluster.start_processes("node-1")
-    wait_until(lambda: post_local_time(api, SUMMER_TIME).status_code == 503, "a refusal")
-    assert_refused(post_local_time(api, SUMMER_TIME))
-
-
-def test_voting_nodes_outlast_the_outage_of_one_shard(new_cluster):
-    cluster = new_cluster
-    upgrades.start_release_1_cluster(cluster, "--shards", 2)
-    stopped_names = cluster.list_replica_nodes(0)[:2]
-    name = cluster.list_replica_nodes(1)[0]
-    upgrades.restart_processes(cluster, BINARY_PATH, name)
-    cluster.kill_processes(*stopped_names)
-    api = cluster.get_api(name)
-
-    def insert_new_events():
-        events = [make_event(make_shipment_id()) | {"event_time": SUMMER_TIME} for _ in range(20)]
-        return json.loads(api.post_events(events, timezone=ZONE).body).get("inserted")
-
-    wait_until(insert_new_events, "a write of local times to the other shard")
-
-
-def test_local_times_are_saved_while_half_of_the_voting_nodes_are_down(new_cluster):
-    cluster = new_cluster
-    upgrades.start_release_1_cluster(cluster, "--shards", 2)
-    stopped_names, name = cluster.list_replica_nodes(0), cluster.list_replica_nodes(1)[0]
-    upgrades.restart_processes(cluster, BINARY_PATH, name)
-    cluster.kill_processes(*stopped_names)
-    api = cluster.get_api(name)
-    events = [make_event(f"S{index}") | {"event_time": SUMMER_TIME} for index in range(40)]
-
-    def post_events():
-        return json.loads(api.post_events(events, timezone=ZONE).body)
-
-    wait_until(lambda: 0 < len(post_events().get("unsaved", [])) < 40, "a write to the other shard")
-    cluster.start_processes(*stopped_names)
-    api.save_events(events, timezone=ZONE)
-    assert api.count_events() == len(events)
 
 
 def test_utc_needs_no_zone_file(new_cluster, tmp_path):

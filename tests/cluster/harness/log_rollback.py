@@ -1,11 +1,9 @@
 """Copies all etcd members of a cluster, and later starts them on that copy."""
 
 from harness import disk_faults
-from harness.commands import run_waybill
 from harness.etcd import erase_etcd
 from harness.events import make_batch, make_timeline
 from harness.single_shard import NODE_NAMES
-from harness.upgrades import finalize_upgrade, replace_binary, start_release_cluster
 from harness.waiting import wait_until
 
 CONTROL_NAMES = [f"{role}-{index}" for role in ("etcd", "coordinator") for index in range(3)]
@@ -82,36 +80,3 @@ def roll_back_both_holders(cluster, copy_directory, subdirectory=""):
     cluster.kill_processes(*holder_names)
     for name, path in paths.items():
         disk_faults.copy_directory(copy_directory / name, path)
-
-
-def recover_setting_in_cluster_version_2(cluster, copied_value=None, should_finalize=False):
-    """Return max_concurrent_seeds after a change to 7, a restore of etcd and `recover`.
-
-    node-3 misses every change, also one to copied_value before the copy of etcd. It then registers
-    with the restored log at an index above that of the lost change.
-    """
-    start_release_cluster(cluster, 2, "--shards", 1, "--spare-nodes=1")
-    replace_binary(cluster)
-    cluster.run_command("local", "stop", "node-3")
-    if copied_value is not None:
-        cluster.run_command("settings", "set", "max_concurrent_seeds", copied_value)
-    save_etcd(cluster)
-    wait_until(lambda: cluster.get_api().post_events(make_batch(1)).status_code == 200, "a commit")
-    cluster.run_command("settings", "set", "max_concurrent_seeds", 7)
-    if should_finalize:
-        finalize_upgrade(cluster)
-    record_count = int(cluster.get_api().save_events(make_batch(1))["token"][24:32], 16)
-    cluster.run_command("local", "stop", *NODE_NAMES)
-    restore_etcd(cluster)
-    address = cluster.list_processes()["coordinator-0"]["rpc_address"]
-    for _ in range(record_count):  # Each request appends a record.
-        run_waybill("keys", "list", "--coordinators", address)
-    registration_count = cluster.read_log("node-3").count(REGISTRATION_MESSAGE)
-    cluster.start_processes("node-3")
-    wait_until(
-        lambda: cluster.read_log("node-3").count(REGISTRATION_MESSAGE) > registration_count,
-        "the registration of node-3",
-    )
-    cluster.start_processes(*NODE_NAMES)
-    cluster.run_command("recover", "--force")
-    return cluster.run_json_command("settings", "get")["max_concurrent_seeds"]

@@ -1,11 +1,5 @@
-"""Starts nodes with different tzdata, and posts local times to them."""
+"""Posts local times, and retries the errors that do not concern tzdata."""
 
-import os
-import shutil
-import unittest.mock
-
-from harness import upgrades
-from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.waiting import wait_until
 
@@ -25,14 +19,3 @@ def retry_other_errors(send_request):
 def post_local_time(api, time, zone=ZONE):
     event = make_event("a") | {"event_time": time}
     return retry_other_errors(lambda: api.post_events([event], timezone=zone, on_invalid="report"))
-
-
-def start_with_other_tzdata_on_node_1(cluster, tmp_path, *upgraded_names, shard_count=1):
-    zone_path = tmp_path / "zoneinfo" / ZONE
-    zone_path.parent.mkdir(parents=True)
-    shutil.copy("/usr/share/zoneinfo/Africa/Lagos", zone_path)
-    upgrades.start_release_1_cluster(cluster, "--shards", shard_count)
-    upgrades.restart_processes(cluster, BINARY_PATH, *upgraded_names)
-    with unittest.mock.patch.dict(os.environ, TZDIR=str(tmp_path / "zoneinfo")):
-        upgrades.restart_processes(cluster, BINARY_PATH, "node-1")
-    return cluster.get_api("node-0"), cluster.get_api("node-1")
