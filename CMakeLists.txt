@@ -30,6 +30,7 @@ if(WAYBILL_SANITIZERS MATCHES address)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)

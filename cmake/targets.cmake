@@ -11,6 +11,7 @@ function(waybill_add_layer name)
   add_library(waybill_${name} STATIC ${sources})
   target_include_directories(waybill_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(waybill_${name} PUBLIC ${ARGN})
+  waybill_precompile_headers(waybill_${name} ${CMAKE_CURRENT_SOURCE_DIR})
 endfunction()
 
 # A sanitizer build needs only the target sanitized_tests, and runs `ctest -L sanitized`.

@@ -6,6 +6,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
+from harness import scheduling  # noqa: E402
 from harness.cluster import reserve_cluster  # noqa: E402
 from harness.commands import BINARY_PATH, run_tool  # noqa: E402
 from harness.etcd import EtcdMembers  # noqa: E402
@@ -38,6 +39,12 @@ def pytest_addoption(parser):
         default=120,
         help="seconds for which each case of test_fault_matrix.py holds its fault",
     )
+    parser.addoption(
+        "--save-durations",
+        action="store_true",
+        default=False,
+        help="update durations.json, by which the longest tests start first",
+    )
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -55,7 +62,8 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("seed", map(int, seeds))
 
 
-def pytest_configure():
+def pytest_configure(config):
+    config.pluginmanager.register(scheduling)
     if not BINARY_PATH.is_file():
         raise pytest.UsageError(f"{BINARY_PATH} is missing; build it or set WAYBILL_BINARY")
     # Clusters are detached processes, so their fixtures must also be finalized on SIGTERM.

@@ -194,6 +194,7 @@ def replace_control_host(cluster, name, fault_stack, output_prefix):
         command.wait_for_exit(0)
 
 
+@pytest.mark.soak
 def test_lasting_fault(cluster, failing_io, fault, role, pytestconfig, tmp_path):
     duration_seconds = pytestconfig.getoption("--lasting-fault-duration")
     is_control_host = role == "control_host"

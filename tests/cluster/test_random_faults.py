@@ -1,11 +1,15 @@
 """Random faults of nodes, coordinators and etcd members. See --fault-seeds and --fault-duration."""
 
+import pytest
+
 from harness.mixed_version_faults import MixedVersionFaultInjector
 from harness.network import start_isolated_cluster
 from harness.random_faults import FaultInjector, OperationFaultInjector
 from harness.recorded_load import record_load
 from harness.releases import get_release_binary
 from harness.upgrades import finalize_upgrade, list_part_formats
+
+pytestmark = pytest.mark.soak
 
 
 def test_random_faults(isolated_cluster, seed, pytestconfig):

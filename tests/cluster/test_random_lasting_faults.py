@@ -36,6 +36,7 @@ def start_injector(tmp_path, injector_class, seed, faulty_name, *up_flags, shard
         yield injector_class(load, seed, faulty_name)
 
 
+@pytest.mark.soak
 @pytest.mark.parametrize("injector_class", [LastingFaultInjector, ApprovedStopInjector])
 def test_random_faults(tmp_path, injector_class, seed, pytestconfig):
     with start_injector(tmp_path, injector_class, seed, f"node-{seed % 6}") as injector:

@@ -20,12 +20,12 @@ RUNTIME_SYMBOLS = {"tsan": b"__tsan_init", "asan": b"__asan_init"}
 FORMAT_EVENT_COUNT = 1000
 
 
-@pytest.fixture(params=RUNTIME_SYMBOLS)
+@pytest.fixture(params=[pytest.param("tsan", marks=pytest.mark.soak), "asan"])
 def binary_path(request, tmp_path, monkeypatch):
     """A sanitized binary. List it before new_cluster, so that reports at exit count too."""
     path = Path(f"{BINARY_PATH.parent}-{request.param}/waybill")
     if not path.is_file():
-        pytest.skip(f"{path} is missing; `./waybill test` builds it")
+        pytest.skip(f"{path} is missing; `./waybill test` or `./waybill soak` builds it")
     assert RUNTIME_SYMBOLS[request.param] in path.read_bytes()
     log_option = f"log_path='{tmp_path}/report'"
     monkeypatch.setenv("TSAN_OPTIONS", f"{log_option} suppressions='{SUPPRESSIONS_PATH}'")

@@ -10,6 +10,11 @@ foreach(layer common runtime metrics event part manifest health storage rpc coor
     target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${layer}_test PRIVATE
       waybill_${layer} waybill_simulated_world GTest::gmock GTest::gtest_main rapidcheck ZLIB::ZLIB)
+    list(LENGTH sources source_count)
+    if(source_count GREATER 2)
+      waybill_precompile_headers(${layer}_test ${PROJECT_SOURCE_DIR}/src/${layer}
+        <gmock/gmock.h> <gtest/gtest.h>)
+    endif()
     set(test_names ${layer}_test)
     if(DEFINED ${layer}_shard_count)
       waybill_add_sharded_test(${layer}_test ${${layer}_shard_count} test_names)

@@ -1,0 +1,10 @@
+# The CMAKE_PROJECT_INCLUDE of an earlier release's build. It changes only the compile time.
+include(${CMAKE_CURRENT_LIST_DIR}/precompiled_headers.cmake)
+
+function(waybill_precompile_release_headers)
+  file(GLOB layers RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
+  foreach(layer IN LISTS layers)
+    waybill_precompile_headers(waybill_${layer} ${PROJECT_SOURCE_DIR}/src/${layer})
+  endforeach()
+endfunction()
+cmake_language(DEFER CALL waybill_precompile_release_headers)
