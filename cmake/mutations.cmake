@@ -61,10 +61,10 @@ waybill_add_mutation(recreated_download storage staged_download.cpp
   "OpenMode::kUpdate" "OpenMode::kWrite")
 waybill_add_mutation(no_publish_lock backup part_upload.cpp
   "PublishStagedFile(directory_, backup_name_," "file_system.RenameFile(")
-waybill_add_mutation(early_part_format manifest topology.cpp
-  "PartFormat(numbers.part)" "PartFormat(2)")
+waybill_add_mutation(early_log_format manifest cluster_state_pages.cpp
+  "GetFormatNumbers(topology_->GetMessage().cluster_version())" "kMaxReadableFormats")
 waybill_add_mutation(early_metadata_format manifest topology.cpp
-  "MetadataFormat(numbers.metadata)" "MetadataFormat(2)")
+  "MetadataFormat(numbers.metadata)" "MetadataFormat(kMaxReadableFormats.metadata)")
 waybill_add_mutation(unchecked_finalize manifest upgrade_rules.cpp
   "if (!names.empty())" "if (names.size() > 1)")
 waybill_add_mutation(no_chain_duplicate_check replica group_committer.cpp

@@ -1,9 +1,7 @@
 // Backups and restores under the seed's faults, with paused copiers and damaged backup files.
 #include <absl/strings/match.h>
 
-#include <algorithm>
 #include <functional>
-#include <memory>
 #include <set>
 
 #include "backup/backup_catalog.h"
@@ -22,25 +20,6 @@ constexpr Duration kMaxPauseDuration = 8s;
 constexpr DurationRange kFaultDuration = {200ms, 2s};
 constexpr Duration kOperationTimeout = 120s;
 
-bool HasCoordinatorRunRelease1(SimulatedCluster& cluster, Duration start_time) {
-  return std::ranges::any_of(cluster.GetCoordinators(), [&](const Server* coordinator) {
-    return coordinator->HasRunRelease1Since(start_time);
-  });
-}
-
-bool IsCallerRelease1Node(SimulationRun& run) {
-  const EventOwner* const owner = run.world.GetRunningOwner();
-  return owner != nullptr && std::ranges::any_of(run.cluster.GetNodes(), [&](const Server* node) {
-           return node->runs_release_1 && node->GetName() == owner->name;
-         });
-}
-
-// What release 1 nodes have published since the start of the latest backup.
-struct Release1Publications {
-  bool has_descriptor = false;
-  bool has_damaged_part = false;
-};
-
 class BackupPhase {
  public:
   explicit BackupPhase(SimulationRun& run)
@@ -49,18 +28,9 @@ class BackupPhase {
     for (Server* node : run.cluster.GetNodes()) node->process.GetDisk().Mount(kBackupRoot, &disk_);
     run.duplicate_process.GetDisk().Mount(kBackupRoot, &disk_);
     // The observer outlives the phase, because a superseded copier may still publish.
-    disk_.SetMoveObserver([&run, publications = release_1_publications_,
-                           start_time = run.world.GetElapsedTime()](
-                              const std::string& /*source_path*/, const std::string& target_path,
-                              std::string_view bytes) {
-      if (IsDescriptorPath(target_path) && IsCallerRelease1Node(run)) {
-        publications->has_descriptor = true;
-      }
+    disk_.SetMoveObserver([&run](const std::string& /*source_path*/, const std::string& target_path,
+                                 std::string_view bytes) {
       if (!IsPartPath(target_path) || Part::OpenFromMemory(std::string(bytes)).ok()) return;
-      if (IsCallerRelease1Node(run) && HasCoordinatorRunRelease1(run.cluster, start_time)) {
-        publications->has_damaged_part = true;
-        return;
-      }
       run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published", target_path);
     });
   }
@@ -83,10 +53,6 @@ class BackupPhase {
 
   static bool IsPartPath(const std::string& path) {
     return path.starts_with(std::string(kBackupPath) + "/parts/");
-  }
-
-  static bool IsDescriptorPath(const std::string& path) {
-    return path.starts_with(JoinPath(kBackupPath, BackupDirectory::kDescriptorsName) + "/");
   }
 
   void DamagePartFile() {
@@ -191,8 +157,6 @@ class BackupPhase {
     for (const ModelEvent& event : run_.model.GetEvents()) {
       if (!event.acknowledgements.empty()) expected_events.push_back(&event);
     }
-    const Duration start_time = run_.world.GetElapsedTime();
-    *release_1_publications_ = {};
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_BACKUP);
     if (operation == nullptr || operation->state() != proto::OPERATION_STATE_DONE) return;
     if (run_.random.DrawBool(0.3)) {
@@ -202,57 +166,29 @@ class BackupPhase {
     }
     const std::string& name = operation->backup().name();
     const Contents contents = ReadBackup(name);
-    // Under a release 1 coordinator, only an upgraded node's commit notices a damaged file or an
-    // expiry.
-    const bool is_unchecked = release_1_publications_->has_descriptor &&
-                              HasCoordinatorRunRelease1(run_.cluster, start_time);
-    if (!contents.error.ok() && (is_unchecked || release_1_publications_->has_damaged_part)) {
-      is_latest_intact_ = false;
-      run_.world.IncrementCounter("backup.damaged_by_release_1");
-      return;
-    }
     if (!contents.error.ok()) {
       run_.verdict.ReportSafetyViolation("backup", "{} has succeeded, but {}", name,
                                          contents.error);
     }
     for (const ModelEvent* event : expected_events) {
-      const bool may_be_omitted = run_.model.HasExpired(*event) &&
-                                  (is_unchecked || event->GetRow().GetTime() < start_cutoff_us_);
+      const bool may_be_omitted =
+          run_.model.HasExpired(*event) && event->GetRow().GetTime() < start_cutoff_us_;
       if (contents.events.contains(event) || may_be_omitted) continue;
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
     is_latest_intact_ = true;
-    latest_event_count_ = contents.events.size();
     run_.world.IncrementCounter("backup.checked");
   }
 
   void RunRestore() {
-    const Duration start_time = run_.world.GetElapsedTime();
     const proto::Operation* const operation = RunOperation(proto::OPERATION_KIND_RESTORE);
     if (operation == nullptr) return;
     const Contents contents = ReadBackup(operation->backup().name());
     const proto::BackupCounts& counts = operation->backup().counts();
     const uint64_t event_count =
         counts.inserted_count() + counts.duplicate_count() + counts.expired_count();
-    // A release 1 coordinator ends a restore at the first damaged file, and does not notice one of
-    // which every event is readable. Its successor does not read the ranges again that it has
-    // logged.
-    const auto release_1 = run_.operation_checker.GetRelease1Appends(operation->id());
-    // So does the task of a release 1 node, whose error is then that of the restore.
-    const bool has_release_1_task_error =
-        std::ranges::any_of(run_.cluster.GetNodes(), [&](const Server* node) {
-          return node->HasRunRelease1Since(start_time) &&
-                 operation->error().starts_with(node->GetName() + ": part file ");
-        });
-    const bool may_end_early =
-        !contents.error.ok() && (release_1.has_outcome || has_release_1_task_error);
-    const bool may_ignore_damage = (release_1.has_outcome || release_1.has_progress) &&
-                                   event_count == latest_event_count_ &&
-                                   event_count == contents.events.size();
-    const bool is_state_valid = operation->state() == proto::OPERATION_STATE_DONE
-                                    ? contents.error.ok() || may_ignore_damage
-                                    : !contents.error.ok();
-    if ((event_count != contents.events.size() && !may_end_early) || !is_state_valid) {
+    const bool is_done = operation->state() == proto::OPERATION_STATE_DONE;
+    if (event_count != contents.events.size() || is_done != contents.error.ok()) {
       run_.verdict.ReportSafetyViolation(
           "backup", "{} events are readable ({}), but the restore is {{{}}}",
           contents.events.size(), contents.error, operation->ShortDebugString());
@@ -263,11 +199,8 @@ class BackupPhase {
 
   SimulationRun& run_;
   SimulatedDisk& disk_;
-  std::shared_ptr<Release1Publications> release_1_publications_ =
-      std::make_shared<Release1Publications>();
   int64_t start_cutoff_us_ = kNoCutoff;  // Not below the cutoff at the last operation's start.
   bool is_latest_intact_ = false;
-  size_t latest_event_count_ = 0;  // Of the latest backup, before any damage.
 };
 
 }  // namespace

@@ -165,7 +165,6 @@ DamageInjector::Damage DamageInjector::DrawDamage() {
 }
 
 void DamageInjector::RemoveUnderRunningNode(Server& node, std::string_view directory_name) {
-  if (node.runs_release_1) node.process.Crash();
   world_.IncrementCounter(fmt::format("damage.live_removal.{}", directory_name));
   const std::vector<std::string> paths = ListFiles(node, directory_name);
   DamageFiles(node, paths, Damage::kRemoval);

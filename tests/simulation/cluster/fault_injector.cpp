@@ -202,7 +202,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, Server& node) {
       return ScheduleFaultEnd([&delay] { delay = {}; });
     }
     case FaultKind::kDiskErrors:
-      if (random_.DrawBool(0.3) && !node.runs_release_1) {
+      if (random_.DrawBool(0.3)) {
         world_.IncrementCounter("disk.read_outage");
         options.read_error =
             MakeError(random_.DrawChoice({StatusCode::kInternal, StatusCode::kUnknown,
@@ -266,7 +266,7 @@ bool FaultInjector::ReplaceDisk(Server& node, const DiskSnapshot& contents) {
   if (!manifest_checker_.CanWipeDisk(node)) return false;
   spdlog::info("replacing the disk of {} with {} files", node.GetName(), contents.files.size());
   world_.IncrementCounter(contents.files.empty() ? "disk.wiped" : "disk.rolled_back");
-  if (!has_random_faults_ || !node.IsRunning() || node.runs_release_1 || random_.DrawBool(0.6)) {
+  if (!has_random_faults_ || !node.IsRunning() || random_.DrawBool(0.6)) {
     node.process.LosePower();
   } else {
     world_.IncrementCounter("disk.mounted_over");

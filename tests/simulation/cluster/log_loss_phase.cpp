@@ -1,5 +1,4 @@
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 
 #include "recovery/recover.h"
 #include "simulation/cluster/phases.h"
@@ -22,9 +21,7 @@ enum class ReplicaFault : uint8_t { kNone, kLostNode, kEarlyDamage, kLateDamage,
 
 // What the operator knows, and has been told by the earlier runs of `recover`.
 struct RecoveryState {
-  Duration phase_start_time{};
   const Server* faulty_node = nullptr;  // It is absent, emptied or damaged.
-  bool has_lost_holders = false;
   // A run has refused, and named faulty_node. No disk is rolled back in this phase.
   bool allows_absent_nodes = false;
 };
@@ -123,22 +120,6 @@ bool NamesAbsentNode(const Status& status, const Server& node) {
           absl::StrContains(status.message(), node.GetName() + " was emptied"));
 }
 
-// Release 1 deletes a merge's inputs before it syncs its journal, so a power loss makes them look
-// lost. Returns whether status names such an input, of a shard with a replica that ran release 1.
-bool NamesInputOfRelease1(SimulationRun& run, const Status& status, Duration start_time) {
-  const std::string message(GetMessage(status));
-  if (!absl::StrContains(message, "have no intact copy") &&
-      !absl::StrContains(message, "no running replica has an intact copy")) {
-    return false;
-  }
-  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" ,;"));
-  return std::ranges::any_of(words, [&](const std::string& word) {
-    const PartId id = ParsePartId(word).value_or(PartId{});
-    const CommittedPart* const part = run.manifest_checker.FindCommittedPart(id);
-    return part != nullptr && run.manifest_checker.IsInputOfRelease1(*part, start_time);
-  });
-}
-
 Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
   std::vector<std::string> node_addresses;
   for (const Server* node : run.cluster.GetNodes()) node_addresses.push_back(node->GetAddress());
@@ -157,15 +138,6 @@ Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
     spdlog::info("recover: {}", status.ToString());
     run.world.IncrementCounter("recovery.absent_node_named");
     options.allows_absent_nodes = state.allows_absent_nodes = true;
-    status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
-  }
-  // The checker still requires every acknowledged event.
-  if (!state.has_lost_holders && NamesInputOfRelease1(run, status, state.phase_start_time)) {
-    spdlog::info("recover: {}", status.ToString());
-    run.world.IncrementCounter("recovery.outdated_release_1_journal");
-    options.should_force = absl::StrContains(status.message(), "--force --allow-data-loss");
-    options.allows_data_loss = true;
-    options.grace_period = 5s;
     status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
   }
   spdlog::info("recover: {}", status.ToString());
@@ -191,7 +163,7 @@ void RecoverWithoutHolders(SimulationRun& run, Server& damaged_node, Server& abs
   absent_node.process.LosePower();
   run.damage_injector.DamageUnderreplicatedParts(damaged_node);
   StartServers(run, &absent_node);
-  RecoveryState state{.faulty_node = &absent_node, .has_lost_holders = true};
+  RecoveryState state{.faulty_node = &absent_node};
   std::optional<Status> status;
   TaskScope command;
   command.Spawn(World::StoreResult(RunRecovery(run, state), status));
@@ -237,7 +209,7 @@ void InterruptRecovery(SimulationRun& run, RecoveryState& state) {
 }
 
 void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
-  RecoveryState state{.phase_start_time = run.world.GetElapsedTime()};
+  RecoveryState state;
   run.workload.StartClients();
   std::vector<Action> actions = run.scenario.operations.actions;
   std::erase_if(actions, [](Action action) { return action > Action::kRebalance; });
@@ -256,9 +228,6 @@ void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
                                                           kLateDamage, kLostHolders});
   const bool has_lag = fault == kLostHolders || run.random.DrawBool(0.5);
   Server& damaged_node = fault == kEarlyDamage ? *run.random.DrawElement(replicas) : *replicas[1];
-  // Release 1 cannot verify its copies for `recover`. The other processes run either release.
-  const bool may_run_release_1 = damaged_node.may_run_release_1;
-  if (fault > kLostNode) run.cluster.PinCurrentRelease(damaged_node);
   LoseLog(run, has_lag ? replicas[0] : nullptr);
   if (fault == kEarlyDamage) DamageNode(run, damaged_node);
   if (fault == kLostHolders) RecoverWithoutHolders(run, damaged_node, *replicas[2]);
@@ -290,7 +259,6 @@ void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
   run.fault_injector.StopFaults();
   run.RunFor(run.random.DrawDuration(kDowntime));
   run.StopClients();
-  damaged_node.may_run_release_1 = may_run_release_1;
   FinishOperations(run);
 }
 

@@ -38,9 +38,6 @@ class ManifestChecker {
   Server* FindNode(NodeId id) const;
   // Null unless the part is or was in a manifest.
   const CommittedPart* FindCommittedPart(PartId id) const;
-  // Whether a merge has replaced part in a shard with a replica that has run release 1 since
-  // start_time. That release deletes a merge's inputs before it syncs its journal.
-  bool IsInputOfRelease1(const CommittedPart& part, Duration start_time) const;
   bool IsLivePart(PartId id) const;
   // Whether a shard that lists the part has an active or a leaving replica on node.
   bool IsLivePartOn(const Server& node, PartId id) const;
@@ -57,10 +54,7 @@ class ManifestChecker {
   std::optional<std::string> FindPendingExpiry() const;
 
   // From now until a recovery starts an epoch, no commit may succeed.
-  void RecordLogLoss() {
-    is_log_lost_ = true;
-    log_loss_time_ = world_.GetElapsedTime();
-  }
+  void RecordLogLoss() { is_log_lost_ = true; }
   // Whether a recovery has yet to bring back the events of a lost log.
   bool IsRecovering() const { return is_log_lost_ || !restoring_replica_ids_.empty(); }
 
@@ -185,7 +179,6 @@ class ManifestChecker {
   std::map<std::pair<std::string, PartId>, DamagedCopy> damaged_copies_;
   PartId withheld_part_;
   bool is_log_lost_ = false;
-  Duration log_loss_time_{};
   std::set<ReplicaId> restoring_replica_ids_;
   LogIndex log_index_ = 0;
   LogIndex membership_version_ = 0;

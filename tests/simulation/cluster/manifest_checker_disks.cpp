@@ -220,16 +220,6 @@ bool ManifestChecker::HasEvent(const DurableParts& parts, const ModelEvent& even
                              [&](PartId id) { return HasCopy(parts, parts_.at(id)); });
 }
 
-bool ManifestChecker::IsInputOfRelease1(const CommittedPart& part, Duration start_time) const {
-  return std::ranges::any_of(part.events, [&](const ModelEvent* event) {
-    const ShardModel& shard = GetShardForHash(event->GetRow().GetHash());
-    return event->part_ids.back() != part.entry.part.id &&
-           std::ranges::any_of(shard.ListNodes(), [&](const Server* node) {
-             return node->HasRunRelease1Since(start_time);
-           });
-  });
-}
-
 void ManifestChecker::CheckPartIsDurable(const CommittedPart& part, const ReplicaDisks& disks) {
   std::vector<std::string_view> holders;
   size_t excused_count = 0;
@@ -241,11 +231,7 @@ void ManifestChecker::CheckPartIsDurable(const CommittedPart& part, const Replic
       ++excused_count;
     }
   }
-  // `recover` presumes that release 1 has the insert parts of its journal.
-  const bool is_presumed = part.is_relisted &&
-                           part.entry.part.id.GetOrigin() == PartOrigin::kInsert &&
-                           IsInputOfRelease1(part, log_loss_time_);
-  const bool has_copy = !holders.empty() || is_presumed || part.entry.part.id == withheld_part_;
+  const bool has_copy = !holders.empty() || part.entry.part.id == withheld_part_;
   if (!has_copy || (!part.is_relisted && holders.size() + excused_count < kRequiredCopyCount)) {
     verdict_.ReportSafetyViolation("durability", "part {} of version {:#x} is durable only on [{}]",
                                    part.entry.part.id, part.version, fmt::join(holders, " "));

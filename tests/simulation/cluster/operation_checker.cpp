@@ -47,7 +47,6 @@ void OperationChecker::ApplyRecord(const proto::LogRecord& record, const std::ve
   if (record.has_operation()) {
     OperationModel& model = operations_.at(operation.id());
     RecordRollbacks(model.message, operation);
-    RecordRelease1Append(model, operation);
     const proto::OperationState previous_state = std::exchange(model.message, operation).state();
     if (std::ranges::all_of(operation.steps(), &proto::OperationStep::is_done)) {
       model.has_reached_result |= HasRequestedResult(model);
@@ -135,21 +134,6 @@ void OperationChecker::StartOperation(const proto::Operation& operation) {
       spec.target_node_name().empty() ? spec.node_name() : spec.target_node_name();
   RecordStep(spec.kind(), {StepKind::kStart, model.hash_range,
                            name.empty() ? nullptr : &cluster_.GetNode(name)});
-}
-
-void OperationChecker::RecordRelease1Append(OperationModel& model,
-                                            const proto::Operation& current) {
-  // An append that has timed out can apply after the upgrade of its sender.
-  const LogOptions& log = scenario_.log;
-  const Duration max_delay = log.latency.max + log.timeout + log.late_write_delay.max;
-  const Server* const appender = manifest_checker_.FindAppender();
-  if (appender == nullptr || !appender->HasRunRelease1Since(world_.GetElapsedTime() - max_delay)) {
-    return;
-  }
-  model.release_1_appends.has_progress |= current.backup().counts().SerializeAsString() !=
-                                          model.message.backup().counts().SerializeAsString();
-  model.release_1_appends.has_outcome |= model.message.state() == proto::OPERATION_STATE_RUNNING &&
-                                         current.state() != proto::OPERATION_STATE_RUNNING;
 }
 
 // A move can be neither finished nor undone while its source is down and its target is not ready.

@@ -14,12 +14,6 @@ class OperationChecker {
  public:
   using StepObserver = std::function<void(proto::OperationKind, const Step&)>;
 
-  // What the coordinators that ran release 1 have appended for an operation.
-  struct Release1Appends {
-    bool has_progress = false;  // The counts of a backup or a restore.
-    bool has_outcome = false;   // The record with which it stopped running.
-  };
-
   OperationChecker(World& world, const Scenario& scenario, SimulatedCluster& cluster,
                    const ManifestChecker& manifest_checker, Verdict& verdict);
 
@@ -31,9 +25,6 @@ class OperationChecker {
   bool IsDrained(const Server& node) const { return drained_nodes_.contains(&node); }
   // Null unless the log of this epoch has it.
   const proto::Operation* FindOperation(uint64_t id) const;
-  Release1Appends GetRelease1Appends(uint64_t id) const {
-    return operations_.at(id).release_1_appends;
-  }
   std::vector<uint64_t> ListUnfinishedIds() const;
   // Describes an unfinished operation or a replica that is not active, or returns nothing.
   std::optional<std::string> FindUnfinishedWork() const;
@@ -49,13 +40,11 @@ class OperationChecker {
     bool has_overlapped = false;
     // As of its last step. A later operation may undo the result before this one is marked done.
     bool has_reached_result = false;
-    Release1Appends release_1_appends;
   };
 
   void StartEpoch(const proto::Topology& topology);
   void ApplyEffect(const proto::TopologyEffect& effect);
   void StartOperation(const proto::Operation& operation);
-  void RecordRelease1Append(OperationModel& model, const proto::Operation& current);
   void RecordRollbacks(const proto::Operation& previous, const proto::Operation& current);
   void ChangeState(OperationModel& model, proto::OperationState previous_state);
   bool HasRequestedResult(const OperationModel& model) const;

@@ -44,7 +44,7 @@ OperationClient::OperationClient(World& world, const Scenario& scenario, Simulat
       clock_(cluster.GetClientClock()),
       rpc_(cluster.GetClientRuntime()),
       coordinators_(cluster.GetClientRuntime(), rpc_, cluster.GetCoordinatorAddresses()) {
-  rpc_.SetCluster(cluster.GetClusterId(), kMinClusterVersion);
+  rpc_.SetCluster(cluster.GetClusterId(), kMinServedClusterVersion);
 }
 
 void OperationClient::StartRandomActions(std::vector<Action> actions) {

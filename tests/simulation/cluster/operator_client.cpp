@@ -23,7 +23,7 @@ OperatorClient::OperatorClient(World& world, SimulatedCluster& cluster, EventMod
       quarantine_checker_(quarantine_checker),
       verdict_(verdict),
       rpc_(cluster.GetClientRuntime()) {
-  rpc_.SetCluster(cluster.GetClusterId(), kMinClusterVersion);
+  rpc_.SetCluster(cluster.GetClusterId(), kMinServedClusterVersion);
 }
 
 Task<Status> OperatorClient::VerifyReplica(Server& node, ShardId shard_id) {
@@ -85,13 +85,10 @@ Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
   entry_id.empty() ? request.set_is_all(true) : request.set_entry_id(entry_id);
   request.set_allows_data_loss(allows_data_loss);
   const uint64_t restore_count = node.process.GetDisk().GetRestoreCount();
-  const Duration start_time = world_.GetElapsedTime();
   CO_RETURN_IF_ERROR(
       (co_await rpc_.Call(kPurgeQuarantineMethod, {node.GetAddress()}, request, kRequestTimeout))
           .status());
-  if (node.process.GetDisk().GetRestoreCount() != restore_count ||
-      node.HasRunRelease1Since(start_time))
-    co_return OkStatus();
+  if (node.process.GetDisk().GetRestoreCount() != restore_count) co_return OkStatus();
   for (const RowView row : SplitRows(purged_rows)) {
     const ModelEvent* const event = model_.FindEvent(row);
     if (row.GetTime() < model_.GetIngestCutoff() || (event != nullptr && event->IsCommitted()))

@@ -181,8 +181,7 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.world.IncrementCounter("recovery.part_unavailable");
   run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
   run.RunFor(run.random.DrawDuration(kLoadDuration));
-  // Cluster version 1 lacks the command.
-  if (!shard.replicas.front().node->may_run_release_1 && run.random.DrawBool(0.5)) {
+  if (run.random.DrawBool(0.5)) {
     CheckAcceptedLoss(run, shard, *part);
     return run.StopClients();
   }

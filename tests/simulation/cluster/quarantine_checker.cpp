@@ -6,7 +6,6 @@ namespace waybill {
 namespace {
 
 constexpr std::string_view kDataSuffix = ".data";
-constexpr std::string_view kRecordSuffix = ".record";
 
 std::string GetEntryPath(std::string_view entry_id, std::string_view suffix) {
   return JoinPath(GetDataPath(kQuarantineDirectoryName), entry_id).append(suffix);
@@ -107,8 +106,7 @@ void QuarantineChecker::AddNewEntries(const Server& node, const FileMap& files) 
     }
     const auto reason = QuarantineReason(record->reason());
     world_.IncrementCounter(fmt::format("quarantine.{}", GetQuarantineReasonName(reason)));
-    if (reason == QuarantineReason::kCorrupt && NamesIoError(*record) &&
-        !release_1_records_.contains(files.at(GetEntryPath(*id, kRecordSuffix)))) {
+    if (reason == QuarantineReason::kCorrupt && NamesIoError(*record)) {
       verdict_.ReportSafetyViolation(
           "quarantine", "{} calls entry {} corrupt because of an I/O error", node.GetName(), *id);
     }
@@ -163,12 +161,8 @@ void QuarantineChecker::CheckStrayFiles(const Server& node, const FileMap& files
 
 void QuarantineChecker::HandleMove(const Server& node, const std::string& source_path,
                                    const std::string& target_path, std::string_view bytes) {
-  if (node.runs_release_1 && target_path.ends_with(kRecordSuffix)) {
-    release_1_records_.emplace(bytes);
-  }
-  // The current release syncs a file before it moves it, unless that call fails.
-  if (ParseEntryId(target_path) &&
-      (node.runs_release_1 || node.process.GetDisk().HasHadIoError(source_path))) {
+  // A node syncs a file before it moves it, unless that call fails.
+  if (ParseEntryId(target_path) && node.process.GetDisk().HasHadIoError(source_path)) {
     unsynced_moves_.emplace(node.GetName(), target_path);
   }
   if (IsSegmentPath(source_path) && IsSegmentPath(target_path)) {

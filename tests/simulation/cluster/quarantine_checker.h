@@ -67,8 +67,6 @@ class QuarantineChecker {
   Verdict& verdict_;
   std::map<std::string, NodeState> nodes_;                        // By node name.
   std::set<std::pair<std::string, std::string>> purge_requests_;  // Node names and entry ids.
-  // The bytes of each record that release 1 has written. Its entries outlast the upgrade.
-  std::set<std::string, std::less<>> release_1_records_;
   // The node name and the path of each file that may have entered the quarantine without a sync.
   std::set<std::pair<std::string, std::string>> unsynced_moves_;
 };

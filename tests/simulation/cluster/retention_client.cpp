@@ -8,7 +8,7 @@ RetentionClient::RetentionClient(World& world, SimulatedCluster& cluster)
       clock_(cluster.GetClientClock()),
       rpc_(cluster.GetClientRuntime()),
       coordinators_(cluster.GetClientRuntime(), rpc_, cluster.GetCoordinatorAddresses()) {
-  rpc_.SetCluster(cluster.GetClusterId(), kMinClusterVersion);
+  rpc_.SetCluster(cluster.GetClusterId(), kMinServedClusterVersion);
 }
 
 void RetentionClient::StartRandomChanges() { loop_.Spawn(RunRandomChanges()); }

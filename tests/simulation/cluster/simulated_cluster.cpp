@@ -80,13 +80,6 @@ void SimulatedCluster::StartServer(Server& server) {
   if (!status.ok()) HandleFatalError(server, status);
 }
 
-void SimulatedCluster::PinCurrentRelease(Server& server) {
-  server.may_run_release_1 = false;
-  if (!server.runs_release_1) return;
-  server.process.Crash();
-  StartServer(server);
-}
-
 NodeOptions SimulatedCluster::MakeNodeOptions(const Server& node) const {
   NodeOptions options = scenario_.node;
   options.name = node.GetName();

@@ -21,7 +21,6 @@ struct Server {
   std::string GetHttpAddress() const { return GetName() + ":8080"; }
   bool IsNode() const { return log == nullptr; }
   bool IsRunning() const { return node != nullptr || coordinator != nullptr; }
-  bool HasRunRelease1Since(Duration time) const { return runs_release_1 || upgrade_time >= time; }
 
   SimulatedProcess& process;
   std::string rack;
@@ -35,10 +34,7 @@ struct Server {
   bool is_held_down = false;       // StartServer has no effect.
   bool is_forgotten = false;       // The log has its tombstone.
   bool is_out_of_service = false;  // The operator is about to stop or forget it.
-  // Release 1 is exempt from some faults and checks; docs/simulator.md lists them.
-  bool runs_release_1 = false;
-  bool may_run_release_1 = false;           // Otherwise each start is of the current release.
-  Duration upgrade_time = Duration::min();  // Of the last start that replaced release 1.
+  bool runs_previous_release = false;
 };
 
 class SimulatedCluster {
@@ -63,8 +59,6 @@ class SimulatedCluster {
   void SetProgramFactory(ProgramFactory& factory) { program_factory_ = &factory; }
   // Has no effect on a running server.
   void StartServer(Server& server);
-  // Restarts server if it runs release 1. It does not roll back until may_run_release_1 is set.
-  void PinCurrentRelease(Server& server);
   // Called during each crash, after the server's objects are destroyed.
   void SetCrashObserver(std::function<void(Server&)> observer) {
     crash_observer_ = std::move(observer);

@@ -10,10 +10,6 @@ namespace {
 constexpr Duration kSampleInterval = 20ms;
 constexpr int kMinMixedWorkloadCount = 3;
 constexpr double kReleaseChangeProbability = 0.3;
-// Only upgraded coordinators protect a backup from faults of release 1 nodes.
-constexpr double kUpgradedBackupProbability = 0.7;
-// A backup that reuses a damaged file succeeds only on upgraded nodes.
-constexpr double kUpgradedNodesProbability = 0.3;
 constexpr double kLateRollbackProbability = 0.05;
 
 // Each check of the disks visits every event, so a run of hours needs few of both.
@@ -61,7 +57,7 @@ class MixedRun {
                                            mixed_duration_ / 1s);
     }
     for (const auto run_stage : {&MixedRun::RunMixedPhases, &MixedRun::FinalizeUnderFaults,
-                                 &MixedRun::CheckRelease1IsRefused}) {
+                                 &MixedRun::CheckPreviousReleaseIsRefused}) {
       if (!run_.HasFailed()) (this->*run_stage)();
     }
     RunSteps(run_, ListSteps(run_.scenario.faults));
@@ -77,19 +73,10 @@ class MixedRun {
 
   void RunMixedPhases() {
     if (checker_.IsFinalized()) return;
-    FaultOptions faults = run_.scenario.faults;
-    const bool has_duplicate_phase = std::erase(faults.phases, Phase::kDuplicateProcess) != 0;
     selector_.SetProbabilities(kReleaseChangeProbability, kReleaseChangeProbability);
-    RunSteps(run_, ListPhaseSteps(faults));
-    // A coordinator of release 1 gives a node's name to whichever process registers last.
-    if (has_duplicate_phase || run_.random.DrawBool(kUpgradedBackupProbability)) {
-      UpgradeServers(run_.cluster.GetCoordinators());
-      if (has_duplicate_phase) RunSteps(run_, {CheckDuplicateProcess, ConvergeReplicas});
-      if (run_.random.DrawBool(kUpgradedNodesProbability)) UpgradeServers(run_.cluster.GetNodes());
-    }
+    RunSteps(run_, ListPhaseSteps(run_.scenario.faults));
     client_.StartRandomActions(/*may_finalize=*/false);
     RunFaultsAndConverge(CheckBackups);
-    for (Server& server : run_.cluster.GetServers()) server.may_run_release_1 = true;
     RunSteps(run_, {CheckFinalContents});
     for (const auto& [name, count] : CounterMap(run_.world.GetCounters())) {
       if (name.starts_with("fault.") || name.starts_with("recovery.") ||
@@ -100,11 +87,6 @@ class MixedRun {
     }
   }
 
-  void UpgradeServers(const std::vector<Server*>& servers) {
-    for (Server* server : servers) run_.cluster.PinCurrentRelease(*server);
-    run_.WaitUntilReady();
-  }
-
   void FinalizeUnderFaults() {
     selector_.SetProbabilities(1, kLateRollbackProbability);
     client_.StartFinalizeRaces();
@@ -112,16 +94,16 @@ class MixedRun {
     run_.RequireSuccess("finalize", [this] { return client_.FinishUpgrade(); });
   }
 
-  void CheckRelease1IsRefused() {
+  void CheckPreviousReleaseIsRefused() {
     for (Server& server : run_.cluster.GetServers()) {
-      selector_.SetNextRelease(server, Release::kFirst);
+      selector_.SetNextRelease(server, Release::kPrevious);
       run_.random.DrawBool(0.5) ? server.process.Crash() : server.process.LosePower();
       run_.cluster.StartServer(server);
-      WaitUntilRelease1Exits();
+      WaitUntilPreviousReleaseExits();
     }
     run_.WaitUntilReady();
     RunSteps(run_, {ConvergeReplicas});
-    for (Server& server : run_.cluster.GetServers()) server.may_run_release_1 = false;
+    selector_.DisableRollbacks();
   }
 
   void RunFaultsAndConverge(SimulationStep run_faults) {
@@ -130,27 +112,27 @@ class MixedRun {
     run_.Require(
         "request duration", [this] { return client_.IsIdle(); }, kRecoveryTimeout,
         "a restart or a finalize request has not finished");
-    if (checker_.IsFinalized()) WaitUntilRelease1Exits();
+    if (checker_.IsFinalized()) WaitUntilPreviousReleaseExits();
     run_.WaitUntilReady();
     RunSteps(run_, {FinishOperations, ConvergeReplicas});
   }
 
-  void WaitUntilRelease1Exits() {
+  void WaitUntilPreviousReleaseExits() {
     run_.Require(
-        "late rollback", [this] { return !IsRunning(Release::kFirst); }, kRecoveryTimeout,
-        "a process of release 1 still runs in a finalized cluster");
+        "late rollback", [this] { return !IsRunning(Release::kPrevious); }, kRecoveryTimeout,
+        "a process of the previous release still runs in a finalized cluster");
   }
 
   bool IsRunning(Release release) const {
     return std::ranges::any_of(run_.cluster.GetServers(), [&](const Server& server) {
-      return server.IsRunning() && server.runs_release_1 == (release == Release::kFirst);
+      return server.IsRunning() && server.runs_previous_release == (release == Release::kPrevious);
     });
   }
 
   // Counts only the time before finalize in which faults are injected and both releases run.
   Task<> MeasureMixedDuration() {
     while (!checker_.IsFinalized()) {
-      if (run_.fault_injector.IsActive() && IsRunning(Release::kFirst) &&
+      if (run_.fault_injector.IsActive() && IsRunning(Release::kPrevious) &&
           IsRunning(Release::kCurrent)) {
         mixed_duration_ += kSampleInterval;
       }
@@ -196,7 +178,6 @@ std::vector<std::string> ListUnreachedMixedCounters(const CounterMap& counters,
                                     "upgrade.finalize_despite_rollback",
                                     "upgrade.finalize_prevented_by_rollback",
                                     "upgrade.finalize_refused",
-                                    "upgrade.finalize_sent_to_release_1",
                                     "upgrade.finalize_under_faults",
                                     "upgrade.graceful_stop",
                                     "upgrade.node.refused_start",

@@ -7,7 +7,7 @@
 
 namespace waybill {
 
-// As RunSimulation, for a cluster that starts on release 1 and ends in cluster version 2. Unless
+// As RunSimulation, for a cluster that starts on the previous release and ends finalized. Unless
 // min_mixed_duration is zero, the rates are low, and both releases run under faults for that long.
 SimulationResult RunMixedSimulation(uint64_t seed, bool is_verbose, Duration min_mixed_duration);
 

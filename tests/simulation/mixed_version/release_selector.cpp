@@ -1,6 +1,6 @@
 #include "simulation/mixed_version/release_selector.h"
 
-#include "simulation/mixed_version/release1_programs.h"
+#include "simulation/mixed_version/previous_programs.h"
 
 namespace waybill {
 namespace {
@@ -9,7 +9,8 @@ std::string MakeCounterName(const Server& server, std::string_view event) {
   return fmt::format("upgrade.{}.{}", server.IsNode() ? "node" : "coordinator", event);
 }
 
-// Each of release 1's refusals says what "this binary" or "the binary of" a process supports.
+// Each of the previous release's refusals says what "this binary" or "the binary of" a process
+// supports.
 bool IsVersionRefusal(const Status& error) {
   return (absl::IsUnimplemented(error) || absl::IsFailedPrecondition(error)) &&
          GetMessage(error).find(" binary ") != std::string_view::npos;
@@ -19,11 +20,9 @@ bool IsVersionRefusal(const Status& error) {
 
 ReleaseSelector::ReleaseSelector(SimulationRun& run, VersionChecker& checker)
     : run_(run), checker_(checker) {
-  RedirectRelease1Logging();
+  RedirectPreviousLogging();
   run.cluster.SetProgramFactory(*this);
-  for (Server& server : run.cluster.GetServers()) {
-    server.runs_release_1 = server.may_run_release_1 = true;
-  }
+  for (Server& server : run.cluster.GetServers()) server.runs_previous_release = true;
 }
 
 ReleaseSelector::~ReleaseSelector() {
@@ -37,9 +36,7 @@ std::unique_ptr<NodeProgram> ReleaseSelector::CreateNode(Server& server, NodeOpt
   if (SelectRelease(server) == Release::kCurrent) {
     return ProgramFactory::CreateNode(server, std::move(options), std::move(on_fatal_error));
   }
-  // Release 1 would move its intact segments to the quarantine, so a rollback ends a read outage.
-  server.process.GetDisk().GetOptions().read_error = OkStatus();
-  return CreateRelease1Node(GetRuntime(server), options,
+  return CreatePreviousNode(GetRuntime(server), options,
                             AddRefusalHandler(server, std::move(on_fatal_error)));
 }
 
@@ -48,32 +45,31 @@ std::unique_ptr<ServerProgram> ReleaseSelector::CreateCoordinator(
   if (SelectRelease(server) == Release::kCurrent) {
     return ProgramFactory::CreateCoordinator(server, std::move(options), std::move(on_fatal_error));
   }
-  return CreateRelease1Coordinator(
-      GetRuntime(server), CreateRelease1Log(*server.log, server.process.GetRuntime().clock),
+  return CreatePreviousCoordinator(
+      GetRuntime(server), CreatePreviousLog(*server.log, server.process.GetRuntime().clock),
       options, AddRefusalHandler(server, std::move(on_fatal_error)));
 }
 
 Release ReleaseSelector::SelectRelease(Server& server) {
-  bool should_change =
-      run_.manifest_checker.GetLogIndex() != 0 &&
-      run_.random.DrawBool(server.runs_release_1 ? upgrade_probability_ : rollback_probability_);
+  bool should_change = run_.manifest_checker.GetLogIndex() != 0 &&
+                       run_.random.DrawBool(server.runs_previous_release ? upgrade_probability_
+                                                                         : rollback_probability_);
   if (const auto next_release = next_releases_.extract(server.GetName())) {
-    should_change = server.runs_release_1 != (next_release.mapped() == Release::kFirst);
+    should_change = server.runs_previous_release != (next_release.mapped() == Release::kPrevious);
   }
-  if (!server.may_run_release_1) should_change = server.runs_release_1;
+  if (!allows_rollbacks_) should_change = server.runs_previous_release;
   if (should_change) {
-    server.runs_release_1 = !server.runs_release_1;
-    if (!server.runs_release_1) server.upgrade_time = run_.world.GetElapsedTime();
-    const std::string_view change = server.runs_release_1 ? "rollback" : "upgrade";
+    server.runs_previous_release = !server.runs_previous_release;
+    const std::string_view change = server.runs_previous_release ? "rollback" : "upgrade";
     spdlog::info("{} of {}", change, server.GetName());
     run_.world.IncrementCounter(MakeCounterName(server, change));
   }
-  return server.runs_release_1 ? Release::kFirst : Release::kCurrent;
+  return server.runs_previous_release ? Release::kPrevious : Release::kCurrent;
 }
 
-Release1Runtime& ReleaseSelector::GetRuntime(Server& server) {
+PreviousRuntime& ReleaseSelector::GetRuntime(Server& server) {
   const auto on_file_change = [this, &server](const std::string& path) {
-    checker_.CheckRelease1FileChange(server, path);
+    checker_.CheckPreviousFileChange(server, path);
   };
   return runtimes_.try_emplace(server.GetName(), server.process.GetRuntime(), on_file_change)
       .first->second;

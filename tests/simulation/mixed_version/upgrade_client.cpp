@@ -21,7 +21,7 @@ UpgradeClient::UpgradeClient(SimulationRun& run, VersionChecker& checker, Releas
       clock_(run.cluster.GetClientClock()),
       rpc_(run.cluster.GetClientRuntime()),
       coordinators_(run.cluster.GetClientRuntime(), rpc_, run.cluster.GetCoordinatorAddresses()) {
-  rpc_.SetCluster(run.cluster.GetClusterId(), kMinClusterVersion);
+  rpc_.SetCluster(run.cluster.GetClusterId(), kMinServedClusterVersion);
 }
 
 Task<Status> UpgradeClient::FinishUpgrade() {
@@ -36,11 +36,11 @@ Task<> UpgradeClient::RunRandomActions(bool may_finalize) {
   for (Duration delay = 1ms;; delay = random.DrawDuration({1ms, max_interval})) {
     co_await SleepFor(clock_, delay);
     if (!run_.fault_injector.IsActive()) co_return;
-    // A current coordinator would initialize the cluster with version 2.
+    // A current coordinator would initialize the cluster with its own version.
     if (run_.manifest_checker.GetLogIndex() == 0) continue;
     Server& server = random.DrawElement(run_.cluster.GetServers());
-    tasks_.Spawn(
-        RestartServer(server, server.runs_release_1 ? Release::kCurrent : Release::kFirst));
+    tasks_.Spawn(RestartServer(
+        server, server.runs_previous_release ? Release::kCurrent : Release::kPrevious));
     if (random.DrawBool(0.3) && (may_finalize || checker_.GetOutdatedNames().size() > 3)) {
       tasks_.Spawn(FinalizeAfter(random.DrawDuration(kRaceDelay)));
     }
@@ -65,7 +65,7 @@ Task<> UpgradeClient::RaceWithFinalize() {
   Server& server = is_rollback ? random.DrawElement(run_.cluster.GetServers())
                                : *run_.manifest_checker.FindAppender();
   const bool is_race = !checker_.IsFinalized();
-  selector_.SetNextRelease(server, is_rollback ? Release::kFirst : Release::kCurrent);
+  selector_.SetNextRelease(server, is_rollback ? Release::kPrevious : Release::kCurrent);
   random.DrawBool(0.5) ? server.process.Crash() : server.process.LosePower();
   run_.cluster.StartServer(server);
   while (!request.IsEmpty()) co_await SleepFor(clock_, kPollInterval);
@@ -77,7 +77,7 @@ Task<> UpgradeClient::RaceWithFinalize() {
 
 Task<> UpgradeClient::UpgradeAllServers() {
   for (Server& server : run_.cluster.GetServers()) {
-    if (server.runs_release_1) co_await RestartServer(server, Release::kCurrent);
+    if (server.runs_previous_release) co_await RestartServer(server, Release::kCurrent);
   }
 }
 
@@ -112,7 +112,7 @@ Task<> UpgradeClient::FinalizeAfter(Duration delay) {
 
 Task<Status> UpgradeClient::FinalizeUpgrade() {
   proto::FinalizeUpgradeRequest request;
-  request.set_cluster_version(2);
+  request.set_cluster_version(kMaxClusterVersion);
   const Status status = (co_await coordinators_.Call(kFinalizeUpgradeMethod, request)).status();
   spdlog::info("operator: finalize: {}", status.ToString());
   const auto is_named = [&](const Server& server) {
@@ -123,8 +123,10 @@ Task<Status> UpgradeClient::FinalizeUpgrade() {
   } else if (absl::IsInvalidArgument(status) &&
              std::ranges::any_of(run_.cluster.GetServers(), is_named)) {
     run_.world.IncrementCounter("upgrade.finalize_refused");
-  } else if (absl::IsUnimplemented(status)) {
-    run_.world.IncrementCounter("upgrade.finalize_sent_to_release_1");
+  } else if (absl::IsInvalidArgument(status) &&
+             GetMessage(status).find("this binary supports") != std::string_view::npos) {
+    // The appender has rolled back, and has yet to register.
+    run_.world.IncrementCounter("upgrade.finalize_sent_to_previous_release");
   } else if (!status.ok() && !IsRetryable(status)) {
     run_.verdict.ReportLivenessViolation("request error", "finalize: {}", status.ToString());
   }

@@ -1,7 +1,7 @@
 #include "simulation/mixed_version/version_checker.h"
 
 #include "common/hash.h"
-#include "simulation/mixed_version/release1_formats.h"
+#include "simulation/mixed_version/previous_formats.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -13,7 +13,7 @@ VersionChecker::VersionChecker(SimulationRun& run) : run_(run) {
   });
   run.on_frame = [this](const FrameHeader& header, std::string_view payload) {
     if (is_finalized_) return;
-    if (const Status status = CheckRelease1Frame(header, payload); !status.ok()) {
+    if (const Status status = CheckPreviousFrame(header, payload); !status.ok()) {
       ReportEarlyFormat(fmt::format("a frame of method {}", header.method_id), status);
     }
   };
@@ -30,7 +30,7 @@ void VersionChecker::CheckDisk(const Server& node) {
   for (const auto& [path, bytes] : files) {
     const uint64_t checksum = checksums[path] = ComputeChecksum(bytes);
     if (previous_checksums[path] == checksum) continue;
-    if (const Status status = CheckRelease1File(path, bytes); !status.ok()) {
+    if (const Status status = CheckPreviousFile(path, bytes); !status.ok()) {
       ReportEarlyFormat(fmt::format("{} of {}", path, node.GetName()), status);
     }
     const auto entry_id = RemoveSuffix(std::string_view(path).substr(path.rfind('/') + 1), ".data");
@@ -41,11 +41,12 @@ void VersionChecker::CheckDisk(const Server& node) {
   }
 }
 
-void VersionChecker::CheckRelease1FileChange(const Server& node, std::string_view path) {
+void VersionChecker::CheckPreviousFileChange(const Server& node, std::string_view path) {
   // These may have registered before the finalize, and no longer count for it.
   if (!is_finalized_ || node.is_forgotten || node.has_duplicate || node.process.IsHalted()) return;
-  run_.verdict.ReportSafetyViolation("late rollback", "release 1 changes {} of {} after finalize",
-                                     path, node.GetName());
+  run_.verdict.ReportSafetyViolation("late rollback",
+                                     "the previous release changes {} of {} after finalize", path,
+                                     node.GetName());
 }
 
 void VersionChecker::ApplyRecord(const LogAppend& append) {
@@ -60,23 +61,25 @@ void VersionChecker::ApplyRecord(const LogAppend& append) {
       run_.world.IncrementCounter("upgrade.finalize_under_faults");
   }
   if (!is_finalized_) {
-    if (const Status status = CheckRelease1Append(append); !status.ok()) {
+    if (const Status status = CheckPreviousAppend(append); !status.ok()) {
       ReportEarlyFormat(fmt::format("log record {:#x}", append.index), status);
     }
   } else if (!outdated_names_.empty()) {
     run_.verdict.ReportSafetyViolation(
-        "finalize", "version {:#x} is finalized, and [{}] are registered with release 1",
+        "finalize", "version {:#x} is finalized, and [{}] are registered with the previous release",
         append.index, fmt::join(outdated_names_, " "));
-  } else if (record.format_version() == 1) {
-    run_.verdict.ReportSafetyViolation(
-        "finalize", "version {:#x} is finalized, and has log format 1", append.index);
+  } else if (record.format_version() != kMaxReadableFormats.log_record) {
+    run_.verdict.ReportSafetyViolation("finalize",
+                                       "version {:#x} is finalized, and has log format {}",
+                                       append.index, record.format_version());
   }
 }
 
 void VersionChecker::ApplyProcess(const proto::Process& process) {
-  if (process.role() == proto::ROLE_REMOVED || process.max_cluster_version() > 1) {
+  if (process.role() == proto::ROLE_REMOVED ||
+      process.max_cluster_version() == kMaxClusterVersion) {
     outdated_names_.erase(process.name());
-  } else if (process.max_cluster_version() == 1) {
+  } else if (process.max_cluster_version() != 0) {
     outdated_names_.insert(process.name());
   }
 }
@@ -100,8 +103,8 @@ void VersionChecker::CheckQuarantineEntry(const Server& node, const proto::Quara
 }
 
 void VersionChecker::ReportEarlyFormat(std::string_view subject, const Status& error) {
-  run_.verdict.ReportSafetyViolation("early format", "release 1 cannot read {}: {}", subject,
-                                     error);
+  run_.verdict.ReportSafetyViolation("early format", "the previous release cannot read {}: {}",
+                                     subject, error);
 }
 
 Task<> VersionChecker::RunDiskChecks() {

@@ -9,19 +9,20 @@
 namespace waybill {
 
 // Follows the registrations and the finalize record in the log. Before that record, it checks that
-// release 1 can read the log, the disks and the messages; afterwards, that it changes nothing.
+// the previous release can read the log, the disks and the messages; afterwards, that it changes
+// nothing.
 class VersionChecker {
  public:
   explicit VersionChecker(SimulationRun& run);
   ~VersionChecker();
 
   bool IsFinalized() const { return is_finalized_; }
-  // The processes whose last registration is one of release 1.
+  // The processes whose last registration is one of the previous release.
   const std::set<std::string>& GetOutdatedNames() const { return outdated_names_; }
 
   // It also calls this for every node at the scenario's disk_check_interval.
   void CheckDisk(const Server& node);
-  void CheckRelease1FileChange(const Server& node, std::string_view path);
+  void CheckPreviousFileChange(const Server& node, std::string_view path);
 
  private:
   void ApplyRecord(const LogAppend& append);

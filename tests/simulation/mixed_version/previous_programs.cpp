@@ -1,23 +1,24 @@
-#include "simulation/mixed_version/release1_programs.h"
+#include "simulation/mixed_version/previous_programs.h"
 
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
-#include "release1/common/log.h"
-#include "release1/coordinator/coordinator.h"
-#include "release1/node/node.h"
+#include "previous_release/common/log.h"
+#include "previous_release/coordinator/coordinator.h"
+#include "previous_release/node/node.h"
 
 namespace waybill {
 namespace {
 
-release1::NodeOptions ConvertOptions(const NodeOptions& source) {
-  release1::NodeOptions options{.name = source.name,
-                                .rack = source.rack,
-                                .data_directory = source.data_directory,
-                                .rpc_listen_address = source.rpc_listen_address,
-                                .rpc_advertised_address = source.rpc_advertised_address,
-                                .coordinator_addresses = source.coordinator_addresses};
+previous_release::NodeOptions ConvertOptions(const NodeOptions& source) {
+  previous_release::NodeOptions options{.name = source.name,
+                                        .rack = source.rack,
+                                        .data_directory = source.data_directory,
+                                        .rpc_listen_address = source.rpc_listen_address,
+                                        .rpc_advertised_address = source.rpc_advertised_address,
+                                        .http_listen_address = source.http_listen_address,
+                                        .coordinator_addresses = source.coordinator_addresses};
   options.backup.root = source.backup.root;
   options.store.segment_bytes = source.store.segment_bytes;
   options.store.max_segment_part_bytes = source.store.max_segment_part_bytes;
@@ -25,13 +26,14 @@ release1::NodeOptions ConvertOptions(const NodeOptions& source) {
   options.store.cache.byte_count = source.store.cache.byte_count;
   options.store.cache.open_file_count = source.store.cache.open_file_count;
 
-  release1::WriteOptions& write = options.replica.write;
+  previous_release::WriteOptions& write = options.replica.write;
   write.group_interval = source.replica.write.group_interval;
-  if (write.group_interval == 1ms) write.min_tick_shard_count = 2;
+  write.max_parts_in_flight = source.replica.write.max_parts_in_flight;
+  write.commit_tick = source.replica.write.commit_tick;
   write.max_group_bytes = source.replica.write.max_group_bytes;
   write.max_inline_rows = source.replica.write.max_inline_rows;
 
-  release1::MergePolicy& merge = options.replica.merge;
+  previous_release::MergePolicy& merge = options.replica.merge;
   merge.insert_merge_delay = source.replica.merge.insert_merge_delay;
   merge.max_insert_merge_parts = source.replica.merge.max_insert_merge_parts;
   merge.fan_in = source.replica.merge.fan_in;
@@ -53,45 +55,46 @@ Target ConvertMessage(const google::protobuf::MessageLite& source) {
 }
 
 template <typename Value>
-release1::Task<> ForwardResult(release1::Task<Value> task, Future<Value> result) {
+previous_release::Task<> ForwardResult(previous_release::Task<Value> task, Future<Value> result) {
   result.SetValue(co_await task);
 }
 
 template <typename Value>
-Task<Value> AwaitTask(release1::Task<Value> task) {
+Task<Value> AwaitTask(previous_release::Task<Value> task) {
   const Future<Value> result;
-  release1::TaskScope scope;
+  previous_release::TaskScope scope;
   scope.Spawn(ForwardResult(std::move(task), result));
-  release1::RunReadyCoroutines();
+  previous_release::RunReadyCoroutines();
   co_return co_await result.TakeValue();
 }
 
 template <typename Response, typename Source>
-Task<StatusOr<Response>> AwaitResponse(release1::Task<StatusOr<Source>> task) {
+Task<StatusOr<Response>> AwaitResponse(previous_release::Task<StatusOr<Source>> task) {
   CO_ASSIGN_OR_RETURN(const Source response, co_await AwaitTask(std::move(task)));
   co_return ConvertMessage<Response>(response);
 }
 
-release1::Task<bool> StopNode(release1::Node& node) {
-  co_await node.Stop();
+template <typename Program>
+previous_release::Task<bool> StopProgram(Program& program) {
+  co_await program.Stop();
   co_return true;
 }
 
-class Release1Node final : public NodeProgram {
+class PreviousNode final : public NodeProgram {
  public:
-  Release1Node(release1::Runtime& runtime, const NodeOptions& options,
+  PreviousNode(previous_release::Runtime& runtime, const NodeOptions& options,
                FatalErrorHandler on_fatal_error)
       : node_(runtime, ConvertOptions(options), std::move(on_fatal_error)) {}
 
   Status Start() override {
     Status status = node_.Start();
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
     return status;
   }
-  Task<> Stop() override { co_await AwaitTask(StopNode(node_)); }
+  Task<> Stop() override { co_await AwaitTask(StopProgram(node_)); }
   bool IsReady() const override { return node_.IsReady(); }
   int64_t GetCutoff() override {
-    const release1::SharedTopology& topology = node_.GetRouter().GetTopology();
+    const previous_release::SharedTopology& topology = node_.GetRouter().GetTopology();
     return topology == nullptr ? kNoCutoff : topology->GetCutoff();
   }
 
@@ -101,27 +104,30 @@ class Release1Node final : public NodeProgram {
                           .duplicate_count = result.duplicate_count,
                           .token_index = result.token_index,
                           .unsaved_indexes = result.unsaved_indexes,
-                          .error = result.error};
+                          .error = result.error,
+                          .was_refused = result.was_refused,
+                          .has_client_writes = result.has_client_writes,
+                          .token_history_id = result.token_history_id};
   }
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request) override {
-    return AwaitResponse<proto::TimelineResponse>(
-        node_.GetRouter().ReadTimeline(ConvertMessage<release1::proto::TimelineRequest>(request)));
+    return AwaitResponse<proto::TimelineResponse>(node_.GetRouter().ReadTimeline(
+        ConvertMessage<previous_release::proto::TimelineRequest>(request)));
   }
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request) override {
-    return AwaitTask(
-        node_.GetRouter().ReadLatestRows(ConvertMessage<release1::proto::LatestRequest>(request)));
+    return AwaitTask(node_.GetRouter().ReadLatestRows(
+        ConvertMessage<previous_release::proto::LatestRequest>(request)));
   }
   Task<StatusOr<proto::ExportResponse>> ReadExportPage(proto::ExportRequest request) override {
-    return AwaitResponse<proto::ExportResponse>(
-        node_.GetRouter().ReadExportPage(ConvertMessage<release1::proto::ExportRequest>(request)));
+    return AwaitResponse<proto::ExportResponse>(node_.GetRouter().ReadExportPage(
+        ConvertMessage<previous_release::proto::ExportRequest>(request)));
   }
   Task<StatusOr<uint64_t>> CountEvents(proto::ReadOptions options) override {
-    release1::proto::AggregateRequest request;
-    *request.mutable_options() = ConvertMessage<release1::proto::ReadOptions>(options);
+    previous_release::proto::AggregateRequest request;
+    *request.mutable_options() = ConvertMessage<previous_release::proto::ReadOptions>(options);
     request.mutable_grouping()->add_aggregates();
     CO_ASSIGN_OR_RETURN(const std::string body,
                         co_await AwaitTask(node_.GetRouter().GetQueryRouter().ComputeAggregates(
-                            std::move(request), release1::kDefaultQueryTimeout)));
+                            std::move(request), previous_release::kDefaultQueryTimeout)));
     co_return nlohmann::json::parse(body).at("rows").at(0).at("count").get<uint64_t>();
   }
   Task<StatusOr<proto::ClusterStatusResponse>> GetClusterStatus() override {
@@ -129,12 +135,13 @@ class Release1Node final : public NodeProgram {
   }
 
  private:
-  release1::Node node_;
+  previous_release::Node node_;
 };
 
-class Release1Coordinator final : public ServerProgram {
+class PreviousCoordinator final : public ServerProgram {
  public:
-  Release1Coordinator(release1::Runtime& runtime, std::unique_ptr<release1::CoordinationLog> log,
+  PreviousCoordinator(previous_release::Runtime& runtime,
+                      std::unique_ptr<previous_release::CoordinationLog> log,
                       const CoordinatorOptions& options, FatalErrorHandler on_fatal_error)
       : log_(std::move(log)),
         coordinator_(runtime, *log_,
@@ -148,49 +155,51 @@ class Release1Coordinator final : public ServerProgram {
 
   Status Start() override {
     Status status = coordinator_.Start();
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
     return status;
   }
-  // It has no handover.
-  Task<> Stop() override { co_return; }
+  Task<> Stop() override { co_await AwaitTask(StopProgram(coordinator_)); }
 
  private:
-  const std::unique_ptr<release1::CoordinationLog> log_;
-  release1::Coordinator coordinator_;
+  const std::unique_ptr<previous_release::CoordinationLog> log_;
+  previous_release::Coordinator coordinator_;
 };
 
-class SpdlogSink final : public release1::LogSink {
-  void WriteEvent(const release1::LogEvent& event) override {
-    const std::string text = release1::FormatLogText(event);
-    if (event.level == release1::LogLevel::kCritical) {  // A failed check, which ends the process.
-      return fmt::print(stderr, "release 1: {}\n", text);
+class SpdlogSink final : public previous_release::LogSink {
+  void WriteEvent(const previous_release::LogEvent& event) override {
+    const std::string text = previous_release::FormatLogText(event);
+    if (event.level ==
+        previous_release::LogLevel::kCritical) {  // A failed check, which ends the process.
+      return fmt::print(stderr, "previous release: {}\n", text);
     }
-    spdlog::log(spdlog::level::from_str(std::string(release1::GetLogLevelName(event.level))),
-                "release 1: {}", text);
+    spdlog::log(
+        spdlog::level::from_str(std::string(previous_release::GetLogLevelName(event.level))),
+        "previous release: {}", text);
   }
   void Flush() override {}
 };
 
 }  // namespace
 
-std::unique_ptr<NodeProgram> CreateRelease1Node(Release1Runtime& runtime,
+std::unique_ptr<NodeProgram> CreatePreviousNode(PreviousRuntime& runtime,
                                                 const NodeOptions& options,
                                                 FatalErrorHandler on_fatal_error) {
-  return std::make_unique<Release1Node>(runtime.GetRuntime(), options, std::move(on_fatal_error));
+  return std::make_unique<PreviousNode>(runtime.GetRuntime(), options, std::move(on_fatal_error));
 }
 
-std::unique_ptr<ServerProgram> CreateRelease1Coordinator(
-    Release1Runtime& runtime, std::unique_ptr<release1::CoordinationLog> log,
+std::unique_ptr<ServerProgram> CreatePreviousCoordinator(
+    PreviousRuntime& runtime, std::unique_ptr<previous_release::CoordinationLog> log,
     const CoordinatorOptions& options, FatalErrorHandler on_fatal_error) {
-  return std::make_unique<Release1Coordinator>(runtime.GetRuntime(), std::move(log), options,
+  return std::make_unique<PreviousCoordinator>(runtime.GetRuntime(), std::move(log), options,
                                                std::move(on_fatal_error));
 }
 
-void RedirectRelease1Logging() {
+void RedirectPreviousLogging() {
   static SpdlogSink sink;
-  release1::SetLogSink(&sink);
-  release1::SetLogLevel(spdlog::should_log(spdlog::level::debug) ? release1::LogLevel::kDebug
-                                                                 : release1::LogLevel::kCritical);
+  previous_release::SetLogSink(&sink);
+  previous_release::SetLogLevel(spdlog::should_log(spdlog::level::debug)
+                                    ? previous_release::LogLevel::kDebug
+                                    : previous_release::LogLevel::kCritical);
 }
 
 }  // namespace waybill

@@ -1,7 +1,8 @@
-# Defines the library release1: the nodes and coordinators of release_commit, whose files are
-# release_files, in the namespace release1. The target release1_headers only generates its headers.
+# Defines the library previous_release: the nodes and coordinators of release_commit, whose files
+# are release_files, in the namespace previous_release. The target previous_release_headers only
+# generates its headers.
 set(include_directory ${CMAKE_CURRENT_BINARY_DIR}/extracted)
-set(directory ${include_directory}/release1)
+set(directory ${include_directory}/previous_release)
 list(TRANSFORM release_files REPLACE "^src/" "")
 list(TRANSFORM release_files PREPEND ${directory}/)
 set(extract_script ${CMAKE_CURRENT_LIST_DIR}/extract_release.sh)
@@ -11,8 +12,8 @@ add_custom_command(OUTPUT ${release_files}
   VERBATIM)
 
 function(waybill_select_release_files variable pattern)
-  list(FILTER release_files INCLUDE REGEX "/release1/${pattern}$")
-  list(FILTER release_files EXCLUDE REGEX "/release1/(cli/|[a-z]+/etcd)")
+  list(FILTER release_files INCLUDE REGEX "/previous_release/${pattern}$")
+  list(FILTER release_files EXCLUDE REGEX "/previous_release/(cli/|[a-z]+/etcd)")
   set(${variable} ${release_files} PARENT_SCOPE)
 endfunction()
 
@@ -31,21 +32,25 @@ add_custom_command(OUTPUT ${embedded_files}
           -P ${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake
   DEPENDS ${page_files}
   VERBATIM)
-add_custom_target(release1_headers DEPENDS ${message_headers} ${embedded_files})
+add_custom_target(previous_release_headers DEPENDS ${message_headers} ${embedded_files})
 
-# The simulator replaces all of the runtime except its coroutines.
+# The simulator replaces the parts of the runtime that call the operating system.
 waybill_select_release_files(sources ".*\\.cpp")
-list(FILTER sources EXCLUDE REGEX "/release1/runtime/")
-add_library(release1 STATIC
-  ${sources} ${message_sources} ${directory}/runtime/signal.cpp ${directory}/runtime/task.cpp)
-add_dependencies(release1 release1_headers)
-target_include_directories(release1 SYSTEM PUBLIC ${include_directory})
-target_compile_options(release1 PRIVATE -w)
+list(FILTER sources EXCLUDE REGEX
+  "/runtime/(event_loop|host_|message_|posix_|reactor|socket_|system_|tcp_|thread|uring_)")
+add_library(previous_release STATIC ${sources} ${message_sources})
+add_dependencies(previous_release previous_release_headers)
+target_include_directories(previous_release SYSTEM PUBLIC ${include_directory})
+target_compile_options(previous_release PRIVATE -w)
 set_source_files_properties(${directory}/common/version.cpp PROPERTIES
-  COMPILE_DEFINITIONS WAYBILL_BINARY_VERSION="0.1.0")
-set_target_properties(release1 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
-target_link_libraries(release1 PUBLIC
+  COMPILE_DEFINITIONS
+  "WAYBILL_BINARY_VERSION=\"${release_number}.0.0\";WAYBILL_MAJOR_VERSION=${release_number}")
+# Abseil has one such hook for each executable, and the current release defines it.
+set_source_files_properties(${directory}/event/zone_loader.cpp PROPERTIES
+  COMPILE_DEFINITIONS zone_info_source_factory=unused_zone_info_source_factory)
+set_target_properties(previous_release PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+target_link_libraries(previous_release PUBLIC
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::status absl::statusor absl::strings
-  absl::time Boost::headers fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::isal
+  absl::time Boost::headers fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::isal
   PkgConfig::lz4 PkgConfig::prometheus PkgConfig::xxhash PkgConfig::zstd protobuf::libprotobuf
   simdjson::simdjson)

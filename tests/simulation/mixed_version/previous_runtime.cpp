@@ -1,4 +1,4 @@
-#include "simulation/mixed_version/release1_runtime.h"
+#include "simulation/mixed_version/previous_runtime.h"
 
 #include <utility>
 #include <vector>
@@ -10,21 +10,31 @@ Callback MakeEvent(Callback callback) {
   return [callback = std::move(callback)]() mutable {
     callback();
     callback = nullptr;  // Its destructor may notify a coroutine too.
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
   };
 }
 
-class ClockAdapter final : public release1::Clock {
+// Both releases have the same enumerators, of which these are the last.
+static_assert(int(previous_release::Lane::kBackup) == int(Lane::kBackup));
+static_assert(int(previous_release::OpenMode::kPath) == int(OpenMode::kPath));
+static_assert(int(previous_release::ReadMode::kCachedOnly) == int(ReadMode::kCachedOnly));
+
+template <typename Target, typename Source>
+Target ConvertEnum(Source value) {
+  return Target(int(value));
+}
+
+class ClockAdapter final : public previous_release::Clock {
  public:
   explicit ClockAdapter(waybill::Clock& clock) : clock_(clock) {}
 
   TimePoint GetTime() const override { return clock_.GetTime(); }
   int64_t GetWallTimeUs() const override { return clock_.GetWallTimeUs(); }
-  release1::TimerId StartTimer(TimePoint deadline, Callback callback) override {
+  previous_release::TimerId StartTimer(TimePoint deadline, Callback callback) override {
     const TimerId timer = clock_.StartTimer(deadline, MakeEvent(std::move(callback)));
     return {timer.deadline, timer.sequence};
   }
-  void CancelTimer(release1::TimerId timer) override {
+  void CancelTimer(previous_release::TimerId timer) override {
     clock_.CancelTimer({timer.deadline, timer.sequence});
   }
 
@@ -32,16 +42,14 @@ class ClockAdapter final : public release1::Clock {
   waybill::Clock& clock_;
 };
 
-class WorkerPoolAdapter final : public release1::WorkerPool {
+class WorkerPoolAdapter final : public previous_release::WorkerPool {
  public:
   explicit WorkerPoolAdapter(waybill::WorkerPool& workers) : workers_(workers) {}
 
-  void SubmitJob(release1::Lane lane, Callback work, Callback on_done) override {
-    // The simulator only distinguishes the lanes that use the disk from the others.
-    const bool uses_disk = lane != release1::Lane::kCompute && lane != release1::Lane::kParse;
+  void SubmitJob(previous_release::Lane lane, Callback work, Callback on_done) override {
     auto owned_work = std::make_unique<Callback>(std::move(work));
     Callback run_work = [&work = *owned_work] { work(); };
-    workers_.SubmitJob(uses_disk ? Lane::kBackground : Lane::kCompute, std::move(run_work),
+    workers_.SubmitJob(ConvertEnum<Lane>(lane), std::move(run_work),
                        MakeEvent([owned_work = std::move(owned_work),
                                   on_done = std::move(on_done)]() mutable { on_done(); }));
   }
@@ -50,36 +58,37 @@ class WorkerPoolAdapter final : public release1::WorkerPool {
   waybill::WorkerPool& workers_;
 };
 
-class ConnectionAdapter final : public release1::Connection, private ConnectionHandler {
+class ConnectionAdapter final : public previous_release::Connection, private ConnectionHandler {
  public:
   explicit ConnectionAdapter(std::unique_ptr<waybill::Connection> connection)
       : connection_(std::move(connection)) {}
 
-  void SetHandler(release1::ConnectionHandler* handler) override {
+  void SetHandler(previous_release::ConnectionHandler* handler) override {
     handler_ = handler;
     connection_->SetHandler(this);
   }
   void SendBytes(std::string_view bytes) override { connection_->SendBytes(bytes); }
   size_t GetQueuedByteCount() const override { return connection_->GetQueuedByteCount(); }
+  uint64_t GetRetransmissionCount() const override { return connection_->GetRetransmissionCount(); }
   void SetReadingEnabled(bool is_enabled) override { connection_->SetReadingEnabled(is_enabled); }
 
  private:
   // Each handler may destroy this.
   void HandleData(std::string_view bytes) override {
     handler_->HandleData(bytes);
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
   }
   void HandleClose(const Status& cause) override {
     handler_->HandleClose(cause);
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
   }
   void HandleDrain() override {
     handler_->HandleDrain();
-    release1::RunReadyCoroutines();
+    previous_release::RunReadyCoroutines();
   }
 
   const std::unique_ptr<waybill::Connection> connection_;
-  release1::ConnectionHandler* handler_ = nullptr;
+  previous_release::ConnectionHandler* handler_ = nullptr;
 };
 
 // For the interfaces that have only a destructor.
@@ -93,19 +102,19 @@ StatusOr<std::unique_ptr<Interface>> AdaptHandle(StatusOr<std::unique_ptr<Handle
   return adapter;
 }
 
-class NetworkAdapter final : public release1::Network {
+class NetworkAdapter final : public previous_release::Network {
  public:
   explicit NetworkAdapter(waybill::Network& network) : network_(network) {}
 
-  std::unique_ptr<release1::Connection> Connect(const std::string& address) override {
+  std::unique_ptr<previous_release::Connection> Connect(const std::string& address) override {
     return std::make_unique<ConnectionAdapter>(network_.Connect(address));
   }
-  StatusOr<std::unique_ptr<release1::Listener>> Listen(const std::string& address,
-                                                       AcceptCallback on_accept) override {
-    return AdaptHandle<release1::Listener>(network_.Listen(
+  StatusOr<std::unique_ptr<previous_release::Listener>> Listen(const std::string& address,
+                                                               AcceptCallback on_accept) override {
+    return AdaptHandle<previous_release::Listener>(network_.Listen(
         address, [on_accept = std::move(on_accept)](std::unique_ptr<Connection> accepted) mutable {
           on_accept(std::make_unique<ConnectionAdapter>(std::move(accepted)));
-          release1::RunReadyCoroutines();
+          previous_release::RunReadyCoroutines();
         }));
   }
 
@@ -113,14 +122,14 @@ class NetworkAdapter final : public release1::Network {
   waybill::Network& network_;
 };
 
-class FileAdapter final : public release1::File {
+class FileAdapter final : public previous_release::File {
  public:
   FileAdapter(std::unique_ptr<waybill::File> file, Callback on_write)
       : file_(std::move(file)), on_write_(std::move(on_write)) {}
 
-  Status ReadAt(uint64_t offset, std::span<char> output, release1::ReadMode mode) const override {
-    const bool is_blocking = mode == release1::ReadMode::kBlocking;
-    return file_->ReadAt(offset, output, is_blocking ? ReadMode::kBlocking : ReadMode::kCachedOnly);
+  Status ReadAt(uint64_t offset, std::span<char> output,
+                previous_release::ReadMode mode) const override {
+    return file_->ReadAt(offset, output, ConvertEnum<ReadMode>(mode));
   }
   Status WriteAt(uint64_t offset, std::string_view bytes) override {
     on_write_();
@@ -128,36 +137,23 @@ class FileAdapter final : public release1::File {
   }
   Status SyncData() override { return file_->SyncData(); }
   StatusOr<uint64_t> GetSize() const override { return file_->GetSize(); }
+  Status CheckPath() const override { return file_->CheckPath(); }
 
  private:
   const std::unique_ptr<waybill::File> file_;
   Callback on_write_;
 };
 
-OpenMode ConvertOpenMode(release1::OpenMode mode) {
-  switch (mode) {
-    case release1::OpenMode::kRead:
-      return OpenMode::kRead;
-    case release1::OpenMode::kReadDirect:
-      return OpenMode::kReadDirect;
-    case release1::OpenMode::kWrite:
-      return OpenMode::kWrite;
-    case release1::OpenMode::kTruncate:
-      return OpenMode::kTruncate;
-    case release1::OpenMode::kWriteDirect:
-      return OpenMode::kWriteDirect;
-  }
-}
-
-class FileSystemAdapter final : public release1::FileSystem {
+class FileSystemAdapter final : public previous_release::FileSystem {
  public:
-  FileSystemAdapter(waybill::FileSystem& disk, Release1Runtime::ChangeObserver on_file_change)
+  FileSystemAdapter(waybill::FileSystem& disk, PreviousRuntime::ChangeObserver on_file_change)
       : disk_(disk), on_file_change_(std::move(on_file_change)) {}
 
-  StatusOr<std::unique_ptr<release1::File>> OpenFile(const std::string& path,
-                                                     release1::OpenMode mode) override {
-    if (mode >= release1::OpenMode::kWrite) on_file_change_(path);
-    ASSIGN_OR_RETURN(auto file, disk_.OpenFile(path, ConvertOpenMode(mode)));
+  StatusOr<std::unique_ptr<previous_release::File>> OpenFile(
+      const std::string& path, previous_release::OpenMode mode) override {
+    if (mode >= previous_release::OpenMode::kWrite && mode != previous_release::OpenMode::kPath)
+      on_file_change_(path);
+    ASSIGN_OR_RETURN(auto file, disk_.OpenFile(path, ConvertEnum<OpenMode>(mode)));
     return std::make_unique<FileAdapter>(std::move(file), [this, path] { on_file_change_(path); });
   }
   Status RenameFile(const std::string& source_path, const std::string& target_path) override {
@@ -171,19 +167,21 @@ class FileSystemAdapter final : public release1::FileSystem {
   Status CreateDirectories(const std::string& path) override {
     return disk_.CreateDirectories(path);
   }
-  StatusOr<std::vector<release1::DirectoryEntry>> ListDirectory(const std::string& path) override {
+  StatusOr<std::vector<previous_release::DirectoryEntry>> ListDirectory(
+      const std::string& path) override {
     ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, disk_.ListDirectory(path));
-    std::vector<release1::DirectoryEntry> converted_entries;
+    std::vector<previous_release::DirectoryEntry> converted_entries;
     converted_entries.reserve(entries.size());
     for (const DirectoryEntry& entry : entries) {
       converted_entries.push_back({entry.name, entry.size, entry.is_directory});
     }
     return converted_entries;
   }
+  Status RemoveDirectory(const std::string& path) override { return disk_.RemoveDirectory(path); }
   Status SyncDirectory(const std::string& path) override { return disk_.SyncDirectory(path); }
-  StatusOr<std::unique_ptr<release1::DirectoryLock>> LockDirectory(
+  StatusOr<std::unique_ptr<previous_release::DirectoryLock>> LockDirectory(
       const std::string& path) override {
-    return AdaptHandle<release1::DirectoryLock>(disk_.LockDirectory(path));
+    return AdaptHandle<previous_release::DirectoryLock>(disk_.LockDirectory(path));
   }
   StatusOr<uint64_t> GetAvailableBytes(const std::string& path) override {
     return disk_.GetAvailableBytes(path);
@@ -194,24 +192,25 @@ class FileSystemAdapter final : public release1::FileSystem {
 
  private:
   waybill::FileSystem& disk_;
-  const Release1Runtime::ChangeObserver on_file_change_;
+  const PreviousRuntime::ChangeObserver on_file_change_;
 };
 
-// A current coroutine must not resume one of release 1 directly: nothing would then run the
-// coroutines that the latter notifies.
+// A current coroutine must not resume one of the previous release directly: nothing would then run
+// the coroutines that the latter notifies.
 template <typename Value>
-Task<> ForwardResult(Task<Value> task, release1::Future<Value> result, Clock& clock) {
+Task<> ForwardResult(Task<Value> task, previous_release::Future<Value> result, Clock& clock) {
   Value value = co_await task;
   clock.StartTimer({}, MakeEvent([result, value = std::move(value)]() mutable {
                      result.SetValue(std::move(value));
                    }));
 }
 
-class LogAdapter final : public release1::CoordinationLog {
+class LogAdapter final : public previous_release::CoordinationLog {
  public:
   LogAdapter(waybill::CoordinationLog& log, Clock& clock) : log_(log), clock_(clock) {}
 
-  release1::Task<StatusOr<release1::AppendResult>> Append(release1::LogAppend append) override {
+  previous_release::Task<StatusOr<previous_release::AppendResult>> Append(
+      previous_release::LogAppend append) override {
     LogAppend converted{
         .expected_head = {append.expected_head.index, append.expected_head.record_checksum},
         .index = append.index,
@@ -221,30 +220,31 @@ class LogAdapter final : public release1::CoordinationLog {
     for (const auto& page : append.pages) converted.pages.push_back({page.key, page.value});
     CO_ASSIGN_OR_RETURN(const AppendResult result,
                         co_await AwaitTask(log_.Append(std::move(converted))));
-    co_return release1::AppendResult{result.is_appended,
-                                     {result.head.index, result.head.record_checksum}};
+    co_return previous_release::AppendResult{result.is_appended,
+                                             {result.head.index, result.head.record_checksum}};
   }
 
-  release1::Task<StatusOr<std::vector<release1::StoredRecord>>> ReadRecords(
+  previous_release::Task<StatusOr<std::vector<previous_release::StoredRecord>>> ReadRecords(
       LogIndex first_index) override {
     CO_ASSIGN_OR_RETURN(const auto records, co_await AwaitTask(log_.ReadRecords(first_index)));
-    std::vector<release1::StoredRecord> converted;
+    std::vector<previous_release::StoredRecord> converted;
     converted.reserve(records.size());
     for (const StoredRecord& record : records) converted.push_back({record.index, record.bytes});
     co_return converted;
   }
 
-  release1::Task<StatusOr<release1::Checkpoint>> ReadCheckpoint() override {
+  previous_release::Task<StatusOr<previous_release::Checkpoint>> ReadCheckpoint() override {
     CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint, co_await AwaitTask(log_.ReadCheckpoint()));
-    release1::Checkpoint converted{{checkpoint.head.index, checkpoint.head.record_checksum}};
+    previous_release::Checkpoint converted{
+        {checkpoint.head.index, checkpoint.head.record_checksum}};
     for (const auto& page : checkpoint.pages) converted.pages.push_back({page.key, page.value});
     co_return converted;
   }
 
  private:
   template <typename Value>
-  release1::Task<Value> AwaitTask(Task<Value> task) {
-    const release1::Future<Value> result;
+  previous_release::Task<Value> AwaitTask(Task<Value> task) {
+    const previous_release::Future<Value> result;
     TaskScope scope;
     scope.Spawn(ForwardResult(std::move(task), result, clock_));
     co_return co_await result.TakeValue();
@@ -256,7 +256,7 @@ class LogAdapter final : public release1::CoordinationLog {
 
 }  // namespace
 
-Release1Runtime::Release1Runtime(Runtime& runtime, ChangeObserver on_file_change)
+PreviousRuntime::PreviousRuntime(Runtime& runtime, ChangeObserver on_file_change)
     : clock_(std::make_unique<ClockAdapter>(runtime.clock)),
       network_(std::make_unique<NetworkAdapter>(runtime.network)),
       file_system_(
@@ -264,7 +264,8 @@ Release1Runtime::Release1Runtime(Runtime& runtime, ChangeObserver on_file_change
       workers_(std::make_unique<WorkerPoolAdapter>(runtime.workers)),
       runtime_{*clock_, *network_, *file_system_, *workers_, runtime.random} {}
 
-std::unique_ptr<release1::CoordinationLog> CreateRelease1Log(CoordinationLog& log, Clock& clock) {
+std::unique_ptr<previous_release::CoordinationLog> CreatePreviousLog(CoordinationLog& log,
+                                                                     Clock& clock) {
   return std::make_unique<LogAdapter>(log, clock);
 }
 
