@@ -18,6 +18,7 @@ from harness.events import (
     make_timeline,
 )
 from harness.ports import reserve_ports
+from harness.releases import CURRENT_VERSION
 from harness.waiting import wait_until
 
 
@@ -28,7 +29,8 @@ def write_events(path, events):
 
 def test_status_json(shared_cluster):
     status = shared_cluster.get_status()
-    assert (status["cluster_version"], status["healthy"], status["operations"]) == (3, True, [])
+    assert status["cluster_version"] == CURRENT_VERSION
+    assert (status["healthy"], status["operations"]) == (True, [])
     racks = {name: node["rack"] for name, node in shared_cluster.list_processes("node").items()}
     assert {node["name"]: node["rack"] for node in status["nodes"]} == racks
     version = run_waybill("--version").stdout.split()[1]

@@ -1,12 +1,10 @@
-"""The version gate, with the real release 1 on its other side."""
+"""The version gate, with the previous release on its other side."""
 
 import concurrent.futures
 import itertools
-import json
 import os
 import random
 import re
-import shutil
 import signal
 import socket
 import struct
@@ -15,53 +13,48 @@ import time
 import pytest
 
 from harness import disk_faults
-from harness.cluster import reserve_cluster
-from harness.commands import BINARY_PATH, run_waybill, start_waybill
+from harness.commands import BINARY_PATH, start_waybill
 from harness.etcd import erase_etcd
-from harness.events import make_batch, sort_events
-from harness.mock_server import format_response, serve_responses
+from harness.events import make_batch
 from harness.operations import forget_node
 from harness.recorded_load import record_load
-from harness.releases import get_release_binary
-from harness.retention import save_merged_events
+from harness.releases import (
+    CURRENT_PART_FORMAT,
+    CURRENT_VERSION,
+    PREVIOUS_PART_FORMAT,
+    PREVIOUS_VERSION,
+    get_previous_binary,
+)
 from harness.upgrades import (
     finalize_upgrade,
     list_outdated_processes,
     list_part_formats,
     replace_binary,
     restart_processes,
-    start_release_1_cluster,
-    start_release_cluster,
+    start_previous_release,
     wait_for_registration,
 )
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from harness.workload import compute_checksum
 
-UNKNOWN_PATH_RESPONSE = format_response('{"error": {"message": "unknown path"}}', 404)
-CURRENT_UPGRADE_RESPONSE = format_response('{"target_version": 3}')
-
 
 @pytest.fixture
 def cluster(new_cluster):
-    """A cluster at version 1 whose processes all run the new binary. node-3 has no replica."""
-    start_release_1_cluster(new_cluster, "--shards", 1, "--spare-nodes", 1)
+    """Every process runs the new binary, before finalize. node-3 has no replica."""
+    start_previous_release(new_cluster, "--shards", 1, "--spare-nodes", 1)
     replace_binary(new_cluster)
     wait_until(lambda: not list_outdated_processes(new_cluster), "every registration")
     return new_cluster
 
 
-def get_blocking_names(cluster, cluster_version=1):
+def get_blocking_names(cluster):
     error = cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
-    assert cluster.get_status()["cluster_version"] == cluster_version
+    assert cluster.get_status()["cluster_version"] == PREVIOUS_VERSION
     return {name for name in cluster.list_processes() if name in error}
 
 
 def start_finalize(cluster, output_prefix):
     return start_waybill(output_prefix, "upgrade", "finalize", "--dir", cluster.directory)
-
-
-def start_release_1(cluster, name):
-    cluster.run_command("local", "start", name, "--binary", get_release_binary(1))
 
 
 def wait_for_refusal(cluster, name):
@@ -79,16 +72,16 @@ def read_metadata_formats(path):
     return formats
 
 
-def test_finalize_of_an_old_cluster_names_every_process(new_cluster, old_version):
-    start_release_cluster(new_cluster, old_version, "--shards", 1)
+def test_finalize_of_an_old_cluster_names_every_process(new_cluster):
+    start_previous_release(new_cluster, "--shards", 1)
     names = new_cluster.list_processes().keys() - new_cluster.list_processes("etcd").keys()
     wait_until(lambda: list_outdated_processes(new_cluster) == names, "every registration")
-    assert get_blocking_names(new_cluster, old_version) == names
+    assert get_blocking_names(new_cluster) == names
 
 
 def test_finalize_names_outdated_processes_that_are_up_or_down(cluster):
     old_names = {"coordinator-1", "node-3"}
-    restart_processes(cluster, get_release_binary(1), *old_names)
+    restart_processes(cluster, get_previous_binary(), *old_names)
     api = cluster.get_api()
     assert get_blocking_names(cluster) == old_names
     assert "node-3" in api.run_query("/v1/upgrade/finalize", {}).parse_error(409)["message"]
@@ -103,12 +96,12 @@ def test_finalize_names_outdated_processes_that_are_up_or_down(cluster):
     assert "waybill upgrade finalize" in cluster.run_command("status").stdout
     assert b"waybill_cluster_finalize_pending 1" in api.get_response("/metrics/cluster").body
     for _ in range(2):
-        assert finalize_upgrade(cluster)["cluster_version"] == 3
+        assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
     assert "finalize" not in cluster.run_command("status").stdout
 
 
-def test_old_release_refuses_to_start_after_finalize_and_changes_nothing(cluster, old_version):
-    old_binary = get_release_binary(old_version)
+def test_old_release_refuses_to_start_after_finalize_and_changes_nothing(cluster):
+    old_binary = get_previous_binary()
     with record_load(cluster) as load:
         cluster.run_command("local", "stop", "node-2")
         finalize_upgrade(cluster)
@@ -117,12 +110,12 @@ def test_old_release_refuses_to_start_after_finalize_and_changes_nothing(cluster
         assert "cannot roll back" in cluster.run_command(*arguments, expected_exit_code=1).stderr
         assert cluster.get_pids() == pids
         topology_path = cluster.get_data_directory("node-1") / "TOPOLOGY"
-        wait_until(lambda: read_metadata_formats(topology_path) == [3], "a stored finalize")
+        wait_until(lambda: read_metadata_formats(topology_path) == [4], "a stored finalize")
 
         for name, expected_message in [
-            ("node-2", f"versions 1 to {old_version}, but the cluster has version 3"),
-            ("node-1", f"has format 3; this binary reads up to {old_version}"),
-            ("coordinator-0", f"version 3, but this binary reads versions up to {old_version}"),
+            ("node-2", "versions 1 to 3, but the cluster has version 4"),
+            ("node-1", "has format 4; this binary reads up to 3"),
+            ("coordinator-0", "version 4, but this binary reads versions up to 3"),
         ]:
             cluster.run_command("local", "stop", name)
             files = disk_faults.describe_directory(cluster.get_data_directory(name))
@@ -143,9 +136,9 @@ def test_running_node_adopts_the_new_metadata_format(cluster):
     for pattern in ("TOPOLOGY", "manifests/*[0-9]", "quarantine/*.record"):
         wait_until(
             lambda pattern=pattern: any(
-                3 in read_metadata_formats(path) for path in directory.glob(pattern)
+                4 in read_metadata_formats(path) for path in directory.glob(pattern)
             ),
-            f"format 3 in {pattern}",
+            f"format 4 in {pattern}",
         )
 
 
@@ -162,72 +155,28 @@ def test_either_finalize_or_a_rollback_wins(cluster, tmp_path, name):
             cluster.run_command("local", "stop", name)
             finalize = executor.submit(run_delayed_finalize)
             time.sleep(0.025 * round_index)
-            start_release_1(cluster, name)
+            cluster.run_command("local", "start", name, "--binary", get_previous_binary())
             has_finalized = finalize.result().returncode == 0
             load.add_note(f"round {round_index}: has_finalized={has_finalized}")
-            assert cluster.get_status()["cluster_version"] == (3 if has_finalized else 1)
+            expected_version = CURRENT_VERSION if has_finalized else PREVIOUS_VERSION
+            assert cluster.get_status()["cluster_version"] == expected_version
             if has_finalized:
                 break
             assert name in finalize.result().stderr
             wait_for_registration(cluster, name, is_outdated=True)
             cluster.wait_until_healthy()
             restart_processes(cluster, BINARY_PATH, name)
-        assert "version 3" in wait_for_refusal(cluster, name)
+        assert f"version {CURRENT_VERSION}" in wait_for_refusal(cluster, name)
         cluster.bring_up("--binary", BINARY_PATH)
-
-
-def format_status_response(cluster_version, binary_version):
-    nodes = [{"name": "node-1", "binary_version": binary_version}]
-    return format_response(json.dumps({"cluster_version": cluster_version, "nodes": nodes}))
-
-
-@pytest.mark.parametrize(
-    "upgrade_response",
-    [UNKNOWN_PATH_RESPONSE, format_response('{"target_version": 2}'), CURRENT_UPGRADE_RESPONSE],
-    ids=["release_1", "release_2", "release_1_at_second_request"],
-)
-def test_finalize_names_an_old_node_that_answers_before_it_registers(upgrade_response):
-    responses = {
-        "/v1/upgrade": [upgrade_response],
-        "/v1/upgrade/finalize": [UNKNOWN_PATH_RESPONSE],
-        "/v1/cluster": [format_status_response(1, text) for text in ("3.0.0", "3.0.0", "0.1.0")],
-    }
-    with serve_responses(lambda target, _: responses[target].pop(0)) as url:
-        result = run_waybill("upgrade", "finalize", "--endpoint", url, expected_exit_code=1)
-    assert result.stderr.endswith("older binary: node-1\n")
-
-
-def test_committed_finalize_succeeds_although_its_retry_reaches_an_old_node():
-    success_response = format_response('{"cluster_version": 3, "unconfirmed_nodes": []}')
-    responses = {
-        "/v1/upgrade": [CURRENT_UPGRADE_RESPONSE] * 2,
-        "/v1/upgrade/finalize": [b"", UNKNOWN_PATH_RESPONSE, success_response],
-        "/v1/cluster": [format_status_response(version, "3.0.0") for version in (1, 3)],
-    }
-    with serve_responses(lambda target, _: responses[target].pop(0)) as url:
-        result = run_waybill("upgrade", "finalize", "--endpoint", url)
-    assert result.stdout == "The cluster version is 3.\n"
-    assert not any(responses.values())
-
-
-def test_finalize_names_the_address_of_an_old_node_that_never_registers():
-    responses = {
-        "/v1/upgrade": UNKNOWN_PATH_RESPONSE,
-        "/v1/cluster": format_status_response(1, "3.0.0"),
-    }
-    with serve_responses(lambda target, _: responses[target]) as url:
-        flags = ("--endpoint", url, "--timeout", 1)
-        result = run_waybill("upgrade", "finalize", *flags, expected_exit_code=1)
-    assert f"the node at {url.removeprefix('http://')} runs an older binary" in result.stderr
 
 
 def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, seed):
     """Each round crashes later than the one before, until the finalize has committed."""
     with record_load(cluster) as load:
         delay_seconds = random.Random(seed).uniform(0.02, 0.04)
-        versions = {1}
-        while versions == {1}:
-            assert list_part_formats(cluster) == {1}
+        versions = {PREVIOUS_VERSION}
+        while versions == {PREVIOUS_VERSION}:
+            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
             pids = cluster.get_pids()
             with start_finalize(cluster, tmp_path / "finalize"):
                 time.sleep(delay_seconds)
@@ -238,8 +187,8 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
             versions = {get_node_version(cluster, name) for name in load.nodes}
             load.add_note(f"cluster versions {versions} after a crash at {delay_seconds:.3f} s")
             delay_seconds *= 2
-        assert versions == {3}
-        wait_until(lambda: 2 in list_part_formats(cluster), "a part of format 2")
+        assert versions == {CURRENT_VERSION}
+        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new format")
 
 
 def get_node_version(cluster, name):
@@ -251,8 +200,8 @@ def test_recover_keeps_the_cluster_version(cluster):
     with record_load(cluster) as load:
         erase_etcd(cluster)
         cluster.run_command("recover")
-        assert cluster.get_status()["cluster_version"] == 1
-        replace_binary(cluster, get_release_binary(1))
+        assert cluster.get_status()["cluster_version"] == PREVIOUS_VERSION
+        replace_binary(cluster, get_previous_binary())
         load.wait_for_service()
 
         replace_binary(cluster)
@@ -262,36 +211,16 @@ def test_recover_keeps_the_cluster_version(cluster):
         erase_etcd(cluster)
         cluster.start_processes("node-2")
         cluster.run_command("recover")
-        assert cluster.get_status()["cluster_version"] == 3
+        assert cluster.get_status()["cluster_version"] == CURRENT_VERSION
 
 
-def test_release_1_does_not_call_a_format_2_part_corrupt(new_cluster, tmp_path):
-    with reserve_cluster(tmp_path / "source") as source:
-        source.bring_up("--shards", 1)
-        save_merged_events(source, make_batch(10))
-        assert list_part_formats(source) == {2}
-        directory = source.get_data_directory("node-0")
-        [path] = wait_until(lambda: disk_faults.list_part_files(directory), "a part file")
-        shutil.copy(path, tmp_path)
-    cluster, events = new_cluster, make_batch(10)
-    start_release_1_cluster(cluster, "--shards", 1)
-    cluster.get_api().save_events(events)
-    pids = cluster.get_pids()
-    shutil.copy(tmp_path / path.name, cluster.get_data_directory("node-0") / "parts")
-    cluster.run_command("verify", expected_exit_code=None)
-    entries = cluster.run_json_command("quarantine", "list")["entries"]
-    assert "corrupt" not in [entry["reason"] for entry in entries]
-    assert sort_events(cluster.get_api().export_events()) == sort_events(events)
-    assert cluster.get_pids() == pids
-
-
-def test_release_1_answers_an_unknown_message_with_an_error(new_cluster):
-    start_release_1_cluster(new_cluster, "--shards", 1)
+def test_old_release_answers_an_unknown_message_with_an_error(new_cluster):
+    start_previous_release(new_cluster, "--shards", 1)
     for name in ("node-0", "coordinator-0"):
         host, port = new_cluster.list_processes()[name]["rpc_address"].split(":")
         with socket.create_connection((host, port), TIMEOUT_SECONDS) as connection:
-            assert "message version 2 is not supported" in call_method(connection, 2, 100)
-            assert "does not serve method 470" in call_method(connection, 1, 470)
+            assert "message version 4 is not supported" in call_method(connection, 4, 100)
+            assert "does not serve method 600" in call_method(connection, 3, 600)
     new_cluster.wait_until_healthy()
 
 

@@ -71,7 +71,6 @@ def test_later_page_must_have_the_rest_of_a_batch(kind):
     records = make_write(20, batch, "v3"), make_read(kind, 21, events[:3], **members)
     final_events = [*events, OTHER]
     assert find_rules(*records, final_events=final_events) == {"partial_version_read"}
-    assert find_rules(*records, final_events=final_events, has_older_release=True) == set()
 
 
 @pytest.mark.parametrize(("page_time", "expected_rules"), [(9, set()), (11, {"stale_scan_page"})])

@@ -11,7 +11,7 @@ import pytest
 from harness.commands import BINARY_PATH, start_waybill
 from harness.events import assert_stored_once, make_batch
 from harness.ports import RANGE_SIZE, is_port_free, listen_on_port
-from harness.upgrades import start_release_cluster
+from harness.upgrades import start_previous_release
 from harness.waiting import wait_until
 
 
@@ -199,7 +199,7 @@ def test_start_fails_if_the_config_file_is_a_dangling_symlink(cluster):
 
 
 def test_upgrade_stops_no_process_if_the_config_file_is_a_dangling_symlink(new_cluster):
-    start_release_cluster(new_cluster, 2, "--shards", 1)
+    start_previous_release(new_cluster, "--shards", 1)
     expected_pids = new_cluster.get_pids()
     for role in ("etcd", "coordinator", "node"):
         (new_cluster.directory / f"{role}.toml").symlink_to("absent/config.toml")

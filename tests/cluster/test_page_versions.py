@@ -11,7 +11,7 @@ from harness.commands import BINARY_PATH
 from harness.events import make_event, make_shipment_id, make_timeline
 from harness.history import History, Read
 from harness.recording_client import RecordingClient
-from harness.releases import get_release_binary
+from harness.releases import get_previous_binary
 from harness.upgrades import replace_binary, restart_processes
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -63,7 +63,7 @@ def paged_cluster(request, tmp_path_factory):
         if request.param == "finalized":
             cluster.bring_up("--shards", 2)
         else:
-            cluster.bring_up("--shards", 2, "--binary", get_release_binary(2))
+            cluster.bring_up("--shards", 2, "--binary", get_previous_binary())
             replace_binary(cluster)
         yield cluster
 
@@ -137,7 +137,7 @@ def test_pages_continue_without_a_coordinator(paged_cluster):
 
 
 def test_pages_continue_on_older_replicas_without_a_coordinator(new_cluster):
-    new_cluster.bring_up("--shards=1", "--spare-nodes=1", "--binary", get_release_binary(2))
+    new_cluster.bring_up("--shards=1", "--spare-nodes=1", "--binary", get_previous_binary())
     restart_processes(new_cluster, BINARY_PATH, "node-3")
     api = new_cluster.get_api("node-3")
     events = make_timeline(5)

@@ -6,7 +6,7 @@ from harness.mixed_version_faults import MixedVersionFaultInjector
 from harness.network import start_isolated_cluster
 from harness.random_faults import FaultInjector, OperationFaultInjector
 from harness.recorded_load import record_load
-from harness.releases import get_release_binary
+from harness.releases import PREVIOUS_PART_FORMAT, get_previous_binary
 from harness.upgrades import finalize_upgrade, list_part_formats
 
 pytestmark = pytest.mark.soak
@@ -28,8 +28,8 @@ def test_random_faults_during_operations(isolated_cluster_with_spares, seed, pyt
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
 
 
-def test_random_faults_with_mixed_versions(tmp_path, seed, old_version, pytestconfig):
-    old_binary = get_release_binary(old_version)
+def test_random_faults_with_mixed_versions(tmp_path, seed, pytestconfig):
+    old_binary = get_previous_binary()
     flags = ("--spare-nodes=3", "--binary", old_binary)
     with (
         start_isolated_cluster(tmp_path / "cluster", 2, *flags) as cluster,
@@ -40,6 +40,6 @@ def test_random_faults_with_mixed_versions(tmp_path, seed, old_version, pytestco
         injector = MixedVersionFaultInjector(load, seed, snapshot_directory, old_binary)
         injector.upgrade_processes(sorted(injector.roles)[::2])
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
-        assert list_part_formats(cluster) == {old_version}
+        assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
         injector.upgrade_processes(injector.roles)
         finalize_upgrade(cluster)

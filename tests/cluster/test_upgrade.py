@@ -1,17 +1,22 @@
-"""Rolling upgrades from the earlier releases, and rollbacks to them."""
+"""Rolling upgrades from the previous release, and rollbacks to it."""
 
+import datetime
 import json
-import re
 import shutil
 
 import pytest
 
 from harness import disk_faults
 from harness.commands import BINARY_PATH, run_tool, start_waybill
-from harness.operations import limit_transfers, list_shard_ids, wait_for_operation
+from harness.operations import limit_transfers, wait_for_operation
 from harness.power_loss import find_skip_reason, mount_disks
 from harness.recorded_load import record_load
-from harness.releases import get_release_binary
+from harness.releases import (
+    CURRENT_PART_FORMAT,
+    CURRENT_VERSION,
+    PREVIOUS_PART_FORMAT,
+    get_previous_binary,
+)
 from harness.retention import DAY, get_cutoff, make_aged_events
 from harness.scenarios import (
     save_incompressible_events,
@@ -25,14 +30,14 @@ from harness.upgrades import (
     replace_binary,
     restart_processes,
     run_rolling_restart,
-    start_release_1_cluster,
-    start_release_cluster,
+    start_previous_release,
     submit_maintenance,
 )
 from harness.waiting import wait_until
 
 RETENTION_DAYS = 20_000  # The recorded load's events are younger.
-PART_CREATOR_SHIFT = 44  # The second half of a part id starts with the id of its node.
+# From a takeover until every replica has quarantined the parts that lost to it.
+MAX_QUARANTINE_DELAY = datetime.timedelta(seconds=5)
 SKIP_REASON = find_skip_reason()
 
 
@@ -40,28 +45,38 @@ def list_quarantine_entries(cluster):
     return cluster.run_json_command("quarantine", "list")["entries"]
 
 
-def get_node_id(cluster, name):
-    return int(re.search(r'"registered as a node","node_id":(\d+)', cluster.read_log(name))[1])
+def list_takeover_times(cluster, shard_id):
+    logs = "".join(cluster.read_log(name) for name in cluster.list_processes("node"))
+    records = [
+        json.loads(line) for line in logs.splitlines() if "taking over as the writer" in line
+    ]
+    return [
+        datetime.datetime.fromisoformat(record["time"])
+        for record in records
+        if record["shard"] == shard_id
+    ]
 
 
-def is_part_of_released_writer(entry, shard_id, released_node_ids):
-    """Releases 1 and 2 release a leaving writer without waiting for its parts in flight."""
+def has_lost_to_takeover(cluster, entry):
+    """A stall of a loaded machine causes a takeover, which leaves the old writer's parts in flight.
+
+    The simulator's GracefulStopTest asserts that a restart without a stall quarantines nothing.
+    """
+    entry_time = datetime.datetime.fromisoformat(entry["time"])
     return (
-        entry["shard"] == shard_id
+        entry["reason"] == "uncommitted"
         and "can no longer commit" in entry["detail"]
-        and int(entry["part"].split("-")[1], 16) >> PART_CREATOR_SHIFT in released_node_ids
+        and any(
+            takeover_time <= entry_time <= takeover_time + MAX_QUARANTINE_DELAY
+            for takeover_time in list_takeover_times(cluster, entry["shard"])
+        )
     )
 
 
-def is_part_of_split_shard(entry):
-    """Release 1 resumes a shard's commits after 150 ms, even if its split takes longer."""
-    return "not in the last known manifest of the replaced shard" in entry["detail"]
-
-
-def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_version):
+def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
     cluster, backup_directory = new_cluster, tmp_path / "backups"
-    old_binary = get_release_binary(old_version)
-    start_release_cluster(cluster, old_version, "--shards", 2, "--spare-nodes", 1)
+    old_binary = get_previous_binary()
+    start_previous_release(cluster, "--shards", 2, "--spare-nodes", 1)
     all_names = list_outdated_processes(cluster)
     some_names = ["coordinator-0", "node-0", "node-4"]
     phases = [
@@ -73,54 +88,44 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path, old_ve
     ]
     with record_load(cluster, has_other_events=True) as load:
         save_incompressible_events(load)
-        # On a slow machine, a takeover during that large write leaves an uncommitted part.
         wait_until_verified(cluster)
         initial_ids = {entry["id"] for entry in list_quarantine_entries(cluster)}
-        released_names = set()
         for index, (restart, expected_outdated_names) in enumerate(phases):
             load.add_note(f"phase {index}")
             expired_events = make_aged_events(50, (RETENTION_DAYS - index + 0.5) * DAY)
             cluster.get_api().save_events(expired_events)
             cluster.run_command("retention", "set", f"{RETENTION_DAYS - index}d", "--yes")
-            replica_names = set(cluster.list_replica_nodes(0))
             with limit_transfers(cluster, "256KiB/s"):
                 operation_ids = submit_maintenance(cluster, backup_directory / str(index))
                 restart()
             for operation_id in operation_ids:
                 wait_for_operation(cluster, operation_id)
             wait_for_insert_merges(cluster, 0)
-            released_names |= replica_names - set(cluster.list_replica_nodes(0))
             assert list_outdated_processes(cluster) == expected_outdated_names
             if expected_outdated_names:
                 cluster.run_command("upgrade", "finalize", expected_exit_code=1)
-            assert list_part_formats(cluster) == {old_version}
+            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
-
-        moved_shard_id = list_shard_ids(cluster)[0]
-        released_node_ids = {get_node_id(cluster, name) for name in released_names}
-        expected_ids = initial_ids | {
-            entry["id"]
-            for entry in list_quarantine_entries(cluster)
-            if is_part_of_released_writer(entry, moved_shard_id, released_node_ids)
-            or (old_version == 1 and is_part_of_split_shard(entry))
-        }
 
         pids = cluster.get_pids()
         with limit_transfers(cluster, "256KiB/s"):
             operation_ids = submit_maintenance(cluster, backup_directory / "finalize")
-            assert finalize_upgrade(cluster)["cluster_version"] == 3
+            assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
         for operation_id in operation_ids:
             wait_for_operation(cluster, operation_id)
         run_tool(BINARY_PATH, "backup", "verify", backup_directory / "finalize")
-        wait_until(lambda: 2 in list_part_formats(cluster), "a part of format 2")
+        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new format")
         assert cluster.get_pids() == pids
-        assert {entry["id"] for entry in list_quarantine_entries(cluster)} == expected_ids
+        entries = list_quarantine_entries(cluster)
+        assert initial_ids <= {entry["id"] for entry in entries}
+        for entry in entries:
+            assert entry["id"] in initial_ids or has_lost_to_takeover(cluster, entry), entry
 
 
-def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster, old_version):
+def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster):
     cluster = new_cluster
-    start_release_cluster(cluster, old_version, "--shards", 1)
+    start_previous_release(cluster, "--shards", 1)
     # The new binary writes every file of node-1, including a quarantine record.
     cluster.run_command("local", "down")
     disk_faults.wipe_directory(cluster.get_data_directory("node-1"))
@@ -132,7 +137,7 @@ def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster, old_vers
         [entry] = wait_until(lambda: list_quarantine_entries(cluster), "a quarantine entry")
         cluster.run_command("local", "stop", "node-2")
         disk_faults.wipe_directory(cluster.get_data_directory("node-2"))
-        run_rolling_restart(cluster, get_release_binary(old_version))
+        run_rolling_restart(cluster, get_previous_binary())
         load.wait_for_service()
         assert len(list_outdated_processes(cluster)) == 6
         [old_entry] = list_quarantine_entries(cluster)
@@ -141,15 +146,13 @@ def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster, old_vers
 
 
 @pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
-def test_old_release_starts_after_a_power_loss_of_the_new_binary(
-    new_cluster, tmp_path, old_version
-):
+def test_old_release_starts_after_a_power_loss_of_the_new_binary(new_cluster, tmp_path):
     cluster = new_cluster
     names = [f"{role}-{index}" for role in ("node", "etcd") for index in range(3)]
     mount_points = [cluster.directory / name / "data" for name in names]
     with mount_disks(tmp_path / "disks", mount_points) as disks:
         try:
-            start_release_cluster(cluster, old_version, "--shards", 1)
+            start_previous_release(cluster, "--shards", 1)
             with record_load(cluster) as load:
                 for seed in range(2):
                     replace_binary(cluster)
@@ -157,7 +160,7 @@ def test_old_release_starts_after_a_power_loss_of_the_new_binary(
                     disks.cut_power(cluster.get_pids().values())
                     disks.power_on(seed=seed)
                     load.record_quarantine(*load.nodes)
-                    cluster.bring_up("--binary", get_release_binary(old_version))
+                    cluster.bring_up("--binary", get_previous_binary())
                     load.wait_for_service()
             # Any release keeps a part that was synced but not yet committed at a power loss.
             for entry in list_quarantine_entries(cluster):
@@ -169,7 +172,7 @@ def test_old_release_starts_after_a_power_loss_of_the_new_binary(
 
 def test_rolling_restart_halts_at_a_failing_node_and_resumes(new_cluster, tmp_path):
     cluster, binary_path = new_cluster, tmp_path / "waybill"
-    start_release_1_cluster(cluster, "--shards", 1)
+    start_previous_release(cluster, "--shards", 1)
     fault_path = cluster.directory / "node-1/fault"  # In its working directory.
     fault_path.write_text("the injected start-up error\n")
     binary_path.write_text(
@@ -192,7 +195,7 @@ def test_rolling_restart_halts_at_a_failing_node_and_resumes(new_cluster, tmp_pa
 def test_killed_rolling_restart_resumes_with_a_binary_replaced_in_place(new_cluster, tmp_path):
     cluster, binary_path = new_cluster, new_cluster.directory / "waybill"
     cluster.directory.mkdir()
-    shutil.copy2(get_release_binary(1), binary_path)
+    shutil.copy2(get_previous_binary(), binary_path)
     cluster.bring_up("--shards", 1, "--secure", "--binary", binary_path)
     binary_path.unlink()
     shutil.copy2(BINARY_PATH, binary_path)
@@ -205,7 +208,7 @@ def test_killed_rolling_restart_resumes_with_a_binary_replaced_in_place(new_clus
 
 def test_rolling_restart_stops_nothing_that_a_quorum_needs(new_cluster):
     cluster = new_cluster
-    start_release_1_cluster(cluster, "--shards", 1)
+    start_previous_release(cluster, "--shards", 1)
     # The directory stops managing node-2, which is then down as a remote node would be.
     cluster.run_command("local", "stop", "node-2")
     layout_path = cluster.directory / "cluster.json"

@@ -261,8 +261,6 @@ class HistoryChecker:
         self.check_absent_events(read, absent_events)
         if read.kind == "timeline" and len(read.page_sizes) == 1:
             self.check_single_version(read, absent_events)
-        if self.history.has_older_release:
-            return
         start_times = []  # For each event, the time of the last event before its page.
         for page_index, page_size in enumerate(read.page_sizes):
             start_time = read.events[len(start_times) - 1].event_time if start_times else None
@@ -337,10 +335,9 @@ class HistoryChecker:
             and (read.is_complete or event.shipment_id in shipment_ids)
         ]
         self.check_absent_events(read, absent_events)
-        if not self.history.has_older_release:
-            # A page of an export may start after any event.
-            start_times = [event.event_time for event in read.events]
-            self.check_implied_events(read, start_times, absent_events)
+        # A page of an export may start after any event.
+        start_times = [event.event_time for event in read.events]
+        self.check_implied_events(read, start_times, absent_events)
 
     def check_latest(self, read):
         latest_events = {event.shipment_id: event for event in read.events}

@@ -128,7 +128,6 @@ class History:
     service_intervals: list[ServiceInterval] = dataclasses.field(default_factory=list)
     quarantine_snapshots: list[QuarantineSnapshot] = dataclasses.field(default_factory=list)
     notes: list[tuple[float, str]] = dataclasses.field(default_factory=list)
-    has_older_release: bool = False  # Releases 1 and 2 may answer a page from an older version.
     # No replica restarts, splits or merges, which would lose its record of who inserted an event.
     has_exact_counts: bool = False
     # The state at the end.

@@ -36,7 +36,7 @@ class RecordedLoad:
     def __init__(self, cluster, seed, executor):
         self.cluster = cluster
         self.executor = executor
-        self.history = History(has_older_release=cluster.get_status()["cluster_version"] < 3)
+        self.history = History()
         self.client = RecordingClient(self.history, urls_by_node={})
         self.refresh_topology()
         self.workload = Workload(self.client.intern_event)

@@ -1,8 +1,14 @@
-"""The binaries of earlier releases, which `./waybill test` builds from tests/releases.txt."""
+"""The binaries of earlier releases. `./waybill test` builds those in tests/releases.txt."""
 
 from pathlib import Path
 
 from harness.commands import REPOSITORY_ROOT
+
+CURRENT_VERSION = 4
+# The cluster version of the only release that runs beside the current one.
+PREVIOUS_VERSION = CURRENT_VERSION - 1
+CURRENT_PART_FORMAT = 2
+PREVIOUS_PART_FORMAT = 2
 
 
 def get_release_binary(cluster_version: int) -> Path:
@@ -10,3 +16,7 @@ def get_release_binary(cluster_version: int) -> Path:
     if not path.is_file():
         raise FileNotFoundError(f"{path} is missing; `./waybill test` builds it")
     return path
+
+
+def get_previous_binary() -> Path:
+    return get_release_binary(PREVIOUS_VERSION)
