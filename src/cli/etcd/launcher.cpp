@@ -269,7 +269,7 @@ class Launcher {
   const EtcdConfig& config_;
   const std::shared_ptr<TlsContext> tls_;
   LaunchInput input_;
-  EtcdLeadership leadership_;
+  LeaderSearchResult leadership_;
   TimePoint stall_time_ = TimePoint::max();  // Of running members that should be able to commit.
   std::string wait_reason_;
   TimePoint next_report_time_ = TimePoint::min();

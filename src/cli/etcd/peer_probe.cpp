@@ -31,7 +31,7 @@ Task<> ProbePeer(Runtime& runtime, std::shared_ptr<TlsContext> tls, std::string 
 }
 
 Task<> ProbeRole(EtcdAdmin& admin, const etcd::Member& member, Duration timeout,
-                 EtcdLeadership& leadership) {
+                 LeaderSearchResult& leadership) {
   const auto status = co_await admin.GetStatus(GetClientUrl(member), timeout);
   if (!status.ok()) co_return;
   if (status->leader_id() != member.id()) {
@@ -79,9 +79,9 @@ bool HasRunningQuorum(const EtcdPeers& peers) {
   });
 }
 
-Task<EtcdLeadership> FindLeader(EtcdAdmin& admin, EtcdPeers peers) {
+Task<LeaderSearchResult> FindLeader(EtcdAdmin& admin, EtcdPeers peers) {
   const Duration timeout = HasRunningQuorum(peers) ? EtcdAdmin::kTimeout : kLeaderlessStatusTimeout;
-  EtcdLeadership leadership;
+  LeaderSearchResult leadership;
   TaskGroup probes;
   for (const auto& [url, peer] : peers) {
     const etcd::Member* member = peer.members ? FindMemberByPeerUrl(*peer.members, url) : nullptr;

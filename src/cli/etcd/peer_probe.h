@@ -28,12 +28,12 @@ Task<EtcdPeers> ProbePeers(Runtime& runtime, std::shared_ptr<TlsContext> tls,
 // Whether the etcd processes among peers are a quorum of the membership that any of them knows.
 bool HasRunningQuorum(const EtcdPeers& peers);
 
-struct EtcdLeadership {
+struct LeaderSearchResult {
   std::string leader_endpoint;  // Its client URL. Empty if no member is the leader.
   uint64_t leader_term = 0;
   uint64_t follower_id = 0;  // A voter that can take over from it, or 0.
 };
 
-Task<EtcdLeadership> FindLeader(EtcdAdmin& admin, EtcdPeers peers);
+Task<LeaderSearchResult> FindLeader(EtcdAdmin& admin, EtcdPeers peers);
 
 }  // namespace waybill

@@ -42,6 +42,10 @@ add_library(previous_release STATIC ${sources} ${message_sources})
 add_dependencies(previous_release previous_release_headers)
 target_include_directories(previous_release SYSTEM PUBLIC ${include_directory})
 target_compile_options(previous_release PRIVATE -w)
+waybill_select_release_files(headers "(node|coordinator|gateway|replica)/.*\\.h")
+target_precompile_headers(previous_release PRIVATE ${headers})
+set_source_files_properties(${message_sources} ${directory}/event/zone_loader.cpp PROPERTIES
+  SKIP_PRECOMPILE_HEADERS ON)
 set_source_files_properties(${directory}/common/version.cpp PROPERTIES
   COMPILE_DEFINITIONS
   "WAYBILL_BINARY_VERSION=\"${release_number}.0.0\";WAYBILL_MAJOR_VERSION=${release_number}")
