@@ -235,6 +235,10 @@ paths:
       responses:
         "200":
           description: A failure midway leaves the last line incomplete, and omits the final chunk.
+          headers:
+            Waybill-Cursor-Format:
+              description: The start of a cursor that resumes this export.
+              schema: {type: string, enum: [e1, e2]}
           content:
             application/x-ndjson:
               schema: {type: string, description: One Event on each line.}

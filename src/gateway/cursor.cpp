@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
@@ -15,9 +16,9 @@ namespace {
 
 constexpr size_t kHexWordSize = 16;
 constexpr char kTokenSeparator = '-';
+constexpr char kTieCountSeparator = '_';
 
 // A cursor starts with its kind and its format version.
-constexpr std::string_view kExportPrefix = "e1";
 std::string_view GetTimelinePrefix(bool is_descending) { return is_descending ? "d1" : "a1"; }
 std::string_view GetScanPrefix(bool is_descending) { return is_descending ? "r1" : "s1"; }
 
@@ -104,6 +105,19 @@ StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluste
   return version;
 }
 
+std::string FormatTieCount(uint64_t tie_count) {
+  return tie_count == 0 ? "" : fmt::format("{}{}", kTieCountSeparator, tie_count);
+}
+
+uint64_t ConsumeTieCount(std::string_view& cursor) {
+  const size_t separator_index = cursor.find(kTieCountSeparator);
+  if (separator_index == std::string_view::npos) return 0;
+  uint64_t tie_count = 0;
+  if (!absl::SimpleAtoi(std::string(cursor.substr(separator_index + 1)), &tie_count)) return 0;
+  cursor = cursor.substr(0, separator_index);
+  return tie_count;
+}
+
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {
   return fmt::format("{}{:016x}{}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
                      FormatTimeAndTieBreaker(last_row), FormatOrderVersion(order_version));
@@ -120,7 +134,7 @@ StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
                      QuoteText(cursor), QuoteText(shipment_id), is_descending ? "desc" : "asc");
   }
   proto::TimelineKey key;
-  ToProto({int64_t((*words)[1]), *order_version, {(*words)[2], (*words)[3]}}, &key);
+  ToProto({int64_t((*words)[1]), int64_t(*order_version), {(*words)[2], (*words)[3]}}, &key);
   return key;
 }
 
@@ -157,17 +171,29 @@ std::string ExportPosition::MakePrecedingRow() const {
   return row;
 }
 
-StatusOr<std::string> ComputeExportCursor(std::string_view event_json) {
+void ExportPosition::FillTimelineOrderRequest(proto::ExportRequest& request) const {
+  AppendRow({.shipment_id = shipment_id, .time_us = time_us}, *request.mutable_after_row());
+  proto::ExportedTie& tie = *request.mutable_after_tie();
+  tie.set_tie_breaker_high(tie_breaker.high);
+  tie.set_tie_breaker_low(tie_breaker.low);
+  tie.set_tie_count(tie_count);
+  tie.set_may_have_row_order(!has_timeline_order);
+}
+
+StatusOr<std::string> ComputeExportCursor(std::string_view event_json, std::string_view format) {
   std::string row_bytes;
   RETURN_IF_ERROR(EventParser().ParseEvent(event_json, row_bytes));
   const RowView row(row_bytes.data());
-  return fmt::format("{}{}{}", kExportPrefix, FormatTimeAndTieBreaker(row),
+  return fmt::format("{}{}{}", format, FormatTimeAndTieBreaker(row),
                      absl::BytesToHexString(std::string(row.GetShipmentId())));
 }
 
 StatusOr<ExportPosition> ParseExportCursor(std::string_view cursor) {
   std::string_view hex_id = cursor;
-  const auto words = ConsumeHexWords<3>(hex_id, kExportPrefix);
+  const bool has_timeline_order = cursor.starts_with(kTimelineOrderFormat);
+  const uint64_t tie_count = has_timeline_order ? ConsumeTieCount(hex_id) : 0;
+  const auto words =
+      ConsumeHexWords<3>(hex_id, has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
   if (!words || hex_id.empty() || hex_id.size() % 2 != 0 ||
       hex_id.size() > 2 * kMaxShipmentIdSize ||
       !std::ranges::all_of(hex_id, absl::ascii_isxdigit)) {
@@ -176,7 +202,9 @@ StatusOr<ExportPosition> ParseExportCursor(std::string_view cursor) {
   }
   return ExportPosition{.shipment_id = absl::HexStringToBytes(std::string(hex_id)),
                         .time_us = int64_t((*words)[0]),
-                        .tie_breaker = {(*words)[1], (*words)[2]}};
+                        .tie_breaker = {(*words)[1], (*words)[2]},
+                        .has_timeline_order = has_timeline_order,
+                        .tie_count = tie_count};
 }
 
 }  // namespace waybill

@@ -25,6 +25,13 @@ std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
 // cluster issued it, since a restore changes the positions of equal times.
 StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
 
+// From cluster version 4, the position in a cursor is followed by the number of returned rows with
+// the last one's shipment and time. It shows whether a restore has moved a row across the position.
+// Returns that suffix, which is empty for a tie_count of 0.
+std::string FormatTieCount(uint64_t tie_count);
+// Removes the suffix from cursor, and returns its count. A malformed one stays, and gives 0.
+uint64_t ConsumeTieCount(std::string_view& cursor);
+
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);
 // Fails if cursor belongs to another shipment or order.
@@ -36,20 +43,31 @@ std::string FormatScanCursor(const ScanKey& last_key, bool is_descending);
 // Fails if cursor belongs to another order.
 StatusOr<ScanKey> ParseScanCursor(std::string_view cursor, bool is_descending);
 
-// A position in row order.
+// The response header of an export that names the format of its cursors.
+inline constexpr std::string_view kExportFormatHeaderName = "Waybill-Cursor-Format";
+// The formats for equal times in row order, and in the timeline's order.
+inline constexpr std::string_view kRowOrderFormat = "e1";
+inline constexpr std::string_view kTimelineOrderFormat = "e2";
+
+// The last row that an export has returned.
 struct ExportPosition {
   std::string shipment_id;
   int64_t time_us = 0;
   Fingerprint tie_breaker;
+  bool has_timeline_order = false;
+  uint64_t tie_count = 0;  // As in proto::ExportedTie.
 
-  // Whether row follows this position.
+  // Whether row follows this position in row order.
   bool Precedes(RowView row) const;
   // Returns a row that sorts shortly before this position, for ExportRequest::after_row.
   std::string MakePrecedingRow() const;
+  // Makes request, which has the timeline's order, start after this position.
+  void FillTimelineOrderRequest(proto::ExportRequest& request) const;
 };
 
 // Returns the cursor that resumes an export after event_json, the last complete line received.
-StatusOr<std::string> ComputeExportCursor(std::string_view event_json);
+StatusOr<std::string> ComputeExportCursor(std::string_view event_json,
+                                          std::string_view format = kRowOrderFormat);
 StatusOr<ExportPosition> ParseExportCursor(std::string_view cursor);
 
 }  // namespace waybill

@@ -2,6 +2,7 @@
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/read_request.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -89,12 +90,22 @@ class ExportStream final : public BodyStream {
 EndpointResult ExportEvents(EndpointCall& call) {
   proto::ExportRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  const Status feature_status = call.router.GetTopology()->CheckFeature(kOrderStampFeature);
+  const bool has_timeline_order = feature_status.ok();
+  request.set_has_timeline_order(has_timeline_order);
   HashRange hash_range;
   std::optional<ExportPosition> start;
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     CO_ASSIGN_OR_RETURN(start, ParseExportCursor(*cursor));
     hash_range.first = HashShipmentId(start->shipment_id);
-    request.set_after_row(start->MakePrecedingRow());
+    if (has_timeline_order) {
+      start->FillTimelineOrderRequest(request);
+      start.reset();
+    } else if (start->has_timeline_order) {
+      co_return AddContext(feature_status, "a cursor of format e2");
+    } else {
+      request.set_after_row(start->MakePrecedingRow());
+    }
   }
   ToProto(hash_range, request.mutable_hash_range());
 
@@ -112,9 +123,11 @@ EndpointResult ExportEvents(EndpointCall& call) {
     CO_RETURN_IF_ERROR(co_await stream->FetchPage());
   } while (needs_first_line && stream->IsPageSkippable());
   ServerResponse response{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
+  response.extra_headers = fmt::format("{}: {}\r\n", kExportFormatHeaderName,
+                                       has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
   // It announces the end byte, in case the body breaks off before its first byte.
   if (call.request.accepts_progress)
-    response.extra_headers = fmt::format("{}: 1\r\n", kProgressHeaderName);
+    response.extra_headers += fmt::format("{}: 1\r\n", kProgressHeaderName);
   co_return response;
 }
 

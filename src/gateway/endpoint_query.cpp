@@ -6,6 +6,7 @@
 #include "gateway/query_field_check.h"
 #include "gateway/read_continuation.h"
 #include "gateway/read_request.h"
+#include "part/row_order.h"
 #include "query/query_job.h"
 #include "query/query_scheduler.h"
 
@@ -35,6 +36,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = std::string_view(*cursor).substr(GetCursorPrefix(body).size());
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    request.set_after_tie_count(ConsumeTieCount(position));
     ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
     ToProto(after, request.mutable_after());
     RequireNewestVersion(version, *request.mutable_options());
@@ -113,8 +115,11 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
+    const bool should_count_ties =
+        page->IsTruncated() && call.router.GetTopology()->HasFeature(kOrderStampFeature);
     auto render_page = [page, prefix = GetCursorPrefix(body),
-                        suffix = MakeCursorSuffix(call, page->GetManifestVersion())] {
+                        suffix = FormatTieCount(should_count_ties ? page->CountLastTies() : 0) +
+                                 MakeCursorSuffix(call, page->GetManifestVersion())] {
       return RenderPage(*page, prefix, suffix);
     };
     CO_ASSIGN_OR_RETURN(

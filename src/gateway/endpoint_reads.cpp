@@ -8,6 +8,7 @@
 #include "gateway/endpoints.h"
 #include "gateway/read_continuation.h"
 #include "gateway/read_request.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -30,6 +31,7 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    request.set_after_tie_count(ConsumeTieCount(position));
     ASSIGN_OR_RETURN(*request.mutable_after(),
                      ParseTimelineCursor(position, request.shipment_id(), is_descending));
     RequirePreviousVersion(version, *request.mutable_options());
@@ -37,8 +39,17 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   return OkStatus();
 }
 
+// The next page's after_tie_count. rows is the page of request, and is not empty.
+uint64_t CountLastTies(const proto::TimelineRequest& request, std::span<const RowView> rows) {
+  const int64_t time_us = rows.back().GetTime();
+  const uint64_t count = std::ranges::count(rows, time_us, &RowView::GetTime);
+  if (!request.has_after() || request.after().time_us() != time_us) return count;
+  return request.after_tie_count() == 0 ? 0 : request.after_tie_count() + count;
+}
+
 StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
-                                        const proto::TimelineResponse& page, bool is_descending) {
+                                        const proto::TimelineRequest& request,
+                                        const proto::TimelineResponse& page) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
   if (page.has_more() && rows.empty()) {
     return MakeError(StatusCode::kInternal, "a replica returned has_more without any row");
@@ -51,9 +62,12 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
   }
   body += ']';
   if (page.has_more()) {
-    body += fmt::format(R"(,"next_cursor":"{}{}")",
-                        FormatTimelineCursor(rows.back(), page.last_order_version(), is_descending),
-                        MakeCursorSuffix(call, page.manifest_version()));
+    const bool should_count_ties = call.router.GetTopology()->HasFeature(kOrderStampFeature);
+    body += fmt::format(
+        R"(,"next_cursor":"{}{}{}")",
+        FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
+        FormatTieCount(should_count_ties ? CountLastTies(request, rows) : 0),
+        MakeCursorSuffix(call, page.manifest_version()));
   }
   body += "}\n";
   return ServerResponse{.body = std::move(body)};
@@ -127,10 +141,9 @@ Task<Status> WaitForClockSurvey(Clock& clock, const ClusterClock& cluster_clock)
 EndpointResult ReadShipmentEvents(EndpointCall& call) {
   proto::TimelineRequest request;
   CO_RETURN_IF_ERROR(LoadTimelineRequest(call, request));
-  const bool is_descending = request.is_descending();
-  const auto page = co_await call.router.ReadTimeline(std::move(request));
+  const auto page = co_await call.router.ReadTimeline(request);
   if (!page.ok()) co_return page.status();
-  co_return RenderTimeline(call, *page, is_descending);
+  co_return RenderTimeline(call, request, *page);
 }
 
 EndpointResult ReadLatestEvents(EndpointCall& call) {

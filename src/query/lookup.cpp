@@ -12,6 +12,7 @@ class TimelineCollector {
   TimelineCollector(const ShipmentLookup& lookup, size_t max_row_count)
       : order_{lookup.is_descending},
         after_(lookup.after),
+        after_tie_count_(lookup.after_tie_count),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
     heap_.clear();
@@ -25,8 +26,11 @@ class TimelineCollector {
   TimeRange GetTimeRange() const { return time_range_; }
   // Whether the size limit excluded a row.
   bool IsTruncated() const { return is_truncated_; }
-  // Whether the row of ShipmentLookup::after was offered with another order version.
-  bool HasForeignCursor() const { return has_foreign_cursor_; }
+  // Whether the row of ShipmentLookup::after was offered with another order version, or follows
+  // more ties than it did.
+  bool HasForeignCursor() const {
+    return has_foreign_cursor_ || (after_tie_count_ != 0 && skipped_tie_count_ > after_tie_count_);
+  }
 
   // Returns false if no row that follows this one in its part can be kept. A part does not sort
   // equal times by their order version.
@@ -35,7 +39,10 @@ class TimelineCollector {
     has_foreign_cursor_ |= after_ && key.time_us == after_->time_us &&
                            key.tie_breaker == after_->tie_breaker &&
                            key.order_version != after_->order_version;
-    if (after_ && !order_(*after_, key)) return true;
+    if (after_ && !order_(*after_, key)) {
+      skipped_tie_count_ += key.time_us == after_->time_us;
+      return true;
+    }
     if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
 
     if (bytes_.size() > 2 * byte_count_ + kMinCompactionBytes) CompactBytes();
@@ -114,6 +121,8 @@ class TimelineCollector {
 
   Order order_;
   std::optional<TimelinePosition> after_;
+  uint64_t after_tie_count_;
+  uint64_t skipped_tie_count_ = 0;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;

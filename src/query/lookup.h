@@ -22,6 +22,7 @@ struct ShipmentLookup {
   bool is_descending = false;
   std::optional<TimelinePosition> after;  // Exclusive, in the direction of the lookup.
   std::vector<VisiblePart> parts;         // Execution reorders them.
+  uint64_t after_tie_count = 0;           // As in proto::TimelineRequest.
 };
 
 // Returns the first rows of the lookup, at most limit of them.

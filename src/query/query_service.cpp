@@ -6,6 +6,7 @@
 
 #include "manifest/proto_conversion.h"
 #include "query/aggregate_execution.h"
+#include "query/export_page.h"
 #include "query/query_job.h"
 #include "query/scan_execution.h"
 
@@ -164,6 +165,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
                                                         time_range, request.is_descending()));
   if (request.has_after()) lookup.after = FromProto(request.after());
+  lookup.after_tie_count = request.after_tie_count();
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
@@ -304,8 +306,8 @@ Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRe
   response.set_manifest_version(version);
 
   const uint64_t window_last = scan.hash_range.last;
-  auto query = [scan = std::move(scan), after_row = request.after_row()](ReadContext& context) {
-    return ReadExportPage(scan, after_row, context);
+  auto query = [scan = std::move(scan), request](ReadContext& context) {
+    return ReadExportPage(scan, request, context);
   };
   CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, Lane::kScan, kExportPageTimeout,
                                                        std::move(query)));
@@ -316,6 +318,8 @@ Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRe
       page.resume_row.empty() ? window_last + 1 : RowView(page.resume_row.data()).GetHash();
   ToProto(remaining_range, request.mutable_hash_range());
   request.set_after_row(std::move(page.resume_row));
+  request.clear_after_tie();
+  if (page.resume_tie) *request.mutable_after_tie() = *page.resume_tie;
   *response.mutable_next() = std::move(request);
   co_return response;
 }

@@ -16,12 +16,11 @@ namespace waybill {
 inline constexpr Duration kLookupTimeout = 2s;
 inline constexpr Duration kExportPageTimeout = 30s;
 
-// For a cursor whose own event is stored with another order version. A cursor from before cluster
-// version 3 names no cluster, so only this shows that a restore has changed the order versions.
+// For a cursor whose own event is stored at another position among its ties, or not at all.
 inline Status MakeForeignCursorError() {
   return absl::InvalidArgumentError(
-      "the cursor's event has another position here, because it was restored or sent again after "
-      "a loss; start again without a cursor");
+      "the cursor's event has another position here, because it or an event with the same time was "
+      "restored or sent again after a loss; start again without a cursor");
 }
 
 // The state of one execution of a query: whether it may block, and which part failed.

@@ -1,17 +1,12 @@
 #include "query/scan.h"
 
 #include <algorithm>
-#include <optional>
-
-#include "part/part_merger.h"
 
 namespace waybill {
 namespace {
 
 // How many parts may begin inside an export window.
 constexpr size_t kMaxExtraWindowParts = 16;
-// Bounds the work of a page whose time range excludes most rows.
-constexpr size_t kMaxExaminedBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -29,23 +24,6 @@ void NarrowWindow(RangeScan& scan) {
   std::erase_if(scan.parts, [&](const VisiblePart& part) {
     return !part.visible_range.Overlaps(scan.hash_range);
   });
-}
-
-StatusOr<ExportPage> ReadExportPage(const RangeScan& scan, std::string_view after_row,
-                                    ReadContext& context) {
-  ExportPage page;
-  size_t examined_bytes = 0;
-  const auto add_row = [&](RowView row) {
-    if (scan.time_range.Contains(row.GetTime())) page.rows += row.GetBytes();
-    examined_bytes += row.GetBytes().size();
-    if (page.rows.size() < kExportPageBytes && examined_bytes < kMaxExaminedBytes) return true;
-    page.resume_row = row.GetBytes();
-    return false;
-  };
-  std::optional<RowView> after;
-  if (!after_row.empty()) after.emplace(after_row.data());
-  RETURN_IF_ERROR(ScanParts(scan.parts, scan.hash_range, after, add_row, context.failed_part));
-  return page;
 }
 
 }  // namespace waybill

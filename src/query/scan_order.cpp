@@ -1,6 +1,5 @@
 #include "query/scan_order.h"
 
-#include <cstdlib>
 #include <utility>
 
 namespace waybill {
@@ -22,14 +21,15 @@ void ToProto(const ScanKey& key, proto::ScanKey* output) {
 ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version) const {
   const Fingerprint tie_breaker = row.ComputeTieBreaker();
   return {GetPosition(row.GetTime(), row.GetHash()),
-          (is_descending ? -1 : 1) * int64_t(order_version),
+          OrientOrderVersion(order_version),
           {OrientWord(tie_breaker.high), OrientWord(tie_breaker.low)}};
 }
 
 RowPage::RowPage(const proto::ScanRequest& request)
     : order_{request.is_descending()},
       max_row_count_(request.max_row_count()),
-      max_byte_count_(request.max_byte_count()) {
+      max_byte_count_(request.max_byte_count()),
+      after_tie_count_(request.after_tie_count()) {
   if (request.has_after()) after_key_ = FromProto(request.after());
   if (request.has_before()) end_key_ = FromProto(request.before());
 }
@@ -39,7 +39,11 @@ void RowPage::OfferRow(RowView row, uint64_t order_version) {
   has_foreign_cursor_ |= after_key_ && key.position == after_key_->position &&
                          key.tie_breaker == after_key_->tie_breaker &&
                          key.order_version != after_key_->order_version;
-  if ((after_key_ && key <= *after_key_) || (end_key_ && key >= *end_key_)) return;
+  if (after_key_ && key <= *after_key_) {
+    skipped_tie_count_ += key.position == after_key_->position;
+    return;
+  }
+  if (end_key_ && key >= *end_key_) return;
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();
   while (rows_.size() > max_row_count_ || (byte_count_ > max_byte_count_ && rows_.size() > 1)) {
@@ -56,8 +60,15 @@ void RowPage::MoveRows(proto::ScanResponse& response) {
   response.mutable_rows()->reserve(std::exchange(byte_count_, 0));
   for (const auto& [key, row] : std::exchange(rows_, {})) {
     response.mutable_rows()->append(row);
-    response.add_order_versions(std::abs(key.order_version));
+    response.add_order_versions(order_.OrientOrderVersion(key.order_version));
   }
+}
+
+uint64_t RowPage::CountLastTies() const {
+  const ScanPosition position = rows_.rbegin()->first.position;
+  const uint64_t count = std::distance(rows_.lower_bound({position, INT64_MIN}), rows_.end());
+  if (!after_key_ || after_key_->position != position) return count;
+  return after_tie_count_ == 0 ? 0 : after_tie_count_ + count;
 }
 
 void RowPage::RemoveLastRow() {

@@ -39,6 +39,9 @@ struct ScanOrder {
   Word OrientWord(Word word) const {
     return is_descending ? ~word : word;
   }
+  int64_t OrientOrderVersion(uint64_t version) const {
+    return int64_t(is_descending ? -version : version);
+  }
   TimeRange OrientTimes(TimeRange range) const {
     return is_descending ? TimeRange{~range.last, ~range.first} : range;
   }
@@ -73,8 +76,13 @@ class RowPage {
   const std::optional<ScanKey>& GetEndKey() const { return end_key_; }
   // Whether a limit has excluded a row.
   bool IsTruncated() const { return is_truncated_; }
-  // Whether the row of ScanRequest::after was offered with another order version.
-  bool HasForeignCursor() const { return has_foreign_cursor_; }
+  // Whether the row of ScanRequest::after was offered with another order version, or follows more
+  // ties than it did.
+  bool HasForeignCursor() const {
+    return has_foreign_cursor_ || (after_tie_count_ != 0 && skipped_tie_count_ > after_tie_count_);
+  }
+  // The next page's ScanRequest::after_tie_count. This page must have a row.
+  uint64_t CountLastTies() const;
 
  private:
   void RemoveLastRow();
@@ -82,6 +90,8 @@ class RowPage {
   ScanOrder order_;
   size_t max_row_count_;
   size_t max_byte_count_;
+  uint64_t after_tie_count_;
+  uint64_t skipped_tie_count_ = 0;
   std::optional<ScanKey> after_key_;
   std::optional<ScanKey> end_key_;
   std::map<ScanKey, std::string> rows_;

@@ -8,17 +8,18 @@ namespace waybill {
 // The position of a row in its shipment's timeline.
 struct TimelinePosition {
   static TimelinePosition FromRow(RowView row, uint64_t order_version) {
-    return {row.GetTime(), order_version, row.ComputeTieBreaker()};
+    return {row.GetTime(), int64_t(order_version), row.ComputeTieBreaker()};
   }
 
   int64_t time_us = 0;
-  uint64_t order_version = 0;
+  int64_t order_version = 0;
   Fingerprint tie_breaker;
   auto operator<=>(const TimelinePosition&) const = default;
 };
 
 inline TimelinePosition FromProto(const proto::TimelineKey& key) {
-  return {key.time_us(), key.order_version(), {key.tie_breaker_high(), key.tie_breaker_low()}};
+  return {
+      key.time_us(), int64_t(key.order_version()), {key.tie_breaker_high(), key.tie_breaker_low()}};
 }
 
 inline void ToProto(const TimelinePosition& key, proto::TimelineKey* output) {

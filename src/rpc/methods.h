@@ -102,6 +102,9 @@ inline constexpr Method<proto::PrepareRemovalRequest, proto::PrepareRemovalRespo
     kPrepareRemovalMethod{313};
 inline constexpr Method<proto::QuarantinedTiesRequest, proto::QuarantinedTiesResponse>
     kQuarantinedTiesMethod{317};
+inline constexpr Method<proto::CompareOrderRequest, proto::CompareOrderResponse>
+    kCompareOrderMethod{660};
+inline constexpr Method<proto::LowerOrderRequest, proto::LowerOrderResponse> kLowerOrderMethod{661};
 
 // Served by coordinators, for a recovery.
 inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{

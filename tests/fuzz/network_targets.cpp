@@ -122,9 +122,11 @@ bool FuzzHttpParser(std::string_view input) {
 
 std::vector<std::string> MakeCursorSeeds() {
   const std::string row = MakeSampleRows(1);
-  return {FormatToken(kFuzzClusterId, kFirstLogIndex),
-          FormatTimelineCursor(RowView(row.data()), 7, false),
-          ComputeExportCursor(MakeSampleLines(1)).value()};
+  return {
+      FormatToken(kFuzzClusterId, kFirstLogIndex),
+      FormatTimelineCursor(RowView(row.data()), 7, false),
+      ComputeExportCursor(MakeSampleLines(1)).value(),
+      ComputeExportCursor(MakeSampleLines(1), kTimelineOrderFormat).value() + FormatTieCount(2)};
 }
 
 std::vector<std::string> MakeHttpSeeds() {

@@ -28,6 +28,7 @@ class LineSplitter {
 
   void AddHeader(std::string_view name, std::string_view value) {
     needs_end_byte_ |= boost::iequals(name, kProgressHeaderName);
+    if (boost::iequals(name, kExportFormatHeaderName)) cursor_format_ = value;
     is_ndjson_ |= boost::iequals(name, "Content-Type") && value.starts_with(kNdjsonMediaType);
   }
 
@@ -50,6 +51,7 @@ class LineSplitter {
     return pending_.empty() && !needs_end_byte_ && (has_started_ || is_ndjson_);
   }
   bool HasStarted() const { return has_started_; }
+  const std::string& GetCursorFormat() const { return cursor_format_; }
   uint64_t GetProgressByteCount() const { return progress_byte_count_; }
 
  private:
@@ -70,10 +72,52 @@ class LineSplitter {
 
   std::function<Status(std::string_view)> on_lines_;
   std::string pending_;
+  std::string cursor_format_{kRowOrderFormat};  // Release 3 names none.
   uint64_t progress_byte_count_ = 0;
   bool has_started_ = false;
   bool needs_end_byte_ = false;
   bool is_ndjson_ = false;
+};
+
+// The position after the lines that were received.
+class ResumePosition {
+ public:
+  // lines is complete and not empty.
+  void AddLines(std::string_view lines, std::string_view cursor_format) {
+    cursor_format_ = cursor_format;
+    const std::string_view last_line = RemoveLastLine(lines);
+    const std::string_view key = GetTieKey(last_line);
+    uint64_t tie_count = 1;
+    bool has_only_ties = true;
+    while (!lines.empty() && (has_only_ties = RemoveLastLine(lines).starts_with(key))) ++tie_count;
+    tie_count_ = tie_count + (has_only_ties && last_line_.starts_with(key) ? tie_count_ : 0);
+    last_line_ = last_line;
+  }
+
+  // Empty before the first line.
+  StatusOr<std::string> ComputeCursor() const {
+    if (tie_count_ == 0) return "";
+    ASSIGN_OR_RETURN(const std::string cursor, ComputeExportCursor(last_line_, cursor_format_));
+    return cursor + FormatTieCount(cursor_format_ == kRowOrderFormat ? 0 : tie_count_);
+  }
+
+ private:
+  static std::string_view RemoveLastLine(std::string_view& lines) {
+    lines.remove_suffix(1);
+    const std::string_view line = lines.substr(lines.rfind('\n') + 1);
+    lines.remove_suffix(line.size());
+    return line;
+  }
+
+  // The start of line, which has shipment_id and event_time.
+  static std::string_view GetTieKey(std::string_view line) {
+    constexpr std::string_view kTimeKey = R"(,"event_time":")";
+    return line.substr(0, line.find('"', line.find(kTimeKey) + kTimeKey.size()) + 1);
+  }
+
+  std::string last_line_;
+  std::string cursor_format_;
+  uint64_t tie_count_ = 0;  // Of the lines with the shipment and the time of last_line_.
 };
 
 // Opens a new stream when the latest one fails or stalls. A stalled stream stays open, since its
@@ -118,7 +162,9 @@ class ExportReceiver {
 
   Task<> RunStream(Stream& stream) {
     const TimePoint start_time = clock_.GetTime();
-    LineSplitter splitter([&](std::string_view lines) { return AddLines(stream, lines); });
+    LineSplitter splitter([&](std::string_view lines) {
+      return AddLines(stream, lines, splitter.GetCursorFormat());
+    });
     Status status = co_await FetchStream(stream, splitter);
     // Until a body starts, the client itself retries for the rest of the timeout. One paused node
     // may have used it up, so the first attempt that times out is not the last.
@@ -147,10 +193,7 @@ class ExportReceiver {
   }
 
   Task<Status> FetchStream(Stream& stream, LineSplitter& splitter) {
-    std::string cursor;
-    if (line_count_ > 0) {
-      CO_ASSIGN_OR_RETURN(cursor, ComputeExportCursor(last_line_));
-    }
+    CO_ASSIGN_OR_RETURN(const std::string cursor, position_.ComputeCursor());
     HttpRequest request{
         .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), options_.read),
                                      {{"cursor", cursor}}),
@@ -192,12 +235,11 @@ class ExportReceiver {
     return OkStatus();
   }
 
-  Status AddLines(const Stream& stream, std::string_view lines) {
+  Status AddLines(const Stream& stream, std::string_view lines, std::string_view cursor_format) {
     streams_.remove_if([&](const Stream& other) { return &other != &stream; });
     RETURN_IF_ERROR(options_.on_lines(lines));
     line_count_ += std::ranges::count(lines, '\n');
-    lines.remove_suffix(1);
-    last_line_ = lines.substr(lines.rfind('\n') + 1);
+    position_.AddLines(lines, cursor_format);
     stream_stall_timeout_ = client_.GetAttemptTimeout();
     retry_deadline_.reset();
     repeated_scan_count_ = 0;
@@ -232,7 +274,7 @@ class ExportReceiver {
   Clock& clock_;
   HttpClient& client_;
   ExportStreamOptions options_;
-  std::string last_line_;
+  ResumePosition position_;
   uint64_t line_count_ = 0;
   Duration stream_stall_timeout_ = client_.GetAttemptTimeout();
   Duration stall_duration_{};                     // Since the last progress of any stream.
@@ -243,7 +285,7 @@ class ExportReceiver {
   Status resume_cause_;
   std::optional<Status> result_;
   Signal changed_;
-  std::list<Stream> streams_;  // The open ones all continue after last_line_.
+  std::list<Stream> streams_;  // The open ones all continue at position_.
 };
 
 }  // namespace

@@ -2,13 +2,17 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
 
 bool IsEarlier(const ModelEvent* first, const ModelEvent* second) {
   const auto get_key = [](const ModelEvent* event) {
-    return std::tuple(event->GetRow().GetTime(), event->stamp.order_version, event->GetRow());
+    return std::tuple(event->GetRow().GetTime(), int64_t(event->stamp.order_version),
+                      event->GetRow());
   };
   return get_key(first) < get_key(second);
 }
@@ -40,10 +44,16 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   return event;
 }
 
-std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events) {
+std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events, bool has_timeline_order) {
   std::vector<const ModelEvent*> list;
   list.reserve(events.size());
   for (const auto& [row, event] : events) list.push_back(event);
+  for (auto first = list.begin(); has_timeline_order && first != list.end();) {
+    const auto end = std::find_if(first, list.end(), [&](const ModelEvent* event) {
+      return !IsTie(event->GetRow(), (*first)->GetRow());
+    });
+    std::sort(std::exchange(first, end), end, IsEarlier);
+  }
   return list;
 }
 

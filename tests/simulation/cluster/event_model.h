@@ -44,7 +44,8 @@ struct Expiry {
 using EventList = std::vector<ModelEvent*>;
 using OrderedEvents = std::map<RowView, const ModelEvent*>;
 
-std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events);
+// In the order of an export.
+std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events, bool has_timeline_order);
 
 class EventModel {
  public:

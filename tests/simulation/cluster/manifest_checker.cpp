@@ -1,6 +1,7 @@
 #include "simulation/cluster/manifest_checker.h"
 
 #include "part/part_merger.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -64,6 +65,8 @@ void ManifestChecker::ApplyRecord(const LogAppend& append) {
   WAYBILL_CHECK(record.ParseFromString(append.record));
   log_index_ = append.index;
   if (append.should_delete_all_pages) StartEpoch();
+  has_order_stamps_ |= kOrderStampFeature.IsEnabledIn(
+      std::max(record.initial_topology().cluster_version(), record.topology().cluster_version()));
   const std::string previous_address = std::exchange(appender_address_, record.appender_address());
   if (!previous_address.empty() && previous_address != appender_address_) {
     world_.IncrementCounter("recovery.coordinator_takeover");

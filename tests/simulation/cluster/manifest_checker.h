@@ -39,6 +39,8 @@ class ManifestChecker {
   // Null unless the part is or was in a manifest.
   const CommittedPart* FindCommittedPart(PartId id) const;
   bool IsLivePart(PartId id) const;
+  // Whether the log has reached the cluster version of kOrderStampFeature.
+  bool HasOrderStamps() const { return has_order_stamps_; }
   // Whether a shard that lists the part has an active or a leaving replica on node.
   bool IsLivePartOn(const Server& node, PartId id) const;
   bool HasReplicaOn(const Server& node) const;
@@ -178,6 +180,7 @@ class ManifestChecker {
   std::set<std::pair<std::string, PartId>> wiped_copies_;
   std::map<std::pair<std::string, PartId>, DamagedCopy> damaged_copies_;
   PartId withheld_part_;
+  bool has_order_stamps_ = false;
   bool is_log_lost_ = false;
   std::set<ReplicaId> restoring_replica_ids_;
   LogIndex log_index_ = 0;

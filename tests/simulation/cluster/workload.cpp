@@ -67,15 +67,17 @@ Task<EventList> Workload::WriteWithRetries(Server* node, EventList batch, Durati
 
 Task<bool> Workload::ExportEvents(Server* node, proto::ReadOptions options) {
   ReadChecker checker = MakeReadChecker(options, "export");
+  const bool has_timeline_order = manifest_checker_.HasOrderStamps();
   proto::ExportRequest request;
+  request.set_has_timeline_order(has_timeline_order);
   *request.mutable_options() = options;
   while (!verdict_.GetViolation()) {
     const auto page = co_await SendRead<proto::ExportResponse>(
         "export", node,
         [request](NodeProgram& program) { return program.ReadExportPage(request); });
     if (!page) break;
-    checker.CheckPage(ListEvents(model_.GetOrderedEvents()), false, page->rows(),
-                      !page->has_next());
+    checker.CheckPage(ListEvents(model_.GetOrderedEvents(), has_timeline_order), false,
+                      page->rows(), !page->has_next());
     if (!page->has_next()) co_return true;
     request = page->next();
   }

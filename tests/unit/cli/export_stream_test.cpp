@@ -81,6 +81,7 @@ class ExportStreamTest : public testing::Test {
 
   // Sends the lines after the request's cursor, cut off at max_body_size_.
   Task<ServerResponse> HandleRequest(ServerRequest& request) {
+    last_target_ = request.target;
     size_t first_index = 0;
     for (size_t index = 0; index < kLineCount; ++index) {
       if (request.target.ends_with(*ComputeExportCursor(MakeLine(index)))) first_index = index + 1;
@@ -95,7 +96,7 @@ class ExportStreamTest : public testing::Test {
 
   Status RunExport(Duration progress_timeout = 1s,
                    std::vector<std::string> endpoints = {"node:80"}) {
-    Runtime& runtime = world_.AddProcess("client").GetRuntime();
+    Runtime& runtime = client_process_.GetRuntime();
     const auto client = HttpClient::Create(runtime, {.endpoints = std::move(endpoints),
                                                      .selection = EndpointSelection::kUntilFailure,
                                                      .total_timeout = progress_timeout})
@@ -114,12 +115,14 @@ class ExportStreamTest : public testing::Test {
 
   World world_;
   Runtime& node_ = world_.AddProcess("node").GetRuntime();
+  SimulatedProcess& client_process_ = world_.AddProcess("client");
   HttpServer server_{node_, std::bind_front(&ExportStreamTest::HandleRequest, this)};
   std::optional<ServerResponse> first_response_;
   size_t max_body_size_ = 0;
   size_t empty_chunk_count_ = 0;
   Status cut_status_ = absl::UnavailableError("no quorum");
   std::string received_;
+  std::string last_target_;
   size_t resume_count_ = 0;
 };
 
@@ -128,6 +131,23 @@ TEST_F(ExportStreamTest, ResumesForAsLongAsLinesArrive) {
   EXPECT_EQ(RunExport(), OkStatus());
   EXPECT_EQ(received_, MakeLines(0));
   EXPECT_EQ(resume_count_, kLineCount - 1);
+}
+
+TEST_F(ExportStreamTest, ResumesInTheAnnouncedFormatWithTheCountOfTies) {
+  max_body_size_ = SIZE_MAX;
+  const std::string tie = R"({"shipment_id":"s1","event_time":"2026-01-01T00:00:00Z"})";
+  const std::string lines =
+      fmt::format("{}\n{}\n{}\n{}", MakeLine(0), tie, MakeLine(1), MakeLine(2));
+  for (const bool is_one_chunk : {false, true}) {
+    first_response_ = ServerResponse{.body = lines};
+    if (!is_one_chunk) {
+      first_response_ = ServerResponse{
+          .stream = std::make_unique<TextStream>(node_.clock, lines, cut_status_, 0)};
+    }
+    first_response_->extra_headers = "Waybill-Cursor-Format: e2\r\n";
+    EXPECT_EQ(RunExport(), OkStatus());
+    EXPECT_THAT(last_target_, testing::EndsWith(*ComputeExportCursor(MakeLine(1), "e2") + "_2"));
+  }
 }
 
 TEST_F(ExportStreamTest, FailsWhenNoLineArrives) {

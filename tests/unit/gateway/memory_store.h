@@ -9,6 +9,7 @@
 #include "coordinator/zone_handler.h"
 #include "event/row.h"
 #include "manifest/proto_conversion.h"
+#include "part/row_order.h"
 #include "rpc/methods.h"
 #include "rpc/rpc_server.h"
 #include "support/event_count.h"
@@ -124,14 +125,23 @@ class MemoryStore {
         MakeCountResponse(SelectRows(request.options(), FromProto(request.hash_range())).size());
   }
 
+  // All rows have one order version, so ties are in row order.
+  static bool FollowsStart(RowView row, const proto::ExportRequest& request) {
+    const RowView after(request.after_row().data());
+    if (!request.has_after_tie() || !IsTie(row, after)) return row > after;
+    const proto::ExportedTie& tie = request.after_tie();
+    return row.ComputeTieBreaker() > Fingerprint{tie.tie_breaker_high(), tie.tie_breaker_low()};
+  }
+
   void FillResponse(const proto::ExportRequest& request, proto::ExportResponse& response) {
     size_t count = 0;
     for (const RowView row : SelectRows(request.options(), FromProto(request.hash_range()))) {
-      if (!request.after_row().empty() && row <= RowView(request.after_row().data())) continue;
+      if (!request.after_row().empty() && !FollowsStart(row, request)) continue;
       *response.mutable_rows() += row.GetBytes();
       if (++count < kPageRowCount) continue;
       *response.mutable_next() = request;
       response.mutable_next()->set_after_row(std::string(row.GetBytes()));
+      response.mutable_next()->clear_after_tie();
       return;
     }
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "manifest/proto_conversion.h"
+#include "query/export_page.h"
 #include "query/query_service.h"
 #include "simulation/world/world.h"
 #include "support/fake_snapshots.h"

@@ -1,0 +1,167 @@
+#include "query/export_page.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "part/part_merger.h"
+#include "part/row_order.h"
+#include "query/lookup.h"
+
+namespace waybill {
+namespace {
+
+// Bounds the work of a page whose time range excludes most rows.
+constexpr size_t kMaxExaminedBytes = 16 * kMiB;
+// Larger ties get pages of their own.
+constexpr size_t kMaxSortedTieBytes = kMiB;
+
+// Takes rows in row order, and sorts each run of ties if has_timeline_order.
+class PageBuilder {
+ public:
+  PageBuilder(TimeRange time_range, bool has_timeline_order)
+      : time_range_(time_range), has_timeline_order_(has_timeline_order) {}
+
+  // Returns false once the page has ended.
+  bool AddRow(const StampedRow& row) {
+    if (!ties_.empty() && !IsTie(row, GetRow(ties_.front()))) {
+      SortTies();
+      if (!page_.resume_row.empty()) return false;
+    }
+    if (!ties_.empty() && page_.rows.size() - ties_.front().offset > kMaxSortedTieBytes) {
+      page_.rows.resize(ties_.front().offset);
+      ties_.clear();
+      page_.resume_row = row.GetBytes();
+      page_.resume_tie.emplace();
+      return false;
+    }
+    if (time_range_.Contains(row.GetTime())) {
+      if (has_timeline_order_)
+        ties_.push_back({int64_t(row.stamp.order_version), page_.rows.size()});
+      page_.rows += row.GetBytes();
+    }
+    examined_bytes_ += row.GetBytes().size();
+    if (page_.rows.size() < kExportPageBytes && examined_bytes_ < kMaxExaminedBytes) return true;
+    page_.resume_row = row.GetBytes();
+    return !ties_.empty();
+  }
+
+  ExportPage FinishPage() {
+    SortTies();
+    return std::move(page_);
+  }
+
+ private:
+  // Equal order versions keep row order, as in a timeline.
+  struct Tie {
+    int64_t order_version = 0;
+    size_t offset = 0;  // In page_.rows.
+    auto operator<=>(const Tie&) const = default;
+  };
+
+  RowView GetRow(const Tie& tie) const { return RowView(page_.rows.data() + tie.offset); }
+
+  void SortTies() {
+    if (!std::ranges::is_sorted(ties_)) {
+      const size_t first_offset = ties_.front().offset;
+      std::ranges::sort(ties_);
+      std::string sorted_rows;
+      for (const Tie& tie : ties_) sorted_rows += GetRow(tie).GetBytes();
+      page_.rows.replace(first_offset, sorted_rows.size(), sorted_rows);
+    }
+    ties_.clear();
+  }
+
+  const TimeRange time_range_;
+  const bool has_timeline_order_;
+  ExportPage page_;
+  std::vector<Tie> ties_;  // The last rows of the page.
+  size_t examined_bytes_ = 0;
+};
+
+Status VisitPositions(const ShipmentLookup& lookup, ReadContext& context,
+                      absl::FunctionRef<void(const TimelinePosition&)> visitor) {
+  const ShipmentScan scan{lookup.shipment_id, lookup.hash, lookup.time_range};
+  const auto visit_row = [&](const StampedRow& row) {
+    visitor(TimelinePosition::FromRow(row, row.stamp.order_version));
+    return true;
+  };
+  for (const VisiblePart& part : lookup.parts) {
+    const Status status = part.part->ScanShipment(scan, context.GetMode(), visit_row);
+    if (status.ok()) continue;
+    context.failed_part = part.part->GetInfo().id;
+    return status;
+  }
+  return OkStatus();
+}
+
+// Sets lookup.after, and after_tie_count, to the position of tie among the rows of lookup.
+Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadContext& context) {
+  const Fingerprint tie_breaker{tie.tie_breaker_high(), tie.tie_breaker_low()};
+  if (tie_breaker == Fingerprint{}) return OkStatus();
+  bool has_ties = false;
+  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
+    has_ties = true;
+    if (position.tie_breaker == tie_breaker) lookup.after = position;
+  }));
+  if (!has_ties) return OkStatus();
+  if (!lookup.after) return context.refusal = MakeForeignCursorError();
+
+  bool do_orders_differ = false;
+  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
+    const bool is_exported = position <= *lookup.after;
+    lookup.after_tie_count += is_exported;
+    do_orders_differ |= is_exported != (position.tie_breaker <= tie_breaker);
+  }));
+  if (tie.may_have_row_order() && do_orders_differ) {
+    return context.refusal = absl::InvalidArgumentError(
+               "a cursor of format e1 is a position in the order of cluster version 3, and equal "
+               "times now have the timeline's order; use format e2 if the export has started in "
+               "cluster version 4, and otherwise start it again");
+  }
+  if (tie.tie_count() == 0 || tie.tie_count() == lookup.after_tie_count) return OkStatus();
+  return context.refusal = MakeForeignCursorError();
+}
+
+// Reads only the ties of row that follow after_tie.
+StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
+                              const proto::ExportedTie& after_tie, ReadContext& context) {
+  ExportPage page{.resume_row = std::string(row.GetBytes())};
+  if (!scan.time_range.Contains(row.GetTime())) return page;
+  ShipmentLookup lookup{.shipment_id = std::string(row.GetShipmentId()),
+                        .hash = row.GetHash(),
+                        .time_range = {row.GetTime(), row.GetTime()},
+                        .parts = scan.parts};
+  std::erase_if(lookup.parts,
+                [&](const VisiblePart& part) { return !part.visible_range.Contains(lookup.hash); });
+  RETURN_IF_ERROR(LocateTie(after_tie, lookup, context));
+  ASSIGN_OR_RETURN(proto::TimelineResponse timeline, ReadTimeline(lookup, UINT32_MAX, context));
+  page.rows = std::move(*timeline.mutable_rows());
+  if (!timeline.has_more()) return page;
+
+  const std::vector<RowView> rows = SplitRows(page.rows);
+  const Fingerprint tie_breaker = rows.back().ComputeTieBreaker();
+  proto::ExportedTie& resume_tie = page.resume_tie.emplace();
+  resume_tie.set_tie_breaker_high(tie_breaker.high);
+  resume_tie.set_tie_breaker_low(tie_breaker.low);
+  resume_tie.set_tie_count(lookup.after_tie_count + rows.size());
+  return page;
+}
+
+}  // namespace
+
+StatusOr<ExportPage> ReadExportPage(const RangeScan& scan, const proto::ExportRequest& request,
+                                    ReadContext& context) {
+  std::optional<RowView> after;
+  if (!request.after_row().empty()) after.emplace(request.after_row().data());
+  if (after && request.has_after_tie()) return ReadTies(scan, *after, request.after_tie(), context);
+
+  PageBuilder builder(scan.time_range, request.has_timeline_order());
+  const bool should_skip_ties = after && request.has_timeline_order();
+  const auto add_row = [&](const StampedRow& row) {
+    return (should_skip_ties && IsTie(row, *after)) || builder.AddRow(row);
+  };
+  RETURN_IF_ERROR(ScanParts(scan.parts, scan.hash_range, after, add_row, context.failed_part));
+  return builder.FinishPage();
+}
+
+}  // namespace waybill

@@ -1,0 +1,158 @@
+#include "query/export_page.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <tuple>
+
+#include "part/part_writer.h"
+#include "part/row_order.h"
+#include "query/lookup.h"
+#include "query/scan_order.h"
+#include "unit/query/query_service_fixture.h"
+
+namespace waybill {
+namespace {
+
+struct OrderedRow {
+  std::string bytes;
+  int64_t order_version = 0;
+};
+
+VisiblePart MakePart(std::vector<OrderedRow> rows) {
+  std::ranges::sort(rows, {}, [](const OrderedRow& row) { return ViewRow(row.bytes); });
+  std::vector<RowView> views;
+  std::vector<uint64_t> order_versions;
+  for (const OrderedRow& row : rows) {
+    views.push_back(ViewRow(row.bytes));
+    order_versions.push_back(row.order_version);
+  }
+  const PartIdentity identity{7, FakeSnapshots::GetPartId(0), {}, PartFormat::MakeForTesting(2), 1};
+  return {Part::OpenFromMemory(EncodePart(identity, views, order_versions)).value(), {}};
+}
+
+StatusOr<Rows> ReadExport(const RangeScan& scan, proto::ExportRequest request) {
+  request.set_has_timeline_order(true);
+  for (Rows rows;;) {
+    ReadContext context = ReadContext::ForWorker();
+    ASSIGN_OR_RETURN(const ExportPage page, ReadExportPage(scan, request, context));
+    EXPECT_LE(page.rows.size(), kMaxLookupResponseBytes);
+    std::ranges::move(CopyRows(page.rows), std::back_inserter(rows));
+    if (page.resume_row.empty()) return rows;
+    request.set_after_row(page.resume_row);
+    request.clear_after_tie();
+    if (page.resume_tie) *request.mutable_after_tie() = *page.resume_tie;
+  }
+}
+
+proto::ExportRequest MakeResumeRequest(const std::string& row, uint64_t tie_count = 0) {
+  proto::ExportRequest request;
+  request.set_after_row(row);
+  request.mutable_after_tie()->set_tie_breaker_high(ViewRow(row).ComputeTieBreaker().high);
+  request.mutable_after_tie()->set_tie_breaker_low(ViewRow(row).ComputeTieBreaker().low);
+  request.mutable_after_tie()->set_tie_count(tie_count);
+  return request;
+}
+
+class ExportOrderTest : public testing::TestWithParam<int> {};
+
+TEST_P(ExportOrderTest, HasTheTimelineOrderFromAnyCursor) {
+  std::mt19937_64 random(GetParam());
+  // From many ties in a page to several pages for one shipment and time.
+  const size_t key_count = 1 + random() % (GetParam() % 2 == 0 ? 2 : 8);
+  const size_t padding_size = GetParam() % 3 == 0 ? 10 : 40 * kKiB;
+  std::vector<OrderedRow> rows;
+  std::vector<std::vector<OrderedRow>> parts(3);
+  for (size_t index = 0; index < 300; ++index) {
+    rows.push_back({MakeRow(std::to_string(random() % key_count), int64_t(random() % key_count),
+                            std::to_string(index) + std::string(padding_size, 'x')),
+                    int64_t(random() % 100) - 50});
+    parts[index % parts.size()].push_back(rows.back());
+  }
+  RangeScan scan{.time_range = {.first = int64_t(key_count / 4)}};
+  for (const auto& part_rows : parts) scan.parts.push_back(MakePart(part_rows));
+  std::ranges::sort(rows, {}, [](const OrderedRow& row) {
+    const RowView view = ViewRow(row.bytes);
+    return std::tuple(view.GetHash(), view.GetTime(), row.order_version, view);
+  });
+  Rows expected;
+  for (const OrderedRow& row : rows) {
+    if (scan.time_range.Contains(ViewRow(row.bytes).GetTime())) expected.push_back(row.bytes);
+  }
+  ASSERT_TRUE(ReadExport(scan, {}).value() == expected);
+
+  const auto cursor = expected.begin() + ptrdiff_t(random() % expected.size());
+  const auto first_tie = std::ranges::find_if(
+      expected, [&](const std::string& row) { return IsTie(ViewRow(row), ViewRow(*cursor)); });
+  proto::ExportRequest request = MakeResumeRequest(*cursor, cursor - first_tie + 1);
+  EXPECT_TRUE(ReadExport(scan, request).value() == Rows(cursor + 1, expected.end()));
+  request.mutable_after_tie()->Clear();
+  EXPECT_TRUE(ReadExport(scan, request).value() == Rows(first_tie, expected.end()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ExportOrderTest, testing::Range(0, 12));
+
+class TieCursorTest : public testing::Test {
+ protected:
+  TieCursorTest() { std::ranges::sort(rows_, {}, ViewRow); }
+
+  // Gives the rows, which are in row order, these order versions.
+  RangeScan MakeScan(int64_t first, int64_t second, int64_t third) const {
+    return {.parts = {MakePart({{rows_[0], first}, {rows_[1], second}, {rows_[2], third}})}};
+  }
+
+  Rows rows_ = {MakeRow("a", 1, "x"), MakeRow("a", 1, "y"), MakeRow("a", 1, "z")};
+};
+
+TEST_F(TieCursorTest, ExportRefusesARowOrderCursorOnlyWhereTheOrdersDiffer) {
+  const auto resume_after = [&](size_t index) {
+    proto::ExportRequest request = MakeResumeRequest(rows_[index]);
+    request.mutable_after_tie()->set_may_have_row_order(true);
+    return ReadExport(MakeScan(1, 3, 2), request);
+  };
+  EXPECT_EQ(resume_after(0).value(), (Rows{rows_[2], rows_[1]}));
+  EXPECT_TRUE(absl::IsInvalidArgument(resume_after(1).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(resume_after(2).status()));
+}
+
+TEST_F(TieCursorTest, ExportRefusesACursorThatARowHasCrossed) {
+  const proto::ExportRequest request = MakeResumeRequest(rows_[1], 2);
+  EXPECT_EQ(ReadExport(MakeScan(1, 2, 3), request).value(), Rows{rows_[2]});
+  EXPECT_TRUE(absl::IsInvalidArgument(ReadExport(MakeScan(1, 2, 0), request).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(ReadExport(MakeScan(1, 0, 3), request).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      ReadExport(MakeScan(1, 2, 3), MakeResumeRequest(MakeRow("a", 1, "absent"))).status()));
+}
+
+TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
+  const auto read_page = [&](int64_t third_version) {
+    ShipmentLookup lookup{.shipment_id = "a",
+                          .hash = HashShipmentId("a"),
+                          .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 2),
+                          .parts = MakeScan(1, 2, third_version).parts,
+                          .after_tie_count = 2};
+    ReadContext context = ReadContext::ForWorker();
+    return ReadTimeline(lookup, 10, context);
+  };
+  EXPECT_EQ(read_page(3).value().rows(), rows_[2]);
+  EXPECT_TRUE(absl::IsInvalidArgument(read_page(-1).status()));
+}
+
+TEST_F(TieCursorTest, ScanCountsTiesAndRefusesACursorThatARowHasCrossed) {
+  proto::ScanRequest request;
+  request.set_max_row_count(10);
+  request.set_max_byte_count(kMiB);
+  request.set_after_tie_count(1);
+  ToProto(ScanOrder().ComputeKey(ViewRow(rows_[0]), 1), request.mutable_after());
+  RowPage page(request);
+  page.OfferRow(ViewRow(rows_[0]), 1);
+  page.OfferRow(ViewRow(rows_[1]), 2);
+  EXPECT_EQ(page.CountLastTies(), 2);
+  EXPECT_FALSE(page.HasForeignCursor());
+  page.OfferRow(ViewRow(rows_[2]), uint64_t(-1));
+  EXPECT_TRUE(page.HasForeignCursor());
+}
+
+}  // namespace
+}  // namespace waybill
