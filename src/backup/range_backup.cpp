@@ -5,6 +5,7 @@
 
 #include "backup/backup_locks.h"
 #include "backup/part_upload.h"
+#include "manifest/pending_parts.h"
 #include "replica/merge_planner.h"
 
 namespace waybill {
@@ -34,6 +35,7 @@ class RangeBackup {
     options.set_consistency(proto::CONSISTENCY_STRONG);
     CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
     CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
+    CO_RETURN_IF_ERROR(CheckIsComplete(*state));
     start_version_ = state->GetVersion();
     CO_RETURN_IF_ERROR(co_await FollowManifest());
     CO_RETURN_IF_ERROR(co_await WaitForInsertMerge());
@@ -54,6 +56,10 @@ class RangeBackup {
 
   StatusOr<const ShardState*> FindState() const {
     return context_.FindState(hash_range_, start_version_);
+  }
+
+  Status CheckIsComplete(const ShardState& state) const {
+    return CheckNoPendingPart(state.GetManifest(), hash_range_, {.first = state.GetCutoff()});
   }
 
   // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
@@ -101,7 +107,11 @@ class RangeBackup {
   Task<Status> PinSnapshot() {
     for (const TimePoint deadline = clock_.GetTime() + kMissingPartTimeout;;) {
       CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
-      const RangeSnapshot snapshot = SelectSnapshot(state->GetIndex(), hash_range_, start_version_);
+      CO_RETURN_IF_ERROR(CheckIsComplete(*state));
+      // A loss may have been accepted since the start, and its salvaged rows are later inserts.
+      const LogIndex min_version =
+          state->GetManifest().GetLosses().empty() ? start_version_ : state->GetVersion();
+      const RangeSnapshot snapshot = SelectSnapshot(state->GetIndex(), hash_range_, min_version);
       const auto missing = std::ranges::find_if(snapshot.parts, [this](const LivePart* part) {
         return !part->stored && !origins_.contains(part->entry.part.id);
       });

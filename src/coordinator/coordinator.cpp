@@ -73,6 +73,7 @@ class Coordinator::Implementation {
     AddMethod(kRemoveCoordinatorMethod, &RequestHandler::HandleRemoveCoordinator);
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
     AddMethod(kAcceptLossMethod, &RequestHandler::HandleAcceptLoss);
+    AddMethod(kResolvePartsMethod, &RequestHandler::HandleResolveParts);
     server_.AddMethod(kSyncMethod, [this](proto::SyncRequest request) {
       if (!request.rpc_address().empty()) options_.on_waiting_node(request.rpc_address());
       return handler_.HandleSync(std::move(request));

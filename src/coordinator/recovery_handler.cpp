@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/version.h"
+#include "manifest/accepted_loss.h"
 
 namespace waybill {
 namespace {
@@ -39,6 +40,17 @@ void AddLastInserts(const ClusterState& state, proto::InspectLogResponse& respon
       return entry.insert_versions.last;
     };
     ToProto(*std::ranges::max_element(entries, {}, get_last_version), response.add_last_inserts());
+  }
+}
+
+void AddPendingParts(const ClusterState& state, proto::InspectLogResponse& response) {
+  for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
+    const Manifest& manifest = state.FindShard(shard.id())->GetManifest();
+    for (const auto& [id, entry] : manifest.GetPendingParts()) {
+      if (!MayHoldLostRows(manifest.GetLosses(), entry)) {
+        ToProto(entry, response.add_pending_parts());
+      }
+    }
   }
 }
 
@@ -154,7 +166,10 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   response.set_needs_recovery(tail.NeedsRecovery());
   if (topology == nullptr) co_return response;
   *response.mutable_topology() = topology->GetMessage();
-  if (tail.NeedsRecovery()) AddLastInserts(follower_.GetState(), response);
+  response.set_state_index(follower_.GetState().GetIndex());
+  if (!tail.NeedsRecovery()) co_return response;
+  AddLastInserts(follower_.GetState(), response);
+  AddPendingParts(follower_.GetState(), response);
   co_return response;
 }
 

@@ -173,6 +173,25 @@ Task<StatusOr<proto::AcceptLossResponse>> RequestHandler::HandleAcceptLoss(
   co_return response;
 }
 
+Task<StatusOr<proto::ResolvePartsResponse>> RequestHandler::HandleResolveParts(
+    proto::ResolvePartsRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  Decision<size_t> decision;
+  const auto command = [&](RecordBuilder& builder) {
+    decision = builder.AddResolvedParts(request);
+    return decision.has_value();
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(kResolvePartsMethod, request,
+                                                           Urgency::kPriority, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  CO_RETURN_IF_ERROR(decision->status());
+  proto::ResolvePartsResponse response;
+  FillHeader(response.mutable_header());
+  co_return response;
+}
+
 Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
   CO_RETURN_IF_ERROR(CheckSyncRequest(request));

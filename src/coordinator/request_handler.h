@@ -24,6 +24,8 @@ class RequestHandler {
       proto::RemoveCoordinatorRequest request);
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::CommitRequest request);
   Task<StatusOr<proto::AcceptLossResponse>> HandleAcceptLoss(proto::AcceptLossRequest request);
+  Task<StatusOr<proto::ResolvePartsResponse>> HandleResolveParts(
+      proto::ResolvePartsRequest request);
   Task<StatusOr<proto::SyncResponse>> HandleSync(proto::SyncRequest request);
   Task<StatusOr<proto::ClusterStatusResponse>> HandleClusterStatus(
       proto::ClusterStatusRequest request);

@@ -18,6 +18,15 @@ using Json = nlohmann::ordered_json;
 
 // Below the default attempt timeout of the command line.
 constexpr Duration kCallTimeout = 8s;
+constexpr Duration kPollInterval = 20ms;
+
+struct LostEntries {
+  std::vector<ManifestEntry> live;
+  // Their salvage has not finished, or a recovery has found no intact copy.
+  std::map<PartId, ManifestEntry> pending;
+
+  size_t GetCount() const { return live.size() + pending.size(); }
+};
 
 // Moves "parts" to the result, and the other members of the JSON body to call.parameters.
 StatusOr<std::set<PartId>> ReadLossBody(EndpointCall& call) {
@@ -45,14 +54,15 @@ StatusOr<std::set<PartId>> ReadLossBody(EndpointCall& call) {
 }
 
 // Asks every replica, including those that are seeding or leaving. Fails if one does not answer, or
-// holds one of named_ids. Without named_ids, it returns the live parts that all of them lack.
-Task<StatusOr<std::vector<ManifestEntry>>> FindLostParts(Router& router, const Topology& topology,
-                                                         const proto::Shard& shard,
-                                                         const std::set<PartId>& named_ids) {
+// holds one of named_ids. Without named_ids, it returns the live parts that all of them lack, and
+// the pending ones.
+Task<StatusOr<LostEntries>> FindLostParts(Router& router, const Topology& topology,
+                                          const proto::Shard& shard,
+                                          const std::set<PartId>& named_ids) {
   proto::ListPartsRequest request;
   request.set_shard_id(shard.id());
   std::map<PartId, int> missing_counts;
-  std::vector<ManifestEntry> lost_entries;
+  LostEntries lost;
   for (const proto::ReplicaAssignment& replica : shard.replicas()) {
     const proto::Process& node = *topology.FindProcess(replica.node_id());
     const auto list = co_await router.CallNode(kListPartsMethod, node, request, kCallTimeout);
@@ -61,6 +71,12 @@ Task<StatusOr<std::vector<ManifestEntry>>> FindLostParts(Router& router, const T
                           "node {} may hold a copy, and did not answer ({}); start it, with an "
                           "empty data directory if its disk is lost",
                           QuoteText(node.name()), list.status());
+    }
+    for (const proto::ManifestEntry& entry : list->pending_parts()) {
+      const PartId id = FromProto(entry.id());
+      if (named_ids.empty() ? lost.GetCount() < kMaxAcceptedPartCount : named_ids.contains(id)) {
+        lost.pending.emplace(id, FromProto(entry));
+      }
     }
     for (const proto::ListedPart& part : list->parts()) {
       const PartId id = FromProto(part.entry().id());
@@ -71,12 +87,12 @@ Task<StatusOr<std::vector<ManifestEntry>>> FindLostParts(Router& router, const T
                             QuoteText(node.name()), id);
       }
       if (++missing_counts[id] == shard.replicas_size() &&
-          lost_entries.size() < kMaxAcceptedPartCount) {
-        lost_entries.push_back(FromProto(part.entry()));
+          lost.GetCount() < kMaxAcceptedPartCount) {
+        lost.live.push_back(FromProto(part.entry()));
       }
     }
   }
-  if (named_ids.empty() || lost_entries.size() == missing_counts.size()) co_return lost_entries;
+  if (named_ids.empty() || lost.live.size() == missing_counts.size()) co_return lost;
   co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is catching up", shard.id());
 }
 
@@ -93,7 +109,6 @@ Task<StatusOr<std::vector<ManifestEntry>>> FetchLosses(Router& router, const Top
     const proto::Process& node = *topology.FindProcess(replica.node_id());
     const auto response =
         co_await router.CallNode(kDescribeLossesMethod, node, request, kCallTimeout);
-    if (absl::IsUnimplemented(response.status())) continue;  // SalvageCopies reports that node.
     CO_RETURN_IF_ERROR(AddContext(response.status(), "node " + QuoteText(node.name())));
     if (!response->file_errors().empty()) {
       co_return MakeError(StatusCode::kInvalidArgument,
@@ -109,9 +124,11 @@ Task<StatusOr<std::vector<ManifestEntry>>> FetchLosses(Router& router, const Top
 
 // Inserts the readable rows of the copies, which the duplicate check refuses for as long as the
 // lost parts are live. Any node may have one, since a quarantine stays when its replica moves. Sets
-// "finished", "salvaged_events", "unconfirmed_events" and "failures" in document.
-Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto::Shard& shard,
-                           const std::set<PartId>& lost_ids, uint64_t job_id, Json& document) {
+// "finished", "salvaged_events", "unconfirmed_events" and "failures" in document. Returns whether
+// the replicas have inserted all that they can.
+Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
+                                   const proto::Shard& shard, const std::set<PartId>& lost_ids,
+                                   const LostEntries& lost, uint64_t job_id, Json& document) {
   proto::SalvageRequest request;
   request.set_job_id(job_id);
   request.set_should_insert(true);
@@ -135,30 +152,65 @@ Task<Status> SalvageCopies(Router& router, const Topology& topology, const proto
   }
   uint64_t inserted_count = 0;
   uint64_t unconfirmed_count = 0;
+  std::map<PartId, uint64_t> readable_counts;  // Of the best copy of each pending part.
   bool is_finished = true;
+  bool has_retryable_error = false;
   for (auto& [node, reply] : replies) {
     const StatusOr<proto::SalvageResponse> progress = co_await reply;
     const Status& status = progress.status();
-    if (IsRetryable(status) && FindAssignment(shard, node->id()) != nullptr) {
+    const bool is_replica = FindAssignment(shard, node->id()) != nullptr;
+    if (IsRetryable(status) && is_replica) {
       co_return AddContext(status, "node " + QuoteText(node->name()));
     }
-    std::string error = absl::IsUnimplemented(status) ? "it runs an older release"
-                                                      : std::string(GetMessage(status));
+    std::string error(GetMessage(status));
     if (progress.ok()) {
       inserted_count += progress->inserted_count();
       unconfirmed_count += progress->unconfirmed_count();
       is_finished &= progress->is_finished();
+      has_retryable_error |= is_replica && progress->is_error_retryable();
       error = progress->error();
+      for (const proto::SalvagedCopy& copy : progress->copies()) {
+        if (!lost.pending.contains(FromProto(copy.id()))) continue;
+        uint64_t& count = readable_counts[FromProto(copy.id())];
+        count = std::max(count, copy.row_count());
+      }
     }
     if (!error.empty()) document["failures"].push_back(fmt::format("{}: {}", node->name(), error));
   }
-  document["salvaged_events"] = inserted_count;
+  // An interrupted command, or a repeated write, has inserted rows that now count as duplicates.
+  uint64_t readable_count = 0;
+  for (const auto& [id, count] : readable_counts) readable_count += count;
+  document["salvaged_events"] = std::max(inserted_count, readable_count + unconfirmed_count);
   document["unconfirmed_events"] = unconfirmed_count;
   document["finished"] = is_finished;
-  co_return OkStatus();
+  co_return is_finished && !has_retryable_error;
 }
 
-Json RenderLoss(ShardId shard_id, uint64_t job_id, const std::vector<ManifestEntry>& entries) {
+// Returns once no replica refuses reads for those parts.
+Task<Status> ResolvePendingParts(EndpointCall& call, const Topology& topology,
+                                 const proto::Shard& shard, LostEntries lost) {
+  proto::ResolvePartsRequest request;
+  request.set_shard_id(shard.id());
+  request.set_epoch(GetEpoch(topology.GetVersion()));
+  request.set_is_loss(true);
+  std::set<PartId> ids;
+  for (const auto& [id, entry] : lost.pending) {
+    ids.insert(id);
+    ToProto(id, request.add_parts());
+  }
+  CO_RETURN_IF_ERROR((co_await call.router.CallCoordinator(kResolvePartsMethod, request)).status());
+  Clock& clock = call.runtime.clock;
+  for (const TimePoint deadline = clock.GetTime() + kCallTimeout; clock.GetTime() < deadline;) {
+    CO_ASSIGN_OR_RETURN(lost, co_await FindLostParts(call.router, topology, shard, ids));
+    if (lost.pending.empty()) co_return OkStatus();
+    co_await SleepFor(clock, kPollInterval);
+  }
+  co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is catching up", shard.id());
+}
+
+Json RenderLoss(ShardId shard_id, uint64_t job_id, const LostEntries& lost) {
+  std::vector<ManifestEntry> entries = lost.live;
+  for (const auto& [id, entry] : lost.pending) entries.push_back(entry);
   Json parts = Json::array();
   uint64_t row_count = 0;
   for (const ManifestEntry& entry : entries) {
@@ -195,20 +247,20 @@ EndpointResult AcceptLoss(EndpointCall& call) {
   }
   CO_RETURN_IF_ERROR(co_await CheckShardExists(call.router, *shard_id));
   const SharedTopology topology = call.router.GetTopology();
-  CO_RETURN_IF_ERROR(topology->CheckFeature(kAcceptedLossFeature));
   const proto::Shard& shard = *topology->FindShard(*shard_id);
-  CO_ASSIGN_OR_RETURN(const auto entries,
+  CO_ASSIGN_OR_RETURN(const LostEntries lost,
                       co_await FindLostParts(call.router, *topology, shard, named_ids));
-  if (entries.size() < named_ids.size() && parameters.FindValue("job") == nullptr) {
+  if (lost.GetCount() < named_ids.size() && parameters.FindValue("job") == nullptr) {
     co_return MakeError(StatusCode::kNotFound,
                         "{} of the parts are not in the manifest of shard {}",
-                        named_ids.size() - entries.size(), shard.id());
+                        named_ids.size() - lost.GetCount(), shard.id());
   }
-  Json document = RenderLoss(shard.id(), job_id, entries);
-  if (is_dry_run || !entries.empty()) {
+  Json document = RenderLoss(shard.id(), job_id, lost);
+  if (is_dry_run || !lost.live.empty()) {
     CO_ASSIGN_OR_RETURN(const auto losses,
-                        co_await FetchLosses(call.router, *topology, shard, !entries.empty()));
+                        co_await FetchLosses(call.router, *topology, shard, !lost.live.empty()));
     for (const ManifestEntry& loss : losses) {
+      if (lost.pending.contains(loss.part.id)) continue;
       document["removed_parts"].push_back(FormatPartId(loss.part.id));
     }
   }
@@ -218,15 +270,19 @@ EndpointResult AcceptLoss(EndpointCall& call) {
         409, R"(nothing was changed; to remove these parts for good, add "confirm": true)",
         document);
   }
-  if (entries.empty()) {
-    CO_RETURN_IF_ERROR(
-        co_await SalvageCopies(call.router, *topology, shard, named_ids, job_id, document));
+  if (lost.live.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        const bool is_salvaged,
+        co_await SalvageCopies(call.router, *topology, shard, named_ids, lost, job_id, document));
+    if (is_salvaged && !lost.pending.empty()) {
+      CO_RETURN_IF_ERROR(co_await ResolvePendingParts(call, *topology, shard, lost));
+    }
     co_return MakeJsonResponse(document);
   }
   proto::AcceptLossRequest request;
   request.set_shard_id(shard.id());
   request.set_membership_version(shard.membership_version());
-  for (const ManifestEntry& entry : entries) ToProto(entry.part.id, request.add_parts());
+  for (const ManifestEntry& entry : lost.live) ToProto(entry.part.id, request.add_parts());
   CO_RETURN_IF_ERROR((co_await call.router.CallCoordinator(kAcceptLossMethod, request)).status());
   co_return MakeJsonResponse(document);
 }

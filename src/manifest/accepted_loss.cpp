@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/pending_parts.h"
 #include "manifest/record_builder.h"
 
 namespace waybill {
@@ -21,7 +22,8 @@ void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses) {
 
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry) {
   return !entry.part.IsExpired(manifest.GetCutoff()) &&
-         MayHoldLostRows(manifest.GetLosses(), entry);
+         (manifest.GetPendingParts().contains(entry.part.id) ||
+          MayHoldLostRows(manifest.GetLosses(), entry));
 }
 
 bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry& entry) {
@@ -36,7 +38,6 @@ bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry&
 Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
     const proto::AcceptLossRequest& request) {
   const Topology& topology = *state_.GetTopology();
-  RETURN_IF_ERROR(topology.CheckFeature(kAcceptedLossFeature));
   if (size_t(request.parts_size()) > kMaxAcceptedPartCount) {
     return MakeError(StatusCode::kInvalidArgument, "the request has {} parts, expected at most {}",
                      request.parts_size(), kMaxAcceptedPartCount);
@@ -49,8 +50,8 @@ Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
   if (shard == nullptr || shard->membership_version() != request.membership_version()) {
     return MakeError(StatusCode::kUnavailable, "the replicas of shard {} have changed", shard_id);
   }
-  // Exceeds the encoded size of the ids and the losses.
-  if (!ReserveBytes(kMaxEffectsSize / 4)) return std::nullopt;
+  // Exceeds the encoded size of the ids, the pending parts and the losses.
+  if (!ReserveBytes(kMaxEffectsSize * 2 / 3)) return std::nullopt;
 
   const Manifest& manifest = state_.FindShard(shard_id)->GetManifest();
   std::vector<ManifestEntry> losses = manifest.GetLosses();
@@ -65,7 +66,11 @@ Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
   }
   if (removed_ids.empty()) return removed_ids;
   AddEffects(shard_id, manifest, removal);
-  for (const ManifestEntry& loss : losses) ToProto(loss, edits_.at(shard_id)->add_losses());
+  proto::ShardEdit& edit = *edits_.at(shard_id);
+  for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
+  if (topology.HasFeature(kPendingPartsFeature)) {
+    for (const ManifestEntry& entry : removal.inputs) ToProto(entry, edit.add_pending_parts());
+  }
   return removed_ids;
 }
 

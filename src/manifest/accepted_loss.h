@@ -24,7 +24,7 @@ inline constexpr std::string_view kMissingRowsDetail =
 // Once losses has kMaxLossCount elements, the last one is widened to cover entry.
 void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses);
 
-// Whether entry is a lost part of manifest, or may have been merged into one.
+// Whether entry is a lost or pending part of manifest, or may have been merged into a lost one.
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry);
 bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry& entry);
 

@@ -49,6 +49,7 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
 
 Manifest::Manifest(const proto::ManifestSnapshot& snapshot) {
   for (const proto::ManifestEntry& entry : snapshot.entries()) AppendEntry(FromProto(entry));
+  AddPendingParts(snapshot.pending_parts());
   if (snapshot.version() != 0) SetHeader(snapshot);
 }
 
@@ -64,6 +65,13 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
         std::max(successor.head_commit_version_, predecessor->head_commit_version_);
     for (const ManifestEntry& loss : predecessor->losses_) {
       if (loss.visible_range.Overlaps(hash_range)) AddLoss(loss, successor.losses_);
+    }
+    for (auto [id, entry] : predecessor->pending_parts_) {
+      if (!entry.visible_range.Overlaps(hash_range)) continue;
+      entry.visible_range = entry.visible_range.Intersect(hash_range);
+      // Both predecessors of a shard merge may have a share of the part.
+      ManifestEntry& pending = successor.pending_parts_.try_emplace(id, entry).first->second;
+      pending.visible_range.Include(entry.visible_range);
     }
     for (auto [id, entry] : predecessor->entries_) {
       if (!entry.visible_range.Overlaps(hash_range)) continue;
@@ -82,6 +90,13 @@ void Manifest::AddEntries(std::span<const ManifestEntry> entries) {
   std::ranges::sort(order);
   gap_.Clear();
   for (const auto& [id, index] : order) AppendEntry(entries[index]);
+}
+
+void Manifest::AddPendingParts(
+    const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& entries) {
+  for (const proto::ManifestEntry& entry : entries) {
+    pending_parts_.insert_or_assign(FromProto(entry.id()), FromProto(entry));
+  }
 }
 
 void Manifest::AppendEntry(const ManifestEntry& entry) {
@@ -146,6 +161,8 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
   if (edit.has_cutoff_us()) SetCutoff(edit.cutoff_us());
   if (!edit.losses().empty()) SetLosses(edit.losses());
+  for (const proto::PartId& id : edit.resolved_parts()) pending_parts_.erase(FromProto(id));
+  AddPendingParts(edit.pending_parts());
   version_ = edit.version();
   if (edit.has_head()) {
     head_ = FromProto(edit.head());
@@ -192,6 +209,7 @@ proto::ManifestSnapshot Manifest::MakeSnapshot() const {
   FillHeader(snapshot);
   snapshot.mutable_entries()->Reserve(int(entries_.size()));
   for (const auto& [id, entry] : entries_) ToProto(entry, snapshot.add_entries());
+  for (const auto& [id, entry] : pending_parts_) ToProto(entry, snapshot.add_pending_parts());
   return snapshot;
 }
 

@@ -59,8 +59,9 @@ class Manifest {
   void SetHeader(const proto::ManifestSnapshot& snapshot);
   // entries may be in any order. Skips those whose id is present.
   void AddEntries(std::span<const ManifestEntry> entries);
+  void AddPendingParts(const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& entries);
   proto::ManifestSnapshot MakeSnapshot() const;
-  // Sets the fields other than entries.
+  // Sets the fields other than entries and pending_parts.
   void FillHeader(proto::ManifestSnapshot& snapshot) const;
 
   LogIndex GetVersion() const { return version_; }
@@ -74,6 +75,8 @@ class Manifest {
   const ManifestEntry* FindEntry(PartId id) const;
   // See accepted_loss.h.
   const std::vector<ManifestEntry>& GetLosses() const { return losses_; }
+  // See pending_parts.h.
+  const EntryMap& GetPendingParts() const { return pending_parts_; }
 
   int64_t GetCutoff() const { return cutoff_us_; }
   // If false, an edit to cutoff_us takes constant time. Otherwise it visits every entry.
@@ -116,6 +119,7 @@ class Manifest {
   // are rarely scanned, and need no index by time.
   int64_t min_last_time_us_ = TimeRange().last;
   std::vector<ManifestEntry> losses_;
+  EntryMap pending_parts_;
   EntryMap entries_;
   IdGap gap_;  // Cleared by any other change of entries_.
 };

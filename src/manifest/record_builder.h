@@ -46,6 +46,8 @@ class RecordBuilder {
   Decision<proto::CommitOutcome> AddCommit(const proto::CommitRequest& request);
   // The value has the parts that were live. Defined in accepted_loss.cpp.
   Decision<std::vector<PartId>> AddAcceptedLoss(const proto::AcceptLossRequest& request);
+  // The value is the number of parts that were pending. Defined in pending_parts.cpp.
+  Decision<size_t> AddResolvedParts(const proto::ResolvePartsRequest& request);
   // The value is the id of command.operation(), or 0. A new operation whose request_id is known has
   // no effect, and yields the known id. Fails as PlanTopologyChange and OperationTable::PlanChange
   // do. A record takes one such command. If that changes the topology, the record has no

@@ -1,6 +1,7 @@
 #include "manifest/shard_metadata.h"
 
 #include <algorithm>
+#include <set>
 
 namespace waybill {
 namespace {
@@ -52,6 +53,12 @@ void ShardMetadata::ApplyEffect(const proto::ShardEffect& effect,
     const uint32_t number = ChoosePageNumber(entry, effect.header_level_limit());
     TrackEntry(entry, number);
     if (number != kHeaderPageNumber) mark_page(number);
+  }
+  for (const proto::ManifestEntry& entry : edit.pending_parts()) {
+    mark_page(GetHashedPageNumber(FromProto(entry.id())));
+  }
+  for (const proto::PartId& id : edit.resolved_parts()) {
+    mark_page(GetHashedPageNumber(FromProto(id)));
   }
   manifest_.ReplayEdit(edit);
 
@@ -141,15 +148,21 @@ uint32_t ShardMetadata::ChooseHeaderLevelLimit(size_t added_count) const {
 }
 
 std::vector<uint32_t> ShardMetadata::ListPageNumbers() const {
-  std::vector<uint32_t> numbers = {kHeaderPageNumber};
+  std::set<uint32_t> numbers = {kHeaderPageNumber};
   for (uint32_t number = 1; number < ids_by_page_.size(); ++number) {
-    if (!ids_by_page_[number].empty()) numbers.push_back(number);
+    if (!ids_by_page_[number].empty()) numbers.insert(number);
   }
-  return numbers;
+  for (const auto& [id, entry] : manifest_.GetPendingParts()) {
+    numbers.insert(GetHashedPageNumber(id));
+  }
+  return {numbers.begin(), numbers.end()};
 }
 
 void ShardMetadata::FillPage(uint32_t number, proto::ManifestSnapshot* page) const {
   if (number == kHeaderPageNumber) manifest_.FillHeader(*page);
+  for (const auto& [id, entry] : manifest_.GetPendingParts()) {
+    if (GetHashedPageNumber(id) == number) ToProto(entry, page->add_pending_parts());
+  }
   if (number >= ids_by_page_.size()) return;
   for (const PartId id : ids_by_page_[number]) {
     ToProto(*manifest_.FindEntry(id), page->add_entries());
@@ -163,6 +176,7 @@ void ShardMetadata::LoadPage(uint32_t number, const proto::ManifestSnapshot& pag
   for (const proto::ManifestEntry& entry : page.entries()) {
     TrackEntry(entries.emplace_back(FromProto(entry)), number);
   }
+  manifest_.AddPendingParts(page.pending_parts());
   if (page.version() != 0) manifest_.SetHeader(page);
 }
 

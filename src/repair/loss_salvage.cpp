@@ -14,12 +14,12 @@ constexpr Duration kPollInterval = 100ms;
 // For the next copy to reach the quarantine.
 constexpr Duration kMoveTimeout = 30s;
 
-// The copies that may have lost rows, and that are not on their way to the quarantine yet.
-size_t CountRetainedCopies(NodeContext& context, const LostParts& lost_parts) {
-  size_t count = context.transfers->CountPreservedPartialFiles();
-  if (context.has_unassigned_parts) ++count;
+// The copies that may have lost rows, and that are not on their way to the quarantine yet. One may
+// stay for long, if another shard shares it.
+std::vector<PartInfo> ListRetainedCopies(NodeContext& context, const LostParts& lost_parts) {
+  std::vector<PartInfo> parts;
   const auto add_part = [&](const ManifestEntry& entry) {
-    if (context.store.HasPart(entry.part.id) && MayHoldLostRows(lost_parts.losses, entry)) ++count;
+    if (MayHoldLostRows(lost_parts.losses, entry)) parts.push_back(entry.part);
   };
   for (const ShardState* state : context.shard_states) {
     for (const auto& [id, part] : state->GetUnlistedParts()) {
@@ -28,19 +28,20 @@ size_t CountRetainedCopies(NodeContext& context, const LostParts& lost_parts) {
     if (!state->IsRetired()) continue;
     for (const auto& [id, part] : state->GetIndex().GetParts()) add_part(part.entry);
   }
-  return count;
+  return parts;
 }
 
-Task<Status> WaitUntilQuarantined(NodeContext& context, const LostParts& lost_parts,
-                                  const std::function<void()>& on_progress) {
+Task<Status> WaitForQuarantineMoves(NodeContext& context,
+                                    const std::function<void()>& on_progress) {
   size_t min_count = SIZE_MAX;
   for (TimePoint deadline;; co_await SleepFor(context.runtime.clock, kPollInterval)) {
-    const size_t retained_count = CountRetainedCopies(context, lost_parts);
-    if (retained_count == 0 &&
+    const size_t unscheduled_count =
+        context.transfers->CountPreservedPartialFiles() + size_t{context.has_unassigned_parts};
+    if (unscheduled_count == 0 &&
         co_await context.store.WaitForQuarantineMoves(context.GetTime() + kPollInterval)) {
       co_return OkStatus();
     }
-    const size_t count = retained_count + context.store.GetPendingQuarantineMoveCount();
+    const size_t count = unscheduled_count + context.store.GetPendingQuarantineMoveCount();
     if (count < min_count) {
       min_count = count;
       deadline = context.GetTime() + kMoveTimeout;
@@ -95,19 +96,46 @@ Task<WriteResult> AddToTotals(Task<WriteResult> write, bool is_confirmed, Restor
 }  // namespace
 
 Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, RestoreOptions options,
-                             RowWriter write_rows) {
+                             RowWriter write_rows, proto::SalvageResponse& progress) {
   RestoreCounts totals;
   const std::function<void()> report_totals =
       [&totals, on_progress = std::exchange(options.on_progress, nullptr)] { on_progress(totals); };
-  bool is_confirmed = false;  // Of the current entry.
+  bool is_confirmed = true;  // Of the current copy.
   const RowWriter count_and_write_rows = [&](ReinsertedRows rows) {
     return AddToTotals(write_rows(std::move(rows)), is_confirmed, totals, report_totals);
   };
   const auto is_lost_row = [&lost_parts](RowView row) {
     return OverlapsLoss(lost_parts, {row.GetHash(), row.GetHash()}, {row.GetTime(), row.GetTime()});
   };
+  Status error;
+  const auto add_error = [&error](const Status& status) {
+    if (error.ok() || (IsRetryable(status) && !IsRetryable(error))) error = status;
+  };
+  const auto add_result = [&](PartId id, const std::string& name,
+                              const StatusOr<RestoreCounts>& counts) {
+    add_error(AddContext(counts.ok() ? counts->io_error : counts.status(), name));
+    if (!counts.ok() || !lost_parts.ids.contains(id)) return;
+    proto::SalvagedCopy& copy = *progress.add_copies();
+    ToProto(id, copy.mutable_id());
+    copy.set_row_count(counts->inserted_count + counts->duplicate_count);
+  };
 
-  Status first_error = co_await WaitUntilQuarantined(context, lost_parts, report_totals);
+  // An unassigned part may become a retained copy, and that may move to the quarantine.
+  if (context.has_unassigned_parts)
+    add_error(co_await WaitForQuarantineMoves(context, report_totals));
+  for (const PartInfo& part : ListRetainedCopies(context, lost_parts)) {
+    const auto stored = context.store.FindPart(part);
+    if (!stored.ok()) continue;
+    options.is_selected = nullptr;
+    if (!lost_parts.ids.contains(part.id)) options.is_selected = is_lost_row;
+    PartCopy copy{(*stored)->path, std::string((*stored)->part->GetMemoryBytes())};
+    const StatusOr<RestoreCounts> counts =
+        co_await RestorePartCopy(context.runtime, std::move(copy), options, count_and_write_rows);
+    if (context.store.HasPart(part.id))
+      add_result(part.id, fmt::format("part {}", part.id), counts);
+  }
+
+  add_error(co_await WaitForQuarantineMoves(context, report_totals));
   CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries,
                       co_await context.store.ListQuarantineEntries());
   std::ranges::stable_partition(
@@ -123,12 +151,11 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
       if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;
       options.is_selected = is_lost_row;
     }
-    const StatusOr<RestoreCounts> counts =
-        co_await RestoreQuarantineEntry(context.runtime, entry, options, count_and_write_rows);
-    const Status status = counts.ok() ? counts->io_error : counts.status();
-    first_error.Update(AddContext(status, "entry " + entry.id));
+    add_result(
+        entry.record.part_id, "entry " + entry.id,
+        co_await RestoreQuarantineEntry(context.runtime, entry, options, count_and_write_rows));
   }
-  co_return first_error;
+  co_return error;
 }
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "proto/repair.pb.h"
 #include "repair/quarantine_restore.h"
 #include "replica/node_context.h"
 
@@ -14,10 +15,10 @@ struct LostParts {
   std::vector<ManifestEntry> losses;  // As in Manifest::GetLosses.
 };
 
-// Waits until the node has quarantined its copies of those parts and of their merge inputs, and
-// restores every entry that may have their rows. An entry that fails does not stop the others.
-// options.on_progress receives the totals.
+// Restores every copy of those parts and of their merge inputs, and every quarantine entry that may
+// have their rows. One that fails does not stop the others, and a retryable error takes precedence.
+// options.on_progress receives the totals, and progress its copies.
 Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, RestoreOptions options,
-                             RowWriter write_rows);
+                             RowWriter write_rows, proto::SalvageResponse& progress);
 
 }  // namespace waybill

@@ -151,4 +151,20 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
   co_return counts;
 }
 
+Task<StatusOr<RestoreCounts>> RestorePartCopy(Runtime& runtime, PartCopy copy,
+                                              RestoreOptions options, RowWriter write_rows) {
+  const QuarantineEntry entry{.id = copy.path};
+  auto open_copy = [&file_system = runtime.file_system, copy = std::move(copy)] {
+    return copy.path.empty() ? PartSalvager::OpenFromMemory(copy.bytes)
+                             : PartSalvager::Open(file_system, copy.path);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<PartSalvager> salvager,
+      co_await RunOnWorker(runtime.workers, Lane::kBackground, std::move(open_copy)));
+  RestoreCounts counts{.description = salvager->GetDescription()};
+  CO_RETURN_IF_ERROR(co_await RestorePart(runtime, entry, salvager, options.cluster_id, options,
+                                          write_rows, counts));
+  co_return counts;
+}
+
 }  // namespace waybill

@@ -60,4 +60,14 @@ Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const Resto
 Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, QuarantineEntry entry,
                                                      RestoreOptions options, RowWriter write_rows);
 
+// A part of this cluster, anywhere on the node.
+struct PartCopy {
+  std::string path;  // If it is empty, bytes has the part.
+  std::string bytes;
+};
+
+// As RestoreQuarantineEntry.
+Task<StatusOr<RestoreCounts>> RestorePartCopy(Runtime& runtime, PartCopy copy,
+                                              RestoreOptions options, RowWriter write_rows);
+
 }  // namespace waybill

@@ -274,6 +274,7 @@ StatusOr<std::shared_ptr<RepairService::SalvageJob>> RepairService::FindOrStartJ
 Task<> RepairService::RunJob(std::shared_ptr<SalvageJob> job) {
   const Status status = co_await (job->is_loss ? SalvageLoss(*job) : SalvageEntry(*job));
   job->progress.mutable_error()->assign(GetMessage(status));
+  job->progress.set_is_error_retryable(IsRetryable(status));
   job->progress.set_is_finished(true);
   job->finished.NotifyAll();
 }
@@ -306,8 +307,8 @@ Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
   for (const proto::ManifestEntry& loss : job.request.losses()) {
     lost_parts.ids.insert(lost_parts.losses.emplace_back(FromProto(loss)).part.id);
   }
-  return SalvageLostRows(*context_, std::move(lost_parts), MakeRestoreOptions(job),
-                         MakeRowWriter());
+  return SalvageLostRows(*context_, std::move(lost_parts), MakeRestoreOptions(job), MakeRowWriter(),
+                         job.progress);
 }
 
 Task<Status> RepairService::SalvageEntry(SalvageJob& job) {

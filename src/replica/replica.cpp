@@ -178,6 +178,10 @@ proto::ListPartsResponse Replica::ListParts() const {
     listed->set_is_missing(!part.stored);
     if (part.stored) listed->set_path(part.stored->path);
   }
+  if (state_.IsRestoring()) return response;
+  for (const auto& [id, entry] : state_.GetManifest().GetPendingParts()) {
+    ToProto(entry, response.add_pending_parts());
+  }
   return response;
 }
 

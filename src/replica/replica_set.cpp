@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/pending_parts.h"
+
 namespace waybill {
 namespace {
 
@@ -185,6 +187,7 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
                                                            TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
   replica->ExcludeExpiredTimes(time_range);
+  RETURN_IF_ERROR(CheckNoPendingPart(replica->GetState().GetManifest(), hash_range, time_range));
   return replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, time_range));
 }
 
@@ -192,6 +195,7 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash
                                                                    TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
   replica->ExcludeExpiredTimes(time_range);
+  RETURN_IF_ERROR(CheckNoPendingPart(replica->GetState().GetManifest(), {hash, hash}, time_range));
   return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range));
 }
 

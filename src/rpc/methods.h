@@ -46,6 +46,8 @@ inline constexpr Method<proto::UpdateKeysRequest, proto::UpdateKeysResponse> kUp
 inline constexpr Method<proto::UpdateRetentionRequest, proto::UpdateRetentionResponse>
     kUpdateRetentionMethod{450};
 inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossResponse> kAcceptLossMethod{445};
+inline constexpr Method<proto::ResolvePartsRequest, proto::ResolvePartsResponse>
+    kResolvePartsMethod{680};
 inline constexpr Method<proto::MetricsRequest, proto::Metrics> kMetricsMethod{420};
 inline constexpr Method<proto::ZoneOffsetsRequest, proto::ZoneOffsets> kZoneOffsetsMethod{427};
 inline constexpr Method<proto::AddUsedOffsetsRequest, proto::AddUsedOffsetsResponse>

@@ -47,10 +47,7 @@ TEST(AcceptedLossTest, BoundedListCoversEveryLostPart) {
   }
 }
 
-TEST(AcceptedLossTest, IsRefusedBeforeFinalizeAndAfterAChangeOfReplicas) {
-  TestCluster old_cluster(MakeInitRequest(1, 3), 8, kMinClusterVersion);
-  EXPECT_THAT(AcceptLoss(old_cluster, {old_cluster.InsertPart()}).status().ToString(),
-              testing::HasSubstr("finalize"));
+TEST(AcceptedLossTest, IsRefusedAfterAChangeOfReplicas) {
   TestCluster cluster;
   EXPECT_TRUE(absl::IsUnavailable(AcceptLoss(cluster, {cluster.InsertPart()}, 7).status()));
   EXPECT_EQ(cluster.GetManifest().GetEntries().size(), 1);

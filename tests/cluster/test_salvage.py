@@ -1,24 +1,24 @@
-"""Open bugs of `accept-loss`. The README's known issues describe each."""
+"""The salvage of `accept-loss`: beside a backup or a split, and after an interruption."""
 
 from harness.commands import run_waybill_json
 from harness.disk_faults import flip_bit
-from harness.known_issues import mark_known_issue
+from harness.health import get_problems
 from harness.operations import run_operation, save_bulk_events, submit_operation
 from harness.single_shard import NODE_NAMES
 from harness.waiting import wait_until
 
 
 def save_damaged_part(cluster):
-    """Flip the same bit in every copy of a new merged part."""
-    save_bulk_events(cluster)
+    """Flip the same bit in every copy of a new merged part, and return all events."""
+    events = save_bulk_events(cluster)
     part_id = max(cluster.list_parts(0), key=lambda part: part["rows"])["id"]
     paths = [cluster.get_data_directory(name) / f"parts/{part_id}.part" for name in NODE_NAMES]
     wait_until(lambda: all(path.exists() for path in paths), "three copies of the part")
     for path in paths:
         flip_bit(path, path.stat().st_size // 2)
+    return events
 
 
-@mark_known_issue("the backup takes its snapshot between the removal of the part and the salvage")
 def test_backup_across_accept_loss_has_the_salvaged_events(new_cluster, tmp_path):
     cluster, directory = new_cluster, tmp_path / "backups"
     cluster.bring_up("--shards", 1)
@@ -32,7 +32,6 @@ def test_backup_across_accept_loss_has_the_salvaged_events(new_cluster, tmp_path
         assert backup["events"] == cluster.get_api().count_events()
 
 
-@mark_known_issue("the salvage waits for copies that the nodes keep for the other half")
 def test_accept_loss_succeeds_for_one_half_of_a_split_after_a_restart(new_cluster):
     cluster = new_cluster
     cluster.bring_up("--shards", 1)
@@ -48,3 +47,30 @@ def test_accept_loss_succeeds_for_one_half_of_a_split_after_a_restart(new_cluste
 
     wait_until(is_loss_acceptable, "a successful dry run")
     cluster.run_command(*arguments, "--yes")
+
+
+def test_interrupted_accept_loss_refuses_reads_until_it_is_repeated(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    events = save_damaged_part(cluster)
+    cluster.run_command("verify", expected_exit_code=1)
+    [part] = cluster.run_json_command("accept-loss", "--shard=1", "--dry-run")["parts"]
+    # The first request of the command removes the part, and only the later ones salvage it.
+    body = {"shard": 1, "parts": [part["id"]], "confirm": True}
+    cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json(200)
+    names = [*NODE_NAMES, *cluster.list_processes("coordinator")]
+    cluster.kill_processes(*names)
+    cluster.start_processes(*names)
+    wait_until(cluster.get_api().is_ready, "the readiness of node-0")
+    wait_until(lambda: "parts_unavailable" in get_problems(cluster), "the report of the part")
+    refusal = cluster.run_command("export", "--timeout=1", expected_exit_code=1)
+    assert part["id"] in refusal.stderr
+
+    # The salvage then finds only duplicates.
+    cluster.get_api().save_events(events)
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert [lost["id"] for lost in report["parts"]] == [part["id"]]
+    assert 0 < report["lost_events"] < report["salvaged_events"]
+    assert report["salvaged_events"] + report["lost_events"] == part["events"]
+    assert cluster.get_api().count_events() == len(events)
+    cluster.wait_until_healthy()
