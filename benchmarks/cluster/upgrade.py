@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades from release 1, rolls back, upgrades again and finalizes, under load.
+"""Upgrades from the previous release, rolls back, upgrades again and finalizes, under load.
 
 Each phase is a load run of its own, so that its latencies compare with the steady phase's.
 Retention is on throughout, and each later phase also runs a backup, a replica move and a split.
@@ -13,7 +13,7 @@ from functools import partial
 
 from harness.commands import BINARY_PATH
 from harness.operations import wait_for_operation
-from harness.releases import get_release_binary
+from harness.releases import get_previous_binary
 from harness.upgrades import (
     finalize_upgrade,
     restart_processes,
@@ -43,7 +43,7 @@ def run_scenario() -> None:
     parser.add_argument("--batch-size", type=int, help="passed to `local upgrade`")
     arguments = parser.parse_args()
     flags = ["--batch-size", arguments.batch_size] if arguments.batch_size else []
-    old_binary = get_release_binary(1)
+    old_binary = get_previous_binary()
     with open_scenario(arguments) as scenario:
         scenario.start_cluster("--spare-nodes=1", "--binary", old_binary)
         cluster, backup_directory = scenario.cluster, scenario.directory / "backup"

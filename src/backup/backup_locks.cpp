@@ -85,8 +85,7 @@ Status FinishRelease(const BackupDirectory& directory, const std::string& name) 
 
 // Removes the selected locks and then the selected staged files, the order on which
 // PublishStagedFile depends. names are backups whose locks an older release may have removed.
-Status ReleaseLocks(const BackupDirectory& directory, StagedParts staged_parts,
-                    std::set<std::string> names,
+Status ReleaseLocks(const BackupDirectory& directory, std::set<std::string> names,
                     absl::FunctionRef<bool(std::string_view)> is_selected) {
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kLocksName));
   for (const DirectoryEntry& file : files) {
@@ -103,10 +102,7 @@ Status ReleaseLocks(const BackupDirectory& directory, StagedParts staged_parts,
   RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, [&](std::string_view file_name) {
     return is_selected(file_name) && !file_name.ends_with(kReleaseMarkerSuffix);
   }));
-  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [&](std::string_view file_name) {
-    return is_selected(file_name) &&
-           (staged_parts == StagedParts::kRemove || file_name.ends_with(kStagedRecordName));
-  }));
+  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, is_selected));
   for (const std::string& name : names) RETURN_IF_ERROR(FinishRelease(directory, name));
   return OkStatus();
 }
@@ -156,10 +152,9 @@ StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
   return names;
 }
 
-Status BeginBackup(const BackupDirectory& directory, const std::string& name,
-                   StagedParts staged_parts) {
+Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
   RETURN_IF_ERROR(CheckIsLatest(directory, name));
-  RETURN_IF_ERROR(ReleaseLocks(directory, staged_parts, {}, [&](std::string_view file_name) {
+  RETURN_IF_ERROR(ReleaseLocks(directory, {}, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) < name;
   }));
   FileSystem& file_system = directory.GetFileSystem();
@@ -172,8 +167,7 @@ Status BeginBackup(const BackupDirectory& directory, const std::string& name,
   RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kLocksName)));
   // Other nodes may have finished the backup while this one was paused.
   if (Status status = CheckIsLatest(directory, name); !status.ok()) {
-    if (absl::IsFailedPrecondition(status))
-      RETURN_IF_ERROR(EndBackup(directory, name, staged_parts));
+    if (absl::IsFailedPrecondition(status)) RETURN_IF_ERROR(EndBackup(directory, name));
     return status;
   }
   return CheckHasNoOtherLock(directory, lock_name);
@@ -240,12 +234,10 @@ Status PublishDescriptor(const BackupDirectory& directory, const std::string& na
   return status;
 }
 
-Status EndBackup(const BackupDirectory& directory, std::string_view name,
-                 StagedParts staged_parts) {
-  return ReleaseLocks(directory, staged_parts, {std::string(name)},
-                      [&](std::string_view file_name) {
-                        return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
-                      });
+Status EndBackup(const BackupDirectory& directory, std::string_view name) {
+  return ReleaseLocks(directory, {std::string(name)}, [&](std::string_view file_name) {
+    return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
+  });
 }
 
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {
@@ -260,11 +252,9 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   }
   RETURN_IF_ERROR(status);
   if (should_break_locks) {
-    RETURN_IF_ERROR(
-        ReleaseLocks(directory, StagedParts::kRemove, {}, [&](std::string_view file_name) {
-          return file_name != lock_name &&
-                 (IsLockName(file_name) || !GetOwnerName(file_name).empty());
-        }));
+    RETURN_IF_ERROR(ReleaseLocks(directory, {}, [&](std::string_view file_name) {
+      return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
+    }));
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));
   RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [](std::string_view file_name) {

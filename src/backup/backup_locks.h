@@ -7,14 +7,9 @@
 
 namespace waybill {
 
-// A node with release 1 recreates a staged part that was removed, with zeros for its earlier bytes,
-// and publishes it without a lock. So these files stay while a superseded task may run on one.
-enum class StagedParts : uint8_t { kRemove, kKeep };
-
 // Takes over from the earlier backups that did not end, since a cluster runs one at a time. Fails
 // with kUnavailable while a deletion holds its lock.
-Status BeginBackup(const BackupDirectory& directory, const std::string& name,
-                   StagedParts staged_parts = StagedParts::kRemove);
+Status BeginBackup(const BackupDirectory& directory, const std::string& name);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
 // Also true while the release of the lock is unfinished.
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name);
@@ -30,8 +25,7 @@ StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string
 Status PublishDescriptor(const BackupDirectory& directory, const std::string& name,
                          std::string_view bytes, uint64_t nonce);
 // Removes the lock and the staged files of the backup and of all earlier ones.
-Status EndBackup(const BackupDirectory& directory, std::string_view name,
-                 StagedParts staged_parts = StagedParts::kRemove);
+Status EndBackup(const BackupDirectory& directory, std::string_view name);
 
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.

@@ -22,20 +22,7 @@ void BackupService::AddMethods(RpcServer& server) {
   });
 }
 
-void BackupService::Start(NodeContext& context) {
-  node_ = &context;
-  cutoff_task_.Spawn(ObserveCutoff());
-}
-
-Task<> BackupService::ObserveCutoff() {
-  while (true) {
-    const SharedTopology topology = topology_.GetTopology();
-    if (topology->GetCutoff() != cutoff_.cutoff_us) {
-      cutoff_ = {topology->GetCutoff(), runtime_.clock.GetWallTimeUs()};
-    }
-    co_await topology_.WaitForChange(*topology, TimePoint::max());
-  }
-}
+void BackupService::Start(NodeContext& context) { node_ = &context; }
 
 void BackupService::RemoveIdleWorkers() {
   std::erase_if(workers_, [this](const auto& worker) {
@@ -92,7 +79,7 @@ Task<> BackupService::RunJob(Job& job) {
   *response.mutable_counts() = job.request.range().counts();
   RemoveIdleWorkers();
   DirectoryWorker& worker = workers_.try_emplace(job.request.directory(), runtime_).first->second;
-  const BackupTaskRunner runner(*node_, replicas_, topology_, worker, options_, cutoff_);
+  const BackupTaskRunner runner(*node_, replicas_, topology_, worker, options_);
   const Status status = co_await runner.RunTask(job.request, response);
   if (status.ok()) {
     response.mutable_range()->set_is_done(true);

@@ -42,7 +42,6 @@ class BackupService {
   Task<StatusOr<proto::BackupTaskResponse>> HandleTask(proto::BackupTaskRequest request);
   Task<> RunJob(Job& job);
   Task<> ExpireLeases();
-  Task<> ObserveCutoff();
   void RemoveIdleWorkers();
   template <typename Predicate>
   void StopJobs(Predicate predicate);
@@ -52,11 +51,9 @@ class BackupService {
   TopologyWatcher& topology_;
   const BackupOptions& options_;
   NodeContext* node_ = nullptr;
-  CutoffObservation cutoff_;
   std::map<std::string, DirectoryWorker> workers_;  // By the directory in the request.
   std::map<JobKey, std::shared_ptr<Job>> jobs_;
   TaskScope lease_task_;
-  TaskScope cutoff_task_;
 };
 
 }  // namespace waybill

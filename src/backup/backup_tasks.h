@@ -8,14 +8,8 @@ namespace waybill {
 class BackupTaskRunner {
  public:
   BackupTaskRunner(NodeContext& node, ReplicaSet& replicas, TopologyWatcher& topology,
-                   DirectoryWorker& worker, const BackupOptions& options,
-                   const CutoffObservation& cutoff)
-      : node_(node),
-        replicas_(replicas),
-        topology_(topology),
-        worker_(worker),
-        options_(options),
-        cutoff_(cutoff) {}
+                   DirectoryWorker& worker, const BackupOptions& options)
+      : node_(node), replicas_(replicas), topology_(topology), worker_(worker), options_(options) {}
 
   // Keeps the progress and the results in response.
   Task<Status> RunTask(const proto::BackupTaskRequest& request,
@@ -29,7 +23,6 @@ class BackupTaskRunner {
   TopologyWatcher& topology_;
   DirectoryWorker& worker_;
   const BackupOptions& options_;
-  const CutoffObservation& cutoff_;
 };
 
 }  // namespace waybill

@@ -8,12 +8,6 @@
 
 namespace waybill {
 
-// The retention cutoff of this node's topology, and the wall time at which this run first saw it.
-struct CutoffObservation {
-  int64_t cutoff_us = kNoCutoff;
-  int64_t time_us = 0;
-};
-
 // What one task of a backup or a restore uses. The references outlive the task.
 struct BackupTaskContext {
   // Waits for the node's transfer pacer.
@@ -44,7 +38,6 @@ struct BackupTaskContext {
   std::string name;
   // The task's progress. Its range is where the task begins.
   proto::BackupTaskResponse& response;
-  const CutoffObservation& cutoff;
 };
 
 }  // namespace waybill

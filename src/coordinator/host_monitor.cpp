@@ -117,7 +117,7 @@ Task<> HostMonitor::MonitorPeer(Peer& peer) {
     co_await SleepUntil(clock_, due_time);
     auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kCallTimeout);
     if (!report.ok()) {
-      // One that answers with an error is stopping, or of release 1.
+      // One that answers with an error is stopping.
       if (rpc_.IsReachable(peer.address)) peer.report_expiry_time = TimePoint::min();
       due_time = clock_.GetTime() + kRetryDelay;
       continue;

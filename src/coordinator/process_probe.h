@@ -11,7 +11,6 @@ namespace waybill {
 // identity must outlive server, and may change.
 void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& identity);
 
-// Fails with kUnimplemented if a process of release 1 answers, which cannot name its run.
 Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout,
                           size_t padding_size = 0);
 

@@ -15,8 +15,6 @@ class RetentionDriver {
   void Start() { tasks_.Spawn(RunLoop()); }
   // Call it after each change of the topology.
   void ObserveCutoff();
-  // Whether the cutoff is known not to have moved since the copying backup began.
-  bool IsCutoffBeforeBackup() const { return is_cutoff_before_backup_; }
 
   // The state must be current. Fails with kFailedPrecondition if it changes meanwhile, and with
   // kResourceExhausted while too few nodes report or a recovery runs.

@@ -172,21 +172,15 @@ EndpointResult IngestEvents(EndpointCall& call) {
     CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kMarkedCsvFeature));
   }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
-  WriteExclusion exclusion;
   if (options.time_zone && !batch->local_times.IsEmpty()) {
-    CO_ASSIGN_OR_RETURN(exclusion.hash_ranges,
-                        co_await call.router.GetZoneVerifier().ListUnconfirmedRanges(
-                            *options.time_zone, batch->local_times));
-    if (!exclusion.hash_ranges.empty()) {
-      exclusion.error = MakeUnconfirmedZoneError(options.time_zone->name());
-    }
+    CO_RETURN_IF_ERROR(co_await call.router.GetZoneVerifier().CheckLocalTimes(*options.time_zone,
+                                                                              batch->local_times));
     CO_RETURN_IF_ERROR(co_await offset_recorder.RecordTimes(*options.time_zone, batch->local_times,
                                                             options.changed_times));
   }
   WriteResult result;
   if (batch->row_count > 0) {
-    result = co_await call.router.WriteRows(std::move(batch->rows), {}, std::move(exclusion),
-                                            call.request.request_id);
+    result = co_await call.router.WriteRows(std::move(batch->rows), {}, call.request.request_id);
   }
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);

@@ -4,7 +4,6 @@
 
 #include "common/hash.h"
 #include "common/integer_text.h"
-#include "coordinator/operations/backup_status.h"
 #include "gateway/operation_json.h"
 #include "gateway/read_request.h"
 #include "gateway/removal_check.h"
@@ -77,10 +76,7 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   if (allows_reordering && spec.kind() != proto::OPERATION_KIND_RESTORE) {
     return absl::InvalidArgumentError(R"(only restore takes "allow_reordering")");
   }
-  // Cluster version 1 omits no event, and its log has no such field.
-  const SharedTopology topology = call.router.GetTopology();
-  spec.set_allows_reordering(allows_reordering &&
-                             (!topology || topology->HasFeature(kCommitOrderFeature)));
+  spec.set_allows_reordering(allows_reordering);
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");
@@ -119,15 +115,6 @@ EndpointResult SubmitOperation(EndpointCall& call) {
   }
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call.router.CallCoordinator(kSubmitOperationMethod, request));
-  // An older coordinator answers with the running operation in these cases too.
-  const proto::Operation& operation = response.status().operation();
-  if (operation.id() != 0 && operation.request_id() != request.request_id() &&
-      (DependsOnStartTime(request.spec()) ||
-       operation.state() == proto::OPERATION_STATE_CANCELLING)) {
-    co_return MakeError(StatusCode::kInvalidArgument,
-                        "operation {} has the same parameters; wait for it or cancel it",
-                        operation.id());
-  }
   co_return MakeJsonResponse(RenderOperation(response.status()));
 }
 

@@ -58,14 +58,6 @@ StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& paramet
   return request;
 }
 
-// The times that the scan has covered for page.
-TimeRange GetPageTimes(const proto::ScanRequest& request, const RowPage& page) {
-  TimeRange times;
-  if (request.has_after()) times.first = FromProto(request.after()).position.time;
-  if (page.IsTruncated()) times.last = page.GetRows().rbegin()->first.position.time;
-  return page.GetOrder().OrientTimes(times);
-}
-
 StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_prefix,
                                  std::string_view cursor_suffix) {
   std::string json = R"({"events":[)";
@@ -85,9 +77,6 @@ StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_pr
 
 EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration timeout) {
   QueryRouter& queries = call.router.GetQueryRouter();
-  if (call.parameters.FindValue("cursor") == nullptr) {
-    CO_RETURN_IF_ERROR(co_await CheckExtraTimeFields(call.router, body, timeout));
-  }
   ServerResponse response;
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
@@ -98,20 +87,13 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     }
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await queries.ComputeAggregates(std::move(request), timeout));
-    if (MayLackValues(response.body) ||
-        !call.router.GetTopology()->HasFeature(kFieldMatchingFeature)) {
+    if (MayLackValues(response.body)) {
       CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
-      CO_RETURN_IF_ERROR(co_await CheckSummedStrings(call.router, body, timeout));
-      CO_RETURN_IF_ERROR(co_await CheckComparedStrings(call.router, body, TimeRange(), timeout));
-      if (MayLackValues(response.body)) {
-        CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
-      }
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body));
     CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(request, timeout));
-    CO_RETURN_IF_ERROR(
-        co_await CheckComparedStrings(call.router, body, GetPageTimes(request, *page), timeout));
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }

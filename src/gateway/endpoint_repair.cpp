@@ -12,7 +12,6 @@
 #include "gateway/repair_json.h"
 #include "gateway/shard_lookup.h"
 #include "manifest/lookup_errors.h"
-#include "manifest/upgrade_rules.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -43,15 +42,6 @@ Task<StatusOr<Response>> CallNamedNode(EndpointCall& call, Method<Request, Respo
   auto response = co_await call.router.CallNode(method, *node, request, kCallTimeout);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "node " + QuoteText(name)));
   co_return response;
-}
-
-Task<Status> CheckNodeCanPurge(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(const std::string name, GetRequiredValue(call, "node"));
-  // The local topology may predate a rollback of the node.
-  CO_ASSIGN_OR_RETURN(const auto status, co_await call.router.GetClusterStatus());
-  const Topology topology(status.topology());
-  CO_ASSIGN_OR_RETURN(const proto::Process* const node, FindNode(topology, name));
-  co_return CheckPurgeIsGuarded(*node);
 }
 
 EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
@@ -89,7 +79,7 @@ Task<StatusOr<proto::ListQuarantineResponse>> FetchPage(EndpointCall& call, prot
   }
 }
 
-// Adds to result, or replaces it with an error. An older release returns all entries at once.
+// Adds to result, or replaces it with an error.
 Task<> FetchAllEntries(EndpointCall& call, proto::Process node,
                        StatusOr<proto::ListQuarantineResponse>& result) {
   proto::ListQuarantineRequest request;
@@ -208,7 +198,6 @@ EndpointResult PurgeQuarantine(EndpointCall& call) {
   }
   CO_ASSIGN_OR_RETURN(const size_t allows_data_loss,
                       call.parameters.GetChoice("allow_data_loss", {"false", "true"}));
-  if (allows_data_loss == 0) CO_RETURN_IF_ERROR(co_await CheckNodeCanPurge(call));
   proto::PurgeQuarantineRequest request;
   request.set_allows_data_loss(allows_data_loss == 1);
   entry_id != nullptr ? request.set_entry_id(*entry_id) : request.set_is_all(true);

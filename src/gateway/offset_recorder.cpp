@@ -74,10 +74,7 @@ Task<std::vector<TimeRange>> OffsetRecorder::FetchChangedTimes(absl::TimeZone ti
 
 Task<Status> OffsetRecorder::RecordTimes(absl::TimeZone time_zone, const TimeCover& times,
                                          std::span<const TimeRange> refused_times) {
-  if (time_zone == absl::UTCTimeZone() ||
-      !topology_.GetTopology()->HasFeature(kUsedOffsetsFeature)) {
-    co_return OkStatus();
-  }
+  if (time_zone == absl::UTCTimeZone()) co_return OkStatus();
   const std::string name = time_zone.name();
   const proto::ZoneOffsets& local_offsets = verifier_.GetLocalOffsets(time_zone);
   proto::UsedOffsets required;

@@ -10,22 +10,9 @@ namespace waybill {
 // Whether the response to an aggregate query may have a key or an aggregate without any value.
 bool MayLackValues(std::string_view rows_json);
 
-// Any name may be that of an extra field, also "day" in "where" or, in cluster version 1,
-// "recipient.zip". So only the events show whether the name asks for something unsupported. Fails
-// if none that the rest of the query selects has such a field. It runs further queries,
-// so call it only after a result without values.
+// Any name may be that of an extra field, also "day" in "where". So only the events show whether
+// the name asks for something unsupported. Fails if none that the rest of the query selects has
+// such a field. It runs further queries, so call it only after a result without values.
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
-
-// In cluster version 1: fails if a sum or an average would skip a string that may be a number.
-// body has a grouping.
-Task<Status> CheckSummedStrings(Router& router, const QueryBody& body, Duration timeout);
-
-// In cluster version 1: fails if a condition would skip a string that may match as a number, in an
-// event within times.
-Task<Status> CheckComparedStrings(Router& router, const QueryBody& body, TimeRange times,
-                                  Duration timeout);
-
-// Before kExtraTimeFieldFeature: fails if the result would depend on the release of a replica.
-Task<Status> CheckExtraTimeFields(Router& router, const QueryBody& body, Duration timeout);
 
 }  // namespace waybill

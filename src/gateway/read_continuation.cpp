@@ -1,7 +1,6 @@
 #include "gateway/read_continuation.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace waybill {
 
@@ -20,11 +19,6 @@ void RequireNewestVersion(LogIndex previous_version, proto::ReadOptions& options
                                   ? proto::STRONG_FALLBACK_TOKEN
                                   : proto::STRONG_FALLBACK_AGREEMENT);
   options.set_consistency(proto::CONSISTENCY_STRONG);
-}
-
-void RequireAgreement(proto::ReadOptions& options) {
-  options.set_consistency(proto::CONSISTENCY_BOUNDED);
-  options.set_token_index(std::numeric_limits<LogIndex>::max());
 }
 
 }  // namespace waybill

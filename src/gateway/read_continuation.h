@@ -18,10 +18,6 @@ void RequirePreviousVersion(LogIndex previous_version, proto::ReadOptions& optio
 // The same, and while a coordinator answers the read also sees every acknowledged write.
 void RequireNewestVersion(LogIndex previous_version, proto::ReadOptions& options);
 
-// The form of STRONG_FALLBACK_AGREEMENT for releases 1 and 2: a token that only an agreement after
-// the read's arrival covers. If a coordinator answers first, the replica refuses the token.
-void RequireAgreement(proto::ReadOptions& options);
-
 // Whether a node that is cut off from the cluster may serve the read.
 inline bool AllowsIsolation(const proto::ReadOptions& options) {
   return options.consistency() == proto::CONSISTENCY_STALE ||

@@ -39,7 +39,6 @@ Task<Status> CheckShardIsComplete(Router& router, const Topology& topology,
         !IsCompleteReplica(FindNodeStatus(status, replica.node_id()), shard.id())) {
       continue;
     }
-    if (!topology.HasFeature(kAcceptedLossFeature)) co_return OkStatus();
     const auto response = co_await router.CallNode(
         kDescribeLossesMethod, *topology.FindProcess(replica.node_id()), request, kCallTimeout);
     if (!response.ok()) continue;
@@ -51,8 +50,7 @@ Task<Status> CheckShardIsComplete(Router& router, const Topology& topology,
     co_return MakeError(StatusCode::kInvalidArgument, "shard {} has an accepted loss", shard.id());
   }
   co_return MakeError(StatusCode::kUnavailable,
-                      "no upgraded replica of shard {} confirms that it holds every event",
-                      shard.id());
+                      "no replica of shard {} confirms that it holds every event", shard.id());
 }
 
 }  // namespace

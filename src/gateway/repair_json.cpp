@@ -91,8 +91,7 @@ Json RenderSalvageProgress(const proto::SalvageRequest& request,
     document["readable"] = progress.inserted_count();
   }
   document["unreadable"] = progress.unreadable_count();
-  // An older release leaves the flag unset.
-  document["unreadable_is_exact"] = progress.is_unreadable_count_exact() || progress.has_part();
+  document["unreadable_is_exact"] = progress.is_unreadable_count_exact();
   document["footer"] = Json();
   if (!progress.has_part()) return document;
   const proto::ManifestEntry& part = progress.part();

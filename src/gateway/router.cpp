@@ -7,7 +7,6 @@
 #include "coordinator/stop_survey.h"
 #include "gateway/direct_status.h"
 #include "gateway/read_continuation.h"
-#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -16,7 +15,6 @@ constexpr size_t kMaxLatestResponseBytes = 64 * kMiB;
 // Latest requests with up to this many bytes of rows have an allowance of their own.
 constexpr size_t kSmallLatestResponseBytes = kMiB;
 constexpr size_t kSmallLatestAllowanceBytes = 16 * kMiB;
-constexpr Duration kCoordinatorProbeTimeout = 1s;
 
 // Runs one task for each shard concurrently. Destroying it cancels the unfinished ones.
 class FanOut {
@@ -76,9 +74,8 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                    WriteExclusion exclusion, std::string request_id) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(exclusion),
-                           std::move(request_id));
+                                    std::string request_id) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(request_id));
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {
@@ -178,32 +175,9 @@ Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t h
   proto::ClusterStatusRequest request;
   request.set_history_seconds(history_seconds);
   auto response = co_await coordinators_.Call(kClusterStatusMethod, request);
-  if (response.ok() && response->coordinators().empty()) co_await ProbeCoordinators(*response);
   const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
   if (response.ok() || !CheckTopology(topology).ok()) co_return response;
   co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());
-}
-
-// Such an appender calls every coordinator up for 2 s after its takeover.
-Task<> Router::ProbeCoordinators(proto::ClusterStatusResponse& status) {
-  TaskGroup calls;
-  for (const proto::Process& process : status.topology().processes()) {
-    if (process.role() == proto::ROLE_COORDINATOR &&
-        std::ranges::count(status.down_coordinator_ids(), process.id()) == 0) {
-      calls.Spawn(ProbeCoordinator(process, status));
-    }
-  }
-  co_await calls.WaitForAll();
-}
-
-Task<> Router::ProbeCoordinator(const proto::Process& process,
-                                proto::ClusterStatusResponse& status) {
-  const auto identity = co_await CallNode(
-      kIdentifyProcessMethod, process, proto::IdentifyProcessRequest(), kCoordinatorProbeTimeout);
-  if (identity.ok() || absl::IsUnimplemented(identity.status())) co_return;
-  proto::CoordinatorStatus& coordinator = *status.add_coordinators();
-  coordinator.set_coordinator_id(process.id());
-  coordinator.set_is_unknown(true);
 }
 
 Status Router::CheckRouting() const {

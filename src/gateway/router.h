@@ -33,7 +33,7 @@ class Router {
 
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              WriteExclusion exclusion = {}, std::string request_id = {});
+                              std::string request_id = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
@@ -100,10 +100,6 @@ class Router {
   // that shard is split meanwhile.
   Task<Status> AppendLatestRows(proto::LatestRequest request, CollectedRows& rows);
   Task<Status> AppendLatestRowsOfShard(proto::LatestRequest request, CollectedRows& rows);
-
-  // Marks the coordinators that do not answer as unknown, for an appender of release 1.
-  Task<> ProbeCoordinators(proto::ClusterStatusResponse& status);
-  Task<> ProbeCoordinator(const proto::Process& process, proto::ClusterStatusResponse& status);
 
   Clock& clock_;
   RpcClient& rpc_;

@@ -182,7 +182,7 @@ int64_t WriteRouter::GetClusterTimeUs() const {
 }
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                         WriteExclusion exclusion, std::string request_id) {
+                                         std::string request_id) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
@@ -194,7 +194,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   if (!topology->HasFeature(kCommitOrderFeature)) order_versions.clear();
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
                                       topology);
-  if (const Status status = AdmitBatch(*topology, exclusion, batch); !status.ok()) {
+  if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
     WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
     result.was_refused = true;
     co_return result;
@@ -271,8 +271,7 @@ Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index, 
 
 // All shards or none: the client would send the whole batch again, and waste the others' work.
 // A shard with an outage fails alone, so that the others keep serving.
-Status WriteRouter::AdmitBatch(const Topology& topology, const WriteExclusion& exclusion,
-                               BatchWrite& batch) {
+Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
   const auto& shards = topology.GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
   const bool should_check_capacity = HasCongestedShard();
@@ -289,11 +288,6 @@ Status WriteRouter::AdmitBatch(const Topology& topology, const WriteExclusion& e
       batch.result.error.Update(status);
     }
     shard.hash_range = FromProto(shards[index].hash_range());
-    if (std::ranges::any_of(exclusion.hash_ranges,
-                            [&](HashRange range) { return range.Overlaps(shard.hash_range); })) {
-      shard.has_failed = true;
-      batch.result.error.Update(exclusion.error);
-    }
     shard.unsent_pieces = batch.rows->GetPieces(index);
     shard.is_live = !is_late;
     shard.last_progress_time = now;

@@ -27,12 +27,6 @@ struct WriteResult {
   uint64_t repeated_count = 0;
 };
 
-// The shards that overlap hash_ranges get no rows. Theirs are unsaved, with error.
-struct WriteExclusion {
-  std::vector<HashRange> hash_ranges;
-  Status error;
-};
-
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one
 // that fails or is slow does not delay the rows of another.
 class WriteRouter {
@@ -49,7 +43,7 @@ class WriteRouter {
   // order_versions is as in proto::WriteRequest. Calls with the same rows and the same nonempty
   // request_id, on any node, count as attempts of one write.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              WriteExclusion exclusion = {}, std::string request_id = {});
+                              std::string request_id = {});
   // Whether WriteRows may refuse a batch now.
   bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count
@@ -95,7 +89,7 @@ class WriteRouter {
   int64_t GetClusterTimeUs() const;
   Status CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
                        bool is_late) const;
-  Status AdmitBatch(const Topology& topology, const WriteExclusion& exclusion, BatchWrite& batch);
+  Status AdmitBatch(const Topology& topology, BatchWrite& batch);
   Task<> LingerIfBusy();
   // Sends the shard's pieces one at a time until none is left. Several may run for one shard.
   Task<> SendPieces(BatchWrite& batch, ShardWrite& shard);

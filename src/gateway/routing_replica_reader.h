@@ -70,15 +70,6 @@ class ReplicaReader {
     TaskScope calls;
   };
 
-  // request and topology must outlive the task.
-  template <typename Request, typename Response>
-  Task<StatusOr<Response>> CallReplica(Method<Request, Response> method, const Topology& topology,
-                                       Recipient replica, const Request& request, Duration timeout);
-  // For a replica that ignores ReadOptions::strong_fallback.
-  template <typename Request, typename Response>
-  Task<StatusOr<Response>> CallOlderReplica(Method<Request, Response> method, Recipient replica,
-                                            Request request, Duration timeout);
-
   template <typename Response>
   Task<> RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id, const Topology& topology,
                        Round<Response>& round);
@@ -120,31 +111,6 @@ class ReplicaReader {
   std::map<NodeId, TimePoint> timeout_expiry_times_;
   TaskScope probes_;
 };
-
-template <typename Request, typename Response>
-Task<StatusOr<Response>> ReplicaReader::CallReplica(Method<Request, Response> method,
-                                                    const Topology& topology, Recipient replica,
-                                                    const Request& request, Duration timeout) {
-  if constexpr (requires { request.options(); }) {
-    if (request.options().strong_fallback() != proto::STRONG_FALLBACK_NONE &&
-        !kStrongFallbackFeature.IsEnabledIn(
-            topology.FindProcess(replica.node_id)->max_cluster_version())) {
-      return CallOlderReplica(method, replica, request, timeout);
-    }
-  }
-  return rpc_.Call(method, replica, request, timeout);
-}
-
-template <typename Request, typename Response>
-Task<StatusOr<Response>> ReplicaReader::CallOlderReplica(Method<Request, Response> method,
-                                                         Recipient replica, Request request,
-                                                         Duration timeout) {
-  StatusOr<Response> response = co_await rpc_.Call(method, replica, request, timeout);
-  if (!absl::IsUnavailable(response.status())) co_return response;
-  RequireAgreement(*request.mutable_options());
-  StatusOr<Response> agreed_response = co_await rpc_.Call(method, replica, request, timeout);
-  co_return std::move(agreed_response.ok() ? agreed_response : response);
-}
 
 template <typename Request, typename Response>
 void ReplicaReader::ProbeSlowReplica(Method<Request, Response> method,
@@ -253,7 +219,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
         const Recipient& replica = replicas[called_count++];
-        auto call = CallReplica(method, *topology, replica, request, policy.call_timeout);
+        auto call = rpc_.Call(method, replica, request, policy.call_timeout);
         if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
         if (policy.avoided_node_id != 0) {
           call = RecordTimeout(std::move(call), replica.node_id, policy.call_timeout);

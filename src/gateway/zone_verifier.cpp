@@ -8,33 +8,8 @@
 namespace waybill {
 namespace {
 
-constexpr ClusterVersion kFirstVotingRelease = 2;
-constexpr int kVotingShardCount = 3;
-
-bool CanCoordinatorsVote(const Topology& topology) {
-  return std::ranges::none_of(topology.GetMessage().processes(), [](const proto::Process& process) {
-    return process.role() == proto::ROLE_COORDINATOR &&
-           process.max_cluster_version() < kFirstVotingRelease;
-  });
-}
-
-// The coordinators, unless one is of release 1 and cannot vote. Then the nodes of the first shards
-// decide the offsets of time buckets, and ShardZoneVotes checks local times.
-std::vector<const proto::Process*> ListVoters(const Topology& topology) {
-  std::vector<const proto::Process*> voters;
-  for (const proto::Process& process : topology.GetMessage().processes()) {
-    if (process.role() == proto::ROLE_COORDINATOR) voters.push_back(&process);
-  }
-  const auto& shards = topology.GetMessage().shards();
-  if (CanCoordinatorsVote(topology) || shards.empty()) return voters;
-  voters.clear();
-  for (int index = 0; index < std::min(shards.size(), kVotingShardCount); ++index) {
-    for (const proto::ReplicaAssignment& replica : shards[index].replicas()) {
-      voters.push_back(topology.FindProcess(replica.node_id()));
-    }
-  }
-  return voters;
-}
+constexpr Duration kZoneVoteTimeout = 2s;
+constexpr Duration kZoneVoteRetryDelay = 250ms;
 
 }  // namespace
 
@@ -43,23 +18,10 @@ bool ZoneVerifier::Zone::HasPendingVote() const {
 }
 
 Task<Status> ZoneVerifier::CheckLocalTimes(absl::TimeZone time_zone, const TimeCover& times) {
-  co_return (co_await ListUnconfirmedRanges(time_zone, times)).status();
-}
-
-Task<StatusOr<std::vector<HashRange>>> ZoneVerifier::ListUnconfirmedRanges(absl::TimeZone time_zone,
-                                                                           const TimeCover& times) {
   const Zone& zone = RefreshZone(time_zone);
-  if (time_zone != absl::UTCTimeZone() && !CanCoordinatorsVote(*topology_)) {
-    ShardZoneVotes& votes =
-        shard_votes_
-            .try_emplace(zone.name, runtime_, rpc_, topology_, zone.name, zone.local_offsets)
-            .first->second;
-    co_return co_await votes.ListUnconfirmedRanges(times);
-  }
   while (true) {
     Status status = CheckUndisputed(zone.name, zone.disputed_times, times);
-    if (status.ok()) co_return std::vector<HashRange>();
-    if (!zone.HasPendingVote()) co_return status;
+    if (status.ok() || !zone.HasPendingVote()) co_return status;
     co_await vote_finished_.Wait();
   }
 }
@@ -93,8 +55,9 @@ const ZoneVerifier::Zone& ZoneVerifier::RefreshZone(absl::TimeZone time_zone) {
 
 void ZoneVerifier::RequestMissingVotes(Zone& zone) {
   std::map<Incarnation, const proto::Process*> coordinators;
-  for (const proto::Process* const voter : ListVoters(*topology_)) {
-    coordinators[{voter->id(), voter->incarnation()}] = voter;
+  for (const proto::Process& process : topology_->GetMessage().processes()) {
+    if (process.role() != proto::ROLE_COORDINATOR) continue;
+    coordinators[{process.id(), process.incarnation()}] = &process;
   }
   if (!std::ranges::equal(coordinators | std::views::keys, zone.votes | std::views::keys)) {
     std::erase_if(zone.votes, [&](const auto& vote) { return !coordinators.contains(vote.first); });
@@ -115,8 +78,6 @@ Task<> ZoneVerifier::FetchVote(Zone& zone, proto::Process coordinator) {
   request.set_time_zone(zone.name);
   StatusOr<proto::ZoneOffsets> offsets = co_await rpc_.Call(
       kZoneOffsetsMethod, {coordinator.rpc_address()}, request, kZoneVoteTimeout);
-  // A process of an older release cannot compare, which must not stop writes during an upgrade.
-  if (absl::IsUnimplemented(offsets.status())) offsets = zone.local_offsets;
   vote_finished_.NotifyAll();
   const auto vote = zone.votes.find(incarnation);
   if (vote == zone.votes.end()) co_return;

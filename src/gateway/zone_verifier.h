@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/shard_zone_votes.h"
 #include "manifest/topology.h"
 #include "manifest/zone_offsets.h"
 #include "rpc/rpc_client.h"
@@ -24,9 +23,6 @@ class ZoneVerifier {
 
   // Fails unless this node has the cluster's offsets at times, which it resolved in time_zone.
   Task<Status> CheckLocalTimes(absl::TimeZone time_zone, const TimeCover& times);
-  // The same, but it also returns the hash ranges to which events with times must not be written.
-  Task<StatusOr<std::vector<HashRange>>> ListUnconfirmedRanges(absl::TimeZone time_zone,
-                                                               const TimeCover& times);
   Task<proto::ZoneOffsets> FetchClusterOffsets(absl::TimeZone time_zone);
   const proto::ZoneOffsets& GetLocalOffsets(absl::TimeZone time_zone) {
     return RefreshZone(time_zone).local_offsets;
@@ -46,7 +42,7 @@ class ZoneVerifier {
   struct Zone {
     std::string name;
     proto::ZoneOffsets local_offsets;
-    std::map<Incarnation, Vote> votes;  // One for each current voter.
+    std::map<Incarnation, Vote> votes;  // One for each coordinator.
     proto::ZoneOffsets cluster_offsets;
     std::vector<TimeRange> disputed_times = {TimeRange()};
 
@@ -63,7 +59,6 @@ class ZoneVerifier {
   RpcClient& rpc_;
   const SharedTopology& topology_;
   std::map<std::string, Zone> zones_;  // At most those of the tzdata package.
-  std::map<std::string, ShardZoneVotes> shard_votes_;
   Signal vote_finished_;
   TaskScope tasks_;
 };

@@ -3,7 +3,6 @@
 #include "backup/backup_service.h"
 #include "common/log.h"
 #include "coordinator/process_probe.h"
-#include "coordinator/zone_handler.h"
 #include "gateway/gateway.h"
 #include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
@@ -132,7 +131,6 @@ class Node::Implementation {
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
     revocations_.Start(server_);
-    server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
     witness_.AddMethods(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));

@@ -56,20 +56,6 @@ std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& fil
   return std::nullopt;
 }
 
-bool HasExtraNumber(const proto::Condition& condition) {
-  const StatusOr<Field> field = Field::FromName(condition.field(), proto::FIELD_MATCHING_LITERAL);
-  return field.ok() && field->kind == FieldKind::kExtra && HasNumber(field->kind, condition);
-}
-
-StatusOr<std::optional<std::string>> RowFilter::FindSkippedNumber(
-    const proto::Condition& condition, std::span<const std::string> cells) {
-  ASSIGN_OR_RETURN(Condition matcher, Condition::Create(condition, proto::FIELD_MATCHING_LITERAL));
-  for (const std::string& cell : cells) {
-    if (matcher.AcceptsOnlyAsNumber(cell)) return cell;
-  }
-  return std::nullopt;
-}
-
 StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
   if (size_t(message.conditions_size()) > kMaxConditionCount) {
     return MakeError(StatusCode::kOutOfRange, "\"where\" has {} fields; the limit is {}",

@@ -19,19 +19,11 @@ inline bool IsRange(const proto::Condition& condition) {
 // Returns the sorted hashes of the shipments that filter accepts, if it lists them.
 std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& filter);
 
-// Whether condition compares an extra field with a number.
-bool HasExtraNumber(const proto::Condition& condition);
-
 // The "where" of a query.
 class RowFilter {
  public:
   // Fails if message is malformed or past a limit.
   static StatusOr<RowFilter> Create(const proto::Filter& message);
-
-  // Returns the first of an extra field's cells that condition accepts only as a number, with
-  // FIELD_MATCHING_FLEXIBLE.
-  static StatusOr<std::optional<std::string>> FindSkippedNumber(const proto::Condition& condition,
-                                                                std::span<const std::string> cells);
 
   bool IsEmpty() const { return conditions_.empty(); }
   // Removes the rows that fail a condition. It reads no further column once none is left. Fails
@@ -49,9 +41,6 @@ class RowFilter {
     void FilterRows(ColumnBatch& batch, RowSelection& rows);
     // Fails if the last FilterRows has kept one of rows only because of a localized number.
     Status CheckNotation(const RowSelection& rows) const;
-    bool AcceptsOnlyAsNumber(std::string_view cell) {
-      return !AcceptsCell(cell) && AcceptsFlexibleCell({0, cell});
-    }
 
    private:
     void FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows);

@@ -8,13 +8,13 @@ from harness.retention import (
     make_aged_events,
     save_merged_events,
 )
-from harness.upgrades import restart_processes, start_release_cluster
+from harness.upgrades import restart_processes, start_previous_release
 from harness.waiting import wait_until
 
 
 def test_takeover_continues_a_backup_after_a_longer_retention(new_cluster, tmp_path):
     cluster, directory = new_cluster, tmp_path / "backups"
-    start_release_cluster(cluster, 3, "--shards", 1)
+    start_previous_release(cluster, "--shards", 1)
     restart_processes(cluster, BINARY_PATH, *cluster.list_processes("coordinator"))
     for duration in ("30d", "90d"):
         cluster.run_command("retention", "set", duration, "--yes")

@@ -1,5 +1,6 @@
 """Backups, restores and retention changes that must fail rather than do a part of their job."""
 
+import json
 import os
 import shlex
 import shutil
@@ -63,3 +64,23 @@ def test_restore_names_a_node_that_sees_an_outdated_copy(cluster, tmp_path):
     cluster.run_command("local", "start", "node-0", "--binary", wrapper)
     cluster.wait_until_healthy()
     assert "node-0" in get_failure(cluster, "restore", directory)
+
+
+def test_location_with_a_scheme_is_refused(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    location = "s3://backups/waybill"
+    for command in ("backup", "restore"):
+        result = shared_cluster.run_command(command, location, "--wait", expected_exit_code=2)
+        assert "has a URL scheme" in result.stderr
+        for directory in (location, f"{tmp_path}/{location}"):
+            body = json.dumps({"kind": command, "directory": directory})
+            response = shared_cluster.get_api().send_request(
+                "POST", "/v1/operations", body, {"Content-Type": "application/json"}
+            )
+            assert "has a URL scheme" in response.parse_error(400)["message"]
+    for command, *names in (["list"], ["verify"], ["prune"], ["delete", "name"]):
+        result = run_waybill("backup", command, "s3:backups", *names, expected_exit_code=2)
+        assert "has a URL scheme" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+    run_operation(shared_cluster, "backup", "./daily:1")
+    assert list_backup_names(tmp_path / "daily:1")

@@ -6,7 +6,7 @@ from harness.cluster import reserve_cluster
 from harness.commands import run_tool
 from harness.etcd import erase_etcd
 from harness.events import make_event, make_shipment_id
-from harness.upgrades import finalize_upgrade, replace_binary, start_release_cluster
+from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
 from harness.waiting import wait_until
 
 
@@ -111,7 +111,7 @@ def test_order_survives_a_restore_into_a_snapshot(new_cluster, tmp_path):
 
 
 def test_cursor_of_the_previous_release_stays_valid(new_cluster):
-    start_release_cluster(new_cluster, 3, "--shards", 1)
+    start_previous_release(new_cluster, "--shards", 1)
     api, shipment_id = new_cluster.get_api(), make_shipment_id()
     save_ties(api, shipment_id, [])
     events = api.get_timeline(shipment_id)["events"]

@@ -20,7 +20,7 @@ from harness.etcd_delays import (
 from harness.etcd_health import is_voting_member
 from harness.events import make_batch
 from harness.recorded_load import record_load
-from harness.releases import get_release_binary
+from harness.releases import get_previous_binary
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 LAUNCH_TIMEOUT_SECONDS = 3
@@ -172,13 +172,13 @@ def test_exit_status(shared_cluster, target, signal_number, expected_exit_code):
 
 
 @pytest.mark.parametrize("old_names", [["etcd-0"], ["etcd-1", "etcd-2"]])
-def test_launchers_of_release_3_take_part_in_a_cold_start(cluster, members, old_names):
+def test_launchers_of_the_previous_release_take_part_in_a_cold_start(cluster, members, old_names):
     member_ids = [members.get_member_id(name) for name in members.list_names()]
     with record_load(cluster) as load:
         cluster.kill_processes(*members.list_names())
         with contextlib.ExitStack() as launchers:
             for name in old_names:
-                launchers.enter_context(restart_member(cluster, name, get_release_binary(3)))
+                launchers.enter_context(restart_member(cluster, name, get_previous_binary()))
             cluster.start_processes(*set(members.list_names()) - set(old_names))
             for name in members.list_names():
                 call_method(members.get_url(name), "put", "test/marker", name)

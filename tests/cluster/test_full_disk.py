@@ -29,7 +29,7 @@ from harness.retention import DAY, make_aged_events
 from harness.scenarios import wait_for_empty_directories
 from harness.single_shard import merge_insert_parts, save_merged_part
 from harness.units import MIB
-from harness.upgrades import start_release_cluster
+from harness.upgrades import start_previous_release
 from harness.waiting import wait_until
 
 SKIP_REASON = find_skip_reason()
@@ -312,7 +312,7 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
 
 def test_recover_does_without_a_full_node_of_the_previous_release(unstarted_cluster):
     cluster = unstarted_cluster
-    start_release_cluster(cluster, 3, "--shards", 1)
+    start_previous_release(cluster, "--shards", 1)
     events = make_batch(200)
     cluster.get_api().save_events(events[:100])
     cluster.wait_until_healthy()

@@ -18,7 +18,7 @@ from harness.health import (
 )
 from harness.operations import add_node_beside, get_operation, submit_operation, wait_for_operation
 from harness.power_loss import find_skip_reason, mount_file_system
-from harness.releases import get_release_binary
+from harness.releases import get_previous_binary
 from harness.units import MIB
 from harness.waiting import wait_until
 
@@ -157,7 +157,7 @@ def test_disk_that_hangs_or_refuses_writes_on_an_idle_cluster(tmp_path):
 @pytest.mark.parametrize("upgraded_role", ["node", "coordinator"])
 def test_checks_pass_beside_the_previous_release(new_cluster, upgraded_role):
     cluster = new_cluster
-    cluster.bring_up("--shards=1", "--binary", get_release_binary(3))
+    cluster.bring_up("--shards=1", "--binary", get_previous_binary())
     names = ["node-0", *(cluster.list_processes("coordinator") if upgraded_role != "node" else [])]
     cluster.run_command("local", "stop", *names)
     cluster.run_command("local", "start", *names, "--binary", BINARY_PATH)

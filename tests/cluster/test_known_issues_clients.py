@@ -14,7 +14,7 @@ from harness.known_issues import mark_known_issue
 from harness.manual import read_code_blocks
 from harness.mock_server import format_response, serve_responses
 from harness.proxies import start_proxy
-from harness.upgrades import start_release_cluster
+from harness.upgrades import start_previous_release
 from harness.waiting import wait_until
 from test_ingest_delivery import SUCCESS_RESPONSE
 
@@ -111,7 +111,7 @@ def test_failed_ingest_exits_while_a_later_fifo_has_no_producer(api, tmp_path):
 
 @mark_known_issue("only the started process checks the keys of its config file")
 def test_upgrade_leaves_no_process_down_beside_an_unknown_config_key(new_cluster):
-    start_release_cluster(new_cluster, 3, "--shards", 1)
+    start_previous_release(new_cluster, "--shards", 1)
     expected_names = set(new_cluster.get_pids())
     for role in ("etcd", "coordinator", "node"):
         (new_cluster.directory / f"{role}.toml").write_text("unknown_key = 1\n")

@@ -17,7 +17,7 @@ from harness.log_rollback import (
     roll_back_both_holders,
     save_etcd,
 )
-from harness.releases import get_release_binary
+from harness.releases import get_previous_binary
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.slow_processes import delay_syncs
 from harness.waiting import wait_until
@@ -368,7 +368,7 @@ def test_recover_forgets_a_coordinator_that_a_new_host_replaces(cluster, tmp_pat
 
 
 def test_recover_of_an_older_release_does_not_freeze_the_log(cluster):
-    command_line = [get_release_binary(3), "recover", "--force", "--dir", cluster.directory]
+    command_line = [get_previous_binary(), "recover", "--force", "--dir", cluster.directory]
     with start_command(cluster.directory.parent / "recover", command_line) as command:
         command.wait_for_exit(1)
     assert not cluster.get_status()["freeze_reason"]

@@ -168,7 +168,7 @@ bool FuzzGateway(std::string_view input) {
   World world;
   Runtime& runtime = world.AddProcess("gateway").GetRuntime();
   RpcClient rpc(runtime);
-  rpc.SetCluster(kFuzzClusterId, kMinClusterVersion);
+  rpc.SetCluster(kFuzzClusterId, kMinServedClusterVersion);
   CoordinatorClient coordinators(runtime, rpc, {"coordinator:1"});
   Signal topology_changed;
   TopologyWatcher watcher(runtime.clock, kTopology, topology_changed, [] {});

@@ -1,7 +1,5 @@
 #include "cli/client/operation_commands.h"
 
-#include <absl/strings/match.h>
-
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -135,7 +133,6 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
                {"node", options.node_name},      {"target_node", options.target_node_name},
                {"directory", options.directory}, {"backup", options.backup_name},
                {"dry_run", options.is_dry_run},  {"request_id", request_id}};
-  // An older release, which would forget the node unchecked, refuses this member.
   if (options.kind == "forget_node") body["allow_data_loss"] = options.allows_data_loss;
   if (options.allows_reordering) body["allow_reordering"] = true;
   const HttpRequest request = MakeJsonRequest(kOperationsTarget, body);
@@ -143,15 +140,8 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
       options.is_dry_run
           ? ""
           : "The operation may have started. Repeat the command with --request-id " + request_id;
-  StatusOr<Json> response =
-      RunTask(RequestOperation, options.connection, request, options.should_wait, retry_hint);
-  if (absl::StrContains(response.status().message(), "allow_data_loss")) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "node {:?} may hold the only copies of events, which the older release on the "
-                     "node that received this request cannot check; send it to an upgraded node",
-                     options.node_name);
-  }
-  ASSIGN_OR_RETURN(const Json operation, std::move(response));
+  ASSIGN_OR_RETURN(const Json operation, RunTask(RequestOperation, options.connection, request,
+                                                 options.should_wait, retry_hint));
   if (!options.is_dry_run) return ReportOutcome(operation, "done", format);
   PrintOperation(operation, format);
   return OkStatus();

@@ -8,7 +8,6 @@
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
 #include "cli/run_task.h"
-#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -93,18 +92,6 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
   co_return report;
 }
 
-// A gateway of an older release would forward the request without this check.
-Status CheckNodeCanPurge(const Json& cluster_status, const std::string& node_name) {
-  proto::Process process;
-  process.set_name(node_name);
-  for (const Json& node : GetArray(cluster_status, "nodes")) {
-    if (FormatCell(node, "name") != node_name) continue;
-    process.set_max_cluster_version(
-        ParseMaxClusterVersion(FormatCell(node, "binary_version")).value_or(0));
-  }
-  return CheckPurgeIsGuarded(process);
-}
-
 Task<StatusOr<Json>> PurgeEntries(Runtime& runtime, const QuarantineOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
@@ -114,16 +101,8 @@ Task<StatusOr<Json>> PurgeEntries(Runtime& runtime, const QuarantineOptions& opt
   }
   Json body = options.entry_id ? Json{{"id", *options.entry_id}} : Json{{"all", true}};
   if (options.allows_data_loss) body["allow_data_loss"] = true;
-  Json cluster_status = Json::object();
-  if (!options.allows_data_loss && !node_names.empty()) {
-    CO_ASSIGN_OR_RETURN(cluster_status, co_await FetchJson(*client, {.target = "/v1/cluster"}));
-  }
   Status first_error;  // One node that keeps an entry does not stop the purge of the others.
   for (const std::string& node_name : node_names) {
-    if (const Status refusal = CheckNodeCanPurge(cluster_status, node_name); !refusal.ok()) {
-      first_error.Update(refusal);
-      continue;
-    }
     body["node"] = node_name;
     const StatusOr<Json> purged = co_await PostJson(*client, "/v1/quarantine/purge", body);
     first_error.Update(purged.status());

@@ -12,21 +12,12 @@ namespace {
 
 constexpr const char* kRetentionTarget = "/v1/retention";
 
-// Empty if plan needs no confirmation. Release 1 does not warn about up to 1% of the events.
-std::string GetWarning(const Json& plan) {
-  if (HasString(plan, "warning")) return FormatCell(plan, "warning");
-  const uint64_t event_count = GetCount(plan, "max_expired_events");
-  if (event_count == 0) return "";
-  return fmt::format("this permanently deletes the events before {}: up to {} of {} stored events",
-                     FormatCell(plan, "cutoff"), event_count, FormatCell(plan, "stored_events"));
-}
-
 std::string FormatPlan(const Json& plan) {
   return FormatTable(
              {{"DURATION", "CUTOFF", "EXPIRING_MIN", "EXPIRING_MAX", "STORED", "NEEDS_YES"},
               {FormatCell(plan, "duration"), FormatCell(plan, "cutoff"),
                FormatCell(plan, "min_expired_events"), FormatCell(plan, "max_expired_events"),
-               FormatCell(plan, "stored_events"), GetWarning(plan).empty() ? "no" : "yes"}}) +
+               FormatCell(plan, "stored_events"), HasString(plan, "warning") ? "yes" : "no"}}) +
          "This was a dry run; nothing was changed.\n";
 }
 
@@ -59,12 +50,11 @@ Status RunSetRetention(const RetentionOptions& options, OutputFormat format) {
                    FetchJsonObject(options.connection, MakeJsonRequest(kRetentionTarget, body)));
   if (!options.is_dry_run) {
     const Json plan = response.value("plan", Json());
-    const std::string warning = GetWarning(plan);
-    const bool has_warning = !warning.empty();
+    const bool has_warning = HasString(plan, "warning");
     if (has_warning) {
-      RETURN_IF_ERROR(
-          ConfirmChange(fmt::format("retention {}: {}", FormatCell(plan, "duration"), warning),
-                        options.is_confirmed));
+      RETURN_IF_ERROR(ConfirmChange(fmt::format("retention {}: {}", FormatCell(plan, "duration"),
+                                                FormatCell(plan, "warning")),
+                                    options.is_confirmed));
     }
     // With the revision, an attempt that has timed out cannot undo a later command.
     body.update({{"dry_run", false},

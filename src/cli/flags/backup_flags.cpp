@@ -2,18 +2,26 @@
 #include "cli/client/accept_loss.h"
 #include "cli/client/backup_commands.h"
 #include "cli/flags/client_command.h"
+#include "coordinator/operations/backup_status.h"
 
 namespace waybill {
 namespace {
 
 constexpr int64_t kMaxKeptCount = 1'000'000;
 
+CLI::Option* AddLocationArgument(CLI::App& command, std::string& location,
+                                 const std::string& description) {
+  return command.add_option("directory", location, description)->check([](const std::string& text) {
+    return std::string(GetMessage(CheckBackupLocation(text)));
+  });
+}
+
 CLI::App& AddOperationCommand(CommandSet& commands, SubmitOptions& options, const std::string& kind,
                               const std::string& description) {
   options.kind = kind;
   CLI::App& command = AddClientCommand(commands, kind, description, options, RunBackupOrRestore);
-  command.add_option("directory", options.directory,
-                     "Backup directory, which every node sees at this path");
+  AddLocationArgument(command, options.directory,
+                      "Backup directory, which every node sees at this path");
   AddSubmitFlags(command, options);
   return command;
 }
@@ -24,7 +32,7 @@ void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
     CLI::App& command =
         commands.AddCommand(parent, name, description,
                             [&options, run](OutputFormat format) { return run(options, format); });
-    command.add_option("directory", options.directory, "Backup directory")->required();
+    AddLocationArgument(command, options.directory, "Backup directory")->required();
     return &command;
   };
   add_command("list", "List the backups in a directory", RunListBackups);

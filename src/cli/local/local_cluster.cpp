@@ -85,8 +85,6 @@ void AppendLargeClusterFlags(const LocalProcess& process, std::span<const Config
     arguments.push_back(fmt::format("--{}={}", key, value));
   };
   add_default(ProcessRole::kNode, "commit_tick_ms", 20);
-  // Another binary may be release 1, which has the following values but not their flags.
-  if (FindWaybill(process.binary_path) != FindWaybill("")) return;
   add_default(ProcessRole::kNode, "parts_in_flight", 1);
   add_default(ProcessRole::kCoordinator, "appends_in_flight", 1);
   add_default(ProcessRole::kCoordinator, "append_interval_ms", 5);

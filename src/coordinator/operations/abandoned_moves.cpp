@@ -9,8 +9,6 @@
 namespace waybill {
 namespace {
 
-constexpr Feature kAbandonedMoveFeature{"recording an abandoned move", 3};
-
 // Whether step has given a node of move a new replica, which is no surplus.
 bool IsNewReplica(const proto::OperationStep& step, const proto::AbandonedMove& move,
                   const ShardView& shard) {
@@ -60,8 +58,7 @@ NodeId ChooseSurplusNode(const ClusterView& view, const proto::AbandonedMove& mo
 void RecordAbandonedMove(const ClusterView& view, const proto::OperationStep& step,
                          proto::Operation& operation) {
   const ShardView& shard = view.GetShardOfHash(step.hash());
-  if (!view.GetTopology().HasFeature(kAbandonedMoveFeature) ||
-      shard.FindReplica(step.source_node_id()) == nullptr ||
+  if (shard.FindReplica(step.source_node_id()) == nullptr ||
       shard.FindReplica(step.target_node_id()) == nullptr) {
     return;
   }

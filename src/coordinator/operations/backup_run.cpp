@@ -19,17 +19,14 @@ constexpr Duration kCheckpointInterval = 2s;
 }  // namespace
 
 BackupRun::BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
-                     const proto::Operation& operation, bool is_inherited,
-                     bool is_cutoff_before_backup)
+                     const proto::Operation& operation)
     : clock_(clock),
       spec_(operation.spec()),
       request_id_(operation.request_id()),
       start_time_us_(operation.start_time_us()),
       progress_(operation.backup()),
       client_(clock, rpc, std::move(make_view)),
-      ranges_(clock, client_, operation.backup(), is_inherited),
-      is_expiry_held_(!is_inherited && progress_.phase() == proto::BACKUP_PHASE_CHECKING),
-      is_cutoff_before_backup_(is_cutoff_before_backup),
+      ranges_(clock, client_, operation.backup()),
       logged_phase_(progress_.phase()) {
   progress_.clear_ranges();
   progress_.clear_counts();
@@ -77,10 +74,6 @@ std::optional<proto::Operation> BackupRun::Advance(const proto::Operation& opera
   next_checkpoint_time_ = clock_.GetTime() + kCheckpointInterval;
   proto::Operation updated = operation;
   *updated.mutable_backup() = MakeCheckpoint();
-  if (!client_.MakeView().GetTopology().HasFeature(kRestoreDetailsFeature)) {
-    updated.mutable_backup()->clear_start_version();
-    updated.mutable_backup()->clear_file_errors();
-  }
   if (result_) FailOperation(updated, FormatError(*result_));
   if (updated.SerializeAsString() == operation.SerializeAsString()) return std::nullopt;
   return updated;
@@ -123,7 +116,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_directory(spec_.directory());
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
-  request.set_is_expiry_held(is_expiry_held_);
+  request.set_is_expiry_held(true);
   request.set_allows_reordering(spec_.allows_reordering());
   return request;
 }
@@ -131,10 +124,8 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
 Task<> BackupRun::StoreResult(Task<Status> task) { result_ = co_await task; }
 
 Task<Status> BackupRun::RunBackup() {
-  is_expiry_held_ |= client_.MakeView().GetTopology().HasFeature(kRetentionChecksFeature);
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
     const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
-    CO_RETURN_IF_ERROR(co_await ranges_.CheckDirectory(begin_request));
     CO_RETURN_IF_ERROR((co_await client_.RunOnAnyNode(begin_request, last_error_)).status());
     CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
         MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
@@ -142,42 +133,24 @@ Task<Status> BackupRun::RunBackup() {
   }
   // A successor must know that nodes may have tasks.
   while (logged_phase_ == proto::BACKUP_PHASE_CHECKING) co_await phase_logged_.Wait();
-  // Only an upgraded node checks the manifests' cutoffs. The cutoff moves again during the commit.
-  const bool needs_upgraded_node =
-      logged_phase_ != proto::BACKUP_PHASE_COMMITTING && MayCutoffHaveMoved();
-  if (needs_upgraded_node && client_.ListUpgradedNodes().empty()) {
-    co_return absl::FailedPreconditionError(
-        "a coordinator of an older release may have let events expire while the backup ran; "
-        "upgrade the coordinators, and repeat the backup");
-  }
   CO_RETURN_IF_ERROR(
       co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_COPY_RANGE), last_error_));
-  co_return co_await CommitBackup(needs_upgraded_node);
-}
-
-bool BackupRun::MayCutoffHaveMoved() const {
-  const proto::Retention retention = client_.MakeView().GetTopology().GetMessage().retention();
-  if (is_expiry_held_ || is_cutoff_before_backup_ || !retention.has_cutoff_us()) return false;
-  return retention.duration_us() == 0 ||
-         retention.cutoff_us() + retention.duration_us() > start_time_us_;
+  co_return co_await CommitBackup();
 }
 
 // The log gets the ranges first, so that every coordinator commits the same ones, and none copies a
 // range after the commit has removed the lock.
-Task<Status> BackupRun::CommitBackup(bool needs_upgraded_node) {
+Task<Status> BackupRun::CommitBackup() {
   progress_.set_phase(proto::BACKUP_PHASE_COMMITTING);
   while (logged_phase_ != proto::BACKUP_PHASE_COMMITTING) co_await phase_logged_.Wait();
   proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_COMMIT_BACKUP);
   request.set_start_time_us(start_time_us_);
-  request.set_are_reused_parts_verified(true);
   for (const auto checkpoint = MakeCheckpoint(); const auto& range : checkpoint.ranges()) {
     proto::BackupManifestReference& reference = *request.add_manifests();
     *reference.mutable_hash_range() = range.hash_range();
     reference.set_checksum(range.manifest_checksum());
   }
-  auto commit = needs_upgraded_node ? client_.RunOnUpgradedNode(request, 0, last_error_)
-                                    : client_.RunOnAnyNode(request, last_error_);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await commit);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client_.RunOnAnyNode(request, last_error_));
   *progress_.mutable_totals() = response.totals();
   co_return OkStatus();
 }

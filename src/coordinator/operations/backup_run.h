@@ -10,9 +10,8 @@ namespace waybill {
 // is the appender. It appends nothing itself: its owner calls Advance and appends the result.
 class BackupRun {
  public:
-  // is_inherited says that the operation's last change is not from this run of the appender.
   BackupRun(Clock& clock, RpcClient& rpc, std::function<ClusterView()> make_view,
-            const proto::Operation& operation, bool is_inherited, bool is_cutoff_before_backup);
+            const proto::Operation& operation);
 
   // operation is the log's current version. Returns the version that should replace it, if any.
   std::optional<proto::Operation> Advance(const proto::Operation& operation);
@@ -27,8 +26,7 @@ class BackupRun {
                                          proto::OperationState state) const;
   Task<> StoreResult(Task<Status> task);
   Task<Status> RunBackup();
-  bool MayCutoffHaveMoved() const;
-  Task<Status> CommitBackup(bool needs_upgraded_node);
+  Task<Status> CommitBackup();
   Task<StatusOr<proto::BackupTaskResponse>> FindBackup();
   Task<Status> RunRestore();
   Status CheckRestoreIsComplete() const;
@@ -44,10 +42,7 @@ class BackupRun {
   proto::BackupProgress progress_;
   BackupTaskClient client_;
   BackupRanges ranges_;
-  // False if an appender of an older release may have run a part of the backup.
-  bool is_expiry_held_;
-  const bool is_cutoff_before_backup_;  // As in RetentionDriver.
-  Status last_error_;                   // Of an attempt that is repeated.
+  Status last_error_;  // Of an attempt that is repeated.
 
   // The state of the operation for which task_ was started.
   std::optional<proto::OperationState> task_state_;

@@ -1,5 +1,6 @@
 #include "coordinator/operations/backup_status.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/time/time.h>
 #include <simdjson.h>
@@ -25,6 +26,22 @@ std::string FormatError(const Status& error) {
   return simdjson::validate_utf8(text) ? text : absl::CHexEscape(text);
 }
 
+Status CheckBackupLocation(std::string_view location) {
+  // The grammar of RFC 3986, section 3.1.
+  const auto scheme_end = std::ranges::find_if_not(location, [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '+' || byte == '-' || byte == '.';
+  });
+  const bool has_scheme =
+      scheme_end != location.end() && *scheme_end == ':' && absl::ascii_isalpha(location.front());
+  // The command line of release 3 prepends its working directory to a URL.
+  if (!has_scheme && location.find("://") == std::string_view::npos) return OkStatus();
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the backup location {:?} has a URL scheme, and no scheme is supported; expected "
+      "the path of a directory, with \"./\" before a relative one that has a colon",
+      location);
+}
+
 Status CheckBackupFields(const proto::OperationSpec& spec) {
   const std::string& directory = spec.directory();
   if (spec.kind() != proto::OPERATION_KIND_RESTORE && !spec.backup_name().empty()) {
@@ -39,6 +56,7 @@ Status CheckBackupFields(const proto::OperationSpec& spec) {
                      "the directory may have {} bytes at most, and the backup name {}",
                      kMaxDirectorySize, kMaxNameSize);
   }
+  RETURN_IF_ERROR(CheckBackupLocation(directory));
   if (!directory.starts_with('/') ||
       std::ranges::any_of(directory, [](char byte) { return std::iscntrl(uint8_t(byte)) != 0; })) {
     return MakeError(StatusCode::kInvalidArgument,

@@ -16,6 +16,8 @@ inline bool DependsOnStartTime(const proto::OperationSpec& spec) {
   return IsBackupOrRestore(spec) && spec.backup_name().empty();
 }
 
+// Fails if location is a URL, which would otherwise be taken for a path.
+Status CheckBackupLocation(std::string_view location);
 // Checks the directory and the backup name, which only these two kinds have.
 Status CheckBackupFields(const proto::OperationSpec& spec);
 // Refuses a second unfinished operation of the kind, and names the backup.

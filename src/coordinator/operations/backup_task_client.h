@@ -26,37 +26,20 @@ class BackupTaskClient {
   // Keeps the node's last report in response.
   Task<Status> RunTask(proto::Process node, proto::BackupTaskRequest request,
                        proto::BackupTaskResponse& response);
-  // Tries the nodes in turn, the upgraded ones first. Keeps the cause of the last failed attempt in
-  // last_error.
+  // Tries the nodes in turn. Keeps the cause of the last failed attempt in last_error.
   Task<StatusOr<proto::BackupTaskResponse>> RunOnAnyNode(proto::BackupTaskRequest request,
                                                          Status& last_error);
-  // The same for the upgraded nodes only, starting with the one at first_index.
-  Task<StatusOr<proto::BackupTaskResponse>> RunOnUpgradedNode(proto::BackupTaskRequest request,
-                                                              size_t first_index,
-                                                              Status& last_error);
-  // Those that are up, have a replica, and run release 3 or a later one.
-  std::vector<proto::Process> ListUpgradedNodes() const;
   // Makes one attempt on each node that is up, and waits until timeout at most. Returns the first
   // error that is not retryable. Calls on_success with the response of each task that succeeds.
   Task<Status> RunOnAllNodes(proto::BackupTaskRequest request, Duration timeout,
                              ResponseHandler on_success = nullptr);
-  // Repeats the task on one node until it succeeds, or the node has been forgotten. With
-  // is_process_optional, a refused connection counts as success.
-  Task<Status> RunOnNode(NodeId node_id, proto::BackupTaskRequest request, Status& last_error,
-                         bool is_process_optional = false);
 
   // The error of an operation whose task has used up its attempts.
   static Status MakeExhaustedError(const Status& last_error);
 
  private:
-  using NodeLister = std::vector<proto::Process> (BackupTaskClient::*)() const;
-
-  // Those that are up and have a replica, the upgraded ones first.
+  // Those that are up and have a replica.
   std::vector<proto::Process> ListNodes() const;
-  Task<StatusOr<proto::BackupTaskResponse>> RunOnListedNodes(NodeLister list_nodes,
-                                                             proto::BackupTaskRequest request,
-                                                             size_t first_index,
-                                                             Status& last_error);
   Task<> RunAndRecordError(proto::Process node, proto::BackupTaskRequest request,
                            const ResponseHandler& on_success, Status& error);
 

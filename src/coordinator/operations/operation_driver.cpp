@@ -44,16 +44,14 @@ void LogCommand(const proto::TopologyCommand& command, uint64_t operation_id) {
 
 OperationDriver::OperationDriver(Runtime& runtime, const LogFollower& follower,
                                  const Appender& appender, const NodeTracker& node_tracker,
-                                 TopologyChanger& topology_changer, RpcClient& rpc,
-                                 std::function<bool()> is_cutoff_before_backup)
+                                 TopologyChanger& topology_changer, RpcClient& rpc)
     : runtime_(runtime),
       follower_(follower),
       state_(follower.GetState()),
       appender_(appender),
       node_tracker_(node_tracker),
       topology_changer_(topology_changer),
-      rpc_(rpc),
-      is_cutoff_before_backup_(std::move(is_cutoff_before_backup)) {}
+      rpc_(rpc) {}
 
 bool OperationDriver::IsAppender() const { return appender_.CanChangeCluster(); }
 
@@ -214,11 +212,8 @@ std::vector<proto::TopologyCommand> OperationDriver::AdvanceBackups() {
     if (HasFinished(operation) || !IsBackupOrRestore(operation.spec())) continue;
     std::unique_ptr<BackupRun>& run = run_.backup_runs[id] = std::move(previous_runs[id]);
     if (run == nullptr) {
-      const bool is_inherited =
-          state_.GetPositionAt(operation.version()).history_id() != state_.GetHistoryId();
       run = std::make_unique<BackupRun>(
-          runtime_.clock, rpc_, [this] { return MakeView(); }, operation, is_inherited,
-          is_cutoff_before_backup_());
+          runtime_.clock, rpc_, [this] { return MakeView(); }, operation);
     }
     if (const std::optional<proto::Operation> updated = run->Advance(operation)) {
       commands.push_back(MakeCommand(*state_.GetTopology(), *updated));

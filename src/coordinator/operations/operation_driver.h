@@ -21,7 +21,7 @@ class OperationDriver {
  public:
   OperationDriver(Runtime& runtime, const LogFollower& follower, const Appender& appender,
                   const NodeTracker& node_tracker, TopologyChanger& topology_changer,
-                  RpcClient& rpc, std::function<bool()> is_cutoff_before_backup);
+                  RpcClient& rpc);
 
   void Start() { tasks_.Spawn(RunLoop()); }
   // Ends an idle wait, after an operation has changed.
@@ -82,7 +82,6 @@ class OperationDriver {
   const NodeTracker& node_tracker_;
   TopologyChanger& topology_changer_;
   RpcClient& rpc_;
-  const std::function<bool()> is_cutoff_before_backup_;
   RunState run_;
   Signal wake_up_;
   TaskScope tasks_;

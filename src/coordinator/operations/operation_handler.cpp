@@ -110,13 +110,6 @@ Task<StatusOr<proto::OperationResponse>> OperationHandler::SubmitOperation(
   if (repeated_operation != nullptr) co_return MakeResponse(*repeated_operation);
   CO_ASSIGN_OR_RETURN(proto::TopologyCommand command,
                       co_await driver_.PlanOperation(request.spec()));
-  if (command.forgotten_node_id() != 0 && !request.is_removal_checked()) {
-    co_return MakeError(StatusCode::kInvalidArgument,
-                        "node {:?} may hold the only copies of events, which the older release on "
-                        "the node that received this request cannot check; send it to an upgraded "
-                        "node",
-                        request.spec().node_name());
-  }
   if (request.is_dry_run()) co_return MakeResponse(command.operation());
   command.mutable_operation()->set_request_id(request.request_id() != 0 ? request.request_id()
                                                                         : runtime_.random() | 1);
@@ -146,9 +139,7 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
   proto::UpdateSettingsResponse response;
   const proto::Settings& settings = state_.GetTopology()->GetMessage().settings();
   ToProto(FromProto(settings), response.mutable_settings());
-  if (state_.GetTopology()->HasFeature(kSettingsRevisionFeature)) {
-    response.mutable_settings()->set_revision(settings.revision());
-  }
+  response.mutable_settings()->set_revision(settings.revision());
   co_return response;
 }
 

@@ -25,7 +25,7 @@ class GatewayTest : public testing::Test {
   GatewayTest() {
     proto::Topology message;
     message.set_cluster_id(kClusterId);
-    message.set_cluster_version(kMinClusterVersion);
+    message.set_cluster_version(kMinServedClusterVersion);
     proto::Process& process = *message.add_processes();
     process.set_id(1);
     process.set_role(proto::ROLE_NODE);
@@ -41,7 +41,7 @@ class GatewayTest : public testing::Test {
       shard.add_replicas()->set_node_id(1);
     }
     topology_ = std::make_shared<Topology>(message);
-    rpc_.SetCluster(kClusterId, kMinClusterVersion);
+    rpc_.SetCluster(kClusterId, kMinServedClusterVersion);
     WAYBILL_CHECK(gateway_.Listen("gateway:80").ok());
     client_.emplace(world_, client_process_, "gateway:80");
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include "gateway/cursor.h"
 
+#include "manifest/used_offsets.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace waybill {
@@ -83,6 +84,13 @@ TEST_F(GatewayTest, ListsUnsavedEventsByTheirIndexInTheBatch) {
 }
 
 TEST_F(GatewayTest, AppliesTheTimeZone) {
+  // The fixture has no coordinator that could record the offsets.
+  absl::TimeZone time_zone;
+  ASSERT_TRUE(absl::LoadTimeZone("Etc/GMT+5", &time_zone));
+  proto::Topology message = topology_->GetMessage();
+  AppendUsedOffsets(time_zone.name(), ListZoneOffsets(time_zone), {0, 2 * kSimulatedEpochUs},
+                    *message.mutable_used_offsets());
+  topology_ = std::make_shared<Topology>(message);
   const std::string line = R"({"shipment_id":"a","event_time":"2026-03-05 08:00:00"})";
   EXPECT_THAT(GetErrorMessage(IngestLines(line), 400), HasSubstr("timezone"));
   ParseBody(IngestLines(line, "?timezone=Etc/GMT+5"));

@@ -89,7 +89,7 @@ TEST_F(ReadContinuationTest, LaggingReplicaCausesNoRefusalOfAFieldName) {
 
 TEST_F(ReadContinuationTest, TimeoutCoversTheCheckOfFieldNames) {
   store_.delay = 400ms;
-  const std::string query = R"({"where":{"a":1},"aggregates":["count"],"timeout_ms":700})";
+  const std::string query = R"({"where":{"day":1},"aggregates":["count"],"timeout_ms":700})";
   EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", query), 503), HasSubstr("700 ms"));
 }
 

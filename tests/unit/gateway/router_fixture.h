@@ -173,7 +173,7 @@ class RouterTest : public testing::Test {
  protected:
   RouterTest() {
     message_.set_cluster_id(kClusterId);
-    message_.set_cluster_version(kMinClusterVersion);
+    message_.set_cluster_version(kMinServedClusterVersion);
     for (size_t index = 0; index < kShardCount; ++index) {
       proto::Shard& shard = *message_.add_shards();
       shard.set_id(index + 1);
@@ -190,7 +190,7 @@ class RouterTest : public testing::Test {
       }
     }
     PublishTopology();
-    rpc_.SetCluster(kClusterId, kMinClusterVersion);
+    rpc_.SetCluster(kClusterId, kMinServedClusterVersion);
   }
 
   void PublishTopology() { topology_ = std::make_shared<Topology>(message_); }

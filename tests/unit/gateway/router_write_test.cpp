@@ -19,9 +19,9 @@ TEST_F(RouterTest, WritesEachShardsRowsToItsFirstReplica) {
 }
 
 TEST_F(RouterTest, RepetitionWithARequestIdReportsTheRowsOfTheFirstCall) {
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "a")).repeated_count, 0);
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "a")).repeated_count, 100);
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, {}, "b")).duplicate_count, 100);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "a")).repeated_count, 0);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "a")).repeated_count, 100);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "b")).duplicate_count, 100);
 }
 
 TEST_F(RouterTest, WritesFollowTheReplicaThatCommitted) {
@@ -157,9 +157,6 @@ TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
   for (FakeReplica& replica : replicas_) {
     replica.error = absl::ResourceExhaustedError("too few replicas of shard 1 have space");
   }
-  EXPECT_FALSE(WriteRows(batch_).was_refused) << "an older writer may have a part in flight";
-  message_.set_cluster_version(kMaxClusterVersion);
-  PublishTopology();
   EXPECT_TRUE(WriteRows(batch_).was_refused);
   replicas_[0].error = absl::UnavailableError("the commit timed out");
   const WriteResult result = WriteRows(batch_);
@@ -173,9 +170,6 @@ TEST_F(RouterTest, FullQueuesRefuseABatchOnlyIfNoRowMayBeStored) {
     return WriteRows(batch_).was_refused;
   };
   const std::string full_queue = "shard 1 has 9 bytes of writes waiting";
-  EXPECT_FALSE(is_refused(full_queue)) << "in cluster version 1";
-  message_.set_cluster_version(kMaxClusterVersion);
-  PublishTopology();
   EXPECT_TRUE(is_refused(full_queue));
   EXPECT_TRUE(is_refused("shard 1 has 9 parts of 9 bytes waiting for a merge"));
   EXPECT_TRUE(is_refused("shard 1 has 9 bytes of late or repeated events waiting"));
