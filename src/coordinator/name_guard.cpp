@@ -26,7 +26,7 @@ Task<Status> NameGuard::CheckNameIsFree(const proto::RegisterRequest& request) {
   // A new client, because a shared one may remember the address as unreachable.
   RpcClient rpc(runtime_, {.probe_timeout = kProbeTimeout});
   const Status answer = co_await ProbeProcess(rpc, *holder, kProbeTimeout);
-  // A firewall may block the probe. Then a heartbeat is the proof, unless it is so early that it
+  // A firewall may block the probe. Then a heartbeat is the evidence, unless it is so early that it
   // may have been in transit when its sender exited.
   const auto has_late_heartbeat = [&](TimePoint period_start) {
     const NodeTracker::Heartbeat* const heartbeat = node_tracker_.FindRecentHeartbeat(*holder);
@@ -39,11 +39,14 @@ Task<Status> NameGuard::CheckNameIsFree(const proto::RegisterRequest& request) {
     co_await SleepFor(runtime_.clock, kProbeTimeout);
     if (!has_late_heartbeat(second_start_time)) co_return OkStatus();
   }
-  co_return MakeError(StatusCode::kFailedPrecondition,
-                      "the name {:?} is in use by the running process at {}; stop that process "
-                      "first, or give this one another name{}",
-                      process.name(), holder->rpc_address(),
-                      process.id() != 0 ? " and an empty data directory" : "");
+  // Other coordinators can delay the heartbeats that they forward for any time, so only the probe
+  // justifies the exit of the requester. kUnavailable would make another coordinator take over.
+  co_return MakeError(
+      answer.ok() ? StatusCode::kFailedPrecondition : StatusCode::kResourceExhausted,
+      "the name {:?} is in use by the running process at {}; stop that process "
+      "first, or give this one another name{}",
+      process.name(), holder->rpc_address(),
+      process.id() != 0 ? " and an empty data directory" : "");
 }
 
 }  // namespace waybill

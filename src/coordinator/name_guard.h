@@ -13,8 +13,8 @@ class NameGuard {
   NameGuard(Runtime& runtime, const LogFollower& follower, const NodeTracker& node_tracker)
       : runtime_(runtime), follower_(follower), node_tracker_(node_tracker) {}
 
-  // Fails with kFailedPrecondition if the run that request would supersede proves that it is alive.
-  // For the appending coordinator.
+  // Fails with kFailedPrecondition if the run that request would supersede answers a probe, and
+  // with kResourceExhausted while only its heartbeats arrive. For the appending coordinator.
   Task<Status> CheckNameIsFree(const proto::RegisterRequest& request);
 
  private:

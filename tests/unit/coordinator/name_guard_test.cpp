@@ -49,6 +49,20 @@ TEST_F(NameGuardTest, DelayedHeartbeatDoesNotKeepTheName) {
   EXPECT_EQ(WaitForRegistration(), OkStatus());
 }
 
+// A coordinator that regains the log forwards further ones, later than those of the partition.
+TEST_F(NameGuardTest, RegistrationCanBeRepeatedAfterTwoDelayedHeartbeats) {
+  StartRegistration();
+  for (const Duration delay : {500ms, 750ms}) {
+    world_.RunFor(delay);
+    SendHeartbeat();
+  }
+  const Status status = WaitForRegistration();
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  response_.reset();
+  StartRegistration();
+  EXPECT_EQ(WaitForRegistration(), OkStatus());
+}
+
 TEST_F(NameGuardTest, ContinuingHeartbeatsKeepTheName) {
   StartHeartbeats(1);
   StartRegistration();
