@@ -42,7 +42,8 @@ add_library(previous_release STATIC ${sources} ${message_sources})
 add_dependencies(previous_release previous_release_headers)
 target_include_directories(previous_release SYSTEM PUBLIC ${include_directory})
 target_compile_options(previous_release PRIVATE -w)
-waybill_select_release_files(headers "(node|coordinator|gateway|replica)/.*\\.h")
+# The gateway and the coordinator each have a RequestHandler, so their headers cannot be combined.
+waybill_select_release_files(headers "replica/.*\\.h")
 target_precompile_headers(previous_release PRIVATE ${headers})
 set_source_files_properties(${message_sources} ${directory}/event/zone_loader.cpp PROPERTIES
   SKIP_PRECOMPILE_HEADERS ON)
