@@ -37,6 +37,9 @@ Appender::Appender(Runtime& runtime, CoordinationLog& log, LogFollower& follower
 
 Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   CO_RETURN_IF_ERROR(follower_.GetStopStatus());
+  if (follower_.GetState().IsInitialized() && urgency != Urgency::kOfflineFinalize) {
+    CO_RETURN_IF_ERROR(CheckIsServed(follower_.GetState().GetTopology()->GetMessage()));
+  }
   if (waiter_count_ >= kMaxWaiterCount) {
     co_return MakeError(StatusCode::kResourceExhausted, "coordinator {} has {} waiting requests",
                         address_, waiter_count_);
@@ -167,8 +170,7 @@ Task<Status> Appender::RunAppendChain() {
 TimePoint Appender::GetChainTime() const {
   const bool can_chain = !queue_.empty() && !should_end_chain_ && suspension_count_ == 0 &&
                          CanChangeCluster() && pending_appends_.size() < max_appends_in_flight_ &&
-                         pending_appends_.back().builder->CanPrecedeChainedRecord() &&
-                         follower_.GetState().GetTopology()->HasFeature(kChainedCommitFeature);
+                         pending_appends_.back().builder->CanPrecedeChainedRecord();
   return can_chain ? std::max(append_time_, earliest_append_time_) : TimePoint::max();
 }
 

@@ -12,6 +12,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/log_follower.h"
 #include "manifest/record_builder.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 
@@ -22,6 +23,8 @@ enum class Urgency : uint8_t {
   // same record, and a shard's commits cannot keep deferring a change of that shard. Its record
   // is never chained, so any command but a commit or a sync needs this urgency.
   kPriority,
+  // The only urgency that is allowed in a cluster version that this binary does not serve.
+  kOfflineFinalize,
 };
 
 // Offers a request to a record. It runs again for each attempt, and returns false to wait for the
@@ -40,9 +43,10 @@ class Appender {
 
   // Whether this process wrote the last record that it knows of.
   bool IsActive() const { return follower_.GetState().GetHistoryId() == history_id_; }
-  // Whether it is active, and the log has a cluster and is not frozen.
+  // Whether it is active, and the log has a served cluster and is not frozen.
   bool CanChangeCluster() const {
-    return follower_.GetState().IsInitialized() && IsActive() && follower_.GetStopStatus().ok();
+    return follower_.GetState().IsInitialized() && IsActive() && follower_.GetStopStatus().ok() &&
+           IsServed(follower_.GetState().GetTopology()->GetMessage());
   }
 
   // Succeeds once the record of command's last run has been appended and applied. Takes over from

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "coordinator/handover.h"
+#include "coordinator/offline_finalize.h"
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/process_probe.h"
 #include "coordinator/recovery_handler.h"
@@ -84,6 +85,9 @@ class Coordinator::Implementation {
     server_.AddMethod(kCheckSafeToStopMethod,
                       std::bind_front(&Implementation::CheckSafeToStop, this));
     server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
+    server_.AddMethod(kFinalizeOfflineMethod, [this](const proto::FinalizeUpgradeRequest&) {
+      return FinalizeOffline(runtime_, follower_, appender_);
+    });
     identity_.set_registration_nonce(process.registration_nonce());
     AddIdentifyMethod(server_, identity_);
     operation_handler_.AddMethods(server_);
@@ -177,7 +181,7 @@ class Coordinator::Implementation {
     process.set_rack(options_.rack);
     process.set_rpc_address(options_.advertised_address);
     process.set_registration_nonce(runtime_.random() | 1);
-    process.set_min_cluster_version(kMinClusterVersion);
+    process.set_min_cluster_version(kMinServedClusterVersion);
     process.set_max_cluster_version(kMaxClusterVersion);
     process.set_binary_version(std::string(GetBinaryVersion()));
     return process;
@@ -195,6 +199,9 @@ class Coordinator::Implementation {
 
   Task<> RunRegistration(proto::Process process) {
     while (GetTopology() == nullptr) co_await topology_changed_.Wait();
+    if (const Status served = CheckIsServed(GetTopology()->GetMessage()); !served.ok()) {
+      LogError("not serving", {{"error", served}});
+    }
     Status status;
     while (status.ok()) status = co_await RunIncarnation(process);
     follower_.StopWithFatalError(status);

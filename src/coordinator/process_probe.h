@@ -14,4 +14,8 @@ void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& 
 Task<Status> ProbeProcess(RpcClient& rpc, proto::Process process, Duration timeout,
                           size_t padding_size = 0);
 
+// Fails with kFailedPrecondition, and names them, if an older release answers at the address of any
+// process of topology.
+Task<Status> CheckNoOlderProcessAnswers(Runtime& runtime, proto::Topology topology);
+
 }  // namespace waybill

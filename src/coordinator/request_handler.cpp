@@ -7,6 +7,7 @@
 #include "manifest/placement.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -225,7 +226,13 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
 
 Task<StatusOr<proto::ClusterStatusResponse>> RequestHandler::HandleClusterStatus(
     proto::ClusterStatusRequest request) {
-  CO_RETURN_IF_ERROR(CheckInitialized());
+  if (const Status status = CheckInitialized(); !status.ok()) {
+    if (!state_.IsInitialized()) co_return status;
+    proto::ClusterStatusResponse response =
+        node_tracker_.MakeStatus(state_, follower_.GetRunStartTime());
+    response.mutable_coordinator_error()->assign(GetMessage(status));
+    co_return response;
+  }
   // The write proves that this coordinator is the one that receives the heartbeats.
   const auto command = [](RecordBuilder&) { return true; };
   auto forwarded = co_await dispatcher_.DispatchRequest(kClusterStatusMethod, request,
@@ -265,13 +272,16 @@ Status RequestHandler::CheckLoaded() const {
 }
 
 void RequestHandler::SetPosition(proto::Topology& topology) const {
-  if (!state_.GetTopology()->HasFeature(kLogConfirmationFeature)) return;
   *topology.mutable_position() = state_.GetPositionAt(topology.version());
 }
 
 Status RequestHandler::CheckInitialized() const {
   RETURN_IF_ERROR(CheckLoaded());
-  if (state_.IsInitialized()) return OkStatus();
+  if (state_.IsInitialized()) {
+    // A frozen log refuses every request itself, and its recovery raises the cluster version.
+    return follower_.GetStopStatus().ok() ? CheckIsServed(state_.GetTopology()->GetMessage())
+                                          : OkStatus();
+  }
   return absl::UnavailableError(
       "the cluster is not initialized: the coordinators' log is empty; run `waybill init` for a "
       "new cluster, or `waybill recover` if etcd has lost its data");

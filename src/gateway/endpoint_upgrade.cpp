@@ -30,15 +30,13 @@ EndpointResult FinalizeUpgrade(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(auto topology, co_await FetchCurrentTopology(call.router));
   proto::FinalizeUpgradeRequest request;
   request.set_cluster_version(version.value_or(GetTargetVersion(topology)));
-  // The coordinator decides, but an outdated one may not know the method.
-  const Status admission = CheckFinalize(topology, request.cluster_version());
-  if (!admission.ok()) co_return MakeErrorResponse(409, GetMessage(admission));
   const auto response = co_await call.router.CallCoordinator(kFinalizeUpgradeMethod, request);
   if (absl::IsInvalidArgument(response.status())) {
-    co_return MakeErrorResponse(409, GetMessage(response.status()));
-  }
-  if (absl::IsUnimplemented(response.status())) {
-    co_return absl::UnavailableError("the appending coordinator has just been rolled back");
+    CO_ASSIGN_OR_RETURN(topology, co_await FetchCurrentTopology(call.router));
+    const Status refusal = CheckFinalize(topology, request.cluster_version());
+    if (!refusal.ok()) co_return MakeErrorResponse(409, GetMessage(refusal));
+    // The appender has been rolled back, and has not registered yet.
+    co_return absl::UnavailableError(response.status().message());
   }
   CO_RETURN_IF_ERROR(response.status());
   auto document = RenderUpgradeStatus(response->topology());

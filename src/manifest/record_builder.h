@@ -53,6 +53,11 @@ class RecordBuilder {
   // do. A record takes one such command. If that changes the topology, the record has no
   // registration and no commit to a changed shard, so each rule sees the state that it applies to.
   Decision<uint64_t> AddTopologyCommand(const proto::TopologyCommand& command);
+  // Adds the next step towards kMinServedClusterVersion: it cancels a running operation, or else
+  // ends the registered incarnations, or else raises the version. An older release can continue the
+  // log before the last step. Returns false to wait for the next record. Defined in
+  // upgrade_rules.cpp.
+  bool AddOfflineFinalizeStep();
   // The value is false if the topology has the change already. Otherwise it takes the place of a
   // topology command.
   Decision<bool> AddUsedOffsets(const proto::UsedOffsetsChange& change);

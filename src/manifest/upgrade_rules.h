@@ -7,6 +7,13 @@
 
 namespace waybill {
 
+inline bool IsServed(const proto::Topology& topology) {
+  return topology.cluster_version() >= kMinServedClusterVersion;
+}
+
+// Fails with kUnavailable, and names the next step, unless IsServed(topology).
+Status CheckIsServed(const proto::Topology& topology);
+
 // Whether the last registered run of process, up or down, lacks support for version. A removed
 // process is not outdated, nor is one that has never registered: its registration checks its
 // binary.

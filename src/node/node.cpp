@@ -7,6 +7,7 @@
 #include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
+#include "manifest/upgrade_rules.h"
 #include "node/clock_survey.h"
 #include "node/disk_probe.h"
 #include "node/isolation_monitor.h"
@@ -62,7 +63,7 @@ proto::RegisterRequest MakeRegisterRequest(const NodeOptions& options,
   process.set_rpc_address(options.rpc_advertised_address);
   process.set_http_url(options.http_url);
   process.set_registration_nonce(nonce);
-  process.set_min_cluster_version(kMinClusterVersion);
+  process.set_min_cluster_version(kMinServedClusterVersion);
   process.set_max_cluster_version(kMaxClusterVersion);
   process.mutable_binary_version()->assign(GetBinaryVersion());
   const std::optional<NodeIdentity>& identity = recovered.directory->GetIdentity();
@@ -365,6 +366,12 @@ class Node::Implementation {
           continue;
         }
       } else if (!IsRetryable(response.status())) {
+        // An older coordinator does not know the next step.
+        if (const proto::Topology& stored = keeper_.GetStored().topology();
+            stored.cluster_version() != 0 && !IsServed(stored)) {
+          co_return MakeError(response.status().code(), "{}; by this directory, {}",
+                              response.status(), CheckIsServed(stored));
+        }
         co_return response.status();
       } else if (std::exchange(registration_error_, response.status()) != response.status()) {
         LogInfo("waiting to register", {{"error", response.status()}});

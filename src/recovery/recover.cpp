@@ -7,7 +7,9 @@
 
 #include "common/version.h"
 #include "coordinator/coordinator_client.h"
+#include "coordinator/process_probe.h"
 #include "manifest/quorum.h"
+#include "manifest/upgrade_rules.h"
 #include "recovery/epoch_writer.h"
 #include "recovery/manifest_verifier.h"
 #include "recovery/node_survey.h"
@@ -185,6 +187,7 @@ class Recovery {
     while (true) {
       CO_ASSIGN_OR_RETURN(proto::InspectLogResponse log, co_await InspectLog(should_force));
       if (log.needs_recovery()) co_return log;
+      if (log.has_topology()) CO_RETURN_IF_ERROR(CheckIsServed(log.topology()));
       const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
       const TimePoint now = clock_.GetTime();
       if (status.ok() && IsConfirmed(*status)) {
@@ -290,7 +293,12 @@ class Recovery {
       co_return MakeError(StatusCode::kOutOfRange, "epoch {} is above the limit of {}", epoch,
                           kMaxEpoch);
     }
-    const Topology topology(survey.MakeRecoveredTopology(epoch));
+    proto::Topology message = survey.MakeRecoveredTopology(epoch);
+    if (!IsServed(message)) {
+      CO_RETURN_IF_ERROR(co_await CheckNoOlderProcessAnswers(runtime_, message));
+      message.set_cluster_version(kMinServedClusterVersion);
+    }
+    const Topology topology(std::move(message));
     ReportProgress("verifying the parts that only some replicas have");
     const std::vector<ManifestEntry> last_inserts =
         co_await ListLastInserts(log, topology.GetClusterId());

@@ -13,14 +13,13 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness.api import retry_request
 from harness.cluster import reserve_cluster
-from harness.commands import REPOSITORY_ROOT, run_tool
+from harness.commands import run_tool
+from harness.golden import GOLDEN_DIRECTORY, INPUT_LINES, send_input
 from harness.operations import run_operation
 from harness.releases import get_release_binary
 from harness.waiting import wait_until
 
-GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
 BLOCK_BYTES = 4096
 APPEND_ID_BYTES = 16
 LAST_RECORD_COUNT = 12  # Enough for the replay from the checkpoint.
@@ -44,19 +43,13 @@ def write_values(directory, values):
 
 def store_events(cluster, output_directory):
     """Leave merged parts, an insert part in a segment, and a quarantine entry."""
-    lines = (GOLDEN_DIRECTORY / "events.ndjson").read_bytes().splitlines()
-    api = cluster.get_api()
-
-    def save_lines(batch):
-        retry_request(lambda: api.post_body(b"\n".join(batch))).parse_json()
-
-    save_lines(lines[0::3])
-    save_lines(lines[1::3])
+    send_input(cluster, INPUT_LINES[0::3])
+    send_input(cluster, INPUT_LINES[1::3])
     wait_until(lambda: all(part["level"] for part in cluster.list_parts(0)), "an insert merge")
-    save_lines(lines[2::3])
+    send_input(cluster, INPUT_LINES[2::3])
     (cluster.get_data_directory("node-0") / "parts/stray").write_text("stray")
     cluster.run_command("verify", expected_exit_code=None)
-    export = api.get_response("/v1/export", consistency="strong")
+    export = cluster.get_api().get_response("/v1/export", consistency="strong")
     (output_directory / "export.ndjson").write_bytes(export.body)
 
 

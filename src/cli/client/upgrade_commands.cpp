@@ -1,22 +1,20 @@
 #include "cli/client/upgrade_commands.h"
 
-#include <chrono>
 #include <nlohmann/json.hpp>
-#include <thread>
 #include <vector>
 
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
+#include "cli/coordinator_call.h"
+#include "cli/local/local_cluster.h"
+#include "coordinator/offline_finalize.h"
 #include "gateway/upgrade_json.h"
 #include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
 
-constexpr Duration kRegistrationPollInterval = 100ms;
-
-// A node of release 1 has no upgrade routes, and one of release 2 may not know this binary's
-// version. The cluster status of both has the binary versions.
+// The cluster status of every release has the binary versions.
 StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& connection) {
   ASSIGN_OR_RETURN(const Json status, FetchJsonObject(connection, {.target = "/v1/cluster"}));
   proto::Topology topology;
@@ -28,6 +26,7 @@ StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& conne
       process.set_name(FormatCell(entry, "name"));
       process.set_role(role);
       process.set_rack(FormatCell(entry, "rack"));
+      process.set_rpc_address(FormatCell(entry, "rpc_address"));
       process.set_binary_version(FormatCell(entry, "binary_version"));
       process.set_max_cluster_version(ParseMaxClusterVersion(process.binary_version()).value_or(0));
     }
@@ -35,49 +34,49 @@ StatusOr<proto::Topology> FetchVersionsFromStatus(const ConnectionOptions& conne
   return topology;
 }
 
-bool IsFromOlderBinary(const StatusOr<Json>& status) {
-  return status.ok() ? GetCount(*status, "target_version") < kMaxClusterVersion
-                     : absl::IsNotFound(status.status());
+// A node of the previous release would choose its own version as the target. A node answers only
+// once it has registered, so a rolled-back one names itself in its refusal.
+StatusOr<Json> FinalizeOnline(const ConnectionOptions& connection) {
+  ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(connection));
+  RETURN_IF_ERROR(CheckIsServed(topology));
+  const Json body = {{"cluster_version", GetTargetVersion(topology)}};
+  return FetchJsonObject(connection, MakeJsonRequest("/v1/upgrade/finalize", body));
 }
 
-// Fails with kNotFound if an older binary answers. Sets endpoint_address to the last that answered.
-StatusOr<Json> RequestFinalize(const ConnectionOptions& connection, std::string& endpoint_address) {
-  const auto send_request = [&](HttpRequest request) {
-    request.on_attempt = [&](const StatusOr<HttpResponse>& response) {
-      if (response.ok()) endpoint_address = response->endpoint_address;
-    };
-    return FetchJsonObject(connection, request);
-  };
-  const StatusOr<Json> status = send_request({.target = "/v1/upgrade"});
-  if (IsFromOlderBinary(status)) return absl::NotFoundError("the endpoint runs an older binary");
-  RETURN_IF_ERROR(status.status());
-  // This request may reach another endpoint.
-  return send_request(MakeJsonRequest("/v1/upgrade/finalize", Json::object()));
-}
-
-// A node answers before it registers. So after the answer of an older binary, the outcome is open
-// until the cluster status has either that registration or the new cluster version.
-StatusOr<Json> FinalizeClusterVersion(const ConnectionOptions& connection) {
-  std::string endpoint_address;
-  StatusOr<Json> result = RequestFinalize(connection, endpoint_address);
-  const auto deadline = std::chrono::steady_clock::now() + connection.total_timeout;
-  while (absl::IsNotFound(result.status())) {
+StatusOr<CoordinatorCallOptions> FindCoordinators(const UpgradeOptions& options) {
+  const ConnectionOptions& connection = options.connection;
+  CoordinatorCallOptions call{options.coordinator_addresses, options.tls_directory,
+                              connection.total_timeout};
+  if (!connection.directory.empty()) {
+    ASSIGN_OR_RETURN(const auto cluster,
+                     LocalCluster::Open(connection.directory, LocalCluster::Access::kRead));
+    RETURN_IF_ERROR(cluster.ListEndpoints().status());
+    call.addresses = cluster.GetLayout().ListCoordinatorAddresses();
+    call.tls_directory = cluster.GetAdminTlsDirectory();
+  } else if (call.addresses.empty()) {
     ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(connection));
-    const ClusterVersion target_version = GetTargetVersion(topology);
-    RETURN_IF_ERROR(CheckFinalize(topology, target_version));
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return MakeError(StatusCode::kFailedPrecondition,
-                       "cannot finalize: the node at {} runs an older binary, with which it has "
-                       "not registered; upgrade or stop it. The cluster version is {}",
-                       endpoint_address, topology.cluster_version());
-    }
-    std::this_thread::sleep_for(kRegistrationPollInterval);
-    // Only a committed finalize is repeated, because a new one could overtake the rollback.
-    if (topology.cluster_version() >= target_version) {
-      result = RequestFinalize(connection, endpoint_address);
+    for (const proto::Process& process : topology.processes()) {
+      if (process.role() == proto::ROLE_COORDINATOR)
+        call.addresses.push_back(process.rpc_address());
     }
   }
-  return result;
+  if (!call.addresses.empty()) return call;
+  return absl::InvalidArgumentError("the endpoint knows no coordinator; pass --coordinators");
+}
+
+// No node has registered, so the request goes to the coordinators.
+StatusOr<Json> RequestOfflineFinalize(const UpgradeOptions& options) {
+  ASSIGN_OR_RETURN(const CoordinatorCallOptions call, FindCoordinators(options));
+  const auto response =
+      CallCoordinators(call, kFinalizeOfflineMethod, proto::FinalizeUpgradeRequest());
+  if (absl::IsUnimplemented(response.status())) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "cannot finalize offline: one of the coordinators {} runs an older binary; "
+                     "stop every process, and start this binary",
+                     fmt::join(call.addresses, ", "));
+  }
+  RETURN_IF_ERROR(response.status());
+  return RenderUpgradeStatus(response->topology());
 }
 
 std::string FormatClusterVersion(const Json& status) {
@@ -119,18 +118,22 @@ std::string FormatUpgradeProgress(const Json& summary) {
 }
 
 Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
-  StatusOr<Json> status = FetchJsonObject(options.connection, {.target = "/v1/upgrade"});
-  if (IsFromOlderBinary(status)) {
-    ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
-    status = RenderUpgradeStatus(topology);
+  ASSIGN_OR_RETURN(const proto::Topology topology, FetchVersionsFromStatus(options.connection));
+  Json status = RenderUpgradeStatus(topology);
+  if (const Status served = CheckIsServed(topology); !served.ok()) {
+    PrintDiagnostic(GetMessage(served));
+  } else {
+    // Unlike the cluster status, it is current or fails. An older node may not know the target.
+    ASSIGN_OR_RETURN(Json current, FetchJsonObject(options.connection, {.target = "/v1/upgrade"}));
+    if (GetCount(current, "target_version") >= kMaxClusterVersion) status = std::move(current);
   }
-  RETURN_IF_ERROR(status.status());
-  format == OutputFormat::kJson ? PrintJson(*status) : PrintText(FormatUpgradeStatus(*status));
+  format == OutputFormat::kJson ? PrintJson(status) : PrintText(FormatUpgradeStatus(status));
   return OkStatus();
 }
 
 Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json result, FinalizeClusterVersion(options.connection));
+  ASSIGN_OR_RETURN(const Json result, options.is_offline ? RequestOfflineFinalize(options)
+                                                         : FinalizeOnline(options.connection));
   format == OutputFormat::kJson ? PrintJson(result) : PrintText(FormatFinalizeResult(result));
   return OkStatus();
 }

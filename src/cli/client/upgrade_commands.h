@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "cli/client/connection.h"
 
@@ -9,6 +10,10 @@ namespace waybill {
 
 struct UpgradeOptions {
   ConnectionOptions connection;
+  bool is_offline = false;
+  // With is_offline. By default, those of connection.directory, or those that an endpoint names.
+  std::vector<std::string> coordinator_addresses;
+  std::string tls_directory;  // Empty: plaintext.
 };
 
 // Says what remains to be done, or nothing. summary is the member "upgrade" of the cluster status.

@@ -4,6 +4,7 @@
 #include "cli/client/settings_commands.h"
 #include "cli/client/upgrade_commands.h"
 #include "cli/flags/client_command.h"
+#include "cli/flags/tls_flags.h"
 
 namespace waybill {
 namespace {
@@ -142,8 +143,16 @@ void AddUpgradeCommands(CommandSet& commands) {
   auto& options = commands.CreateOptions<UpgradeOptions>();
   AddClientCommand(commands, "status", "Show the cluster version and the binary of each process",
                    options, RunUpgradeStatus, &group);
-  AddClientCommand(commands, "finalize", "Switch on the new formats, which rules out a rollback",
-                   options, RunUpgradeFinalize, &group);
+  CLI::App& finalize = AddClientCommand(commands, "finalize",
+                                        "Switch on the new formats, which rules out a rollback",
+                                        options, RunUpgradeFinalize, &group);
+  CLI::Option* const offline = finalize.add_flag(
+      "--offline", options.is_offline, "Raise a stopped cluster of version 1 or 2 to version 3");
+  AddListFlag(finalize, "--coordinators", options.coordinator_addresses,
+              "HOST:PORT of each coordinator")
+      ->needs(offline)
+      ->excludes("--dir", "--endpoint");
+  AddAdminTlsFlag(finalize, options.tls_directory)->needs(offline)->excludes("--dir");
 }
 
 }  // namespace

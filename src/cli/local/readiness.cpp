@@ -12,6 +12,7 @@
 #include "coordinator/etcd_log.h"
 #include "gateway/cluster_json.h"
 #include "manifest/topology.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -146,7 +147,11 @@ Task<StatusOr<proto::ClusterStatusResponse>> PollCoordinators(Runtime& runtime,
     }
   }
   CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls, options.tls));
-  co_return co_await poller.PollStatus(layout);
+  CO_ASSIGN_OR_RETURN(auto status, co_await poller.PollStatus(layout));
+  // The coordinators of an older binary serve such a cluster.
+  if (IsServed(status.topology()) || status.coordinator_error().empty()) co_return status;
+  co_return MakeError(StatusCode::kFailedPrecondition, "the processes are running, but {}",
+                      status.coordinator_error());
 }
 
 Task<Status> PollNodes(Runtime& runtime, const ClusterLayout& layout,

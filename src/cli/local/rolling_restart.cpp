@@ -15,6 +15,7 @@
 #include "coordinator/handover.h"
 #include "coordinator/stop_survey.h"
 #include "manifest/topology.h"
+#include "manifest/upgrade_rules.h"
 
 namespace waybill {
 namespace {
@@ -105,6 +106,7 @@ class RollingRestart {
     if (restarted_names_.empty()) RETURN_IF_ERROR(cluster.ListEndpoints().status());
     ASSIGN_OR_RETURN(readiness_.tls, LoadAdminTls(cluster.GetAdminTlsDirectory()));
     ASSIGN_OR_RETURN(auto status, WaitForStatus(cluster.GetLayout(), readiness_));
+    RETURN_IF_ERROR(CheckIsServed(status.topology()));
     if (status.topology().cluster_version() <= max_cluster_version_) return status;
     return MakeError(StatusCode::kFailedPrecondition,
                      "cannot roll back: cluster version {} has been finalized, but {} supports "
@@ -166,11 +168,7 @@ class RollingRestart {
                                                    const proto::ClusterStatusResponse& status,
                                                    const ProcessList& batch) const {
     if (!cluster.IsRunning(batch.front())) return std::vector<std::string>();
-    // A coordinator of release 1 knows the etcd members only by their endpoints.
-    const bool is_etcd = batch.front().role == ProcessRole::kEtcd;
-    auto obstacles =
-        RunTaskWithTls(readiness_.tls, FetchStopObstacles, status,
-                       is_etcd ? std::vector{batch.front().GetHttpAddress()} : ListNames(batch));
+    auto obstacles = RunTaskWithTls(readiness_.tls, FetchStopObstacles, status, ListNames(batch));
     // The status lacks a process that is still joining.
     if (absl::IsNotFound(obstacles.status()))
       return std::vector{std::string(GetMessage(obstacles.status()))};
@@ -200,8 +198,7 @@ class RollingRestart {
     if (batch.front().role == ProcessRole::kNode) {
       has_restarted_node_ = true;
     } else {
-      // An appender of release 1 does not wait for its standbys. This also outlasts the backoff of
-      // the coordinators' connections to an etcd member.
+      // Outlasts the backoff of the coordinators' connections to an etcd member.
       std::this_thread::sleep_for(kTakeoverReadinessDelay);
     }
     return OkStatus();

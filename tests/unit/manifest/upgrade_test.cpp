@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "manifest/upgrade_rules.h"
 #include "unit/manifest/test_cluster.h"
 
 namespace waybill {
@@ -83,6 +84,51 @@ TEST_F(UpgradeTest, AFormat2CommitIsRejectedUpToAndInTheFinalizeRecord) {
                 testing::HasSubstr("has format version 2, but the cluster version allows 1 to 1"));
   }
   EXPECT_TRUE(AppendRecord().shards().empty());
+}
+
+TEST_F(UpgradeTest, AnOfflineFinalizeCancelsAndSupersedesBeforeItRaisesTheVersion) {
+  ASSERT_TRUE(*SubmitRegistration(MakeOldRegistration("node-2")));
+  for (const auto state : {proto::OPERATION_STATE_RUNNING, proto::OPERATION_STATE_DONE,
+                           proto::OPERATION_STATE_RUNNING}) {
+    proto::TopologyCommand command;
+    command.mutable_operation()->set_state(state);
+    ASSERT_TRUE(SubmitTopologyCommand(command).ok());
+  }
+  const proto::CommitRequest insert = MakeInsert();
+  for (int step = 0; step < 4; ++step) {
+    EXPECT_EQ(CheckIsServed(GetTopology().GetMessage()).code(), StatusCode::kUnavailable);
+    ASSERT_TRUE(GetBuilder().AddOfflineFinalizeStep());
+    EXPECT_FALSE(GetBuilder().AddOfflineFinalizeStep());
+    EXPECT_EQ(AppendRecord().format_version(), step < 3 ? 1 : 3);
+  }
+  EXPECT_EQ(GetClusterVersion(), kMinServedClusterVersion);
+  std::vector<proto::OperationState> states;
+  for (const auto& [id, operation] : GetState().GetOperations())
+    states.push_back(operation.state());
+  EXPECT_THAT(states,
+              testing::ElementsAre(proto::OPERATION_STATE_CANCELLING, proto::OPERATION_STATE_DONE,
+                                   proto::OPERATION_STATE_CANCELLING));
+  SubmitCommit(insert).IgnoreError();
+  EXPECT_TRUE(GetManifest().GetEntries().empty());
+  EXPECT_EQ(SubmitRegistration(MakeOldRegistration("node-2")).status().code(),
+            StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(*SubmitRegistration(MakeRegistration("node-2")));
+
+  const LogIndex topology_version = GetTopology().GetVersion();
+  ASSERT_TRUE(GetBuilder().AddOfflineFinalizeStep());
+  AppendRecord();
+  EXPECT_EQ(GetTopology().GetVersion(), topology_version);
+}
+
+TEST_F(UpgradeTest, AnOfflineFinalizeSupersedesARegistrationBetweenItsSteps) {
+  ASSERT_TRUE(GetBuilder().AddOfflineFinalizeStep());
+  AppendRecord();
+  ASSERT_TRUE(*SubmitRegistration(MakeOldRegistration("node-2")));
+  const LogIndex incarnation = GetTopology().FindProcessByName("node-2")->incarnation();
+  ASSERT_TRUE(GetBuilder().AddOfflineFinalizeStep());
+  AppendRecord();
+  EXPECT_EQ(GetClusterVersion(), 1);
+  EXPECT_GT(GetTopology().FindProcessByName("node-2")->incarnation(), incarnation);
 }
 
 }  // namespace
